@@ -12,6 +12,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [One codec for tuples, messages and disk records](record-codec.md)
 - [Times, decimals, ids, sets and maps as fields](field-types.md)
 - [One shape of JSON for each type](one-shape-of-json.md)
+- [In CSV, a line that reads as a row is a row](a-line-is-a-row.md)
 - [The triggers at a key fire oldest first](order-at-a-key.md)
 - [Work follows the change, not the crowd](following-the-change.md)
 - [Judging a changed key on the stored tuples](judging-keys-on-stored-tuples.md)

@@ -18,3 +18,5 @@ thousands is within a limit.
 
 **On the way.** On paper, preferring tabs, then semicolons, broke `1,<tab>2,<tab>30`, and taking the most frequent broke `a, b, c,
 d;1;600`.
+
+**Since then,** [A line that reads as a row is a row](../a-line-is-a-row.md) has replaced the pattern in this fix.

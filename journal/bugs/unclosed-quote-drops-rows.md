@@ -20,3 +20,5 @@ of those rows has been counted as saved.
 
 **On the way.** A warning for every line break in an ignored field was the first idea, but the rows would still have been lost.
 Refusing every such field would have refused notes as spreadsheets save them.
+
+**Since then,** [A line that reads as a row is a row](../a-line-is-a-row.md) has replaced the pattern in this fix.

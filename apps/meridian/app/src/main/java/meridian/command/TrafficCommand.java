@@ -15,6 +15,7 @@ import meridian.graph.BadInputException;
 import meridian.graph.InputFiles;
 import meridian.graph.TrafficCsv;
 import meridian.service.ServiceClient;
+import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -71,7 +72,11 @@ public final class TrafficCommand implements Callable<Integer> {
   }
 
   private void read(Consumer<String> warnings, Consumer<Row> rows) {
-    try (InputStream in = file.equals("-") ? System.in : InputFiles.open(Path.of(file))) {
+    // A feed's pipe stays open until the command has said why it stops.
+    try (InputStream in =
+        file.equals("-")
+            ? CloseShieldInputStream.wrap(System.in)
+            : InputFiles.open(Path.of(file))) {
       if (speeds) {
         TrafficCsv.readSpeeds(
             in, file, warnings, (row, line) -> rows.accept(new Row(row.toCsv(), line)));

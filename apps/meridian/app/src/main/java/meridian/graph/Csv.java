@@ -10,18 +10,19 @@ import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.commons.io.input.BOMInputStream;
 
@@ -35,14 +36,14 @@ final class Csv {
     void accept(List<String> values, long line);
   }
 
-  private static final int SNIFFED_CHARACTERS = 4096;
-  private static final List<Pattern> SEPARATORS =
-      List.of(Pattern.compile("([,;\t])\\h*\\d+\\h*(\\1|$)"), Pattern.compile("[,;\t]"));
+  private static final int SNIFFED_LINES = 100;
 
   private final List<List<String>> spellings;
   private final List<String> columns;
+  private final List<Integer> idColumns;
   private final boolean extrasAllowed;
   private final Consumer<String> ignored;
+  private char separator;
   private int[] places;
   private int width;
   private boolean headed;
@@ -53,21 +54,21 @@ final class Csv {
    * A reader for one table.
    *
    * @param spellings the names that each column may have, the usual one first
+   * @param idColumns those that hold a vertex id, by which a row is told from other text
    * @param ignored told of each other name in the header
    */
-  Csv(List<List<String>> spellings, boolean extrasAllowed, Consumer<String> ignored) {
+  Csv(
+      List<List<String>> spellings,
+      List<Integer> idColumns,
+      boolean extrasAllowed,
+      Consumer<String> ignored) {
+    this.idColumns = idColumns;
     this.spellings = spellings;
     this.columns = spellings.stream().map(List::getFirst).toList();
     this.extrasAllowed = extrasAllowed;
     this.ignored = ignored;
     places = IntStream.range(0, columns.size()).toArray();
     width = columns.size();
-  }
-
-  static void read(
-      InputStream bytes, String source, List<String> columns, boolean extrasAllowed, Rows rows) {
-    new Csv(columns.stream().map(List::of).toList(), extrasAllowed, _ -> {})
-        .read(bytes, source, rows);
   }
 
   /** Whether the row being handed over has further columns, with no header to say what they are. */
@@ -77,33 +78,12 @@ final class Csv {
 
   /** Hands over each row as soon as its line has come. */
   void read(InputStream bytes, String source, Rows rows) {
-    try (BufferedReader text = decoded(bytes)) {
-      char separator = separator(text);
-      CsvReader<CsvRecord> reader =
-          CsvReader.builder()
-              .fieldSeparator(separator)
-              .allowUnclosedQuote(false)
-              .trimWhitespacesAroundQuotes(true)
-              .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-              .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-              .ofCsvRecord(text);
-      for (CsvRecord record : reader) {
-        try {
-          refuseSwallowedRows(record, separator);
-          accept(record, rows);
-        } catch (BadInputException e) {
-          String hint =
-              rowsRead > 0
-                      || headed
-                      || record.getFields().stream().anyMatch(f -> f.strip().matches("\\d+"))
-                  ? ""
-                  : "; only the header " + String.join(",", columns) + " may come before the rows";
-          throw new BadInputException(source, record.getStartingLineNumber(), e.reason() + hint);
-        }
+    try (var lines = new CsvLines(decoded(bytes), this::isRowOrHeader)) {
+      try {
+        read(lines, rows);
+      } catch (BadInputException | CsvParseException e) {
+        throw new BadInputException(source, lines.recordStart(), reason(e));
       }
-    } catch (CsvParseException e) {
-      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-      throw new BadInputException(source + ": not a CSV table: " + cause.getMessage());
     } catch (UncheckedIOException e) {
       throw InputFiles.unreadable(source, new IOException(e.getCause()));
     } catch (IOException e) {
@@ -111,61 +91,126 @@ final class Csv {
     }
   }
 
-  private static BufferedReader decoded(InputStream bytes) throws IOException {
+  private void read(CsvLines lines, Rows rows) throws IOException {
+    separator = separator(lines);
+    CsvReader<CsvRecord> reader =
+        CsvReader.builder()
+            .fieldSeparator(separator)
+            .skipEmptyLines(false)
+            .allowUnclosedQuote(false)
+            .trimWhitespacesAroundQuotes(true)
+            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
+            .ofCsvRecord(lines);
+    for (CsvRecord record : reader) {
+      List<String> fields = stripped(record.getFields());
+      try {
+        accept(fields, lines.recordStart(), rows);
+      } catch (BadInputException e) {
+        throw hasBegun() || fields.stream().anyMatch(Csv::isId)
+            ? e
+            : new BadInputException(
+                "%s; only the header %s may come before the rows"
+                    .formatted(e.reason(), String.join(",", columns)));
+      }
+      lines.endRecord();
+    }
+  }
+
+  /** The parser wraps whatever is thrown while it reads. */
+  private static String reason(RuntimeException e) {
+    Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+    return cause instanceof BadInputException bad
+        ? bad.reason()
+        : "not a CSV table: " + cause.getMessage();
+  }
+
+  private static Reader decoded(InputStream bytes) throws IOException {
     var in =
         BOMInputStream.builder()
             .setInputStream(bytes)
             .setByteOrderMarks(UTF_8, UTF_16LE, UTF_16BE, UTF_32LE, UTF_32BE)
             .get();
     String charset = Objects.requireNonNullElse(in.getBOM(), UTF_8).getCharsetName();
-    return new BufferedReader(new InputStreamReader(in, Charset.forName(charset)));
+    return new InputStreamReader(in, Charset.forName(charset));
   }
 
   /**
-   * The one that sets off a number in the first line, since a name may hold the others; or else the
-   * first. It reads no further, as a feed may pause.
+   * The one with which the first line is a row or a header, since a name or a number may hold the
+   * others. It reads no further than the first record, as a feed may pause.
    */
-  private static char separator(BufferedReader text) throws IOException {
-    text.mark(SNIFFED_CHARACTERS);
-    var line = new StringBuilder();
-    boolean quoted = false;
-    for (int i = 0, next; i < SNIFFED_CHARACTERS && (next = text.read()) >= 0; i++) {
-      if (!line.isEmpty() && (next == '\n' || next == '\r')) {
+  private char separator(CsvLines lines) throws IOException {
+    long quotes = 0;
+    for (int i = 0; i < SNIFFED_LINES; i++) {
+      String line = lines.peek();
+      if (line == null) {
         break;
       }
-      quoted ^= next == '"';
-      if (!line.isEmpty() || !Character.isWhitespace(next)) {
-        line.append(quoted ? '"' : (char) next);
+      for (char candidate : CsvLines.SEPARATORS) {
+        List<String> cells = stripped(CsvLines.cells(line, candidate));
+        if (hasIds(cells) || isHeader(cells)) {
+          return candidate;
+        }
+      }
+      quotes += line.chars().filter(character -> character == '"').count();
+      if (!line.isBlank() && quotes % 2 == 0) {
+        return Collections.max(
+            CsvLines.SEPARATORS,
+            Comparator.comparingInt(each -> CsvLines.cells(line, each).size()));
       }
     }
-    text.reset();
-    return SEPARATORS.stream()
-        .flatMap(pattern -> pattern.matcher(line).results())
-        .map(found -> found.group().charAt(0))
-        .findFirst()
-        .orElse(',');
+    return ',';
   }
 
-  /** Two stray quotes, such as ditto marks, make valid CSV of the rows between them. */
-  private static void refuseSwallowedRows(CsvRecord record, char separator) {
-    for (int i = 0; i < record.getFieldCount(); i++) {
-      String field = record.getField(i);
-      if ((field.indexOf('\n') >= 0 || field.indexOf('\r') >= 0)
-          && Pattern.compile("%1$c *\\d+ *%1$c".formatted(separator)).matcher(field).find()) {
-        throw new BadInputException(
-            "a quote on this line takes in the rows after it; close it, or remove it");
-      }
+  private boolean isRowOrHeader(String line) {
+    List<String> cells = stripped(CsvLines.cells(line, separator));
+    if (!hasBegun()) {
+      // A header may yet put the ids in any columns.
+      return isHeader(cells) || cells.stream().filter(Csv::isId).count() >= idColumns.size();
+    }
+    // A note that lacks a quote falls into several cells, which push the ids to the right.
+    return IntStream.rangeClosed(0, Math.max(0, cells.size() - width))
+        .anyMatch(surplus -> hasIds(cells.subList(surplus, cells.size())));
+  }
+
+  private boolean hasBegun() {
+    return headed || rowsRead > 0;
+  }
+
+  private boolean hasIds(List<String> cells) {
+    return idColumns.stream().allMatch(i -> places[i] < cells.size() && isId(cells.get(places[i])));
+  }
+
+  private static boolean isId(String cell) {
+    try {
+      var _ = Numbers.vertexId(cell);
+      return true;
+    } catch (BadInputException _) {
+      return false;
     }
   }
 
-  private void accept(CsvRecord record, Rows rows) {
-    List<String> fields =
-        record.getFields().stream().map(field -> field.replace('\u00a0', ' ').strip()).toList();
+  private static List<String> stripped(List<String> fields) {
+    return fields.stream().map(Csv::stripped).toList();
+  }
+
+  /** Text from a web page may be padded with no-break spaces. Those inside it are its own. */
+  private static String stripped(String field) {
+    String plain = field.replace('\u00a0', ' ');
+    int start = plain.length() - plain.stripLeading().length();
+    return field.substring(start, start + plain.strip().length());
+  }
+
+  private void accept(List<String> fields, long line, Rows rows) {
     int used = fields.size();
     while (used > 0 && fields.get(used - 1).isEmpty()) {
       used--;
     }
-    if (used == 0 || (!headed && rowsRead == 0 && takeHeader(fields))) {
+    if (used == 0) {
+      return;
+    }
+    if (!hasBegun() && isHeader(fields)) {
+      takeHeader(names(fields));
       return;
     }
     extras = used > width;
@@ -183,20 +228,25 @@ final class Csv {
     for (int i = 0; i < places.length; i++) {
       values[i] = places[i] < used ? fields.get(places[i]) : "";
     }
-    rows.accept(List.of(values), record.getStartingLineNumber());
+    rows.accept(List.of(values), line);
     rowsRead++;
   }
 
-  private boolean takeHeader(List<String> fields) {
-    List<String> names =
-        fields.stream().map(name -> name.toLowerCase(Locale.ROOT).replace(' ', '_')).toList();
+  private static List<String> names(List<String> fields) {
+    return fields.stream()
+        .map(name -> name.toLowerCase(Locale.ROOT).replace(' ', '_').replace('\u00a0', '_'))
+        .toList();
+  }
+
+  private boolean isHeader(List<String> fields) {
+    List<String> names = names(fields);
+    return spellings.stream().filter(column -> place(column, names) >= 0).count() >= 2;
+  }
+
+  private void takeHeader(List<String> names) {
     int[] found = spellings.stream().mapToInt(column -> place(column, names)).toArray();
-    long known = Arrays.stream(found).filter(place -> place >= 0).count();
-    if (known < 2) {
-      return false;
-    }
     headed = true;
-    if (known < columns.size()) {
+    if (Arrays.stream(found).anyMatch(place -> place < 0)) {
       throw new BadInputException("the header must name the columns " + String.join(",", columns));
     }
     places = found;
@@ -205,7 +255,6 @@ final class Csv {
         .filter(i -> !names.get(i).isEmpty() && Arrays.stream(found).noneMatch(place -> place == i))
         .mapToObj(names::get)
         .forEach(ignored);
-    return true;
   }
 
   /** Where the most usual of a column's names is in a header, or -1. */

@@ -21,6 +21,7 @@ import java.util.function.LongPredicate;
 /** Origins as {@code origin,vertex,limit} rows; those with one name form a set. */
 public final class OriginsCsv {
   private static final List<String> COLUMNS = List.of("origin", "vertex", "limit");
+  private static final List<Integer> ID_COLUMNS = List.of(1);
   private static final int LONGEST_NAME = 200;
   private static final int MOST_WARNINGS = 20;
 
@@ -38,11 +39,10 @@ public final class OriginsCsv {
 
   public static List<Origin> read(InputStream in, String source, LongPredicate isVertex) {
     Map<String, Draft> drafts = new LinkedHashMap<>();
-    Csv.read(
+    var table = new Csv(COLUMNS.stream().map(List::of).toList(), ID_COLUMNS, false, _ -> {});
+    table.read(
         in,
         source,
-        COLUMNS,
-        false,
         (values, line) -> {
           String name = name(values.get(0));
           long vertex = Numbers.vertexId(values.get(1));

@@ -12,6 +12,7 @@ public final class TrafficCsv {
 
   private static final List<String> FROM = List.of("from", "from_node", "from_osm_id", "from_id");
   private static final List<String> TO = List.of("to", "to_node", "to_osm_id", "to_id");
+  private static final List<Integer> ID_COLUMNS = List.of(0, 1);
   private static final List<List<String>> WEIGHT_COLUMNS = List.of(FROM, TO, List.of("weight"));
 
   /** No name here may suggest another unit. */
@@ -58,7 +59,7 @@ public final class TrafficCsv {
    */
   public static void readWeights(
       InputStream in, String source, Consumer<String> warnings, ObjLongConsumer<TrafficRow> rows) {
-    new Csv(WEIGHT_COLUMNS, false, name -> warnings.accept(ignored(name)))
+    new Csv(WEIGHT_COLUMNS, ID_COLUMNS, false, name -> warnings.accept(ignored(name)))
         .read(
             in,
             source,
@@ -74,7 +75,7 @@ public final class TrafficCsv {
   /** Likewise for {@code from,to,km/h}. OSRM's optional later columns are ignored. */
   public static void readSpeeds(
       InputStream in, String source, Consumer<String> warnings, ObjLongConsumer<Speed> rows) {
-    var table = new Csv(SPEED_COLUMNS, true, name -> warnings.accept(ignored(name)));
+    var table = new Csv(SPEED_COLUMNS, ID_COLUMNS, true, name -> warnings.accept(ignored(name)));
     table.read(
         in,
         source,

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,10 @@ class CsvTest {
         "1.0,2.0,30.0\n2,1,closed",
         "1\t2\t30\r2\t1\tclosed",
         "from,to,weight,note\n1,2,30,\"Lane 1, shut\nuntil 3, or so\"\n2,1,closed,5\" gap",
+        "from,to,weight,note,lanes,id\n1,2,30,\"Shut:\nlanes 1, 2, 3\n52.5, 13.4\n2\",3,7\n2,1,closed",
+        "note,from,to,weight\r\n\"Lane 1\r\n\r\nshut\",1,2,30\r\n\"\"\"\",2,1,closed",
+        "\"Road,\nname\";from;to;weight\nA1;1;2;30\nA1;2;1;closed",
+        "from\u00a0node,to,weight\n\u00a01 \u00a0,2,30\n2,1,closed",
         "1,\t2,\t30\n2,\t1,\tclosed",
         "note,weight,to,from\nworks,30,2,1\n,closed,1,2"
       })
@@ -63,7 +68,14 @@ class CsvTest {
         "1;2;30.000 | line 1: the weight",
         "1 2 3 | line 1: expected the columns",
         "from,to,speed/1,2,3 | line 1: the header must name",
-        "from,to,weight,note/1,2,3,/1,2,20,\"Main Street/2,3,closed,down | starting at line 3",
+        "from,to,weight,note/1,2,3,/1,2,20,\"Main Street/2,3,closed,down | line 3: a quote",
+        "from,to,weight,note/1,2,3,//1,2,20,\"Main Street | line 4: ",
+        "from,to,weight,note/1,2,3,/1,2,20,\"Main\" Street/1,2,3, | line 3: ",
+        "from,to,weight,note/1,2,20,\"Main Street/1,2,20,\"Main Street\" | line 2: a quote",
+        "from,to,weight,note/1.0,2.0,20,\"/2.0,3.0,closed,\" | line 2: a quote",
+        "from,to,weight,note/1,2,20,\"/2,\t3,fast,\" | line 2: a quote",
+        "road,note,from,to,weight/\"a, b\",\",1.0,2.0,closed/c,\",2,3,4 | line 2: a quote",
+        "road,from,to,weight,\"note/a,1.0,2.0,closed,\"/b,2,3,4, | line 1: a quote",
         "from,to,weight,note/1,2,20,\"/2,3,closed,down/3,4,5,\" | line 2: a quote",
         "note,from,to,weight/\",1,2,20/\",2,3,closed | line 2: a quote"
       })
@@ -71,6 +83,84 @@ class CsvTest {
     assertThatThrownBy(() -> traffic(lines.replace('/', '\n').getBytes(UTF_8)))
         .isInstanceOf(BadInputException.class)
         .hasMessageContainingAll("t.csv", message);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "from,to,weight,note\n1.0,2.0,30,\n2.0,1.0,closed,a\n",
+        "a;b;from;to;weight\r\n;\"c; d\";1;2;30\r\n;;2;1;closed",
+        "from\ta\tto\tweight\tb\n1\t\t2\t30\t\n\"2\"\t\t1\tclosed\t",
+        "1,2,30,\n2,1,closed,"
+      })
+  void twoStrayQuotesAnywhereGiveTheCleanRowsOrALine(String clean) {
+    assertThat(traffic(clean.getBytes(UTF_8))).isEqualTo(CLEAN);
+    for (int first = 0; first <= clean.length(); first++) {
+      for (int second = first; second <= clean.length(); second++) {
+        String text = new StringBuilder(clean).insert(second, '"').insert(first, '"').toString();
+        try {
+          assertThat(traffic(text.getBytes(UTF_8))).as(text).isEqualTo(CLEAN);
+        } catch (BadInputException e) {
+          assertThat(e).as(text).hasMessageStartingWith("t.csv, line ");
+        }
+      }
+    }
+  }
+
+  /** A feed that has paused: to read on would be to wait. */
+  private static InputStream feed(String text) {
+    return new ByteArrayInputStream(text.getBytes(UTF_8)) {
+      @Override
+      public synchronized int read(byte[] into, int offset, int length) {
+        if (available() == 0) {
+          throw new IllegalStateException("waited for more");
+        }
+        return super.read(into, offset, length);
+      }
+    };
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "from,to,weight,note\n1,2,60,\"Main Street\n2,3,closed,accident\n",
+        "note,from,to,weight\n\"Main Street,1,2,60\naccident,2,3,closed\n",
+        "note;from;to;\"weight\naccident;2;3;closed\n",
+        "\"1;2;60\r2;3;closed\r"
+      })
+  void aFeedStopsAtTheFirstRowThatAQuoteTakesIn(String text) {
+    assertThatThrownBy(() -> TrafficCsv.readWeights(feed(text), "-", _ -> {}, (_, _) -> {}))
+        .hasMessageContaining(": a quote on this line");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r", "\r\n"})
+  void aFeedsRowIsHandedOverWhenItsLineEnds(String end) {
+    var lines = new ArrayList<Long>();
+    var in = feed("1,2,30" + end + end + "2,1,closed" + end);
+    assertThatThrownBy(() -> TrafficCsv.readWeights(in, "-", _ -> {}, (_, at) -> lines.add(at)))
+        .hasMessageContaining("waited for more");
+    assertThat(lines).containsExactly(1L, 3L);
+  }
+
+  @Test
+  void aLineWithoutEndIsRefused() {
+    assertThatThrownBy(() -> traffic(("1,2,3\n" + "x".repeat(17 << 20)).getBytes(UTF_8)))
+        .hasMessageContaining("t.csv, line 2: ");
+  }
+
+  @Test
+  void aDecimalCommaAfterQuotedIdsIsNoSeparator() {
+    assertThat(speeds("\"1\";\"2\";30,5")).containsExactly("1,2,30.5");
+    assertThat(speeds("\"1\"\t\"2\"\t30,5")).containsExactly("1,2,30.5");
+    assertThat(speeds("1.0;2.0;30,5")).containsExactly("1,2,30.5");
+  }
+
+  @Test
+  void aNameKeepsItsNoBreakSpaces() {
+    var origins = origins("\u00a0Gare\u00a01\u00a0,1,\nGare 1,2,".getBytes(UTF_8));
+    assertThat(origins).extracting(Origin::name).containsExactly("Gare\u00a01", "Gare 1");
+    assertThat(OriginsCsv.warnings(origins)).hasSize(1);
   }
 
   @Test
@@ -95,6 +185,10 @@ class CsvTest {
         "\"Depot; North\",1,600",
         "\"Depot, North\";\"1\";\"600\"",
         "Gates 1,2;1",
+        "\"Lines 3;4;5\",1,600",
+        "\"Gates 2,3,4\"\t1\t600",
+        "Gates 1,2,3;1;600",
+        "12\" pipe, North;1;600",
         "\u672c\u670a;1;600"
       })
   void aSeparatorInTheFirstNameIsPartOfIt(String row) {
@@ -161,6 +255,7 @@ class CsvTest {
       delimiter = '|',
       value = {
         "a,1,5/a,2,6 | line 2: origin a has another limit on line 1",
+        "origin,vertex,limit,note/a,1.0,,\"/b,2.0,,\" | line 2: a quote",
         "a,99, | line 1: unknown vertex 99",
         ",1, | line 1: an origin's name",
         "K\u00f6ln,1, | not UTF-8"

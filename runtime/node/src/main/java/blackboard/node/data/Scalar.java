@@ -57,23 +57,14 @@ record Scalar(String demand, Set<JsonToken> tokens, Function<String, @Nullable O
     add("", WHOLE, Integer::valueOf, int.class, Integer.class);
     add("", WHOLE, Long::valueOf, long.class, Long.class);
     add("", NUMBER, text -> ifInRange(Float.valueOf(text), text), float.class, Float.class);
-    add(
-        "",
-        NUMBER,
-        text -> ifInRange(Double.valueOf(text), text),
-        double.class,
-        Double.class);
+    add("", NUMBER, text -> ifInRange(Double.valueOf(text), text), double.class, Double.class);
     add(", such as 19.90", NUMBER_OR_TEXT, BigDecimal::new, BigDecimal.class);
     add("", TEXT, text -> text.length() == 1 ? text.charAt(0) : null, char.class, Character.class);
     add("", TEXT, text -> text, String.class);
     add(", such as \"2030-01-31T12:00:00Z\"", TEXT, Scalar::instant, Instant.class);
     add(", such as \"2030-01-31\"", TEXT, LocalDate::parse, LocalDate.class);
     add(", such as \"PT1H30M\"", TEXT, Duration::parse, Duration.class);
-    add(
-        ", such as \"123e4567-e89b-12d3-a456-426614174000\"",
-        TEXT,
-        Scalar::uuid,
-        UUID.class);
+    add(", such as \"123e4567-e89b-12d3-a456-426614174000\"", TEXT, Scalar::uuid, UUID.class);
   }
 
   private static void add(
