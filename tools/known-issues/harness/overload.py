@@ -1,0 +1,302 @@
+# flake8: noqa: E501,E741
+"""Real processes on loopback, from PORT on, and the calls that scripts make of them."""
+
+import concurrent.futures
+import http.client
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+
+BIN = os.path.abspath(sys.argv[1])
+PORT = int(os.environ.get("PORT", 23400))
+CONTROL = os.environ.get("CONTROL") == "1"
+WORK = tempfile.mkdtemp()
+os.chdir(WORK)
+PROCS = []
+NODES = {}
+T0 = time.time()
+
+
+def env(name, default):
+    return type(default)(os.environ.get(name, default))
+
+
+def say(*words):
+    print("%5.1f" % (time.time() - T0), *words, flush=True)
+
+
+def end(code, *words):
+    say(*words)
+    for p in PROCS:
+        if p.poll() is None:
+            p.kill()
+    for p in PROCS:
+        p.wait()
+    if os.environ.get("KEEP"):
+        say("kept", WORK)
+    else:
+        shutil.rmtree(WORK, ignore_errors=True)
+    os._exit(code)
+
+
+sys.excepthook = lambda *e: (traceback.print_exception(*e), end(2, "the harness failed"))
+for s in (signal.SIGTERM, signal.SIGINT):
+    signal.signal(s, lambda *_: end(2, "interrupted"))
+
+
+def spawn(args, log, heap, more=""):
+    p = subprocess.Popen(
+        args,
+        stdout=open(log, "a"),
+        stderr=subprocess.STDOUT,
+        stdin=subprocess.DEVNULL,
+        env={
+            **os.environ,
+            "BLACKBOARD_JAVA_OPTS": f"-Xmx{heap}m -XX:ActiveProcessorCount=2 {more}",
+        },
+    )
+    PROCS.append(p)
+    return p
+
+
+def call(n, method, path, body=None, headers={}, timeout=30, port=None):
+    """(status, JSON or text); status 0 if there was no reply."""
+    c = http.client.HTTPConnection("127.0.0.1", port or PORT + 2 * n + 1, timeout=timeout)
+    try:
+        c.request(
+            method,
+            path,
+            body
+            if isinstance(body, (str, bytes, type(None)))
+            else json.dumps(body, separators=(",", ":")),
+            headers,
+        )
+        r = c.getresponse()
+        text = r.read()
+        try:
+            return r.status, json.loads(text)
+        except ValueError:
+            return r.status, text.decode(errors="replace")
+    except (OSError, http.client.HTTPException) as e:
+        return 0, repr(e)
+    finally:
+        c.close()
+
+
+def start(n, heap):
+    join = (
+        ["--create"]
+        if n == 0 and not os.path.exists("n0")
+        else ["--join", ",".join(f"127.0.0.1:{PORT + 2 * i}" for i in range(3) if i != n)]
+    )
+    NODES[n] = spawn(
+        [
+            BIN + "/blackboard",
+            "node",
+            "--data",
+            f"n{n}",
+            "--listen",
+            f"127.0.0.1:{PORT + 2 * n}",
+            "--http",
+            f"127.0.0.1:{PORT + 2 * n + 1}",
+            "--cores",
+            "2",
+        ]
+        + join,
+        f"n{n}.log",
+        heap,
+        env("NODE_OPTS", ""),
+    )
+
+
+def until(seconds, test, pause=0.3):
+    limit = time.time() + seconds
+    while time.time() < limit:
+        if test():
+            return True
+        time.sleep(pause)
+    return False
+
+
+def healthy(count=3):
+    s, c = call(0, "GET", "/v1/cluster", timeout=8)
+    return s == 200 and c["healthy"] and len(c["nodes"]) == count
+
+
+def cluster(heap, count=3):
+    for n in range(count):
+        start(n, heap)
+        until(60, lambda: call(n, "GET", "/ready")[0] == 200) or end(
+            2, "node", n, "did not start", open(f"n{n}.log").read()
+        )
+    until(60, lambda: healthy(count)) or end(2, "the cluster did not form")
+
+
+def run(tool, *args, heap=512, timeout=120, stdin=None):
+    try:
+        r = subprocess.run(
+            [BIN + "/" + tool, *args],
+            capture_output=True,
+            text=True,
+            timeout=timeout,
+            input=stdin,
+            env={
+                **os.environ,
+                "BLACKBOARD_JAVA_OPTS": f"-Xmx{heap}m -XX:ActiveProcessorCount=2",
+                "BLACKBOARD_CLUSTER": ",".join(f"127.0.0.1:{PORT + 2 * i}" for i in NODES),
+            },
+        )
+        return r.returncode, (r.stdout + r.stderr).strip()
+    except subprocess.TimeoutExpired:
+        return 124, "timed out"
+
+
+def deploy(space, name, source, partitions=None):
+    os.makedirs(space, exist_ok=True)
+    open(f"{space}/{name}.java", "w").write(source)
+    code, out = run(
+        "blackboard",
+        "deploy",
+        "--space",
+        space,
+        *(["--partitions", str(partitions)] if partitions else []),
+        f"{space}/{name}.java",
+    )
+    code == 0 or end(2, "deploy failed:", out)
+    until(60, lambda: healthy(len(NODES))) or end(2, "not healthy after the deploy")
+
+
+def dead():
+    return [n for n, p in NODES.items() if p.poll() is not None]
+
+
+def last_words(n):
+    lines = open(f"n{n}.log", errors="replace").read().splitlines()
+    at = [i for i, l in enumerate(lines) if "stopping" in l or "OutOfMemory" in l]
+    return " | ".join(
+        l.strip()[:160]
+        for l in (lines[at[-1] - 1 : at[-1] + env("LINES_SHOWN", 3)] if at else lines[-3:])
+    )
+
+
+def report():
+    for n in dead():
+        say(f"node {n + 1} exited with {NODES[n].returncode}:", last_words(n))
+
+
+def memory(n):
+    s, text = call(n, "GET", "/metrics", timeout=5)
+    return (
+        {
+            l.split()[0]
+            .replace("blackboard_", "")
+            .replace("memory_bytes", ""): int(float(l.split()[1]))
+            >> 20
+            for l in text.splitlines()
+            if l.startswith(("blackboard_memory_bytes", "blackboard_heap_bytes"))
+        }
+        if s == 200
+        else s
+    )
+
+
+def short(x):
+    return str(x)[:260]
+
+
+def many(count, job):
+    with concurrent.futures.ThreadPoolExecutor(count) as pool:
+        return list(pool.map(job, range(count)))
+
+
+def tally(items):
+    out = {}
+    for i in items:
+        out[i] = out.get(i, 0) + 1
+    return out
+
+
+def restarts(heap, seconds=None, works=None):
+    """Starts the dead nodes again, as a supervisor would, and says how often they die again and whether the cluster recovers."""
+    limit = time.time() + (seconds or env("SUPERVISE", 45))
+    deaths = -len(dead())
+    good = 0
+    while time.time() < limit and good < 8:
+        for n in dead():
+            deaths += 1
+            start(n, heap)
+        time.sleep(1)
+        good = good + 1 if not dead() and healthy(len(NODES)) and (works is None or works()) else 0
+    say(
+        f"under a supervisor: {deaths + len(dead())} more deaths;",
+        "recovered" if good >= 8 else "NOT recovered",
+    )
+
+
+def graph(edges):
+    for args in (
+        ["generate", "--out", "d", "--edges", str(edges)],
+        ["load", "d/graph.gr", "--coords", "d/graph.co", "--origins", "d/origins.csv"],
+    ):
+        code, out = run("meridian", *args, heap=1200, timeout=200)
+        code == 0 or end(2, "meridian", args[0], "failed:", out[-500:])
+
+
+def serve(heap, *options):
+    p = spawn(
+        [
+            BIN + "/meridian",
+            "serve",
+            "--cluster",
+            ",".join(f"127.0.0.1:{PORT + 2 * i}" for i in NODES),
+            "--port",
+            str(PORT + 19),
+            "--warm-up",
+            "1",
+            *options,
+        ],
+        "service.log",
+        heap,
+    )
+    until(90, lambda: p.poll() is not None or ask("GET", "/ready")[0] == 200) or end(
+        2, "the service did not start"
+    )
+    return p
+
+
+def ask(method, path, body=None, timeout=30):
+    return call(0, method, path, body, timeout=timeout, port=PORT + 19)
+
+
+def verdict(heap, space, seconds=80, quiet=False):
+    """Ends the script. Right is: no node has ended, and the space has finished or says that it waits for room."""
+
+    def settled():
+        said = repr(call(0, "POST", f"/v1/spaces/{space}/await?wait_ms=1000", timeout=3))
+        return "'finished': True" in said or "room" in said
+
+    good = until(seconds, lambda: len(dead()) >= 2 or settled())
+    time.sleep(6)
+    report()
+    if good and not dead() and until(20, lambda: healthy(len(NODES))):
+        end(
+            0,
+            "no node ended",
+            short(call(0, "POST", f"/v1/spaces/{space}/await?wait_ms=1000")),
+            memory(0),
+        )
+    if not dead():
+        end(
+            1,
+            "BUG: the space does not answer:",
+            short(call(0, "POST", f"/v1/spaces/{space}/await?wait_ms=1000", timeout=10)),
+            [last_words(n) for n in NODES],
+        )
+    restarts(heap)
+    end(1, "BUG: the load ended nodes")
