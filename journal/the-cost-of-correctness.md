@@ -1,0 +1,22 @@
+# What correctness cost the main job
+
+0.3.0 (e32cf230) and the mended code ran alternately, three times each, on one 32-core machine that ran nothing else:
+
+```sh
+SEED=7 scripts/main-job.sh --rate 40000 --seconds 45 --warm-up 15 --checks 3 --untouched
+```
+
+All twelve runs passed, at 40,000 updates and 50,000 lookups a second, and no checked answer was wrong. Times are p99 in ms, in the order run.
+
+| Build | Freshness | Acknowledgements | Pair lookups | Cores |
+|---|---|---|---|---|
+| e32cf230 | 248, 159, 161 | 48, 36, 38 | 18.2, 5.9, 5.7 | 10.9, 10.3, 10.5 |
+| c6a79bf4: takes, snapshots, identity, old folders | 168, 158, 169 | 40, 39, 40 | 6.0, 5.8, 5.8 | 10.8, 10.4, 10.5 |
+| e32cf230, some hours later | 191, 165, 295 | 45, 37, 60 | 6.0, 5.9, 15.1 | 11.3, 10.5, 11.6 |
+| 29ed40a4: also the gate on growth, stoppable rules, Meridian's room | 200, 174, 192 | 46, 42, 48 | 6.1, 5.8, 6.4 | 11.8, 10.9, 11.3 |
+
+The host took processor time from both of 0.3.0's worst runs. In the two calmer pairs, 29ed40a4 had a freshness 9 ms worse and used 0.4 to 0.5 more cores.
+That is inside 0.3.0's own range, so three runs bound the cost and do not settle it.
+
+Not in these runs: the later fixes of handovers, HTTP takes, merges and CSV. A CSV row took about 330 ns in place of 220, in one rough measurement.
+Relay and the other tiny tasks were not timed.
