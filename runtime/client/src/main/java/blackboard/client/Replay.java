@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -141,18 +142,29 @@ final class Replay {
 
   /** A take may wait for longer than its key and its latest step are kept. */
   void keepAliveDuring(CompletableFuture<?> take) {
-    // The timer cannot be cancelled, and must not keep the tuples.
-    var ended = take.handle((_, _) -> true);
-    partitions.network.schedule(Timings.CALL_MILLIS, () -> keepAlive(ended));
+    // The timer cannot be cancelled, and this object leads to the caller and so to its tuples.
+    var waiting = new AtomicReference<@Nullable Replay>(this);
+    var _ = take.whenComplete((_, _) -> waiting.set(null));
+    keepAliveLater(partitions, waiting);
   }
 
-  private void keepAlive(CompletableFuture<?> take) {
-    if (take.isDone() || partitions.millis() >= endMillis) return;
+  private static void keepAliveLater(
+      Partitions partitions, AtomicReference<@Nullable Replay> waiting) {
+    partitions.network.schedule(
+        Timings.CALL_MILLIS,
+        () -> {
+          Replay replay = waiting.get();
+          if (replay == null || partitions.millis() >= replay.endMillis) return;
+          replay.keepAlive();
+          keepAliveLater(partitions, waiting);
+        });
+  }
+
+  private void keepAlive() {
     renewKey.run();
     if (lastProposed != null) {
       var _ = advance(NO_STEP, lastProposed, Timings.CALL_MILLIS);
     }
-    keepAliveDuring(take);
   }
 
   <R extends Reply> CompletableFuture<R> change(

@@ -11,6 +11,7 @@ import blackboard.core.limits.Limits;
 import blackboard.core.machine.Machine;
 import blackboard.sim.Depot.Job;
 import blackboard.wire.control.NodeStatus;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +36,26 @@ class RepeatsTest {
       assertThat(script.await(script.space.once("k").take(match))).contains(new Job(1, 1));
       assertThat(script.readAll(Job.class)).containsExactly(new Job(1, 2));
     }
+  }
+
+  @Test
+  void aKeyedTakeThatHasEndedHoldsNothingOfItsCaller() {
+    Script script = new Script(3, 1, new Depot(false));
+    script.await(script.space.write(new Job(1, 1)));
+    WeakReference<?> reply = takeAsAServerDoes(script);
+    script.runFor(SECONDS);
+
+    for (int i = 0; i < 10 && !reply.refersTo(null); i++) System.gc();
+    assertThat(reply.get()).isNull();
+    assertThat(script.readAll(Job.class)).isEmpty();
+  }
+
+  /** A server's check refers to its call, and so to the reply. */
+  private static WeakReference<?> takeAsAServerDoes(Script script) {
+    var reply = new ArrayList<Job>();
+    AsyncSpace space = script.space.checking(() -> assertThat(reply).isEmpty());
+    reply.add(script.await(space.once("k").take(JOBS)).orElseThrow());
+    return new WeakReference<>(reply);
   }
 
   @Test
