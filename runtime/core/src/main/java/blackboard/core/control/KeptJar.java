@@ -1,6 +1,7 @@
 package blackboard.core.control;
 
 import blackboard.core.control.ControlState.Jar;
+import blackboard.core.log.DamagedException;
 import blackboard.core.log.Shelf;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ final class KeptJar {
   final int sizeBytes;
   private volatile byte @Nullable [] bytes;
   private volatile @Nullable Shelf shelf;
+  private volatile boolean isDiscarded;
 
   KeptJar(Jar jar) {
     program = jar.program();
@@ -31,13 +33,25 @@ final class KeptJar {
   }
 
   void discard() {
+    isDiscarded = true;
     Optional.ofNullable(shelf).ifPresent(it -> it.remove(program));
   }
 
-  /** Any thread but the loop may read it. Empty once it is discarded, or if its file is damaged. */
+  /**
+   * Any thread but the loop may read it. Empty only once it is discarded. Damage to the file of a
+   * jar that is still kept stops the node, whose next start writes that file again.
+   */
   Optional<Jar> read() {
-    return Optional.ofNullable(bytes)
-        .or(() -> Optional.ofNullable(shelf).flatMap(it -> it.get(program)))
-        .map(it -> new Jar(program, it));
+    try {
+      return Optional.ofNullable(bytes)
+          .or(() -> Optional.ofNullable(shelf).map(it -> it.get(program)))
+          .map(it -> new Jar(program, it));
+    } catch (DamagedException damaged) {
+      // Checked after the read, since another thread may discard it meanwhile.
+      if (isDiscarded) {
+        return Optional.empty();
+      }
+      throw damaged;
+    }
   }
 }

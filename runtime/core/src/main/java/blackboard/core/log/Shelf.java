@@ -28,11 +28,12 @@ public final class Shelf {
     }
   }
 
-  /** Empty if the file has been removed or damaged. */
-  public Optional<byte[]> get(String name) {
-    return disk.list().contains(PREFIX + name)
-        ? Blobs.readFile(disk, PREFIX + name, name.hashCode())
-        : Optional.empty();
+  /** Throws {@link DamagedException} if the file is damaged or missing. */
+  public byte[] get(String name) {
+    String file = PREFIX + name;
+    Optional<byte[]> bytes =
+        disk.list().contains(file) ? Blobs.readFile(disk, file, name.hashCode()) : Optional.empty();
+    return bytes.orElseThrow(() -> new DamagedException(file, 0));
   }
 
   public void remove(String name) {

@@ -1,8 +1,11 @@
 package blackboard.core.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.core.Damage;
+import blackboard.core.log.DamagedException;
+import blackboard.core.log.Disk;
 import blackboard.core.log.MemoryDisk;
 import blackboard.core.log.Shelf;
 import blackboard.core.machine.Machine;
@@ -12,6 +15,7 @@ import blackboard.wire.control.ControlReply.Why;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
 import blackboard.wire.space.SpaceSpec;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -91,7 +95,32 @@ class ControlMachineTest {
     assertThat(((ControlReply.Jar) cluster.ask(oldest)).bytes()).isEqualTo(largeJar(5));
     // With the files gone, no copy is left.
     cluster.disk.list().forEach(cluster.disk::delete);
-    assertThat(why(cluster.ask(oldest))).isEqualTo(Why.NOT_FOUND);
+    assertThatThrownBy(() -> cluster.ask(oldest)).isInstanceOf(DamagedException.class);
+  }
+
+  @Test
+  void aDamagedJarIsNotTakenForADiscardedOne() {
+    cluster.create("s", 2);
+    cluster.ask(new ControlRequest.UpgradeSpace(cluster.token(), 1, 1, largeJar(1), new byte[0]));
+    String name = cluster.disk.list().getFirst();
+    try (Disk.File file = cluster.disk.open(name)) {
+      file.write(5000, ByteBuffer.wrap(new byte[] {1}));
+    }
+    assertThatThrownBy(() -> pieces(cluster.machine))
+        .isInstanceOf(DamagedException.class)
+        .hasMessageContaining(name);
+    var request = new ControlRequest.GetJar(Changes.nameOf(largeJar(1)));
+    assertThatThrownBy(() -> cluster.ask(request)).isInstanceOf(DamagedException.class);
+  }
+
+  @Test
+  void anImageLeavesOutAJarThatWasDiscardedSince() {
+    cluster.create("s", 2);
+    cluster.ask(new ControlRequest.UpgradeSpace(cluster.token(), 1, 1, largeJar(1), new byte[0]));
+    int whole = pieces(cluster.machine).size();
+    var image = cluster.machine.image();
+    cluster.ask(new ControlRequest.DropSpace(cluster.token(), 1));
+    assertThat(image.pieces()).toIterable().hasSize(whole - 1);
   }
 
   private static byte[] largeJar(int content) {
