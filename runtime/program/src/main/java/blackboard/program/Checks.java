@@ -55,7 +55,10 @@ public final class Checks {
 
   private static final int GUESSED_BYTES = 512;
   private static final int ARRAY_HEADER_BYTES = 16;
-  private static final int REFERENCE_BYTES = 4;
+
+  /** The JVM sets this property only if it compresses references, as it does under 32 GiB. */
+  private static final int REFERENCE_BYTES =
+      System.getProperty("java.vm.compressedOopsMode") == null ? 8 : 4;
 
   /** The lengths under which methods get every check, tried in turn until a class fits its file. */
   private static final List<Integer> ROOMY_METHOD_BYTES = List.of(Integer.MAX_VALUE, 8 << 10, 0);
@@ -208,8 +211,10 @@ public final class Checks {
     for (CodeElement element : body) {
       switch (element) {
         case LabelTarget target -> passed.add(target.label());
-        case NewPrimitiveArrayInstruction array -> checkLength(to, bytes(array.typeKind()));
-        case NewReferenceArrayInstruction _ -> checkLength(to, 8);
+        case NewPrimitiveArrayInstruction array ->
+            checkLength(to.loadConstant(bytes(array.typeKind())));
+        // A push of one width, so that a method which fits on one node fits on all.
+        case NewReferenceArrayInstruction _ -> checkLength(to.bipush(bytes(TypeKind.REFERENCE)));
         case NewMultiArrayInstruction array when roomy -> checkLengths(to, array, body.maxLocals());
         default -> {
           if (Flow.targets(element).stream().anyMatch(passed::contains)) {
@@ -249,9 +254,9 @@ public final class Checks {
     return owner.startsWith("java/") && !call.name().equalsString("<init>") && !onlyComputes;
   }
 
-  private static void checkLength(CodeBuilder to, int elementBytes) {
-    to.loadConstant(elementBytes)
-        .invokestatic(SELF, "length", MethodTypeDesc.of(CD_int, CD_int, CD_int));
+  /** The length and an element's bytes are on the stack. */
+  private static void checkLength(CodeBuilder to) {
+    to.invokestatic(SELF, "length", MethodTypeDesc.of(CD_int, CD_int, CD_int));
   }
 
   /** The lengths are on the stack, and go through spare locals. */
@@ -273,7 +278,14 @@ public final class Checks {
     }
   }
 
-  private static int bytes(TypeKind element) {
-    return element == TypeKind.BYTE || element == TypeKind.BOOLEAN ? 1 : 4 * element.slotSize();
+  static int bytes(TypeKind element) {
+    return switch (element) {
+      case BOOLEAN, BYTE -> 1;
+      case CHAR, SHORT -> 2;
+      case INT, FLOAT -> 4;
+      case LONG, DOUBLE -> 8;
+      case REFERENCE -> REFERENCE_BYTES;
+      case VOID -> throw new IllegalArgumentException("there is no array of void");
+    };
   }
 }
