@@ -7,15 +7,12 @@ written the code. Nobody has tried to mend them, except where it says so.
 
 | Script | Cause, and an idea |
 |---|---|
-| `damaged-shelf-loses-jar` | `Shelf.get` and `KeptJar.read` give "empty" for a damaged file as for a discarded one, and `ControlMachine` writes an image without it. |
-| `keyed-takes-kill-node` | The timer of `Replay.keepAliveDuring` holds the HTTP call, and so its tuples, for 30 s, uncharged. |
-| `keyed-leases-stop-full-queue` | `RoomCheck.isLittle` counts stored replies with the leases. Replies stay ten minutes, so a long drain reaches the ceiling even without the leak of keyed takes. |
+| `keyed-leases-stop-full-queue` | `RoomCheck.isLittle` counts stored replies with the leases. Replies stay ten minutes, so a long drain reaches the ceiling. |
 | `overflow-locks-out-inputs` | Overflowed tasks wait for blocked ones, those for a row, and its write for the overflowed tasks (`Fences`). In runs, `Engine.hasNoRoomForTasks` keeps the run open. Refuse the triggers, not the rows. |
 | `keyed-write-needs-lost-partition` | [A keyed call asks the partition that remembers its key](bugs/known-W2.md). That mends a wrong answer, but breaks the promise that healthy partitions go on. Both must hold. |
 | `takeany-pages-crawl` | `Misses` ends an attempt at the first partly lent key. After a few rounds it should ask for all of the task's partial keys. |
 | `retry-all-leaves-key-jammed` | `ParkedPage` skips an arrival that parks between two pages. The last page should take in those that are parked only for standing behind another. |
 | `streams-five-times-slower` | `Stoppable.checked` puts a `peek` behind every `range`, and `Checks.mayAllocate` a check before nearly every call into the JDK. |
-| `short-grid-counted-double` | `Checks.bytes` gives 4 for `short` and `char`. |
 | `up-refused-across-namespaces` | `LocalFolder` judges ports by command lines alone. |
 
 ## Also in 0.3.0
@@ -59,5 +56,5 @@ written the code. Nobody has tried to mend them, except where it says so.
 | `LeasesTest` | It covers a completion that waits through a hold, and no longer a plain drain. |
 | `OverloadTest` | [Slightly, with reason](tests-that-pass-every-time.md#two-tests-that-leaned-on-one-history). |
 
-Not yet read by anyone else: `LateReturns`, and the changes to `AcceptedLossTest`, `OldBytesTest`, `ProgramsTest` and `CsvTest`.
+Not yet read by anyone else: `LateReturns`, and the changes to `AcceptedLossTest`, `OldBytesTest`, `ProgramsTest`, `CsvTest` and `ControlMachineTest`.
 Nor has anyone but their authors tried the fixes from 9b8e76f7 on.
