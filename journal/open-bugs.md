@@ -13,7 +13,6 @@ written the code. Nobody has tried to mend them, except where it says so.
 | `takeany-pages-crawl` | `Misses` ends an attempt at the first partly lent key. After a few rounds it should ask for all of the task's partial keys. |
 | `retry-all-leaves-key-jammed` | `ParkedPage` skips an arrival that parks between two pages. The last page should take in those that are parked only for standing behind another. |
 | `streams-five-times-slower` | `Stoppable.checked` puts a `peek` behind every `range`, and `Checks.mayAllocate` a check before nearly every call into the JDK. |
-| `up-refused-across-namespaces` | `LocalFolder` judges ports by command lines alone. |
 
 ## Also in 0.3.0
 

@@ -84,9 +84,24 @@ public record LocalFolder(Path path) {
   public boolean anotherFolderHasItsPorts() {
     List<String> flags = addresses().stream().map(each -> ADDRESS_MARK + each + " ").toList();
     return ProcessHandle.allProcesses()
-        .flatMap(process -> process.info().commandLine().stream())
-        .filter(line -> line.contains(MARK) && !line.contains(marks()))
-        .anyMatch(line -> flags.stream().anyMatch(line::contains));
+        .filter(process ->
+            process
+                .info()
+                .commandLine()
+                .filter(line -> line.contains(MARK) && !line.contains(marks()))
+                .filter(line -> flags.stream().anyMatch(line::contains))
+                .isPresent())
+        .anyMatch(LocalFolder::sharesOurPorts);
+  }
+
+  /** Each of Linux's network namespaces has its own ports, and its own list of devices. */
+  private static boolean sharesOurPorts(ProcessHandle process) {
+    try {
+      return Files.isSameFile(
+          Path.of("/proc/self/net/dev"), Path.of("/proc/" + process.pid() + "/net/dev"));
+    } catch (IOException _) {
+      return process.isAlive();
+    }
   }
 
   /**

@@ -1,6 +1,7 @@
 package blackboard.node.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import blackboard.client.Blackboard;
 import blackboard.client.Client;
@@ -128,6 +129,35 @@ class SharedPortsTest {
       made.getLast().up();
 
       assertThat(early.client().map()).succeedsWithin(Duration.ofMinutes(1));
+    }
+  }
+
+  @Test
+  void aNodeInAnotherNetworkNamespaceDoesNotHaveItsPorts() throws Exception {
+    assumeTrue(Files.exists(Path.of("/usr/bin/unshare")));
+    assumeTrue(new ProcessBuilder("unshare", "-rn", "true").start().waitFor() == 0);
+    LocalCluster cluster = up("a", 1);
+    cluster.down();
+    String address = Files.readAllLines(cluster.path().resolve(LocalFolder.ADDRESSES)).getFirst();
+    List<String> flags = new LocalFolder(folder).flags(1, address);
+
+    assertThat(upBeside(cluster, List.of("env"), flags)).isNotZero();
+    assertThat(upBeside(cluster, List.of("unshare", "-rn"), flags)).isZero();
+  }
+
+  /** Runs {@code cluster up} beside a process that has a node's flags. */
+  private static int upBeside(LocalCluster cluster, List<String> launcher, List<String> flags)
+      throws Exception {
+    List<String> command = new ArrayList<>(launcher);
+    command.addAll(List.of("sh", "-c", "echo; read line"));
+    command.addAll(flags);
+    command.add("node");
+    Process other = new ProcessBuilder(command).start();
+    try {
+      assertThat(other.getInputStream().read()).isEqualTo('\n');
+      return exit(cluster.path(), "up");
+    } finally {
+      other.destroyForcibly().waitFor();
     }
   }
 
