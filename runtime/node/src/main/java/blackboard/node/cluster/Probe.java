@@ -32,7 +32,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -60,6 +59,9 @@ final class Probe implements AutoCloseable {
 
   /** A call must not spend its time waiting behind the handshakes of all the others. */
   private static final int MOST_CALLS_AT_ONCE = 100;
+
+  /** If no call ends for this long and there is no work, the open ones are with silent nodes. */
+  private static final long LULL_MILLIS = 30;
 
   private final List<NioNetwork> networks = new ArrayList<>();
   private final Optional<Credentials> credentials;
@@ -131,12 +133,13 @@ final class Probe implements AutoCloseable {
   private Map<String, NodeStatus> statuses(
       long meant, Collection<String> addresses, Set<String> up) {
     Map<String, CompletableFuture<Optional<NodeReply>>> calls = new LinkedHashMap<>();
-    var turns = new Semaphore(MOST_CALLS_AT_ONCE);
+    List<CompletableFuture<?>> open = new ArrayList<>();
     for (String each : addresses) {
-      turns.acquireUninterruptibly();
+      awaitTurn(open);
       var call = node(meant, each, new NodeRequest.GetStatus(), STATUS_MILLIS);
       if (up.contains(each)) call = orByDetour(each, call);
-      calls.put(each, call.whenComplete((_, _) -> turns.release()));
+      calls.put(each, call);
+      open.add(call);
     }
     Map<String, NodeStatus> statuses = new LinkedHashMap<>();
     calls.forEach((address, call) -> {
@@ -145,6 +148,28 @@ final class Probe implements AutoCloseable {
       }
     });
     return statuses;
+  }
+
+  /** Calls to silent nodes cost nothing while they wait, so they hold up no others. */
+  private void awaitTurn(List<CompletableFuture<?>> open) {
+    open.removeIf(CompletableFuture::isDone);
+    if (open.size() < MOST_CALLS_AT_ONCE) return;
+    CompletableFuture.anyOf(open.toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(Optional.empty(), LULL_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
+    if (open.removeIf(CompletableFuture::isDone)) return;
+    awaitHandshakes();
+    if (!open.removeIf(CompletableFuture::isDone)) open.clear();
+  }
+
+  private void awaitHandshakes() {
+    List<NioNetwork> all;
+    synchronized (this) {
+      all = List.copyOf(networks);
+    }
+    for (NioNetwork network : all) {
+      CompletableFuture.runAsync(() -> {}, network::execute).join();
+    }
   }
 
   /** A node that the control group hears may be cut off only from here. */
@@ -193,9 +218,7 @@ final class Probe implements AutoCloseable {
     return new ArrayList<>(addresses);
   }
 
-  /**
-   * Asks every node, in two seconds for each hundred that are silent. Empty if no map can be had.
-   */
+  /** Asks every node. Empty if no map can be had. */
   Optional<Health> health() {
     if (known.isEmpty()) {
       refresh(addresses());
