@@ -431,5 +431,5 @@ components:
     Next: { type: string, description: The URL of the next page; absent on the last. }
     Place:
       type: string
-      description: A vertex id, or longitude,latitude in degrees for the nearest vertex.
+      description: A vertex id, or longitude,latitude in degrees. That means the nearest point of a road on a map, and the nearest vertex in a DIMACS graph.
       examples: ["42", "7.42,43.73"]

@@ -403,7 +403,7 @@ components:
     revision: { name: revision, in: query, schema: { type: integer, minimum: 1 } }
   responses:
     Error:
-      description: 400, 401, 403, 404, 405, 413, 429 or 503.
+      description: 400, 404, 413, 429 or 503; 401 or 403 for access; 405, 408, 414, 415, 431 or 501 for a fault in the HTTP itself.
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
   schemas:
     Tuple: { type: object, description: The fields of one record. }
