@@ -168,7 +168,7 @@ final class Probe implements AutoCloseable {
       all = List.copyOf(networks);
     }
     for (NioNetwork network : all) {
-      CompletableFuture.runAsync(() -> {}, network::execute).join();
+      CompletableFuture.runAsync(() -> {}, network).join();
     }
   }
 
