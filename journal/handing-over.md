@@ -38,7 +38,8 @@ older one is away, as beside a lease. A merged bag's arrivals do not queue for k
 
 The 3 s of a handover are counted as three turns of a second, each from the end of the last, and afresh by a new leader. With one deadline, a leader that was
 itself stopped would end handovers whose answers lay in its socket. For a like reason those answers pass the queue of other calls,
-and the time [starts afresh after a cut](bugs/cut-outlasts-handover.md) that has held up clients.
+and the time [starts afresh after a cut](bugs/cut-outlasts-handover.md) that has held up clients. It runs only [once the take has committed](bugs/commit-outlasts-handover.md),
+and a taker that cannot tell yet [prolongs it](bugs/slow-reply-returns-late.md).
 
 ## The taker's side
 
@@ -60,7 +61,7 @@ A lease that reached nobody no longer counts as a delivery.
 
 ## What is left
 
-A partition cannot tell a taker that got its tuple and died from one that never got it, and so must guess in the end. It guesses "kept", after 3 s. So:
+A partition cannot tell a taker that got its tuple and died from one that never got it, and so must guess in the end. It guesses "kept", after 3 s of silence. So:
 
 - A taker that dies with the reply on its way loses the tuple, as before. That is no longer so for one that merely gives up, closes, or is stopped by a signal that it can catch.
 - A taker that is cut off or stopped for longer still returns the tuple, with its place, age and count. But reads may have missed it. A table's row that was written meanwhile stays, and one

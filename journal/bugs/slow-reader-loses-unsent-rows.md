@@ -7,5 +7,4 @@
   has not begun to print after a second, and takes again in portions. A Java take decides before its caller's callbacks run, where it did so after them.
 - **Cost.** One more entry for a reply that is cut short. While `blackboard take` feeds a slow reader, each portion can hold snapshots up for 3 s.
 - **Test.** `TakersThatLeaveTest.tuplesThatAreNotInAReplyDoNotWaitForItsReader` and `aCommandWithASlowReaderLeavesTheRestInTheSpaceUntilItsTurn`. The order of callbacks has no test.
-- **Left.** The tuples of a reply that breaks off after more than 3 s return late, like those of a taker that was cut off. Prolonging the handover was weighed, and not built: one slow
-  reader would stop every snapshot and run of the space for as long as it liked. Holding only the keys for longer would save the rows, but not the reads.
+- **Left** at the time: the tuples of a reply that broke off after more than 3 s [returned late](slow-reply-returns-late.md).

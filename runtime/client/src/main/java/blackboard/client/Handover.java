@@ -33,6 +33,7 @@ public final class Handover<T> {
   private final List<Integer> indexes = new ArrayList<>();
 
   private final int takenCount;
+  private final Prolonging prolonging = new Prolonging();
   private boolean decided;
 
   /** The indexes in the reply of those that went back before the decision. */
@@ -52,6 +53,10 @@ public final class Handover<T> {
     this.outcome = outcome;
     this.keyed = keyed;
     takenCount = outcome.tuples().size();
+    if (outcome.reply() instanceof Reply.Handed handed && takenCount > 0) {
+      prolonging.start(space.partitions, outcome.partition(), type, handed.handover());
+      var _ = ended.whenComplete((_, _) -> prolonging.goOnFor(0));
+    }
   }
 
   void fill(Decoding.Decoded<T> decoded) {
@@ -77,6 +82,21 @@ public final class Handover<T> {
     return !keyed;
   }
 
+  /** Whether keys, snapshots and runs wait for the decision. */
+  public boolean holdsOthersUp() {
+    return outcome.reply() instanceof Reply.Handed && takenCount > 0;
+  }
+
+  /** For a holder that is sure to decide: the partition waits for that, however long it takes. */
+  public synchronized void prolong() {
+    if (!decided) prolonging.goOnFor(Long.MAX_VALUE);
+  }
+
+  /** For a holder that will keep what it has offered, but may not say so soon. */
+  public synchronized void stopProlonging() {
+    var _ = goingBack.whenComplete((_, _) -> prolonging.goOnFor(0));
+  }
+
   /** Runs an action if the client is about to close, and so needs the decision within seconds. */
   public void onClosing(Runnable action) {
     var _ = hurried.thenRun(action);
@@ -98,6 +118,7 @@ public final class Handover<T> {
   public synchronized void keep(int count) {
     if (!decided) {
       decided = true;
+      prolonging.goOnFor(Timings.CALL_MILLIS);
       Futures.pipe(inTurn(allBut(count), true), ended);
     }
   }

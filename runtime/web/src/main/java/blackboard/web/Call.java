@@ -23,6 +23,7 @@ import jdk.net.ExtendedSocketOptions;
 public final class Call {
   private static final int MAX_KEY_LENGTH = 255;
   private static final int UNANSWERED_PROBES = 2;
+  private static final int LOOKS_PER_STALL = 10;
 
   /** No longer than a node goes on trying a change for its caller. */
   private static final Duration MAX_PAUSE = Duration.ofSeconds(8);
@@ -197,6 +198,30 @@ public final class Call {
           if (!caller.sent().isDone()) Sockets.closeNow(caller.channel());
         };
     var _ = caller.channel().eventLoop().schedule(hangUp, time.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  /** The same, but only once the client has accepted not a byte for so long. */
+  public void hangUpIfStalledFor(Duration time) {
+    Channel channel = caller.channel();
+    Runnable look =
+        new Runnable() {
+          private long unsentBytes = -1;
+          private int stalledLooks;
+
+          @Override
+          public void run() {
+            long before = unsentBytes;
+            unsentBytes = Sockets.writeNow(channel);
+            stalledLooks = unsentBytes == before ? stalledLooks + 1 : 0;
+            if (stalledLooks >= LOOKS_PER_STALL && !caller.sent().isDone()) {
+              Sockets.closeNow(channel);
+            }
+          }
+        };
+    long nanos = time.toNanos() / LOOKS_PER_STALL;
+    var looks =
+        channel.eventLoop().scheduleWithFixedDelay(look, nanos, nanos, TimeUnit.NANOSECONDS);
+    var _ = caller.sent().thenRun(() -> looks.cancel(false));
   }
 
   /**

@@ -1,6 +1,7 @@
 package blackboard.web;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.nio.AbstractNioChannel;
 
 /** What Netty's channels do not offer. */
@@ -16,6 +17,16 @@ final class Sockets {
       return true;
     }
     return false;
+  }
+
+  /**
+   * On the channel's thread: writes what the socket has room for, and returns how many bytes are
+   * left. By itself a socket asks for more only once megabytes may be free.
+   */
+  static long writeNow(Channel channel) {
+    if (channel.unsafe() instanceof AbstractNioChannel.NioUnsafe socket) socket.forceFlush();
+    ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
+    return unsent == null ? 0 : unsent.totalPendingWriteBytes() - unsent.currentProgress();
   }
 
   /** On the channel's thread. An ordinary close under TLS first waits for what is unsent. */

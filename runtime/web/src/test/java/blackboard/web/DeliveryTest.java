@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Timeout;
@@ -66,6 +68,39 @@ class DeliveryTest {
       match.complete(null);
 
       assertThat(wasSent.get()).isEqualTo(!hangsUp);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyAClientThatReadsNothingIsHungUpOn(boolean reads) throws Exception {
+    var wasSent = new CompletableFuture<Boolean>();
+    Routes routes =
+        new Routes()
+            .post(
+                "/take",
+                call -> {
+                  call.hangUpIfStalledFor(Duration.ofSeconds(3));
+                  return call.deliver(Response.json("x".repeat(16 << 20)), wasSent::complete);
+                });
+    var options = new WebServer.Options("127.0.0.1", 0, 1, 1000, Optional.empty());
+    try (var server = WebServer.start(options, routes);
+        var client = new Socket()) {
+      client.setReceiveBufferSize(64 << 10);
+      client.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port()));
+      client
+          .getOutputStream()
+          .write("POST /take HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".getBytes(US_ASCII));
+      if (reads) {
+        // Too little for the socket to ask for more by itself.
+        for (int i = 0; i < 40; i++) {
+          client.getInputStream().skipNBytes(20_000);
+          Thread.sleep(100);
+        }
+        client.getInputStream().skipNBytes((16 << 20) - 40 * 20_000);
+      }
+
+      assertThat(wasSent.get()).isEqualTo(reads);
     }
   }
 }

@@ -10,6 +10,7 @@ import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
+import blackboard.client.Handover;
 import blackboard.client.Leased;
 import blackboard.client.Match;
 import java.time.Duration;
@@ -206,6 +207,63 @@ class HandoversTest {
 
     assertThat(written).isCompleted();
     assertThat(script.readAll(Count.class)).containsExactly(new Count(1, 7));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHolderThatIsSlowToDecideStillReturnsItsTupleInTime(boolean inRuns) {
+    begin(inRuns);
+    var held = holdARow();
+    held.prolong();
+    script.await(script.space.write(new Event(1, 1)));
+    var counted = script.space.within(MINUTE).count(Match.of(Count.class));
+    script.runFor(40 * SECONDS);
+    held.keep(0);
+
+    assertThat(script.await(counted)).isOne();
+    script.finish();
+    assertThat(read(Count.class, 1)).contains(new Count(1, 101));
+  }
+
+  @Test
+  void aHolderThatNeverDecidesDoesNotStopTheSpaceForGood() {
+    var _ = holdARow();
+
+    assertThat(script.await(script.space.within(MINUTE).count(Match.of(Count.class)))).isZero();
+  }
+
+  @Test
+  void aHolderThatDiesWhileItProlongsHoldsNothingUpForLong() {
+    holdARow().prolong();
+    script.runFor(10 * SECONDS);
+    List<String> nodes = script.cluster.nodes().stream().map(SimNode::address).toList();
+    var _ = script.world.network().cut(List.of("taker"), nodes);
+    var written = script.space.write(new Count(1, 7));
+    script.runFor(4500 * MILLIS);
+
+    assertThat(written).isCompleted();
+  }
+
+  @Test
+  void aHandoverDoesNotRunOutWhileItsTakeIsBeingCommitted() {
+    script.await(taker.write(new Count(1, 100)));
+    script.runFor(2 * SECONDS);
+    script.cluster.nodes().forEach(SimNode::hangDisk);
+    var take = taker.take(at(Count.class, 1));
+    script.runFor(3500 * MILLIS);
+    assertThat(take.cancel(false)).isTrue();
+    var removed = script.space.remove(at(Count.class, 1), 0);
+    script.runFor(100 * MILLIS);
+    script.cluster.nodes().forEach(SimNode::mendDisk);
+    script.await(removed);
+    script.runFor(10 * SECONDS);
+
+    assertThat(script.readAll(Count.class)).isEmpty();
+  }
+
+  private Handover<Count> holdARow() {
+    script.await(script.space.write(new Count(1, 100)));
+    return script.await(taker.takeFor(at(Count.class, 1), 1, Optional.empty(), Duration.ZERO));
   }
 
   @Test

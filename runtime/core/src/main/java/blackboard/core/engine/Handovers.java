@@ -32,13 +32,29 @@ public final class Handovers {
   /** A stored handover, with the version and type of its take and the keys that it holds. */
   public record Stored(long version, int type, List<Spot> spots) {}
 
-  private record Open(Stored stored, long kind, Locks.@Nullable Claim claim) {}
+  private static final class Open {
+    final Stored stored;
+    final long kind;
+    final Locks.@Nullable Claim claim;
+
+    /** Its taker hears of it only once so many entries of this term have committed. */
+    long entryCount;
+
+    /** With the present one. */
+    int turnsLeft;
+
+    Open(Stored stored, long kind, Locks.@Nullable Claim claim) {
+      this.stored = stored;
+      this.kind = kind;
+      this.claim = claim;
+    }
+  }
 
   /**
    * Time is counted in turns, each from the end of the last. So a leader that was itself stopped
    * still hears what its takers have said meanwhile.
    */
-  private record Turn(long handover, long endMillis, int turnsLeft) {}
+  private record Turn(long handover, long endMillis) {}
 
   private static final int TURNS = 3;
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
@@ -60,6 +76,7 @@ public final class Handovers {
   private final Map<Long, Open> open = new LinkedHashMap<>();
   private final Map<Spot, Long> holders = new HashMap<>();
   private final ArrayDeque<Turn> turns = new ArrayDeque<>();
+  private final List<Open> unproposed = new ArrayList<>();
   private boolean wasHeldUp;
 
   /** To be made before anything else queues for keys. */
@@ -147,7 +164,7 @@ public final class Handovers {
   }
 
   public Optional<Stored> find(long handover) {
-    return Optional.ofNullable(open.get(handover)).map(Open::stored);
+    return Optional.ofNullable(open.get(handover)).map(it -> it.stored);
   }
 
   boolean anyOfType(IntPredicate type) {
@@ -162,6 +179,20 @@ public final class Handovers {
           Trees.RESERVATIONS, TAKERS, ~holder, context.newNumber(), PARCELS.encode(parcel));
     }
     return holder != null;
+  }
+
+  /** Gives one its full time again, if it is open. */
+  public void prolong(long handover) {
+    Open it = open.get(handover);
+    if (it != null) {
+      it.turnsLeft = TURNS + 1;
+    }
+  }
+
+  /** Says that all which have begun are in the first so many entries of this term. */
+  public void proposed(long entryCount) {
+    unproposed.forEach(it -> it.entryCount = entryCount);
+    unproposed.clear();
   }
 
   /** Ends one, if it is open. Whatever goes back must be back by now. */
@@ -190,8 +221,9 @@ public final class Handovers {
    * Ends those whose takers have said nothing in time, and returns when to look again.
    *
    * @param isHeldUp whether replies cannot leave. One may be a taker's, so all start afresh after.
+   * @param committedCount of this term's entries
    */
-  public long expire(boolean isHeldUp) {
+  public long expire(boolean isHeldUp, long committedCount) {
     boolean startsAfresh = wasHeldUp && !isHeldUp;
     wasHeldUp = isHeldUp;
     if (isHeldUp) {
@@ -199,17 +231,19 @@ public final class Handovers {
     }
     if (startsAfresh) {
       turns.clear();
-      open.keySet().forEach(handover -> startTurn(handover, TURNS));
+      open.forEach(this::startAfresh);
     }
     while (!turns.isEmpty()) {
       Turn turn = turns.element();
-      boolean isOpen = open.containsKey(turn.handover);
-      if (isOpen && turn.endMillis > context.clockMillis) {
+      Open it = open.get(turn.handover);
+      if (it != null && turn.endMillis > context.clockMillis) {
         return turn.endMillis;
       }
       turns.remove();
-      if (isOpen && turn.turnsLeft > 0) {
-        startTurn(turn.handover, turn.turnsLeft);
+      if (it != null && committedCount < it.entryCount) {
+        startAfresh(turn.handover, it);
+      } else if (it != null && --it.turnsLeft > 0) {
+        startTurn(turn.handover);
       } else {
         end(turn.handover);
       }
@@ -218,14 +252,19 @@ public final class Handovers {
   }
 
   private void index(long number, long kind, Stored stored) {
-    open.put(
-        number, new Open(stored, kind, stored.spots.isEmpty() ? null : locks.seize(stored.spots)));
+    var it = new Open(stored, kind, stored.spots.isEmpty() ? null : locks.seize(stored.spots));
+    open.put(number, it);
+    unproposed.add(it);
     stored.spots.forEach(spot -> holders.put(spot, number));
-    startTurn(number, TURNS);
+    startAfresh(number, it);
   }
 
-  private void startTurn(long handover, int turnsLeft) {
-    long endMillis = context.nowMillis() + Timings.HANDOVER_MILLIS / TURNS;
-    turns.add(new Turn(handover, endMillis, turnsLeft - 1));
+  private void startAfresh(long handover, Open it) {
+    it.turnsLeft = TURNS;
+    startTurn(handover);
+  }
+
+  private void startTurn(long handover) {
+    turns.add(new Turn(handover, context.nowMillis() + Timings.HANDOVER_MILLIS / TURNS));
   }
 }

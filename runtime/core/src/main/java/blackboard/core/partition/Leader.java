@@ -236,10 +236,13 @@ final class Leader {
     if (current != null) {
       // A call that waits may be a taker's, which asks again for a reply that was lost.
       boolean holdsUp = outgoing.holdsUpAnswers() || (cutting.standsStill() && calls.hasArrivals());
-      dueMillis = Math.min(dueMillis, current.handovers().expire(holdsUp));
+      dueMillis = Math.min(dueMillis, current.handovers().expire(holdsUp, log.committedCount()));
     }
     dueMillis = Math.min(dueMillis, Math.min(senders.poke(), receivers.acknowledge()));
     dueMillis = Math.min(dueMillis, write(phaseMustBeLogged, current != null && hasWork(current)));
+    if (current != null) {
+      current.handovers().proposed(log.proposedCount());
+    }
     boolean asks = isInRuns() && !opening.isKnown(phase);
     dueMillis = Math.min(dueMillis, tracker.report(ownReport(phase, loaded), asks, loaded));
     outgoing.flush(phase, pace.lingerMillis());

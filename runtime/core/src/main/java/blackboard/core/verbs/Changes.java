@@ -261,6 +261,8 @@ record Changes(
     }
     if (end.isWhole()) {
       turn.engine().handovers().end(end.handover());
+    } else {
+      turn.engine().handovers().prolong(end.handover());
     }
     return saved();
   }

@@ -14,7 +14,7 @@ final class Printout {
   /** How long printing may go on after a signal. */
   private static final int LAST_SECONDS = 1;
 
-  /** What a reader is too slow for must be back before the partition stops waiting for it. */
+  /** Others wait for the take, so what its reader is too slow for goes back after this long. */
   private static final long TURN_MILLIS = Timings.HANDOVER_MILLIS / 3;
 
   /** How far the lines of one take have got. */
@@ -65,7 +65,10 @@ final class Printout {
     taken.offer(lines.size());
     if (inTime) {
       CompletableFuture.delayedExecutor(TURN_MILLIS, MILLISECONDS)
-          .execute(() -> taken.offer(cursor.beginNoMore()));
+          .execute(() -> {
+            taken.offer(cursor.beginNoMore());
+            taken.stopProlonging();
+          });
     }
     int shown = 0;
     try {

@@ -27,6 +27,9 @@ record TakeReply(
   /** Of the 5 s that a stopping node waits, the rest is for the tuples to go back. */
   private static final Duration LAST_CHANCE = Duration.ofMillis(1500);
 
+  /** Others wait for the reply to be sent, so its client may read nothing for only so long. */
+  private static final Duration MAX_STALL = Duration.ofSeconds(10);
+
   CompletableFuture<Response> send() {
     List<Leased<Record>> all = taken.leased();
     CompletableFuture<Integer> fitting =
@@ -40,7 +43,15 @@ record TakeReply(
     taken.offer(part.size());
     taken.onClosing(() -> to.call().hangUpUnlessSentIn(LAST_CHANCE));
     return to.tuples(part.stream().map(Leased::tuple).toList(), moreFields.apply(part))
-        .thenCompose(reply -> to.call().deliver(reply, sent -> taken.keep(sent ? part.size() : 0)));
+        .thenCompose(reply -> deliver(reply, part.size()));
+  }
+
+  private CompletableFuture<Response> deliver(Response reply, int count) {
+    if (taken.holdsOthersUp()) {
+      taken.prolong();
+      to.call().hangUpIfStalledFor(MAX_STALL);
+    }
+    return to.call().deliver(reply, sent -> taken.keep(sent ? count : 0));
   }
 
   /** At least one, so that a tuple that cannot be written fails the call once it is the first. */

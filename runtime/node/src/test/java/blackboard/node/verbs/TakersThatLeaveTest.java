@@ -11,6 +11,7 @@ import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.node.Main;
 import blackboard.node.cluster.FreePorts;
+import blackboard.wire.space.Timings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
@@ -218,11 +219,22 @@ class TakersThatLeaveTest extends OnCluster {
 
   @Test
   void tuplesThatAreNotInAReplyDoNotWaitForItsReader() throws Exception {
-    Match<Flags> all = Match.of(Flags.class);
     space.write(hugeAndSmall());
     try (Socket _ = takeUnread(1)) {
-      assertThat(space.readAll(all)).containsExactly(new Flags(1, List.of()));
+      // Once the reply has been broken off, the huge one is first again.
+      assertThat(space.take(Match.of(Flags.class).at(1L), LONG)).contains(new Flags(1, List.of()));
     }
+  }
+
+  @Test
+  void noReadMissesTheTuplesOfAReplyThatBreaksOffLate() throws Exception {
+    space.write(hugeAndSmall());
+    CompletableFuture<Long> counted;
+    try (Socket _ = takeUnread(1)) {
+      counted = space.async().count(Match.of(Flags.class));
+      Thread.sleep(2 * Timings.HANDOVER_MILLIS);
+    }
+    assertThat(counted.get()).isEqualTo(2);
   }
 
   @Test

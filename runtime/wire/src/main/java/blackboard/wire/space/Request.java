@@ -84,7 +84,7 @@ public sealed interface Request {
    * Ends the handover of a {@link Reply.Handed}, and returns those of its tuples that reached
    * nobody. Unlike a write, it replaces no row and needs no room. Gets {@link Reply.Saved}.
    *
-   * @param isWhole false if the handover goes on for the other tuples
+   * @param isWhole false if the handover goes on for the other tuples, with its full time again
    */
   record EndHandover(RequestId id, long handover, int type, List<Away> returned, boolean isWhole)
       implements Change {}

@@ -44,8 +44,11 @@ public final class Timings {
   /** A take consumes nothing once its client has been silent for this long. */
   public static final long SILENT_TAKER_MILLIS = 500;
 
-  /** A taker that has not said in this time whether it keeps its tuples is taken to have them. */
+  /** A taker that has said nothing of its tuples for this long is taken to have them. */
   public static final long HANDOVER_MILLIS = 3000;
+
+  /** A taker that cannot tell yet whether it keeps its tuples says so this often. */
+  public static final long PROLONG_MILLIS = 500;
 
   /** A lease whose settling has to be sent again lasts at least this long. */
   public static final long LEASE_GRACE_MILLIS = 15_000;
@@ -92,6 +95,7 @@ public final class Timings {
     ascending("a take misses its own success", TAKE_STEP_MILLIS + CALL_MILLIS, RETRY_CHANGE_MILLIS);
     ascending("a held call is taken for lost", HOLD_MILLIS, ANSWER_MILLIS, CALL_MILLIS);
     ascending("a taker is silent between two signs", 2 * SIGN_OF_LIFE_MILLIS, SILENT_TAKER_MILLIS);
+    ascending("a handover ends while it is prolonged", 4 * PROLONG_MILLIS, HANDOVER_MILLIS);
     ascending("a take gives up behind a dead taker", HANDOVER_MILLIS, HOLD_MILLIS);
     ascending("a lease ends before its call is resent", ANSWER_MILLIS, LEASE_GRACE_MILLIS);
     ascending(
