@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 public final class Upgrade {
   private static final long NO_VERSION = -1;
 
-  /** A partition regroups its bags in one log entry. */
+  /** A partition serves nobody while it regroups its bags. */
   private static final long MAX_REGROUPED_BYTES = 32 << 20;
 
   private static final int MOST_ATTEMPTS = 5;

@@ -32,7 +32,7 @@ public record Parcel(int type, long high, long low, long row, byte[] bytes) {
     return new Tuple(type, bytes);
   }
 
-  Parcel atRow(long newRow) {
+  public Parcel atRow(long newRow) {
     return new Parcel(type, high, low, newRow, bytes);
   }
 }

@@ -3,12 +3,9 @@ package blackboard.core.engine;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -69,42 +66,38 @@ public record ParkedArrivals(Store store, Spot spot) {
   }
 
   /**
-   * Visits all tuples at the key, each after those that came before it to its row.
+   * A tuple's place among those at its key, after all that came before it to its row. Turns are
+   * given in the order of rows, each from the one before, and sort by {@link #millis} and then
+   * {@link #rank}. The last three fields are for the next turn.
+   */
+  public record Turn(
+      long millis, long rank, boolean anyParked, long undatedRow, long lastParkedMillis) {
+    private static final long PARKED = 1L << 62;
+    public static final Turn NONE = new Turn(0, 0, false, 0, Long.MIN_VALUE);
+  }
+
+  /** What comes before the first row's turn. */
+  public Turn firstTurn() {
+    Row first = store.firstAt(Trees.parked(spot.type()), spot.high(), spot.low(), Long.MIN_VALUE);
+    return first == null || first.row() >= END_ROW
+        ? Turn.NONE
+        : new Turn(0, 0, true, after(Trees.arrived(spot.type())), Long.MIN_VALUE);
+  }
+
+  /**
+   * The turn of the next row. Those before it may have been removed.
    *
    * @param nextNumber the partition's
    */
-  public void forEachInOrder(long nextNumber, Consumer<Row> visitor) {
-    int tuples = Trees.tuples(spot.type());
-    var waitingRows = new ArrayList<Long>();
-    scan(tuples, Long.MIN_VALUE, row -> isOne(row, nextNumber) || waitingRows.add(row.row()));
-    waitingRows.sort(Comparator.comparingLong(row -> dateOf(row).orElse(Long.MIN_VALUE)));
-    var waiting = new ArrayDeque<>(waitingRows);
-    long undated = after(Trees.arrived(spot.type()));
-    scan(
-        tuples,
-        Long.MIN_VALUE,
-        row -> {
-          if (isOne(row, nextNumber)) {
-            long other = row.row() < undated ? Long.MIN_VALUE : Long.MAX_VALUE;
-            visitUntil(dateOf(row.row()).orElse(other), waiting, visitor);
-            visitor.accept(row);
-          }
-          return row.row() < END_ROW;
-        });
-    visitUntil(Long.MAX_VALUE, waiting, visitor);
-  }
-
-  /** Whether the key has none. */
-  public boolean isEmpty() {
-    Row first = store.firstAt(Trees.parked(spot.type()), spot.high(), spot.low(), Long.MIN_VALUE);
-    return first == null || first.row() >= END_ROW;
-  }
-
-  private void visitUntil(long millis, ArrayDeque<Long> rows, Consumer<Row> visitor) {
-    while (!rows.isEmpty() && dateOf(rows.element()).orElse(Long.MIN_VALUE) <= millis) {
-      Row row = store.firstAt(Trees.tuples(spot.type()), spot.high(), spot.low(), rows.remove());
-      visitor.accept(Objects.requireNonNull(row));
+  public Turn turnAfter(Turn last, Row row, long nextNumber) {
+    long rank = last.rank % Turn.PARKED + 1;
+    if (!last.anyParked || !isOne(row, nextNumber)) {
+      long millis = last.anyParked ? dateOf(row.row()).orElse(Long.MIN_VALUE) : 0;
+      return new Turn(millis, rank, last.anyParked, last.undatedRow, last.lastParkedMillis);
     }
+    long undated = row.row() < last.undatedRow ? Long.MIN_VALUE : Long.MAX_VALUE;
+    long millis = Math.max(last.lastParkedMillis, dateOf(row.row()).orElse(undated));
+    return new Turn(millis, Turn.PARKED + rank, true, last.undatedRow, millis);
   }
 
   /** A program's rows may be as low, and the program that gave them may be gone. */

@@ -35,6 +35,18 @@ public final class Trees {
   /** Also in {@link #META}, at (this, 0, 0): what it has promised to deploys. */
   public static final long META_PLEDGES = 34;
 
+  /** Also in {@link #META}, at (this, 0, type): how far a bag has been regrouped, until it is. */
+  public static final long META_REGROUPING = 40;
+
+  /** Also in {@link #META}, at (this, their order): the tuples of the key being regrouped. */
+  public static final long META_LIFTED = 41;
+
+  /** Likewise, the failures of those that are parked. */
+  public static final long META_LIFTED_PARKED = 42;
+
+  /** Likewise, when they arrived. */
+  public static final long META_LIFTED_ARRIVED = 43;
+
   /** (partition, 0, sequence): chunks that were sent and are not yet acknowledged. */
   public static final int OUTBOX = 1;
 

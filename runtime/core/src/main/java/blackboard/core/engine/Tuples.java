@@ -193,6 +193,16 @@ public final class Tuples {
     return parcel.atRow(row);
   }
 
+  /** Cuts the error of a tuple to its start, if it is parked. */
+  public static void shortenFailure(Store store, Parcel tuple) {
+    int tree = Trees.parked(tuple.type());
+    byte[] failure = store.get(tree, tuple.high(), tuple.low(), tuple.row());
+    if (failure != null) {
+      byte[] shorter = FAILURES.encode(FAILURES.decode(failure).shortened());
+      store.put(tree, tuple.high(), tuple.low(), tuple.row(), shorter);
+    }
+  }
+
   static boolean isFailedMerge(byte[] failure) {
     return FAILURES.decode(failure).rule().startsWith(MERGE);
   }

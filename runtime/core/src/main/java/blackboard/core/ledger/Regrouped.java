@@ -14,6 +14,11 @@ public record Regrouped(int revision, long version) {
     return bytes == null ? NEVER : CODEC.decode(bytes);
   }
 
+  /** Whether a bag is half regrouped. Nothing but regrouping may then look at the tuples. */
+  public static boolean isUnderWay(Store store) {
+    return store.firstAt(Trees.META, Trees.META_REGROUPING, 0, 0) != null;
+  }
+
   public void save(Store store) {
     store.put(Trees.META, Trees.META_REGROUPED, 0, 0, CODEC.encode(this));
   }

@@ -31,9 +31,9 @@ import blackboard.core.store.Store;
 import blackboard.core.verbs.Calls;
 import blackboard.core.verbs.Inspection;
 import blackboard.core.verbs.Refusal;
-import blackboard.core.verbs.Regrouping;
 import blackboard.program.Schema;
 import blackboard.wire.Group;
+import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
@@ -75,6 +75,7 @@ final class Leader {
   private final Receivers receivers;
   private final Calls calls;
   private final Revisions revisions;
+  private final Regrouper regrouper;
   private final Tracker tracker;
   private final Opening opening;
   private final Cutting cutting;
@@ -115,6 +116,7 @@ final class Leader {
         new Calls(
             context, term, ledger, outgoing, surroundings, this::isBacklogged, this::inspection);
     revisions = new Revisions(context, ledger, surroundings);
+    regrouper = new Regrouper(context, ledger, surroundings, room);
     tracker = new Tracker(context, ledger, log, outgoing, revisions, term);
     opening = new Opening(context, receivers, tracker::opening);
     cutting = new Cutting(context, outgoing);
@@ -153,6 +155,9 @@ final class Leader {
   /** Takes a call, or throws its {@link Refusal}. */
   void call(Caller caller, Request request, int sizeBytes) {
     readClock();
+    if (regrouper.stall().isPresent()) {
+      throw new Refusal(Reply.Why.NOT_YET, regrouper.stall().get());
+    }
     if (sizeBytes > MOST_KEPT_CALL_BYTES
         && (request instanceof Request.StartWatch
             || request instanceof Request.Advance
@@ -183,6 +188,9 @@ final class Leader {
 
   /** Runs one batch, and returns the milliseconds until the next is due. */
   long step() {
+    if (regrouper.isUnderWay()) {
+      return log.hasRoom(surroundings.queueBytes(), false) ? regroup() : Long.MAX_VALUE;
+    }
     boolean awaited = isInRuns() && (tracker.hasNews() || opening.isReady(ledger.phase()));
     cutting.hear(tracker.passed());
     if (!entryIsOpen && !log.hasRoom(surroundings.queueBytes(), awaited)) {
@@ -201,8 +209,11 @@ final class Leader {
       loaded.ifPresent(this::followTiers);
     }
     Phase phase = ledger.phase();
-    loaded.flatMap(revisions::choose).ifPresent(this::follow);
+    takeUp(loaded, startNanos);
     long holdMillis = revisions.review();
+    if (regrouper.isUnderWay()) {
+      return endRegroupingBatch(startNanos);
+    }
     long dueMillis = Long.MAX_VALUE;
     Engine current = currentEngine();
     cutting.enter(phase, Optional.ofNullable(current).map(Engine::schema));
@@ -257,6 +268,23 @@ final class Leader {
     return dueMillis == Long.MAX_VALUE ? dueMillis : Math.max(1, dueMillis - context.nowMillis());
   }
 
+  private long regroup() {
+    long startNanos = readClock();
+    takeUp(surroundings.program(), startNanos);
+    return endRegroupingBatch(startNanos);
+  }
+
+  /** It reports nothing, so the space waits as for a leader whose log is full. */
+  private long endRegroupingBatch(long startNanos) {
+    boolean hasChanged = !context.store.isUntouchedSince(log.newest());
+    if (hasChanged) {
+      propose(false);
+    }
+    outgoing.flush(ledger.phase(), pace.lingerMillis());
+    busyNanos += surroundings.nanos() - startNanos;
+    return hasChanged ? 0 : FULL_MILLIS;
+  }
+
   /** Later tiers work on older runs than the first, and the coordinator is on every run's path. */
   boolean isUrgent() {
     return isInRuns() && (context.tier > 0 || context.partition == 0);
@@ -293,6 +321,9 @@ final class Leader {
 
   /** Which rule can make no progress for lack of room, and why. */
   Optional<String> stall() {
+    if (regrouper.isUnderWay()) {
+      return regrouper.stall();
+    }
     return engine != null && engine.isStalled() ? Optional.of(shortage(engine)) : Optional.empty();
   }
 
@@ -310,11 +341,15 @@ final class Leader {
     return (nanos - zeroNanos) / 1_000_000;
   }
 
+  private void takeUp(Optional<Loaded> loaded, long startNanos) {
+    loaded.flatMap(revisions::choose).ifPresent(regrouper::expect);
+    regrouper.work(startNanos).ifPresent(this::follow);
+  }
+
   private void follow(Code code) {
     Schema schema = code.schema();
     List<String> pausedRules = code.spec().pausedRules();
     engineRevision = code.spec().revision();
-    Regrouping.prepare(context, schema, engineRevision, ledger.phase().version());
     var next = new Engine(context, senders, room, schema, pausedRules, calls);
     engine = next;
     foresight = schema.inRuns() ? new Foresight(schema, pausedRules) : null;
@@ -541,13 +576,17 @@ final class Leader {
         || (housekeeping && context.clockMillis - loggedMillis >= HOUSEKEEPING_MILLIS)) {
       senders.trim();
       calls.sweep();
-      ledger.save();
-      log.propose(context.store, ledger.phase(), hasWork);
-      loggedMillis = context.clockMillis;
+      propose(hasWork);
       housekeeping = timersRun;
     }
     return Math.min(
         calls.sweepDueMillis(), housekeeping ? loggedMillis + HOUSEKEEPING_MILLIS : Long.MAX_VALUE);
+  }
+
+  private void propose(boolean hasWork) {
+    ledger.save();
+    log.propose(context.store, ledger.phase(), hasWork);
+    loggedMillis = context.clockMillis;
   }
 
   private long nextTimerMillis() {

@@ -7,6 +7,7 @@ import blackboard.core.engine.Tuples;
 import blackboard.core.engine.Weights;
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.ledger.Meta;
+import blackboard.core.ledger.Regrouped;
 import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Image;
@@ -320,7 +321,10 @@ public final class Partition implements Machine {
   private void shedVersions(Store live) {
     Account memory = surroundings.memory();
     long unchargedBytes = snapshots.recentBytesNotIn(live) - footprint.versionBytes();
-    if (unchargedBytes > memory.freeOldStateBytes()) {
+    boolean isShort = unchargedBytes > memory.freeOldStateBytes();
+    if (Regrouped.of(live).version() == position.version()) {
+      snapshots.besideRegrouped(live, isShort);
+    } else if (isShort) {
       snapshots.shed(versionsToKeepWhenFull(), live, memory.limitBytes() / 64);
     }
   }

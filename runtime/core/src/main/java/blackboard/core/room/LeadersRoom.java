@@ -68,8 +68,12 @@ public final class LeadersRoom implements Room {
 
   /** Its part of what is left of the quota, if all the space's replicas here grow alike. */
   public long shareOfFreeBytes() {
-    return (allowance().quotaBytes() - sizeBytes())
-        / Math.max(1, footprint.quota.replicaCount.get());
+    return shareOf(allowance().quotaBytes() - sizeBytes());
+  }
+
+  /** Its part of some bytes, if all the space's replicas here get alike. */
+  public long shareOf(long bytes) {
+    return bytes / Math.max(1, footprint.quota.replicaCount.get());
   }
 
   /** Its size, with all that has been charged since the last batch. */

@@ -7,6 +7,7 @@ import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
 import blackboard.core.ledger.Meta;
+import blackboard.core.ledger.Regrouped;
 import blackboard.core.room.Surroundings;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
@@ -78,7 +79,7 @@ public final class Exports {
       Surroundings.Loaded program,
       Request.ExportHeld request) {
     int revision = Meta.of(committed, 0).phase().revision();
-    if (revision < request.revision()) {
+    if (revision < request.revision() || Regrouped.isUnderWay(committed)) {
       throw new Refusal(Reply.Why.NOT_YET, "the partition is still draining for the deploy");
     }
     if (revision > request.revision()) {

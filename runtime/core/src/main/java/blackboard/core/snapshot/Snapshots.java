@@ -2,6 +2,7 @@ package blackboard.core.snapshot;
 
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.ledger.Past;
+import blackboard.core.ledger.Regrouped;
 import blackboard.core.machine.Caller;
 import blackboard.core.progress.Phase;
 import blackboard.core.room.Turnover;
@@ -167,6 +168,22 @@ public final class Snapshots {
   }
 
   /**
+   * For a state that has been regrouped, and so may share no row with any version. Those are
+   * charged, and go if they must: readers then wait for the next, as at a replica that has just
+   * come by its state.
+   */
+  public synchronized void besideRegrouped(Store live, boolean isShortOfRoom) {
+    if (isShortOfRoom) {
+      left = null;
+      recent.clear();
+    }
+    if (recent.isEmpty()) {
+      pins.standAloneBeside(live);
+      pins.trim(nanos.getAsLong());
+    }
+  }
+
+  /**
    * Lets go of all but the usual few and the pinned, however lately this replica saw them close.
    */
   public synchronized void keepOnlyNewest() {
@@ -181,7 +198,10 @@ public final class Snapshots {
 
   /** Roughly the heap that the recent versions hold beyond a later state. */
   public synchronized long recentBytesNotIn(Store later) {
-    return recent.isEmpty() ? 0 : recent.firstEntry().getValue().snapshot.bytesNotIn(later);
+    if (recent.isEmpty()) {
+      return left == null ? 0 : later.bytesReplacedSince(left);
+    }
+    return recent.firstEntry().getValue().snapshot.bytesNotIn(later);
   }
 
   public synchronized boolean holdsMoreThan(int versions) {
@@ -189,6 +209,10 @@ public final class Snapshots {
   }
 
   private void add(long version, Store state, @Nullable Store late) {
+    // Only a new life leaves a version at such a moment.
+    if (Regrouped.isUnderWay(state)) {
+      return;
+    }
     long replacedBytes =
         recent.isEmpty() ? 0 : recent.lastEntry().getValue().snapshot.bytesNotIn(state);
     var snapshot = new Snapshot(version, state, late);

@@ -29,7 +29,6 @@ final class Alone implements Surroundings, Leadership {
           new Layout(false, List.of(), List.of()).encode(),
           List.of());
 
-  final Schema schema;
   final Quota quota;
   final List<byte[]> entries = new ArrayList<>();
   final List<byte[]> answers = new ArrayList<>();
@@ -37,6 +36,7 @@ final class Alone implements Surroundings, Leadership {
   /** How far the clock moves each time that it is read. */
   long tickNanos;
 
+  Schema schema;
   SpaceSpec spec = SPEC;
   long queueBytes = 32 << 20;
 

@@ -9,12 +9,15 @@ import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
 import blackboard.core.ledger.Past;
+import blackboard.core.ledger.Regrouped;
 import blackboard.core.progress.Phase;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Regrouping;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.space.PartitionTable;
+import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class RegroupingTest {
@@ -45,12 +48,42 @@ class RegroupingTest {
         context.store, schema, Parcel.of(type, hit, type.codec().encode(hit)), context::newNumber);
   }
 
+  private void regroup(Schema schema, int revision, long version) {
+    Regrouping.prepare(context, schema, revision, version);
+    Regrouping.advance(context, schema, false, () -> true);
+  }
+
+  @Test
+  void aLeaderWhoseProgramLacksTheMergeTurnsBackFromAnyStepAndKeepsEveryTuple() {
+    Schema without = Schema.of(new Hits(false, false), merged.layout());
+    int tree = Trees.tuples(plain.type(Hit.class).id());
+    regroup(plain, 1, 0);
+    for (int i = 0; i < 9; i++) add(plain, new Hit(i % 3, i));
+    for (int steps = 1; steps < 25; steps++) {
+      Regrouping.prepare(context, merged, 2 * steps, 0);
+      var left = new AtomicInteger(steps);
+      Regrouping.advance(context, merged, false, () -> left.decrementAndGet() > 0);
+      assertThat(Regrouped.isUnderWay(context.store)).isTrue();
+      long firstNumber = context.nextNumber;
+      regroup(without, 2 * steps + 1, 0);
+
+      var hits = new ArrayList<Object>();
+      context.store.scan(
+          tree,
+          row ->
+              row.row() >= firstNumber
+                  && hits.add(plain.type(Hit.class).codec().decode(row.bytes())));
+      assertThat(hits).hasSize(9).doesNotHaveDuplicates();
+      assertThat(context.store.rowCount(tree)).isEqualTo(9);
+    }
+  }
+
   /** As after a restore, the store has only ever been led under a program that leaves it out. */
   @Test
   void aBagThatComesBackWithoutItsMergeHasNoRowThatAnArrivalCouldOverwrite() {
     add(merged, new Hit(1, 1));
-    Regrouping.prepare(context, Schema.of(new Hits(false, false), merged.layout()), 1, 0);
-    Regrouping.prepare(context, plain, 3, 0);
+    regroup(Schema.of(new Hits(false, false), merged.layout()), 1, 0);
+    regroup(plain, 3, 0);
     add(plain, new Hit(1, 7));
     add(plain, new Hit(1, 8));
 
@@ -59,18 +92,18 @@ class RegroupingTest {
 
   @Test
   void noEarlierRevisionMaySeeARegroupedStore() {
-    Regrouping.prepare(context, merged, 2, 0);
+    regroup(merged, 2, 0);
     assertThat(Regrouping.leastRevision(context.store)).isZero();
-    Regrouping.prepare(context, plain, 3, 0);
-    Regrouping.prepare(context, plain, 4, 0);
+    regroup(plain, 3, 0);
+    regroup(plain, 4, 0);
     assertThat(Regrouping.leastRevision(context.store)).isEqualTo(3);
   }
 
   @Test
   void aStateThatWasRegroupedBetweenRunsDoesNotStandForTheRunBefore() {
-    Regrouping.prepare(context, merged, 2, 5);
+    regroup(merged, 2, 5);
     assertThat(Past.isAsRunLeftIt(context.store, before(5))).isTrue();
-    Regrouping.prepare(context, plain, 3, 5);
+    regroup(plain, 3, 5);
     assertThat(Past.isAsRunLeftIt(context.store, before(5))).isFalse();
     assertThat(Past.isAsRunLeftIt(context.store, before(6))).isTrue();
   }
