@@ -45,7 +45,7 @@ the reserve. And a rebuild that looked at the account only between batches made 
 
 - Leases and keyed calls can be refused as `full`, and writes in runs as `busy`, where a node might have survived them.
 - Errors of tasks that are parked past the quota lose their text.
-- A task in an overflow does not fire though its inputs are there, until older ones of its rule have.
+- A task in an overflow does not fire though its inputs are there, until older ones of its rule have. For tasks that wait for inputs that was [a deadlock](bugs/overflow-locks-out-inputs.md), so they now doze.
 - A restore may fill a node to 73%, which leaves other spaces no writes.
 - A deploy that makes tuples heavier asks every leader and node once more.
 - A task's fields for waiting moved to an object of their own, so it is 104 bytes and a waiting one 160. Speed was not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** A key now takes half as much, and is charged. Without room, the rule's further tasks wait untried, and the space says so; see [the design](../one-gate-on-growth.md). With six partitions the first version still left 344 of 384 MB live, since owners store a row for each key that is waited on. Such a key is now charged for that in advance. And with the free room clamped at 0, the 50 bytes that a task gave back as its round ended let in the next, without end.
 
-**Cost.** On nodes of 384 MB about 2,500 such tasks wait for their inputs at a time. The others fire only as those do.
+**Cost.** On nodes of 384 MB about 2,500 such tasks wait for their inputs at a time. The others [doze](overflow-locks-out-inputs.md).
 
 **Test.** `AccountAgainstHeapTest.triggersThatAreWrittenWhileTheirRuleWorks`, and `FullPartitionTest.tasksThatWaitOnTooManyKeysAllFireAsTheirInputsCome`.

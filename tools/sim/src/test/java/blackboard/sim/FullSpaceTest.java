@@ -148,9 +148,8 @@ class FullSpaceTest {
     Script script = new Script(3, 6, rides, 4 * HEAP_BYTES);
     script.await(script.space.write(jobs(0)));
     script.await(script.space.write(jobs(1000)));
-    script.runFor(20 * SECONDS);
+    script.finish();
     for (SimNode node : script.cluster.nodes()) {
-      assertThat(node.status().orElseThrow().problems()).anyMatch(it -> it.contains("rule match"));
       assertThat(node.memory().heldBytes(Use.TUPLES)).isLessThan(node.memory().limitBytes() / 4);
     }
   }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ final class Blocked {
 
   private final Map<Spot, Set<Task>> bySpot = new HashMap<>();
   private final Map<Trigger, List<Task>> byTrigger = new HashMap<>();
+  private final SequencedSet<Task> withSeveralKeys = new LinkedHashSet<>();
   private final long[] countByRule;
   private final TaskMemory memory;
   private final Consumer<Need> abandoned;
@@ -59,6 +61,11 @@ final class Blocked {
     return of(task.type(), task.high, task.low, task.row).contains(task);
   }
 
+  /** Of those, the one that has been blocked longest. */
+  Task firstWithSeveralKeys() {
+    return withSeveralKeys.getFirst();
+  }
+
   /** Blocks a task on its {@link Task#keys}, in place of any repeat of it that was blocked. */
   void add(Task task) {
     for (Need need : task.keys) {
@@ -71,6 +78,10 @@ final class Blocked {
     }
     byTrigger.computeIfAbsent(Trigger.of(task), _ -> new ArrayList<>(1)).add(task);
     countByRule[task.rule.index()]++;
+    task.waiting().hasYielded = false;
+    if (task.keys.size() > 1) {
+      withSeveralKeys.add(task);
+    }
     memory.blocked(task);
   }
 
@@ -116,6 +127,9 @@ final class Blocked {
     byTrigger.computeIfPresent(
         Trigger.of(task), (_, tasks) -> tasks.remove(task) && tasks.isEmpty() ? null : tasks);
     countByRule[task.rule.index()]--;
+    if (task.keys.size() > 1) {
+      withSeveralKeys.remove(task);
+    }
     memory.release(task);
     for (Need need : task.keys) {
       Set<Task> tasks = bySpot.get(need.spot());

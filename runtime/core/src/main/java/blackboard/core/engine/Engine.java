@@ -40,6 +40,7 @@ public final class Engine {
   private final Fences fences;
   private final Crowds crowds;
   private final Blocked blocked;
+  private final Dozers dozers;
   private final Handovers handovers;
   private final Reservations reservations;
   private final Rounds rounds;
@@ -85,13 +86,14 @@ public final class Engine {
     fences = new Fences(context, plan, agenda, overflow);
     crowds = new Crowds(context, agenda, schema.rules().size(), memory, this::noLongerWaitedOn);
     blocked = crowds.blocked;
+    dozers = new Dozers(context, agenda, blocked, memory, post);
     handovers = new Handovers(context, locks, schema.inRuns(), this::addAgain);
     reservations = new Reservations(context, schema, locks, post);
     rounds = new Rounds(context, locks, lanes, post, this::decideSoon);
     tally = new Tally(context.store, schema, new Emissions(schema));
     matcher =
         new Matcher(
-            context, plan, agenda, blocked, crowds, locks, reservations, handovers, audience, room);
+            context, plan, agenda, crowds, dozers, locks, reservations, handovers, audience, room);
     intake = new Intake(plan, matcher);
     throttle = new Throttle(context, plan, post, room, agenda, intake);
     runner =
@@ -218,12 +220,14 @@ public final class Engine {
     if (plan.schema.inRuns()
         || (agenda.readyCount() + overflow.count() == 0
             && lanes.isEmpty()
+            && !dozers.anyDue()
             && !matcher.isRebuilding())) {
       return List.of();
     }
     List<Spot> visible = written.filter(fences::isVisible).toList();
     if (!visible.isEmpty()) {
       matcher.storeFresh();
+      visible.forEach(dozers::wakeAheadOf);
     }
     return visible.stream().filter(fences::hasStoredTrigger).toList();
   }
@@ -247,6 +251,7 @@ public final class Engine {
       }
       case Letter.Changes some -> lentChanges().read(some.changes());
       case Letter.Wake(Spot spot) -> matcher.wake(spot);
+      case Letter.WakeFor(Spot spot) -> reservations.wakeFor(from, spot);
       case Letter.NoWake(Spot spot) -> reservations.noWake(from, spot);
       case Letter.Spans spans -> reservations.widen(from, spans);
       case Letter.Pages pages -> reservations.widen(from, pages);
@@ -291,6 +296,11 @@ public final class Engine {
       return true;
     }
     wakeCrowds();
+    // Between runs no letter may leave.
+    if (agenda.openStage() >= 0 && dozers.makeRoom()) {
+      return true;
+    }
+    dozers.wakeInTurn(agenda.readyCount() == 0 && intake.isEmpty());
     overflow.release();
     Task task = agenda.poll();
     if (task != null) {
@@ -303,7 +313,7 @@ public final class Engine {
       if (searches) {
         matcher.paused.searchSome();
       }
-      return searches;
+      return searches || dozers.anyDue();
     }
     task = intake.addNext();
     if (task != null) {
@@ -344,6 +354,10 @@ public final class Engine {
   }
 
   private void run(Task task) {
+    if (dozers.wakeAheadOf(task)) {
+      agenda.add(task);
+      return;
+    }
     if (overflow.keeps(task) || (!lanes.isEmpty() && !hasTurn(task))) {
       return;
     }
@@ -406,6 +420,7 @@ public final class Engine {
         || (mayRunTasks()
             && (matcher.isRebuilding()
                 || overflow.hasWork()
+                || dozers.anyDue()
                 || agenda.readyCount() > 0
                 || crowds.anyStirred()
                 || matcher.paused.isSearching()
@@ -474,6 +489,7 @@ public final class Engine {
     for (Task task : round.tasks) {
       mayRun = mayRun && (task == round.tasks.getFirst() || hasRoom.getAsBoolean());
       if (mayRun) {
+        var _ = dozers.wakeAheadOf(task);
         runThoseAhead(task, round, hasRoom);
       }
       if (!lanes.admits(task)) {
@@ -533,7 +549,7 @@ public final class Engine {
     Task older;
     while ((older = lanes.ahead(task)) != null
         && older.waiting().place == Lanes.Place.AGENDA
-        && (older.hadTurn || overflow.count() == 0)
+        && (older.hadTurn || (overflow.count() == 0 && !memory.isFullForKeys()))
         && agenda.isEnabled(older)
         && hasRoom.getAsBoolean()) {
       runner.nameKeys(older);
@@ -557,6 +573,8 @@ public final class Engine {
   private void noLongerWaitedOn(Need need) {
     if (need.partition() != context.partition) {
       post.send(need.partition(), new Letter.NoWake(need.spot()));
+    } else {
+      dozers.forget(need.spot());
     }
   }
 

@@ -71,6 +71,9 @@ public sealed interface Letter {
   /** As {@link Spans}, for rows of which the tasks may want only the first. */
   record Pages(long round, List<Page> pages) implements Letter {}
 
+  /** Asks for a {@link Wake} outside a round. */
+  record WakeFor(Spot spot) implements Letter {}
+
   /** The first row of a span, and as many of about so many bytes as the grant has room for. */
   record Page(Span span, int bytes) {
     private static final int WHOLE_KEY = -1;

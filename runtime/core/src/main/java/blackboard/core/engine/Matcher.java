@@ -33,6 +33,7 @@ final class Matcher {
   private final Agenda agenda;
   private final Blocked blocked;
   private final Crowds crowds;
+  private final Dozers dozers;
   private final Locks locks;
   private final Reservations reservations;
   private final Handovers handovers;
@@ -61,8 +62,8 @@ final class Matcher {
       Context context,
       Plan plan,
       Agenda agenda,
-      Blocked blocked,
       Crowds crowds,
+      Dozers dozers,
       Locks locks,
       Reservations reservations,
       Handovers handovers,
@@ -73,7 +74,8 @@ final class Matcher {
     this.store = context.store;
     this.plan = plan;
     this.agenda = agenda;
-    this.blocked = blocked;
+    this.blocked = crowds.blocked;
+    this.dozers = dozers;
     this.crowds = crowds;
     this.locks = locks;
     this.reservations = reservations;
@@ -327,6 +329,7 @@ final class Matcher {
 
   void wake(Spot spot) {
     if (!blocked.isEmpty()) {
+      dozers.changed(spot);
       blocked.wake(spot, task -> ready(task, cause()));
     }
   }

@@ -99,10 +99,14 @@ final class Reservations {
       if (touched.contains(spot)) {
         post.send(from, new Letter.Wake(spot));
       } else {
-        store.put(Trees.WAKES, spot.high(), spot.low(), wakeRow(spot.type(), from), NOTHING);
+        wakeFor(from, spot);
       }
     }
     free(new Name(from, release.round()));
+  }
+
+  void wakeFor(int from, Spot spot) {
+    store.put(Trees.WAKES, spot.high(), spot.low(), wakeRow(spot.type(), from), NOTHING);
   }
 
   void noWake(int from, Spot spot) {
@@ -123,6 +127,11 @@ final class Reservations {
   }
 
   void changed(Spot spot) {
+    wake(spot);
+    wake(Spot.anyOf(spot.type()));
+  }
+
+  private void wake(Spot spot) {
     Row wake;
     while ((wake = store.firstAt(Trees.WAKES, spot.high(), spot.low(), wakeRow(spot.type(), 0)))
             != null

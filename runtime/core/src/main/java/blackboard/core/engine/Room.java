@@ -8,7 +8,7 @@ public interface Room {
   /** The same with the spare room past the quota, which is kept for finishing work under way. */
   long freeBytesWithSpare();
 
-  /** What this node has left for making the tasks of stored triggers. */
+  /** What this node has left for making the tasks of stored triggers: no end, if reserved. */
   long freeBytesForTasks();
 
   /** What it has left for the indexes and lanes of tasks that wait. */

@@ -2,6 +2,15 @@ package blackboard.core.engine;
 
 /** One key of one type: the unit that is reserved, and waited on. */
 public record Spot(int type, long high, long low) {
+  /** Stands for all of a partition's keys of a type. It can only be waited on. */
+  static Spot anyOf(int type) {
+    return new Spot(~type, 0, 0);
+  }
+
+  boolean isAny() {
+    return type < 0;
+  }
+
   @Override
   public int hashCode() {
     return Long.hashCode((high + 31 * low + ((long) type << 40)) * 0x9E3779B97F4A7C15L);

@@ -91,10 +91,13 @@ final class Task {
     /** Whether it has had to wait for an older task since it was last tried. */
     boolean wasBehind;
 
+    /** Whether it has let {@link Dozers} go first since it was last blocked. */
+    boolean hasYielded;
+
     /** What {@link TaskMemory} counts for it, and as what. */
     int bytes;
 
-    boolean isForRound;
+    TaskMemory.Kind kind = TaskMemory.Kind.BLOCKED;
   }
 
   Task(RuleDef rule, long high, long low, long row, long createdMillis) {

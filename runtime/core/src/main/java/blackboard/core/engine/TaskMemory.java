@@ -24,11 +24,27 @@ final class TaskMemory {
 
   private static final int OFFER_BYTES = 64;
 
+  /** An entry of a linked map. */
+  private static final int LINK_BYTES = 48;
+
+  /** How a task waits. */
+  enum Kind {
+    BLOCKED,
+    BLOCKED_ON_SEVERAL_KEYS,
+    HELD,
+    FOR_ROUND
+  }
+
   private final Room room;
   private final int partition;
 
-  /** Of the tasks that are blocked or held back. */
-  private final long[] bytesByRule;
+  /** Of the tasks that are held back, and of those that are blocked on one key. */
+  private final long[] heldBytes;
+
+  private final long[] blockedBytes;
+
+  /** Of the tasks that are blocked on several keys. {@link Dozers} can free most of it. */
+  private long keyBytes;
 
   /** Of the tasks that are in a round, or behind one. */
   private long roundBytes;
@@ -45,16 +61,23 @@ final class TaskMemory {
   TaskMemory(Room room, int partition, int ruleCount) {
     this.partition = partition;
     this.room = room;
-    bytesByRule = new long[ruleCount];
+    heldBytes = new long[ruleCount];
+    blockedBytes = new long[ruleCount];
   }
 
   void blocked(Task task) {
-    add(task, TupleCosts.BLOCKED_BYTES + ofFurtherKeys(task), false);
+    if (task.keys.size() > 1) {
+      int bytes = TupleCosts.BLOCKED_BYTES + LINK_BYTES + ofFurtherKeys(task);
+      add(task, bytes, Kind.BLOCKED_ON_SEVERAL_KEYS);
+    } else {
+      add(task, TupleCosts.BLOCKED_BYTES, Kind.BLOCKED);
+    }
   }
 
   /** For a task that keeps its place at its key: for a round, or else until it is let go. */
   void keepsPlace(Task task, boolean forRound) {
-    add(task, LANE_BYTES + (task.keys.isEmpty() ? 0 : KEY_BYTES) + ofFurtherKeys(task), forRound);
+    int bytes = LANE_BYTES + (task.keys.isEmpty() ? 0 : KEY_BYTES) + ofFurtherKeys(task);
+    add(task, bytes, forRound ? Kind.FOR_ROUND : Kind.HELD);
   }
 
   private int ofFurtherKeys(Task task) {
@@ -65,11 +88,11 @@ final class TaskMemory {
     return bytes;
   }
 
-  private void add(Task task, int bytes, boolean forRound) {
+  private void add(Task task, int bytes, Kind kind) {
     release(task);
     Task.Wait wait = task.waiting();
     wait.bytes = bytes;
-    wait.isForRound = forRound;
+    wait.kind = kind;
     count(task, wait, bytes);
   }
 
@@ -84,11 +107,16 @@ final class TaskMemory {
 
   private void count(Task task, Task.Wait wait, int bytes) {
     waitingBytes += bytes;
-    if (wait.isForRound) {
-      roundBytes += bytes;
-    } else {
-      bytesByRule[task.rule.index()] += bytes;
+    switch (wait.kind) {
+      case BLOCKED -> blockedBytes[task.rule.index()] += bytes;
+      case BLOCKED_ON_SEVERAL_KEYS -> keyBytes += bytes;
+      case HELD -> heldBytes[task.rule.index()] += bytes;
+      case FOR_ROUND -> roundBytes += bytes;
     }
+  }
+
+  void addDozingKeys(int count) {
+    waitingBytes += (long) count * LINK_BYTES;
   }
 
   void addOffers(long count) {
@@ -103,13 +131,24 @@ final class TaskMemory {
     return taskCount * TASK_BYTES + waitingBytes;
   }
 
-  /** Whether there is no room for more blocked or held tasks of a rule. */
+  /**
+   * Whether there is no room for more held or blocked tasks of a rule. One that is blocked on one
+   * key has its room reserved, unless the stored tuples are more than the node would have let in.
+   */
   boolean isFullFor(int rule) {
-    return bytesByRule[rule] > LITTLE_BYTES && isFull();
+    return (heldBytes[rule] > LITTLE_BYTES && isFull())
+        || (blockedBytes[rule] > LITTLE_BYTES
+            && room.freeBytesForTasks() != Long.MAX_VALUE
+            && isFull());
   }
 
+  boolean isFullForKeys() {
+    return keyBytes > LITTLE_BYTES && isFull();
+  }
+
+  /** Blocked tasks give up a quarter of their room, or rounds would be tiny. */
   boolean isFullForRounds() {
-    return roundBytes > LITTLE_BYTES && isFull();
+    return roundBytes > Math.max(LITTLE_BYTES, keyBytes / 3) && isFull();
   }
 
   boolean isFullForOffers() {
@@ -117,7 +156,7 @@ final class TaskMemory {
   }
 
   long bytesOf(int rule) {
-    return bytesByRule[rule];
+    return heldBytes[rule] + blockedBytes[rule];
   }
 
   /** Whether an engine that has so many tasks may make more from the stored triggers. */

@@ -139,7 +139,10 @@ class FullPartitionTest {
         };
     var node = new SmallNode(rides);
     node.write(jobs(0, 1000));
-    assertThat(node.stall()).get().asString().contains("rule match tries no more tasks");
+    assertThat(node.stall()).isEmpty();
+    assertThat(node.account().heldBytes()).isLessThan(node.account().limitBytes());
+    node.write(List.of(new Key(999 * 500), new Key(0)));
+    assertThat(fired).containsExactlyInAnyOrder(0L, 999L);
     assertThat(
             node.write(LongStream.range(0, 1000).<Record>mapToObj(i -> new Key(i * 500)).toList()))
         .isInstanceOf(Reply.Saved.class);
