@@ -132,12 +132,19 @@ final class Attempt implements Out {
     return table;
   }
 
-  /** None unless the key was lent in part. */
+  /**
+   * None unless the key was lent in part, or may be in the next round: one that came whole since
+   * the task had asked for more must be asked for again.
+   */
   Misses.@Nullable Check checkOf(Need need) {
     if (round == null || !round.isPartial || isHere(need.partition())) {
       return null;
     }
     Extent lent = round.loan(need.partition()).partOf(need.spot());
+    if (lent == null && task.missedRounds > 0 && need.most() == Letter.Wanted.SOME) {
+      lent = new Extent();
+      lent.add(Long.MIN_VALUE, Long.MAX_VALUE);
+    }
     return lent == null ? null : misses.checkOf(need.spot(), lent);
   }
 

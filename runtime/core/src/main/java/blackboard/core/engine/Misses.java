@@ -1,14 +1,20 @@
 package blackboard.core.engine;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import blackboard.core.engine.Letter.Page;
 import blackboard.core.engine.Letter.Span;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 
 /**
  * The rows that an attempt looked for and its round had not borrowed. An attempt with any is void,
@@ -92,8 +98,8 @@ final class Misses {
     }
   }
 
-  /** Hands them to the task. */
-  void moveTo(Task task) {
+  /** Hands them to the task, whose keys are given. */
+  void moveTo(Task task, List<Need> keys) {
     int rounds = ++task.missedRounds;
     // A key that was too large is tried ever less often.
     boolean wantsAll =
@@ -117,8 +123,28 @@ final class Misses {
     if (rounds >= MOST_ROUNDS && first.first() == first.last()) {
       pages.add(new Page(new Span(first.spot(), first.first(), Long.MAX_VALUE), AHEAD_BYTES));
     }
+    keysAhead(missed.getLast().spot(), keys).forEach(spot -> pages.add(Page.wholeKey(spot)));
     task.wish = new Wish(spans, List.copyOf(pages));
     clear();
+  }
+
+  /** A {@code takeAny} that has got through long keys in vain asks for ever more at a time. */
+  private List<Spot> keysAhead(Spot missedAt, List<Need> keys) {
+    var ahead = new ArrayList<Spot>();
+    for (List<Spot> spots : spotsByInput(keys)) {
+      int index = spots.indexOf(missedAt);
+      if (index > 0) {
+        long passed = spots.stream().limit(index).filter(checks::containsKey).count();
+        spots.stream().skip(index).limit(GROWTH * passed).forEach(ahead::add);
+      }
+    }
+    return ahead;
+  }
+
+  private static Collection<List<Spot>> spotsByInput(List<Need> keys) {
+    return keys.stream()
+        .collect(groupingBy(Need::input, TreeMap::new, mapping(Need::spot, toList())))
+        .values();
   }
 
   private int pageBytes(Spot spot) {

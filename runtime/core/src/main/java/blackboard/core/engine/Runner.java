@@ -158,8 +158,8 @@ final class Runner {
   private Outcome putOff(Attempt attempt, Step step) {
     Task task = attempt.task;
     if (!attempt.misses.isEmpty()) {
-      attempt.misses.moveTo(task);
       task.keys = attempt.needs.toList();
+      attempt.misses.moveTo(task, task.keys);
       return Outcome.NEEDS_ROUND;
     }
     return switch (step) {
@@ -191,7 +191,7 @@ final class Runner {
       var _ = UserCode.onceOrElse(() -> tryTask(attempt, round), Step.STALE);
       task.keys = keys;
       if (!attempt.misses.isEmpty()) {
-        attempt.misses.moveTo(task);
+        attempt.misses.moveTo(task, keys);
       }
     }
   }

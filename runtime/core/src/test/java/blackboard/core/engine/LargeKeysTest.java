@@ -3,6 +3,7 @@ package blackboard.core.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Rules;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,6 +31,11 @@ class LargeKeysTest {
 
   /** Takes the first voucher, without a test. */
   record Grab() {}
+
+  record Car(long cell, long seats) {}
+
+  /** Takes a car from any of the far cells. */
+  record Ride(long seats) {}
 
   record Answer(long value) {}
 
@@ -128,6 +134,57 @@ class LargeKeysTest {
     writeVouchers(500);
     assertAnswers(new Claim(500));
     assertAnswers(new Voucher(500, ""), 500L);
+  }
+
+  @Test
+  void aTakeAnyOverManyLongKeysTakesFewRounds() {
+    var fleet =
+        new Engines(
+            2,
+            rules -> {
+              var keys = rules.ranged(400);
+              var answers = rules.bag(Answer.class, keys, _ -> 0L);
+              rules
+                  .rule("ride", rules.bag(Ride.class, keys, _ -> 0L))
+                  .with(
+                      rules
+                          .bag(Car.class, keys, Car::cell)
+                          .takeAny(_ -> LongStream.range(200, 400).boxed().toList()))
+                  .when((ride, car) -> car.seats >= ride.seats)
+                  .fire((_, car, out) -> out.emit(answers, new Answer(car.cell)));
+            });
+    for (int i = 0; i < 200 * 300; i++) {
+      fleet.write(new Car(200 + i % 200, 4));
+    }
+    fleet.write(new Car(399, 8), new Car(398, 8));
+    fleet.settle();
+    fleet.write(new Ride(6));
+    assertThat(fleet.settle()).as("batches").isLessThan(12);
+    assertThat(fleet.read(Answer.class)).containsExactly(new Answer(398));
+  }
+
+  @Test
+  void aTaskThatNeedsTheEndsOfTwoLongKeysFires() {
+    var fleet =
+        new Engines(
+            2,
+            rules -> {
+              var keys = rules.ranged(400);
+              var answers = rules.bag(Answer.class, keys, _ -> 0L);
+              var cars = rules.bag(Car.class, keys, Car::cell);
+              rules
+                  .rule("ride", rules.bag(Ride.class, keys, _ -> 0L))
+                  .with(cars.take(_ -> 200L, (ride, car) -> car.seats >= ride.seats))
+                  .with(cars.take(_ -> 201L, (ride, car) -> car.seats >= ride.seats))
+                  .fire((_, one, other, out) ->
+                      out.emit(answers, new Answer(one.seats + other.seats)));
+            });
+    for (int i = 0; i < 600; i++) {
+      fleet.write(new Car(200 + i % 2, 4));
+    }
+    fleet.write(new Car(200, 8), new Car(201, 9), new Ride(6));
+    fleet.settle();
+    assertThat(fleet.read(Answer.class)).containsExactly(new Answer(17));
   }
 
   private void writePosts() {
