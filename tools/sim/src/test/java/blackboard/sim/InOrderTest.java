@@ -57,6 +57,47 @@ class InOrderTest {
     assertThat(texts(script)).containsExactlyInAnyOrder(ordered ? "abc" : "bca", "x");
   }
 
+  record Counting() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.hashed(Long.class);
+      rules
+          .rule("append", rules.bag(Word.class, keys, Word::key).inOrder())
+          .with(rules.table(Line.class, keys, Line::key).existing(Word::key))
+          .fire((word, slot, _) -> {
+            if (slot.get().broken()) {
+              throw new IllegalStateException("broken");
+            }
+            slot.set(new Line(word.key(), slot.get().text() + word.text().charAt(0), false));
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyFlowsAgainThoughTuplesArriveBetweenThePagesOfARetryOrDiscard(boolean discards) {
+    Script script = new Script(3, 1, new Counting());
+    script.await(script.space.write(new Line(1, "", true)));
+    for (int i = 0; i < 30; i++) {
+      script.await(script.space.write(new Word(1, "o".repeat(500_000))));
+    }
+    script.finish();
+    script.await(script.space.write(new Line(1, "", false)));
+    var unparked = script.space.unpark(Optional.empty(), discards);
+    int fed = 0;
+    while (!unparked.isDone()) {
+      script.await(script.space.write(new Word(1, "n")));
+      fed++;
+    }
+    script.finish();
+    assertThat(fed).isGreaterThan(1);
+    assertThat(script.await(script.space.parked(1)).tasks()).isEmpty();
+    long dropped = discards ? script.await(unparked) : 0;
+    assertThat(dropped).as("only what came before the first page").isLessThan(32);
+    assertThat(texts(script))
+        .containsExactly(("o".repeat(30) + "n".repeat(fed)).substring((int) dropped));
+  }
+
   record Fetch(long from, long key) {}
 
   record Fetching() implements Program {

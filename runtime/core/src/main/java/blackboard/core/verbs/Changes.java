@@ -410,7 +410,8 @@ record Changes(
     Engine engine = turn.engine();
     Layout.Type type = Search.storedType(engine.schema(), unpark.type());
     TupleType declared = engine.schema().type(type.id());
-    ParkedPage page = ParkedPage.of(unpark, type, context);
+    ParkedPage page =
+        ParkedPage.of(unpark, type, declared != null && declared.keepsOrder(), context);
     List<Row> rows = page.rows();
     if (declared == null && !unpark.drop() && !rows.isEmpty()) {
       throw Refusal.invalid(
@@ -423,14 +424,15 @@ record Changes(
             .collect(Collectors.toCollection(LinkedHashSet::new)));
     for (Row row : rows) {
       var spot = new Spot(type.id(), row.high(), row.low());
-      if (unpark.drop()) {
+      if (unpark.drop() && !page.isLate(row)) {
         new Edit.Remove(spot, row.row()).make(context, engine);
       } else if (declared != null) {
         retry(engine, declared, spot, row.row());
       }
       engine.unparked(spot);
     }
-    return new Reply.Unparked(rows.size(), page.rest());
+    long spared = unpark.drop() ? rows.stream().filter(page::isLate).count() : 0;
+    return new Reply.Unparked(rows.size() - spared, page.rest());
   }
 
   private void retry(Engine engine, TupleType type, Spot spot, long row) {

@@ -6,6 +6,7 @@ import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.Layout;
 import blackboard.wire.codec.Input;
+import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply.Unparked.Rest;
 import blackboard.wire.space.Request;
@@ -13,28 +14,38 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** The parked tasks that one call retries or drops. Each becomes a task, so they are few. */
-record ParkedPage(List<Row> rows, Optional<Rest> rest) {
+/**
+ * The parked tasks that one call retries or drops. Each becomes a task, so they are few.
+ *
+ * @param endNumber tuples from this number on came after the first page
+ */
+record ParkedPage(List<Row> rows, long endNumber, Optional<Rest> rest) {
   private static final int MOST_ROWS = 4096;
   private static final int MOST_BYTES = 4 << 20;
 
-  static ParkedPage of(Request.Unpark unpark, Layout.Type type, Context context) {
+  static ParkedPage of(
+      Request.Unpark unpark, Layout.Type type, boolean keepsOrder, Context context) {
     Store store = context.store;
     int parked = Trees.parked(type.id());
     if (unpark.position().isPresent()) {
       Position at = unpark.position().get();
       Row row = store.firstAt(parked, at.key().high(), at.key().low(), at.row());
       return new ParkedPage(
-          row != null && row.row() == at.row() ? List.of(row) : List.of(), Optional.empty());
+          row != null && row.row() == at.row() ? List.of(row) : List.of(),
+          Long.MAX_VALUE,
+          Optional.empty());
     }
     // Without an end, a feed that goes on failing could keep the pages coming.
     long endNumber = unpark.rest().map(Rest::endNumber).orElse(context.nextNumber);
+    Optional<Position> from = unpark.rest().map(Rest::from);
     var rows = new ArrayList<Row>();
     var tuple = new Input(new byte[0]);
     long[] bytes = {0};
     Store.Visitor collect =
         row -> {
-          if (type.kind() == Layout.Kind.BAG && row.row() >= endNumber) {
+          if (type.kind() == Layout.Kind.BAG
+              && row.row() >= endNumber
+              && !(keepsOrder && isHeldOnlyBy(rows, from, row, store, parked))) {
             return true;
           }
           boolean isFull = rows.size() == MOST_ROWS || bytes[0] > MOST_BYTES;
@@ -45,15 +56,31 @@ record ParkedPage(List<Row> rows, Optional<Rest> rest) {
           return !isFull;
         };
     boolean ended =
-        unpark
-            .rest()
-            .map(Rest::from)
-            .map(at -> store.scan(parked, at.key().high(), at.key().low(), at.row(), collect))
+        from.map(at -> store.scan(parked, at.key().high(), at.key().low(), at.row(), collect))
             .orElseGet(() -> store.scan(parked, collect));
     Optional<Rest> rest =
         ended
             ? Optional.empty()
             : Optional.of(new Rest(Search.position(rows.removeLast()), endNumber));
-    return new ParkedPage(rows, rest);
+    return new ParkedPage(rows, type.kind() == Layout.Kind.BAG ? endNumber : Long.MAX_VALUE, rest);
+  }
+
+  /** Whether a tuple is here only since it was parked behind the others. */
+  boolean isLate(Row row) {
+    return row.row() >= endNumber;
+  }
+
+  /**
+   * Whether the call frees all that a late tuple is parked behind. Left alone, that one would hold
+   * back its key for good. If one of an earlier page has failed again, the key is held anyway.
+   */
+  private static boolean isHeldOnlyBy(
+      List<Row> page, Optional<Position> from, Row late, Store store, int parked) {
+    Key key = Search.position(late).key();
+    if (from.isPresent() && from.get().key().equals(key)) {
+      Row first = store.firstAt(parked, key.high(), key.low(), Long.MIN_VALUE);
+      return first != null && first.row() >= from.get().row();
+    }
+    return !page.isEmpty() && Search.position(page.getLast()).key().equals(key);
   }
 }

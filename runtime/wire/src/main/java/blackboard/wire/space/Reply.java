@@ -163,7 +163,10 @@ public sealed interface Reply {
 
   /** How many tasks were retried or dropped, and where to go on if there are more. */
   record Unparked(long count, Optional<Rest> rest) implements Reply {
-    /** Tuples numbered from {@code endNumber} on came after the first page, and are left alone. */
+    /**
+     * Tuples numbered from {@code endNumber} on came after the first page. Those that are parked
+     * behind the call's are retried, and the others left alone.
+     */
     public record Rest(Position from, long endNumber) {}
   }
 
