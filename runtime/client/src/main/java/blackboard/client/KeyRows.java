@@ -187,6 +187,11 @@ final class KeyRows<R> implements View<R> {
     return () -> between(firstAtLeast(from), firstAtLeast(to));
   }
 
+  /** The rows from one to another, both included. */
+  Iterator<R> through(long first, long last) {
+    return between(firstAtLeast(first), last == Long.MAX_VALUE ? rows.length : firstAtLeast(last + 1));
+  }
+
   private int firstAtLeast(long row) {
     int index = Arrays.binarySearch(rows, row);
     return index < 0 ? -index - 1 : index;

@@ -229,29 +229,35 @@ final class MirrorTable {
   private void fetch(List<Wanted> wanted, Epoch epoch, long since, long timeoutMillis) {
     Map<Integer, List<Wanted>> byPartition =
         wanted.stream().collect(Collectors.groupingBy(each -> partitionOf(each.key())));
-    byPartition.forEach((partition, keys) -> fetch(partition, keys, epoch, since, timeoutMillis));
+    byPartition.forEach((partition, keys) -> fetch(partition, keys, new ArrayList<>(), Long.MIN_VALUE, epoch, since, timeoutMillis));
   }
 
+  /** {@code begun} has the first key's rows before {@code fromRow}, and gets the others. */
   private void fetch(
-      int partition, List<Wanted> wanted, Epoch epoch, long since, long timeoutMillis) {
+      int partition, List<Wanted> wanted, List<Reply.Row> begun, long fromRow, Epoch epoch, long since, long timeoutMillis) {
     List<Key> keys = wanted.stream().limit(KEYS_PER_FETCH).map(Wanted::key).toList();
-    var request = new Request.Fetch(epoch.version, since, binding.type().id(), keys);
+    var request = new Request.Fetch(epoch.version, since, binding.type().id(), keys, fromRow, Integer.MAX_VALUE);
     var _ =
         open.client
             .onLoop(
                 () -> open.partitions.read(partition, request, Reply.Fetched.class, timeoutMillis))
             .thenAcceptAsync(
                 reply -> {
-                  int count = reply.keys().size();
-                  if (count < wanted.size()) {
+                  var whole = new ArrayList<>(reply.keys());
+                  begun.addAll(whole.getFirst());
+                  whole.set(0, begun);
+                  List<Reply.Row> part = reply.rest().isEmpty() ? List.of() : whole.removeLast();
+                  if (whole.size() < wanted.size()) {
                     fetch(
                         partition,
-                        wanted.subList(count, wanted.size()),
+                        wanted.subList(whole.size(), wanted.size()),
+                        whole.isEmpty() ? begun : new ArrayList<>(part),
+                        reply.rest().map(Reply.NextRow::row).orElse(Long.MIN_VALUE),
                         epoch,
                         since,
                         timeoutMillis);
                   }
-                  absorb(wanted, reply.keys(), epoch);
+                  absorb(wanted, whole, epoch);
                 },
                 open.client.background)
             .exceptionally(failure -> {

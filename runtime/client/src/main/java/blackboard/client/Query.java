@@ -1,21 +1,14 @@
 package blackboard.client;
 
-import blackboard.api.Bag;
-import blackboard.api.Snapshot;
-import blackboard.api.Table;
-import blackboard.api.View;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.program.Budget;
 import blackboard.program.QueryDef;
 import blackboard.program.TupleType;
 import blackboard.wire.memory.Charge;
-import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -71,7 +64,12 @@ record Query(AsyncSpace space, Types types, QueryDef definition, Object question
     var failure = new AtomicReference<@Nullable BlackboardException>();
     try {
       Object answer =
-          budget.run(() -> definition.body().apply(question, new Fetching(this, version, failure)));
+          budget.run(() -> {
+            QueryRows.Source source = (type, key, row, bytes) -> fetch(type, new Request.Fetch(version, -1, type.id(), List.of(key), row, bytes));
+            try (var rows = new QueryRows(version, source, space.room, WORKING_BYTES, failure::set)) {
+              return definition.body().apply(question, rows);
+            }
+          });
       if (failure.get() == null) return Objects.requireNonNull(answer, "it returned null");
     } catch (RuntimeException | VirtualMachineError e) {
       if (failure.get() == null)
@@ -80,60 +78,11 @@ record Query(AsyncSpace space, Types types, QueryDef definition, Object question
     throw Objects.requireNonNull(failure.get());
   }
 
-  private static final class Fetching implements Snapshot {
-    private record Place(int type, Key key) {}
-
-    private final Query query;
-    private final long version;
-    private final Map<Place, KeyRows<?>> fetched = new HashMap<>();
-    private final AtomicReference<@Nullable BlackboardException> failure;
-
-    Fetching(Query query, long version, AtomicReference<@Nullable BlackboardException> failure) {
-      this.failure = failure;
-      this.query = query;
-      this.version = version;
-    }
-
-    @Override
-    public long version() {
-      return version;
-    }
-
-    @Override
-    public <K, R> View<R> at(Table<K, R> table, K key) {
-      return rows((TupleType) table, key);
-    }
-
-    @Override
-    public <K, B> View<B> at(Bag<K, B> bag, K key) {
-      return rows((TupleType) bag, key);
-    }
-
-    @SuppressWarnings(
-        "unchecked") // The type's codec makes the records that its handle is declared with.
-    private <R> View<R> rows(TupleType type, Object key) {
-      return (View<R>)
-          fetched.computeIfAbsent(
-              new Place(type.id(), type.key(key)), place -> fetch(type, place.key()));
-    }
-
-    private KeyRows<?> fetch(TupleType type, Key key) {
-      OpenSpace open = query.space().open;
-      int partition = query.types().partitionOf(type, key);
-      var request = new Request.Fetch(version, -1, type.id(), List.of(key));
-      try {
-        Reply.Fetched reply =
-            Futures.await(
-                open.client.onLoop(() ->
-                    open.partitions.read(
-                        partition, request, Reply.Fetched.class, query.space().timeoutMillis)));
-        List<Reply.Row> rows = reply.keys().getFirst();
-        query.space().room.take(rows.stream().mapToLong(row -> row.bytes().length).sum());
-        return new KeyRows<>(key, type.codec(), version, rows, null);
-      } catch (BlackboardException e) {
-        failure.set(e);
-        throw e;
-      }
-    }
+  private Reply.Fetched fetch(TupleType type, Request.Fetch request) {
+    OpenSpace open = space.open;
+    int partition = types.partitionOf(type, request.keys().getFirst());
+    return Futures.await(
+        open.client.onLoop(
+            () -> open.partitions.read(partition, request, Reply.Fetched.class, space.timeoutMillis)));
   }
 }

@@ -103,6 +103,21 @@ public final class ReplyRoom implements AutoCloseable {
     throw new Refused(Reason.BUSY, "other replies have taken the memory for this one; retry soon");
   }
 
+  /** For what a call could do without. It leaves half of the room to others. */
+  synchronized boolean takeIfSpare(long bytes) {
+    if (memory == null || charge == null || closed) return true;
+    long more = usedBytes + bytes - FREE_BYTES - charge.bytes();
+    boolean isSpare = memory.freeBytes() - more >= memory.readersRoomBytes() / 2;
+    if (more > 0 && !(isSpare && charge.tryAdd(more))) return false;
+    usedBytes += bytes;
+    return true;
+  }
+
+  /** Lets the call use again what it has taken. It stays charged. */
+  synchronized void release(long bytes) {
+    if (charge != null) usedBytes -= bytes;
+  }
+
   /**
    * Sets room aside before a take is sent, since its tuples cannot be refused once they have come.
    * Most takes get little or nothing, so together they have at most half of the room on a guess.

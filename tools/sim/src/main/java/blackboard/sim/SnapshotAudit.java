@@ -27,6 +27,9 @@ import java.util.OptionalLong;
  * gives; and the changes since the last one, as a mirror fetches them, must lead to it.
  */
 final class SnapshotAudit {
+  /** A few rows, so that pages end inside keys. */
+  private static final int FETCH_BYTES = 300;
+
   private record Shelf(int partition, int type) {}
 
   private record Snapshot(long version, Map<Shelf, Map<Position, ByteBuffer>> rows) {}
@@ -90,16 +93,27 @@ final class SnapshotAudit {
     world.coverage().count("snapshots: followed by their changes");
   }
 
+  private List<Reply.Row> fetch(Shelf shelf, Key key, long since, long version) {
+    var rows = new ArrayList<Reply.Row>();
+    for (var rest = Optional.of(new Reply.NextRow(Long.MIN_VALUE, 0)); rest.isPresent(); ) {
+      int mostBytes = Math.max(FETCH_BYTES, rest.get().bytes());
+      var fetch = new Request.Fetch(version, since, shelf.type, List.of(key), rest.get().row(), mostBytes);
+      // Whether a row comes as a patch depends on what the replica still has, so any one is asked.
+      byte[] reply = world.dice().pick(snapshots.ask(shelf.partition, fetch));
+      var page = (Reply.Fetched) Snapshots.REPLIES.decode(reply);
+      rows.addAll(page.keys().getFirst());
+      rest = page.rest();
+    }
+    return rows;
+  }
+
   private Map<Position, ByteBuffer> follow(Shelf shelf, Snapshot older, long version) {
     Map<Position, ByteBuffer> before = older.rows.getOrDefault(shelf, Map.of());
     Map<Position, ByteBuffer> rows = new HashMap<>(before);
     var changes = new Request.Changes(version, older.version, shelf.type);
     for (Key key : ((Reply.Changed) snapshots.agreed(shelf.partition, changes)).keys()) {
-      var fetch = new Request.Fetch(version, older.version, shelf.type, List.of(key));
-      // Whether a row comes as a patch depends on what the replica still has, so any one is asked.
-      byte[] reply = world.dice().pick(snapshots.ask(shelf.partition, fetch));
       rows.keySet().removeIf(position -> position.key().equals(key));
-      for (Reply.Row row : ((Reply.Fetched) Snapshots.REPLIES.decode(reply)).keys().getFirst()) {
+      for (Reply.Row row : fetch(shelf, key, older.version, version)) {
         Position position = new Position(key, row.row());
         byte[] bytes = row.bytes();
         if (row.patch()) {

@@ -7,6 +7,7 @@ import blackboard.api.Rules;
 import blackboard.client.Client;
 import blackboard.client.Match;
 import blackboard.client.Upgrade;
+import blackboard.core.limits.Limits;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.space.SpaceSpec;
@@ -130,6 +131,45 @@ class GrowingProgramsTest {
     assertThat(deploy(new Hits(inRuns, false))).isEmpty();
     script.await(script.space.write(hits));
     assertThat(script.readAll(Hit.class)).hasSize(606);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readersSeeEveryHitWhileLeadersAreLostInTheMiddleOfRegrouping(boolean inRuns) {
+    Limits usual = Limits.forHeap(1L << 30);
+    var small =
+        new Limits(
+            usual.beatMillis(),
+            usual.crowdedBeatMillis(),
+            usual.silentBeats(),
+            usual.windowBytes(),
+            32 << 10,
+            usual.retainBytes());
+    script = new Script(3, 3, new Hits(inRuns, false), small);
+    int count = 6000;
+    for (int from = 0; from < count; from += 100) {
+      script.await(
+          script.space.write(
+              LongStream.range(from, from + 100).mapToObj(i -> new Hit(i % 7, i % 600, 1)).toList()));
+    }
+    Client client = script.clients.operator();
+    for (boolean merged : List.of(true, false)) {
+      SpaceSpec spec = script.await(client.currentMap()).space("test").orElseThrow().spec();
+      var program = new Hits(inRuns, merged);
+      Schema next = Schema.of(program, Layout.decode(spec.layout()));
+      SpaceSpec saved = script.await(Upgrade.to(client, spec, script.cluster.jarOf(program), next));
+      var switched = client.awaitRevision(saved);
+      for (int partition = 0; partition < 3; partition++) {
+        script.runFor(Timeline.SECONDS / 20);
+        Runnable heal = script.isolate(script.leader(script.partition(partition)));
+        script.runFor(2 * Timeline.SECONDS);
+        heal.run();
+      }
+      assertThat(script.readAll(Hit.class).stream().mapToLong(Hit::count).sum()).isEqualTo(count);
+      script.await(switched);
+      script.finish();
+      assertThat(script.readAll(Hit.class)).hasSize(4200);
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import blackboard.core.ledger.Meta;
 import blackboard.core.room.Surroundings;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
+import blackboard.core.verbs.Refusal;
 import blackboard.core.verbs.Search;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Found;
@@ -27,6 +28,9 @@ public final class Reads {
 
   /** A page ends after so many tuples were looked at, so that a rare match cannot hog a thread. */
   private static final int MAX_EXAMINED = 500_000;
+
+  /** Past this a mirror is not told which keys changed, and takes it that any may have. */
+  static final int MOST_CHANGED_KEYS = 500_000;
 
   private final Snapshots snapshots;
   private final Surroundings.Loaded program;
@@ -110,9 +114,15 @@ public final class Reads {
   private Reply changes(Store state, Request.Changes changes) {
     int tree = Trees.tuples(Search.type(program.schema(), changes.type()).id());
     Store older = snapshots.get(changes.since()).state(program);
-    return new Reply.Changed(differingKeys(state, older, tree));
+    List<Key> keys = differingKeys(state, older, tree);
+    if (keys.size() > MOST_CHANGED_KEYS) {
+      throw new Refusal(
+          Reply.Why.DROPPED, "too many keys have changed since version " + changes.since());
+    }
+    return new Reply.Changed(keys);
   }
 
+  /** It stops at one more than {@link #MOST_CHANGED_KEYS}. */
   static List<Key> differingKeys(Store state, Store older, int tree) {
     var keys = new ArrayList<Key>();
     state.differingKeys(
@@ -120,39 +130,27 @@ public final class Reads {
         older,
         (high, low) -> {
           var key = new Key(high, low);
-          if (keys.isEmpty() || !keys.getLast().equals(key)) {
+          if (keys.size() <= MOST_CHANGED_KEYS && (keys.isEmpty() || !keys.getLast().equals(key))) {
             keys.add(key);
           }
         });
     return keys;
   }
 
-  /** The rows at a key, each as a patch to an older state's if one suits. */
-  static List<Reply.Row> rowsAt(Store state, Store older, int tree, Key key) {
-    var rows = new ArrayList<Reply.Row>(1);
-    state.scanPatchesAt(
-        tree,
-        key.high(),
-        key.low(),
-        older,
-        (row, isPatch, bytes) -> rows.add(new Reply.Row(row, isPatch, bytes)));
-    return rows;
-  }
-
   private Reply fetch(Store state, Request.Fetch fetch) {
     int tree = Trees.tuples(Search.type(program.schema(), fetch.type()).id());
     Snapshot since = fetch.since() < 0 ? null : snapshots.find(fetch.since());
     Store older = since == null ? new Store() : since.state(program);
+    int mostBytes = Math.min(fetch.mostBytes(), Search.MAX_BYTES);
+    var page = new RowPage(state, older, tree, mostBytes, fetch.mostBytes());
     var keys = new ArrayList<List<Reply.Row>>();
     for (Key key : fetch.keys()) {
-      if (replyBytes >= Search.MAX_BYTES) {
+      keys.add(page.read(key, keys.isEmpty() ? fetch.fromRow() : Long.MIN_VALUE));
+      if (page.rest().isPresent()) {
         break;
       }
-      List<Reply.Row> rows = rowsAt(state, older, tree, key);
-      rows.forEach(row -> replyBytes += row.bytes().length);
-      keys.add(rows);
     }
-    return new Reply.Fetched(keys);
+    return new Reply.Fetched(keys, page.rest());
   }
 
   /** Reads a numbered tree from a row on, and returns where the next page starts. */

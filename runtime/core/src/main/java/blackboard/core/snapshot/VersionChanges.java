@@ -20,7 +20,6 @@ final class VersionChanges {
   /** Past this a push only names its keys, and the subscriber fetches them in pages. */
   private static final int MOST_ROW_BYTES = 8 << 20;
 
-  private static final int MOST_KEYS = 500_000;
   private static final int ROW_BYTES = 16;
 
   /** One table of a subscription. */
@@ -44,7 +43,7 @@ final class VersionChanges {
     for (Table table : tables) {
       Changed changed = byType.computeIfAbsent(table.type, this::compare);
       keyCount += changed.named.size();
-      if (keyCount > MOST_KEYS) {
+      if (keyCount > Reads.MOST_CHANGED_KEYS) {
         return Push.skipped(partition, version);
       }
       var changes = new ArrayList<>(changed.named);
@@ -72,12 +71,18 @@ final class VersionChanges {
   }
 
   private Push.Change read(int type, Key key) {
-    return new Push.Change(key, Reads.rowsAt(after, before, Trees.tuples(type), key));
+    var page = new RowPage(after, before, Trees.tuples(type), MOST_ROW_BYTES, MOST_ROW_BYTES);
+    List<Reply.Row> rows = page.read(key, Long.MIN_VALUE);
+    return new Push.Change(key, page.rest().isEmpty() ? rows : null);
   }
 
   private static long bytes(Push.Change change) {
+    List<Reply.Row> rows = change.rows();
+    if (rows == null) {
+      return MOST_ROW_BYTES;
+    }
     long bytes = 0;
-    for (Reply.Row row : change.rows() == null ? List.<Reply.Row>of() : change.rows()) {
+    for (Reply.Row row : rows) {
       bytes += row.bytes().length + ROW_BYTES;
     }
     return bytes;

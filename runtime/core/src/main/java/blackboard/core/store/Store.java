@@ -65,7 +65,8 @@ public final class Store {
 
   /** Sees a row, or a patch that makes it. The bytes must not be changed. */
   public interface PatchVisitor {
-    void visit(long row, boolean isPatch, byte[] bytes);
+    /** Returns whether to go on. */
+    boolean visit(long row, boolean isPatch, byte[] bytes);
   }
 
   /** A copy. From now on neither store sees the other's changes. */
@@ -252,20 +253,19 @@ public final class Store {
     scanInPlaceAt(tree, high, low, row, (leaf, i) -> visitor.visit(leaf.toRow(i)));
   }
 
-  /** Visits the rows at a key, each as a patch to an older store's row if one suits. */
-  public void scanPatchesAt(int tree, long high, long low, Store older, PatchVisitor visitor) {
+  /** Visits a key's rows from one on, each as a patch to an older store's row if one suits. */
+  public void scanPatchesAt(int tree, long high, long low, long from, Store older, PatchVisitor visitor) {
     scanInPlaceAt(
         tree,
         high,
         low,
-        Long.MIN_VALUE,
+        from,
         (leaf, i) -> {
           long row = leaf.row(i);
           Leaf before = older.leaf(tree, high, low, row);
           int index = before == null ? -1 : before.find(0, high, low, row);
           byte[] patch = before == null || index < 0 ? null : before.patchTo(index, leaf, i);
-          visitor.visit(row, patch != null, patch != null ? patch : leaf.bytes(i));
-          return true;
+          return visitor.visit(row, patch != null, patch != null ? patch : leaf.bytes(i));
         });
   }
 

@@ -38,10 +38,24 @@ class GreedyReadersTest {
 
   record Hoard(long size) {}
 
+  record Line(long log, long number, String text) {}
+
+  record Measure(long from, long to) {}
+
   static final class Docs implements Program {
     @Override
     public void define(Rules rules) {
       var _ = rules.table(Doc.class, rules.hashed(Long.class), Doc::id);
+      var lines = rules.table(Line.class, rules.hashed(Long.class), Line::log, Line::number);
+      rules.query(
+          Measure.class,
+          (measure, snapshot) -> {
+            long length = 0;
+            for (Line line : snapshot.at(lines, 0L).range(measure.from(), measure.to())) {
+              length += line.text().length();
+            }
+            return length;
+          });
       rules.query(
           Hoard.class,
           (hoard, _) -> {
@@ -135,6 +149,26 @@ class GreedyReadersTest {
         .isSubsetOf(400, 429);
     assertThat(json(post(url + "/queries/Hoard", "{\"size\":1000}")).path("answer").asInt())
         .isEqualTo(1000);
+  }
+
+  @Test
+  void aQueryReadsOneRowOrAllOfAKeyThatFillsAThirdOfTheHeap() {
+    int count = 70_000;
+    String text = "x".repeat(1000);
+    client.deploy("log", Docs.class, Deployment.withPartitions(1));
+    try {
+      Space log = client.space("log", new Docs());
+      for (int from = 0; from < count; from += 1000) {
+        log.write(LongStream.range(from, from + 1000).mapToObj(i -> new Line(0, i, text)).toList());
+      }
+      String target = url.replace("/docs", "/log") + "/queries/Measure";
+      for (int from : List.of(count - 1, 0)) {
+        HttpRequest request = post(target, "{\"from\":%d,\"to\":%d}".formatted(from, count));
+        assertThat(json(request).path("answer").asLong(-1)).isEqualTo(1000L * (count - from));
+      }
+    } finally {
+      client.drop("log");
+    }
   }
 
   @Test

@@ -91,8 +91,13 @@ public sealed interface Reply {
 
   record Changed(List<Key> keys) implements Reply {}
 
-  /** The tuples at each key, in the request's order. To keep a reply small it may stop early. */
-  record Fetched(List<List<Row>> keys) implements Reply {}
+  /**
+   * The tuples at each key, in the request's order. It may stop before a key, or within the last.
+   */
+  record Fetched(List<List<Row>> keys, Optional<NextRow> rest) implements Reply {}
+
+  /** The first row that a page has left out of its last key, and the room that it needs. */
+  record NextRow(long row, int bytes) {}
 
   /** A tuple's bytes or, if {@code patch}, a {@code Patch} to its bytes at the older version. */
   record Row(long row, boolean patch, byte[] bytes) {}

@@ -244,11 +244,14 @@ public sealed interface Request {
   record Changes(long version, long since, int type) implements Read {}
 
   /**
-   * All tuples at each of some keys. Gets {@link Reply.Fetched}.
+   * A page of the tuples at some keys. Gets {@link Reply.Fetched}.
    *
    * @param since a version at which the caller holds all these keys' tuples, or -1
+   * @param fromRow where to begin at the first key
+   * @param mostBytes what the caller has room for
    */
-  record Fetch(long version, long since, int type, List<Key> keys) implements Read {}
+  record Fetch(long version, long since, int type, List<Key> keys, long fromRow, int mostBytes)
+      implements Read {}
 
   /** The waiting writes and the tuples of some types, in order. Gets {@link Reply.Exported}. */
   record Export(long version, List<Integer> types, Optional<Content.Cursor> after)
