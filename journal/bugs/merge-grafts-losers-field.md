@@ -15,7 +15,7 @@ One case inherits, as in 0.3.0: a merge that returns the arrival, and does so ag
 write replaces a row. A merge that picks a winner gives it nothing of the loser's, also after a rollback.
 
 **Cost.** An older writer's arrival is parked even where the merge computed the default on purpose, as with the paid debt. So is one
-that wins by a comparison, which 0.3.0 completed from the loser. A tie that goes to the arrival still counts as a replacement.
+that wins by a comparison, which 0.3.0 completed from the loser. Ties were [mended later](merge-tie-grafts-field.md).
 
 **Test.** `OldBytesTest.theWinnerOfAMergeGetsNoFieldOfTheLoser` and `aComputedFieldIsNotOverwrittenWhenItEqualsTheDefault`.
 

@@ -189,7 +189,8 @@ final class KeyRows<R> implements View<R> {
 
   /** The rows from one to another, both included. */
   Iterator<R> through(long first, long last) {
-    return between(firstAtLeast(first), last == Long.MAX_VALUE ? rows.length : firstAtLeast(last + 1));
+    return between(
+        firstAtLeast(first), last == Long.MAX_VALUE ? rows.length : firstAtLeast(last + 1));
   }
 
   private int firstAtLeast(long row) {

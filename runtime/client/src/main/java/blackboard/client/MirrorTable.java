@@ -229,14 +229,23 @@ final class MirrorTable {
   private void fetch(List<Wanted> wanted, Epoch epoch, long since, long timeoutMillis) {
     Map<Integer, List<Wanted>> byPartition =
         wanted.stream().collect(Collectors.groupingBy(each -> partitionOf(each.key())));
-    byPartition.forEach((partition, keys) -> fetch(partition, keys, new ArrayList<>(), Long.MIN_VALUE, epoch, since, timeoutMillis));
+    byPartition.forEach((partition, keys) ->
+        fetch(partition, keys, new ArrayList<>(), Long.MIN_VALUE, epoch, since, timeoutMillis));
   }
 
   /** {@code begun} has the first key's rows before {@code fromRow}, and gets the others. */
   private void fetch(
-      int partition, List<Wanted> wanted, List<Reply.Row> begun, long fromRow, Epoch epoch, long since, long timeoutMillis) {
+      int partition,
+      List<Wanted> wanted,
+      List<Reply.Row> begun,
+      long fromRow,
+      Epoch epoch,
+      long since,
+      long timeoutMillis) {
     List<Key> keys = wanted.stream().limit(KEYS_PER_FETCH).map(Wanted::key).toList();
-    var request = new Request.Fetch(epoch.version, since, binding.type().id(), keys, fromRow, Integer.MAX_VALUE);
+    var request =
+        new Request.Fetch(
+            epoch.version, since, binding.type().id(), keys, fromRow, Integer.MAX_VALUE);
     var _ =
         open.client
             .onLoop(

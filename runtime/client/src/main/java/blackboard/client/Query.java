@@ -65,8 +65,12 @@ record Query(AsyncSpace space, Types types, QueryDef definition, Object question
     try {
       Object answer =
           budget.run(() -> {
-            QueryRows.Source source = (type, key, row, bytes) -> fetch(type, new Request.Fetch(version, -1, type.id(), List.of(key), row, bytes));
-            try (var rows = new QueryRows(version, source, space.room, WORKING_BYTES, failure::set)) {
+            QueryRows.Source source =
+                (type, key, row, bytes) ->
+                    fetch(
+                        type, new Request.Fetch(version, -1, type.id(), List.of(key), row, bytes));
+            try (var rows =
+                new QueryRows(version, source, space.room, WORKING_BYTES, failure::set)) {
               return definition.body().apply(question, rows);
             }
           });
@@ -82,7 +86,7 @@ record Query(AsyncSpace space, Types types, QueryDef definition, Object question
     OpenSpace open = space.open;
     int partition = types.partitionOf(type, request.keys().getFirst());
     return Futures.await(
-        open.client.onLoop(
-            () -> open.partitions.read(partition, request, Reply.Fetched.class, space.timeoutMillis)));
+        open.client.onLoop(() ->
+            open.partitions.read(partition, request, Reply.Fetched.class, space.timeoutMillis)));
   }
 }

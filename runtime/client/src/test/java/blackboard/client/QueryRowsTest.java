@@ -26,7 +26,8 @@ class QueryRowsTest {
 
   private final TupleType type =
       Schema.of(
-              rules -> rules.table(Line.class, rules.hashed(Long.class), Line::device, Line::number),
+              rules ->
+                  rules.table(Line.class, rules.hashed(Long.class), Line::device, Line::number),
               null)
           .type(Line.class);
   private final Account memory = Account.forHeap(HEAP_BYTES);

@@ -329,6 +329,11 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     return merge;
   }
 
+  /** Whether the merge keeps this arrival whatever waits, as a write replaces a row. */
+  public boolean replacesWith(Object arrival) {
+    return merge != null && Probes.ignoresWaiting(recordClass(), merge, arrival);
+  }
+
   /** Whether no tuple may overtake a parked one at its key. */
   public boolean keepsOrder() {
     return inOrder;

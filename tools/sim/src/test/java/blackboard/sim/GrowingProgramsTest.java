@@ -150,7 +150,9 @@ class GrowingProgramsTest {
     for (int from = 0; from < count; from += 100) {
       script.await(
           script.space.write(
-              LongStream.range(from, from + 100).mapToObj(i -> new Hit(i % 7, i % 600, 1)).toList()));
+              LongStream.range(from, from + 100)
+                  .mapToObj(i -> new Hit(i % 7, i % 600, 1))
+                  .toList()));
     }
     Client client = script.clients.operator();
     for (boolean merged : List.of(true, false)) {

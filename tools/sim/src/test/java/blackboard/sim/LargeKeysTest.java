@@ -29,7 +29,9 @@ class LargeKeysTest {
 
   private List<Line> write(long device, int rows, String letter) {
     List<Line> lines =
-        LongStream.range(0, rows).mapToObj(i -> new Line(device, i, letter.repeat(100_000))).toList();
+        LongStream.range(0, rows)
+            .mapToObj(i -> new Line(device, i, letter.repeat(100_000)))
+            .toList();
     lines.forEach(line -> script.await(script.space.write(line)));
     return lines;
   }
@@ -40,7 +42,8 @@ class LargeKeysTest {
     List<Line> large = write(1, ROWS, "b");
     List<Line> after = write(2, 2, "c");
     Mirror mirror =
-        script.await(Mirror.open(script.space, 1 << 30, List.of(Line.class), script.clients.process));
+        script.await(
+            Mirror.open(script.space, 1 << 30, List.of(Line.class), script.clients.process));
     for (String letter : List.of("d", "e")) {
       MirrorView view = script.await(mirror.fresh(LONG));
       assertThat(script.await(view.load(Line.class, 0L))).containsExactlyElementsOf(before);

@@ -26,6 +26,10 @@ class OldBytesTest {
 
     record Offer(long item, long price) {}
 
+    record Bid(long item, long price) {}
+
+    record Ask(long item, long price) {}
+
     record Tab(long id, long paid) {}
 
     record Note(long id, long views) {}
@@ -40,6 +44,8 @@ class OldBytesTest {
       rules.table(Account.class, ids, Account::id);
       rules.bag(Hits.class, ids, Hits::page);
       rules.bag(Offer.class, ids, Offer::item).merge((w, a) -> a.price < w.price ? a : w);
+      rules.bag(Bid.class, ids, Bid::item).merge((w, a) -> a.price >= w.price ? a : w);
+      rules.bag(Ask.class, ids, Ask::item).merge((w, a) -> w == null || a.price <= w.price ? a : w);
       rules.bag(Tab.class, ids, Tab::id).merge((w, a) -> new Tab(w.id, w.paid + a.paid));
       rules.bag(Note.class, ids, Note::id).merge((_, a) -> a);
       rules.bag(Job.class, ids, Job::id);
@@ -57,6 +63,10 @@ class OldBytesTest {
     record Hits(long page, long count, String title, long bonus) {}
 
     record Offer(long item, long price, String payTo) {}
+
+    record Bid(long item, long price, String payTo) {}
+
+    record Ask(long item, long price, String payTo) {}
 
     record Tab(long id, long paid, long owed) {}
 
@@ -80,6 +90,8 @@ class OldBytesTest {
           .bag(Hits.class, ids, Hits::page)
           .merge((w, a) -> new Hits(w.page, w.count + a.count, a.title, w.bonus + a.bonus));
       rules.bag(Offer.class, ids, Offer::item).merge((w, a) -> a.price < w.price ? a : w);
+      rules.bag(Bid.class, ids, Bid::item).merge((w, a) -> a.price >= w.price ? a : w);
+      rules.bag(Ask.class, ids, Ask::item).merge((w, a) -> w == null || a.price <= w.price ? a : w);
       rules
           .bag(Tab.class, ids, Tab::id)
           .merge((w, a) -> new Tab(w.id, w.paid + a.paid, w.owed + a.owed - a.paid));
@@ -168,6 +180,18 @@ class OldBytesTest {
     script.await(space.write(new After.Offer(1, 4, "Cy")));
     script.await(script.space.write(new Before.Offer(1, 3)));
     assertHolds(space, new After.Offer(1, 4, "Cy"), new After.Offer(1, 3, ""));
+  }
+
+  @Test
+  void norDoesAnArrivalThatWinsATie() {
+    AsyncSpace space = upgrade();
+    script.await(space.write(new After.Bid(1, 5, "Bob"), new After.Ask(1, 5, "Bob")));
+    script.await(script.space.write(new Before.Bid(1, 5), new Before.Ask(1, 5)));
+    assertThat(script.await(space.parked(10)).tasks()).hasSize(2);
+    assertThat(script.readAll(After.Bid.class))
+        .containsExactlyInAnyOrder(new After.Bid(1, 5, "Bob"), new After.Bid(1, 5, ""));
+    assertThat(script.readAll(After.Ask.class))
+        .containsExactlyInAnyOrder(new After.Ask(1, 5, "Bob"), new After.Ask(1, 5, ""));
   }
 
   @Test

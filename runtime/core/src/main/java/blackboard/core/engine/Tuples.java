@@ -137,7 +137,10 @@ public final class Tuples {
     boolean mayErase = added.mayErase(bytes, waiting, arrived, asRead);
     if (result == arrival && Arrays.equals(bytes, asRead.apply(arrived))) {
       boolean inherits = mayErase || (type.wouldLoseData(waiting) && !added.isWhole(arrived));
-      if (inherits && !keepsAnyArrival(codec, merge, arrived, waiting)) {
+      // A merge that chose a winner, even of a tie, must give it nothing of the loser's.
+      if (inherits
+          && !(keepsSecond(codec, merge, arrived, waiting)
+              && type.replacesWith(codec.decode(arrived)))) {
         throw new IllegalStateException(UNCLEAR);
       }
       return Parcel.of(type, result, added.complete(arrived, waiting));
@@ -153,13 +156,9 @@ public final class Tuples {
             unmerged(added, type, waiting, arrived)));
   }
 
-  /**
-   * Tries a merge that kept the arrival with the sides swapped. If it does so again, it replaces
-   * the tuple as a write replaces a row. Otherwise it chose a winner, which must get nothing of the
-   * loser's.
-   */
+  /** Tries a merge that kept the arrival with the sides swapped. */
   @SuppressWarnings("ReferenceEquality") // As in fold.
-  private static boolean keepsAnyArrival(
+  private static boolean keepsSecond(
       Codec<Object> codec, BinaryOperator<Object> merge, byte[] first, byte[] second) {
     Object arrival = codec.decode(second);
     return merge.apply(codec.decode(first), arrival) == arrival;

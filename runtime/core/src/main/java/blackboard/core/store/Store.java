@@ -254,7 +254,8 @@ public final class Store {
   }
 
   /** Visits a key's rows from one on, each as a patch to an older store's row if one suits. */
-  public void scanPatchesAt(int tree, long high, long low, long from, Store older, PatchVisitor visitor) {
+  public void scanPatchesAt(
+      int tree, long high, long low, long from, Store older, PatchVisitor visitor) {
     scanInPlaceAt(
         tree,
         high,

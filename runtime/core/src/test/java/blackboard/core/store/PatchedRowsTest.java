@@ -77,7 +77,8 @@ class PatchedRowsTest {
     newer.differingKeys(0, older, (high, _) -> keys.add(high));
     assertThat(keys).hasSize(Arrays.equals(before, after) ? 0 : 1);
     var patched = new ArrayList<byte[]>();
-    newer.scanPatchesAt(0, 0, 0, Long.MIN_VALUE, older, (_, _, patch) -> patched.add(Patch.apply(before, patch)));
+    newer.scanPatchesAt(
+        0, 0, 0, Long.MIN_VALUE, older, (_, _, patch) -> patched.add(Patch.apply(before, patch)));
     assertThat(patched).containsExactly(after);
   }
 
