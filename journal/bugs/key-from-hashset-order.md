@@ -11,9 +11,9 @@ between, became three.
 such keys and its order is used in a key or a row, `deploy` refuses the program. Its size, its members and a sorted copy are fine.
 Both refusals now name the tuple's type.
 
-A fixed order in its place would not do: a client with its own copy of the program computes keys with the JDK's.
+A fixed order alone would not do: a client with its own copy of the program computes keys with the JDK's.
 
 **Cost.** A loop over such a set is refused in a key even if it only adds up. The search goes by declared types, and misses a hashed
-copy of a map, and a field that is filled after it is set. Its time in a deploy was not measured.
+copy of a map, and a field that is filled after it is set; [a fixed order](key-from-copied-map.md) covers those on the nodes. Its time in a deploy was not measured.
 
 **Test.** `AlikeEverywhereTest.aKeyMayNotFollowTheOrderOfHashedEnums`, with `aKeyMayUseHashedEnumsWithoutTheirOrder` against false alarms.

@@ -12,7 +12,7 @@ task fails. An idempotency key is hashed by its chars if UTF-8 cannot spell it; 
 Throwing in `Output.string` would be shorter, but error messages pass there too, and are cut at 200 chars. Storing the half as it
 is would give tuples that JSON callers cannot write back.
 
-**Cost.** One more pass over each string written; not measured. A stored program that emits such a string in a tuple now parks
-those tasks. Its [keys stay as they were](old-backup-refused-for-key.md).
+**Cost.** One more pass over each string written; not measured. A stored program's [tuples](old-rule-parks-on-half-a-pair.md) and
+[keys](old-backup-refused-for-key.md) stay as they were.
 
 **Test.** `StoredFormTest.halfASurrogatePairIsRefusedInDataButNotInMessages` and `LookAlikesTest`.

@@ -74,6 +74,13 @@ final class Allowed {
     return CLASSES.matcher(nested < 0 ? internalName : internalName.substring(0, nested)).matches();
   }
 
+  /** Also refuses the collectors whose maps no {@link SteadyMap} can stand in for. */
+  static Optional<String> refusalToDeploy(Member member) {
+    return member.owner().equals("java/util/stream/Collectors") && member.name().contains("Concurrent")
+        ? Optional.of("is for threads; use toMap or groupingBy")
+        : refusal(member);
+  }
+
   /** Why a member from outside the program is refused, and what to do instead. */
   static Optional<String> refusal(Member member) {
     String name = member.owner() + "." + member.name();

@@ -38,7 +38,10 @@ final class Callbacks {
 
   boolean includes(MethodModel method) {
     Member member = ProgramCode.memberOf(method);
-    return referenced.contains(member.name() + member.descriptor())
-        || inherited.getOrDefault(member.owner(), Set.of()).contains(member.name());
+    return referenced.contains(member.name() + member.descriptor()) || implementsJdk(member);
+  }
+
+  boolean implementsJdk(Member method) {
+    return inherited.getOrDefault(method.owner(), Set.of()).contains(method.name());
   }
 }

@@ -15,6 +15,7 @@ import java.lang.classfile.CodeElement;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.Superclass;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.CodeAttribute;
 import java.lang.classfile.instruction.ExceptionCatch;
@@ -175,7 +176,9 @@ public final class Checks {
     return files.transformClass(
         type,
         (builder, element) -> {
-          if (!(element instanceof MethodModel method)) {
+          if (element instanceof Superclass parent) {
+            builder.withSuperclass(standIns.classFor(parent.superclassEntry()));
+          } else if (!(element instanceof MethodModel method)) {
             builder.with(element);
           } else if (code.reaches(method)) {
             builder.transformMethod(

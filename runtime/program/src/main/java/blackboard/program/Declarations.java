@@ -260,10 +260,13 @@ final class Declarations implements Rules {
     require(id < Schema.MAX_TYPES, "a space can have " + Schema.MAX_TYPES + " types in its life");
     Codec<Object> codec;
     try {
+      // A rule that an earlier release deployed must go on firing, whatever text it cuts.
       codec =
-          stored == null
-              ? Codec.ofTuple(record, Codec.isFixedWidth(record), Integer.MAX_VALUE)
-              : Codec.ofTuple(record, stored.fixedWidth(), stored.required());
+          Codec.ofTuple(
+              record,
+              stored == null ? Codec.isFixedWidth(record) : stored.fixedWidth(),
+              stored == null ? Integer.MAX_VALUE : stored.required(),
+              !earlyEdition);
     } catch (IllegalArgumentException e) {
       throw new ProgramException(Lines.here() + ": " + e.getMessage(), e);
     }

@@ -98,8 +98,12 @@ final class HiddenState {
    * Whether this is a lambda that goes straight to a stream or a collection, which won't keep it.
    */
   static boolean runsAtOnce(List<Instruction> body, int index) {
-    return body.get(index) instanceof InvokeDynamicInstruction
-        && body.get(index + 1) instanceof InvokeInstruction next
+    return body.get(index) instanceof InvokeDynamicInstruction && isRunByNext(body, index);
+  }
+
+  /** Whether the next instruction would run a function that this one has made. */
+  static boolean isRunByNext(List<Instruction> body, int index) {
+    return body.get(index + 1) instanceof InvokeInstruction next
         && RUNS_LAMBDAS.matcher(next.owner().asInternalName()).matches()
         && !next.name().equalsString("<init>");
   }

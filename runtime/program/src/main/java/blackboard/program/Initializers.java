@@ -6,6 +6,7 @@ import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayList;
@@ -13,6 +14,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Chooses the order in which a program's classes are initialized. Java begins with whichever is
@@ -20,7 +23,10 @@ import java.util.Set;
  * beginning makes one read a field that is not yet set, so each beginning is walked through first.
  */
 final class Initializers {
-  /** Which lambdas a walk takes to run where they are made. Any may be kept for later instead. */
+  /**
+   * Which lambdas a walk takes to run where they are made. Any may be kept for later instead. An
+   * object's methods that implement the JDK's, as in an anonymous class, count as lambdas.
+   */
   private enum Lambdas {
     NONE,
     OF_STREAMS,
@@ -28,14 +34,16 @@ final class Initializers {
   }
 
   private final ProgramCode code;
+  private final Callbacks callbacks;
   private final Lambdas lambdas;
   private final Set<String> begun;
   private final Set<Member> unset = new HashSet<>();
   private final Set<MethodModel> walked = new HashSet<>();
   private boolean readsUnset;
 
-  private Initializers(ProgramCode code, Set<String> done, Lambdas lambdas) {
+  private Initializers(ProgramCode code, Callbacks callbacks, Set<String> done, Lambdas lambdas) {
     this.code = code;
+    this.callbacks = callbacks;
     this.begun = new HashSet<>(done);
     this.lambdas = lambdas;
   }
@@ -44,6 +52,7 @@ final class Initializers {
   static List<String> order(ProgramCode code) {
     var order = new ArrayList<String>();
     var done = new HashSet<String>();
+    var callbacks = new Callbacks(code);
     // A beginning that is safe whichever lambdas run goes before one that needs some to wait.
     List<Lambdas> all = List.of(Lambdas.values());
     for (int cases = all.size(); cases > 0; ) {
@@ -51,9 +60,10 @@ final class Initializers {
       for (ClassModel type : code.classes().values()) {
         String name = type.thisClass().asInternalName();
         if (done.contains(name) || initializer(type).isEmpty()) continue;
-        if (all.stream().limit(cases).noneMatch(run -> trial(code, done, run, name).readsUnset)) {
+        Function<Lambdas, Initializers> trial = run -> new Initializers(code, callbacks, done, run).beginWith(name);
+        if (all.stream().limit(cases).noneMatch(run -> trial.apply(run).readsUnset)) {
           order.add(name);
-          done.addAll(trial(code, done, Lambdas.NONE, name).begun);
+          done.addAll(trial.apply(Lambdas.NONE).begun);
           if (cases < all.size()) break;
         }
       }
@@ -62,10 +72,9 @@ final class Initializers {
     return order;
   }
 
-  private static Initializers trial(ProgramCode code, Set<String> done, Lambdas run, String first) {
-    var trial = new Initializers(code, done, run);
-    trial.initialize(first);
-    return trial;
+  private Initializers beginWith(String first) {
+    initialize(first);
+    return this;
   }
 
   private static Optional<MethodModel> initializer(ClassModel type) {
@@ -118,6 +127,10 @@ final class Initializers {
         case InvokeDynamicInstruction _ -> {
           if (runs(body, i)) Member.usedBy(next).forEach(this::call);
         }
+        case InvokeInstruction call when call.name().equalsString("<init>") -> {
+          call(Member.of(call.method()));
+          if (runs(body, i)) walkCallbacks(call.owner().asInternalName());
+        }
         default -> Member.usedBy(next).forEach(this::call);
       }
     }
@@ -125,7 +138,18 @@ final class Initializers {
 
   private boolean runs(List<Instruction> body, int lambda) {
     return lambdas == Lambdas.ALL
-        || (lambdas == Lambdas.OF_STREAMS && HiddenState.runsAtOnce(body, lambda));
+        || (lambdas == Lambdas.OF_STREAMS && HiddenState.isRunByNext(body, lambda));
+  }
+
+  /** No call names these methods' class, so only its objects lead to them. */
+  private void walkCallbacks(String made) {
+    for (String name : code.ancestors(made)) {
+      Stream.ofNullable(code.classes().get(name))
+          .flatMap(type -> type.methods().stream())
+          .filter(method -> !method.flags().has(AccessFlag.STATIC))
+          .filter(method -> callbacks.implementsJdk(ProgramCode.memberOf(method)))
+          .forEach(this::walk);
+    }
   }
 
   private void call(Member callee) {

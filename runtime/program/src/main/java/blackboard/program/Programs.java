@@ -1,6 +1,7 @@
 package blackboard.program;
 
 import blackboard.api.Program;
+import java.lang.invoke.MethodHandles;
 import java.lang.reflect.InvocationTargetException;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -85,6 +86,8 @@ public final class Programs {
       var loader = new ProgramLoader(classes, code.isEarlyEdition());
       Watchdog.watch(loader);
       // An initializer that failed inside a task would break its class until the next restart.
+      MethodHandles.lookup().ensureInitialized(Hashes.class);
+      MethodHandles.lookup().ensureInitialized(Portable.class);
       for (String name : order) {
         Class.forName(name.replace('/', '.'), true, loader);
       }

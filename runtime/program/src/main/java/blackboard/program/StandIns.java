@@ -6,8 +6,10 @@ import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDesc;
 import java.lang.constant.DirectMethodHandleDesc;
@@ -25,7 +27,8 @@ import java.util.regex.Pattern;
  * Turns a program's calls of the JDK's shuffling factories, and its references to them, to {@link
  * FixedOrder}. They go through a generated class, which has a method for each overload in use.
  * Calls that would start threads or ask the machine's locale go to {@link Portable}, and those that
- * could run for ever to {@link Stoppable}.
+ * could run for ever to {@link Stoppable}. Hashed maps and sets become {@link SteadyMap}s and
+ * {@link SteadySet}s.
  */
 final class StandIns {
   private static final String BRIDGES = "blackboard/program/Bridges";
@@ -39,6 +42,16 @@ final class StandIns {
           "java/util/Map.copyOf", "mapCopyOf",
           "java/util/stream/Collectors.toUnmodifiableSet", "toUnmodifiableSet",
           "java/util/stream/Collectors.toUnmodifiableMap", "toUnmodifiableMap");
+
+  private static final ClassDesc STEADY_MAP = ClassDesc.of(SteadyMap.class.getName());
+  private static final ClassDesc STEADY_SET = ClassDesc.of(SteadySet.class.getName());
+  private static final Map<String, ClassDesc> STEADY_CLASSES =
+      Map.of("java/util/HashMap", STEADY_MAP, "java/util/HashSet", STEADY_SET);
+  private static final Pattern MAKES_HASH_MAP =
+      Pattern.compile(
+          "java/util/(HashMap\\.newHashMap|stream/Collectors\\.(toMap|groupingBy))\\((?!.*/Supplier;).*");
+  private static final Pattern MAKES_HASH_SET =
+      Pattern.compile("java/util/(HashSet\\.newHashSet|stream/Collectors\\.toSet)\\(.*");
 
   private static final ClassDesc PORTABLE = ClassDesc.of(Portable.class.getName());
   private static final Pattern THREADED =
@@ -91,6 +104,9 @@ final class StandIns {
    */
   void write(CodeElement element, boolean roomy, CodeBuilder to) {
     switch (element) {
+      case NewObjectInstruction created -> to.new_(classFor(created.className()));
+      case InvokeInstruction call when call.opcode() == Opcode.INVOKESPECIAL && isReplaced(call.owner()) ->
+          to.invokespecial(classFor(call.owner()), call.name().stringValue(), call.typeSymbol());
       case InvokeInstruction call -> write(call, roomy, to);
       case InvokeDynamicInstruction dynamic
           when Member.usedBy(dynamic).stream().anyMatch(member -> standIn(member).isPresent()) ->
@@ -104,6 +120,33 @@ final class StandIns {
                       .toArray(ConstantDesc[]::new)));
       default -> to.with(element);
     }
+  }
+
+  /** The class to make, or to extend, where the program names this one. */
+  ClassDesc classFor(ClassEntry named) {
+    return steadyClass(named.asInternalName()).orElse(named.asSymbol());
+  }
+
+  private boolean isReplaced(ClassEntry named) {
+    return steadyClass(named.asInternalName()).isPresent();
+  }
+
+  private Optional<ClassDesc> steadyClass(String internalName) {
+    return Optional.ofNullable(STEADY_CLASSES.get(internalName)).filter(_ -> !code.isEarlyEdition());
+  }
+
+  private Optional<DirectMethodHandleDesc> steadyFactory(Member member) {
+    if (member.name().equals("<init>")) {
+      return steadyClass(member.owner())
+          .map(type ->
+              MethodHandleDesc.of(
+                  DirectMethodHandleDesc.Kind.CONSTRUCTOR, type, member.name(), member.descriptor()));
+    } else if (MAKES_HASH_MAP.matcher(whole(member)).matches()) {
+      return Optional.of(handle(STEADY_MAP, member, ""));
+    } else if (MAKES_HASH_SET.matcher(whole(member)).matches()) {
+      return Optional.of(handle(STEADY_SET, member, ""));
+    }
+    return Optional.empty();
   }
 
   private void write(InvokeInstruction call, boolean roomy, CodeBuilder to) {
@@ -170,7 +213,7 @@ final class StandIns {
     } else if (whole.startsWith("java/util/regex/Pattern.matches(")) {
       return Optional.of(handle(STOPPABLE, member, ""));
     }
-    return Optional.empty();
+    return code.isEarlyEdition() ? Optional.empty() : steadyFactory(member);
   }
 
   private static String whole(Member member) {

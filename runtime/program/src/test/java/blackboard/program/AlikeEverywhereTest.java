@@ -72,6 +72,10 @@ class AlikeEverywhereTest {
           static class A { static final Object ALL = Stream.of(1).collect(Collectors.toMap(i -> B.K, i -> i)); } static class B { static final int K = "ab".length(); static final Object ALL = A.ALL; } | B.ALL | {2=1}
           static class A { static final Object ALL = f(() -> B.K); static Object f(Supplier<Object> s) { return s.get(); } } static class B { static final int K = "ab".length(); static final Object ALL = A.ALL; } | B.ALL | 2
           static class A { static final Supplier<Object> LATER = () -> A.ALL; static final Object ALL = Stream.of(1).map(i -> B.K).toList(); } static class B { static final int K = "ab".length(); static final Object ALL = A.ALL; } | B.ALL | [2]
+          static class A { static final Object ALL = Stream.of(1).map(new Function<Integer, Object>() { public Object apply(Integer i) { return B.K; } }).toList(); } static class B { static final int K = "ab".length(); static final Object ALL = A.ALL; } | B.ALL | [2]
+          static class A { static final Object ALL = f(new Supplier<>() { public Object get() { return B.K; } }); static Object f(Supplier<Object> s) { return s.get(); } } static class B { static final int K = "ab".length(); static final Object ALL = A.ALL; } | B.ALL | 2
+          static class A { record R() { public String toString() { return "" + B.K; } } static final Object ALL = "" + new R(); } static class B { static final int K = "ab".length(); static final Object ALL = A.ALL; } | B.ALL | 2
+          static class A { static final Object LATER = new Supplier<>() { public Object get() { return A.ALL; } }; static final Object ALL = Stream.of(1).map(new Function<Integer, Object>() { public Object apply(Integer i) { return B.K; } }).toList(); } static class B { static final int K = "ab".length(); static final Object ALL = A.ALL; } | B.ALL | [2]
           ; | Stream.of(java.time.Instant.EPOCH.atZone(java.time.ZoneId.of("UTC"))).map(java.time.ZonedDateTime::toEpochSecond).toList() | [0]
           ; | java.time.ZoneId.of("Asia/Tokyo").getRules().getOffset(java.time.Instant.EPOCH) | +09:00
           static final BitSet B = BitSet.valueOf(new long[] {10}); | B.nextSetBit(0) | 1
@@ -146,6 +150,90 @@ class AlikeEverywhereTest {
     TupleType stored = Programs.load(early(jar), null).types().getFirst();
     assertThat(stored.placeOf(name)).hasValue(new Position(stored.key("?"), 0));
     assertThat(Programs.load(jar, null).types().getFirst().placeOf(name)).isEmpty();
+  }
+
+  @Test
+  void aRuleOfAnEarlierReleaseStillWritesHalfASurrogatePair() throws Exception {
+    byte[] jar =
+        Sources.jar(
+            folder,
+            "public record Name(String text) {}",
+            "p.bag(Name.class, p.hashed(Long.class), n -> 1L);");
+    assertThat(withHalfAPair(early(jar))).isEqualTo(Codec.of(String.class).encode("?"));
+    assertThatThrownBy(() -> withHalfAPair(jar)).hasMessageContaining("half a surrogate pair");
+  }
+
+  private static byte[] withHalfAPair(byte[] jar) throws ReflectiveOperationException {
+    TupleType names = Programs.load(jar, null).types().getFirst();
+    return names
+        .codec()
+        .encode(names.recordClass().getConstructor(String.class).newInstance("\uD83D"));
+  }
+
+  /** By their hashes, twelve keys would hardly ever be in order. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "new HashSet<>(all)",
+        "new HashMap<>(linked(all)).keySet()",
+        "filled(HashSet.newHashSet(2), all)",
+        "filled(Collections.newSetFromMap(HashMap.newHashMap(2)), all)",
+        "(Set<?>) new HashSet<>(all).clone()",
+        "((Map<?, ?>) new HashMap<>(linked(all)).clone()).keySet()",
+        "new HashMap<Object, Object>() { { for (var k : all) super.put(k, k); } }.values()",
+        "new HashSet<Object>(all) {}",
+        "all.stream().collect(Collectors.toSet())",
+        "all.stream().collect(Collectors.toCollection(HashSet::new))",
+        "all.stream().collect(Collectors.toMap(k -> k, k -> k)).values()",
+        "all.stream().collect(Collectors.toMap(k -> k, k -> 1, Integer::sum)).keySet()",
+        "all.stream().collect(Collectors.toMap(k -> k, k -> 1, Integer::sum, HashMap::new)).keySet()",
+        "all.stream().collect(Collectors.groupingBy(k -> k)).keySet()",
+        "all.stream().collect(Collectors.groupingBy(k -> k, Collectors.counting())).keySet()"
+      })
+  void hashedKeysWithoutASteadyHashKeepTheOrderOfArrival(String collection) {
+    String members =
+        """
+        record Box(Object any) {}
+        record Own(int month) { public int hashCode() { return java.time.Month.of(month).hashCode(); } }
+        static Map<Object, Object> linked(List<Object> all) { var map = new LinkedHashMap<>(); all.forEach(k -> map.put(k, k)); return map; }
+        static Set<Object> filled(Set<Object> set, List<Object> all) { set.addAll(all); return set; }
+        static boolean keeps(Function<java.time.Month, Object> key) {
+          List<Object> all = Stream.of(java.time.Month.values()).map(key).toList();
+          return all.equals(new ArrayList<Object>(%s)); }
+        """
+            .formatted(collection);
+    String keys =
+        """
+        List.of(keeps(m -> m), keeps(m -> new int[0]), keeps(m -> new Box(List.of(Optional.of(m)))),
+            keeps(m -> Map.of(1, m)), keeps(m -> new Own(m.getValue())))
+        """;
+    assertShows(showing(members, keys), "[true, true, true, true, true]");
+  }
+
+  @Test
+  void recordsThatShareAHashCodeKeepTheOrderOfArrivalToo() {
+    String members =
+        """
+        record At(int x, int y) {}
+        static List<At> all() { return IntStream.range(0, 40).mapToObj(i -> new At(i, -31 * i)).toList(); }
+        static Map<At, At> map() { return all().stream().collect(Collectors.toMap(k -> k, k -> k)); }
+        """;
+    String orders =
+        """
+        Stream.of(new HashSet<>(all()), map().keySet(), new HashMap<>(map()).keySet())
+            .map(keys -> List.copyOf(keys).equals(all())).toList()
+        """;
+    assertShows(showing(members, orders), "[true, true, true]");
+  }
+
+  @Test
+  void aConcurrentCollectorIsRefusedButAStoredOneLoads() throws IOException {
+    byte[] jar =
+        showing(
+            "", "((Map<?, ?>) Stream.of(1).collect(Collectors.groupingByConcurrent(k -> k))).size()");
+    assertThatThrownBy(() -> Programs.loadToDeploy(jar, null))
+        .hasMessageContaining("use toMap or groupingBy");
+    assertThat(Programs.load(early(jar), null).rules()).hasSize(1);
   }
 
   private byte[] keyedByDays(String body) {

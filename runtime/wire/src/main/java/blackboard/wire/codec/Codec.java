@@ -18,7 +18,7 @@ public abstract class Codec<T> {
   /** How deep sealed interfaces and recursive records may nest. */
   public static final int MAX_DEPTH = 100;
 
-  private record TupleShape(boolean fixedWidth, int required) {}
+  private record TupleShape(boolean fixedWidth, int required, boolean exact) {}
 
   /** A program is defined again for each revision and client, and each codec is a new class. */
   private static final ClassValue<Map<TupleShape, Codec<Object>>> TUPLE_CODECS =
@@ -54,11 +54,16 @@ public abstract class Codec<T> {
    * @param fixedWidth whether the first version of the record held an array
    */
   public static Codec<Object> ofTuple(Class<?> record, boolean fixedWidth, int required) {
+    return ofTuple(record, fixedWidth, required, true);
+  }
+
+  /** The same, but unless it is exact, it writes half a surrogate pair as {@code ?}. */
+  public static Codec<Object> ofTuple(Class<?> record, boolean fixedWidth, int required, boolean exact) {
     return TUPLE_CODECS
         .get(record)
         .computeIfAbsent(
-            new TupleShape(fixedWidth, required),
-            _ -> RecordCompiler.compile(record, fixedWidth, required, true));
+            new TupleShape(fixedWidth, required, exact),
+            _ -> RecordCompiler.compile(record, fixedWidth, required, true, exact));
   }
 
   /** Whether {@link #of} writes this record's integers at their full width. */

@@ -68,7 +68,7 @@ final class Codecs {
       return plain;
     } else if (type.isRecord()) {
       int fields = type.getRecordComponents().length;
-      return RecordCompiler.compile(type, Codec.isFixedWidth(type), fields, false);
+      return RecordCompiler.compile(type, Codec.isFixedWidth(type), fields, false, false);
     } else if (type.isEnum()) {
       return new EnumCodec(type.getEnumConstants());
     } else if (type.isArray()) {

@@ -55,10 +55,10 @@ final class RecordCompiler {
 
   @SuppressWarnings("unchecked") // The generated class extends the raw Codec.
   static Codec<Object> compile(
-      Class<?> record, boolean fixedWidth, int required, boolean skipRest) {
+      Class<?> record, boolean fixedWidth, int required, boolean skipRest, boolean exact) {
     var compiler = new RecordCompiler(record, fixedWidth);
     try {
-      byte[] bytes = compiler.generate(required, skipRest);
+      byte[] bytes = compiler.generate(required, skipRest, exact);
       var lookup =
           MethodHandles.lookup().defineHiddenClassWithClassData(bytes, compiler.constants, true);
       return (Codec<Object>) lookup.lookupClass().getConstructor().newInstance();
@@ -67,7 +67,7 @@ final class RecordCompiler {
     }
   }
 
-  private byte[] generate(int required, boolean skipRest) throws ReflectiveOperationException {
+  private byte[] generate(int required, boolean skipRest, boolean exact) throws ReflectiveOperationException {
     var types = new Class<?>[fields.length];
     var getters = new MethodHandle[fields.length];
     for (int i = 0; i < fields.length; i++) {
@@ -91,7 +91,7 @@ final class RecordCompiler {
                   ACC_PUBLIC,
                   code -> code.aload(0).invokespecial(CODEC, INIT_NAME, MTD_void).return_());
               type.withMethodBody(
-                  "write", WRITE, ACC_PUBLIC, code -> write(code, getters, skipRest));
+                  "write", WRITE, ACC_PUBLIC, code -> write(code, getters, exact));
               type.withMethodBody(
                   "read", READ, ACC_PUBLIC, code -> read(code, constructor, required, skipRest));
               declareConstants(type);
