@@ -18,7 +18,7 @@ under the JSON parser or a program's `define`, is not stopped on another's accou
 ## A reserve, for when the watchdog is late
 
 On a busy machine no thread is sure to run in time. A node with 256 MiB or more keeps a 32nd of its heap, 32 MiB at most, behind a soft
-reference, which the collector clears just before any thread would run out. A program reads that reference wherever it allocates or calls the JDK, and
+reference, which the collector clears just before any thread would run out. A program reads that reference wherever it may hoard, and
 stops if it is gone. Smaller heaps keep their counters.
 
 Counters on every heap would write to memory at each allocation, and ask the heap's size, under its lock, every 64 KB. Queries with their checks always on
@@ -37,5 +37,5 @@ would slow the rules that share their classes.
 A task that hoards costs four or more full collections, where it cost one or two. With 900 MB of tuples on a heap of 2.1 GB, eight kinds of hoarder were all parked in 8 s,
 and the slowest write to another space took 2 s, on a machine with twice as many runnable threads as cores.
 
-Rules pay one read of the reserve at each `new`, each array and each call into the JDK that may keep something, and nothing in loops of arithmetic or calls of the API.
+Rules pay one read of the reserve [wherever memory can pile up](bugs/streams-five-times-slower.md), and nothing in loops of arithmetic or calls of the API.
 In a loop of dependent arithmetic the read could not be told from noise (1.5 ns a step either way). In Meridian's repair it falls on calls of lists and bit sets. The main job was not timed.

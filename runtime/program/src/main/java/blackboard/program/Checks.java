@@ -12,9 +12,9 @@ import java.lang.classfile.ClassHierarchyResolver.ClassHierarchyInfo;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
-import java.lang.classfile.Opcode;
 import java.lang.classfile.Superclass;
 import java.lang.classfile.TypeKind;
 import java.lang.classfile.attribute.CodeAttribute;
@@ -24,7 +24,6 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.NewMultiArrayInstruction;
-import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
 import java.lang.constant.ClassDesc;
@@ -43,7 +42,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites a program's classes so that a task can be stopped. Each loop, and each method that calls
@@ -116,7 +117,7 @@ public final class Checks {
     allocating((int) bytes);
   }
 
-  /** Comes before each new object, and each call that leaves the program. */
+  /** Comes before the instructions that {@link Hoarding} chooses. */
   public static void allocating() {
     allocating(GUESSED_BYTES);
   }
@@ -210,7 +211,9 @@ public final class Checks {
       to.invokedynamic(CHECK);
     }
     boolean watched = roomy && (smallHeap || body.codeLength() < COMPILED_METHOD_BYTES);
+    Predicate<CodeElement> mayHoard = new Hoarding(code, smallHeap).in(body);
     var passed = new HashSet<Label>();
+    Instruction previous = null;
     for (CodeElement element : body) {
       switch (element) {
         case LabelTarget target -> passed.add(target.label());
@@ -225,36 +228,28 @@ public final class Checks {
           }
         }
       }
-      if (watched && mayAllocate(element)) {
+      if (watched && mayHoard.test(element)) {
         to.invokestatic(SELF, "allocating", MTD_void);
       }
-      standIns.write(element, roomy, to);
+      standIns.write(element, to);
+      if (element instanceof Instruction next) {
+        if (roomy && !isOwnLambda(previous)) StandIns.checkElementsOf(next, to);
+        previous = next;
+      } else if (element instanceof LabelTarget) {
+        previous = null;
+      }
     }
     rethrows.forEach(label -> to.labelBinding(label).athrow());
   }
 
+  /** Such a function has the checks for each element of the stream that it makes. */
+  private static boolean isOwnLambda(@Nullable Instruction instruction) {
+    return instruction instanceof InvokeDynamicInstruction
+        && Member.usedBy(instruction).stream().anyMatch(body -> body.name().startsWith("lambda$"));
+  }
+
   private static Optional<CodeElement> firstLine(CodeAttribute body) {
     return body.elementStream().filter(LineNumber.class::isInstance).findFirst();
-  }
-
-  /** Arithmetic is left alone, so that a tight loop costs what it did. */
-  private boolean mayAllocate(CodeElement element) {
-    if (element instanceof InvokeInstruction call) {
-      String owner = call.owner().asInternalName();
-      return !owner.equals("java/lang/Math")
-          && !code.classes().containsKey(owner)
-          && (smallHeap || mayHoard(call, owner));
-    }
-    return element instanceof NewObjectInstruction || element instanceof InvokeDynamicInstruction;
-  }
-
-  /** On a large heap a task's outputs are bounded well enough, and {@code new} has its check. */
-  private static boolean mayHoard(InvokeInstruction call, String owner) {
-    boolean onlyComputes =
-        call.opcode() == Opcode.INVOKESTATIC
-            && call.typeSymbol().returnType().isPrimitive()
-            && (owner.startsWith("java/lang/") || owner.equals("java/util/Arrays"));
-    return owner.startsWith("java/") && !call.name().equalsString("<init>") && !onlyComputes;
   }
 
   /** The length and an element's bytes are on the stack. */

@@ -4,7 +4,7 @@ import java.lang.ref.SoftReference;
 
 /**
  * Memory that the collector frees just before any thread would run out. A program's code looks for
- * it wherever it allocates, and stops once it is gone. So the node's own threads get that room,
+ * it wherever it may hoard, and stops once it is gone. So the node's own threads get that room,
  * however late the {@link Watchdog} is.
  */
 final class Reserve {
@@ -23,9 +23,8 @@ final class Reserve {
     wanted = !Heap.IS_SMALL;
   }
 
-  /** Asking also keeps the collector from freeing it for its age. */
   static boolean isSpent() {
-    return held.get() == null;
+    return held.refersTo(null);
   }
 
   /** Lets programs run again, once those that spent it have been stopped. */
@@ -39,6 +38,8 @@ final class Reserve {
 
   /** Makes a new one if there is none, and there is room. */
   static synchronized void renew() {
+    // This keeps the collector from freeing it for its age.
+    var _ = held.get();
     if (wanted && NONE.equals(held) && Heap.usedBytes() < Heap.BYTES * 3 / 4) {
       try {
         held = new SoftReference<>(new byte[BYTES]);

@@ -5,6 +5,7 @@ import static java.lang.constant.ConstantDescs.CD_Object;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
@@ -27,7 +28,7 @@ import java.util.regex.Pattern;
  * Turns a program's calls of the JDK's shuffling factories, and its references to them, to {@link
  * FixedOrder}. They go through a generated class, which has a method for each overload in use.
  * Calls that would start threads or ask the machine's locale go to {@link Portable}, and those that
- * could run for ever to {@link Stoppable}. Hashed maps and sets become {@link SteadyMap}s and
+ * could run for ever to {@link Stoppable} or {@link Ranges}. Hashed maps and sets become {@link SteadyMap}s and
  * {@link SteadySet}s.
  */
 final class StandIns {
@@ -81,11 +82,14 @@ final class StandIns {
           | java/util/regex/Matcher\\.reset\\(L.*
           """,
           Pattern.COMMENTS);
+  private static final ClassDesc RANGES = ClassDesc.of(Ranges.class.getName());
+  private static final Pattern RANGE =
+      Pattern.compile("java/util/stream/(Int|Long)Stream\\.range(Closed)?\\(.*");
   private static final Pattern POWER = Pattern.compile("java/math/Big\\w+\\.pow\\(I\\).*");
   private static final Pattern MAKES_ELEMENTS =
       Pattern.compile(
           """
-          java/.*\\.( range | rangeClosed | iterate | generate | ints | longs | doubles | datesUntil
+          java/.*\\.( iterate | generate | ints | longs | doubles | datesUntil
               | boxed | mapToObj )\\(.*\\)Ljava/util/stream/(Int|Long|Double)?Stream;
           """,
           Pattern.COMMENTS);
@@ -97,17 +101,13 @@ final class StandIns {
     this.code = code;
   }
 
-  /**
-   * Writes an element of a method's code, or what replaces it.
-   *
-   * @param roomy whether the method may grow
-   */
-  void write(CodeElement element, boolean roomy, CodeBuilder to) {
+  /** Writes an element of a method's code, or what replaces it. */
+  void write(CodeElement element, CodeBuilder to) {
     switch (element) {
       case NewObjectInstruction created -> to.new_(classFor(created.className()));
       case InvokeInstruction call when call.opcode() == Opcode.INVOKESPECIAL && isReplaced(call.owner()) ->
           to.invokespecial(classFor(call.owner()), call.name().stringValue(), call.typeSymbol());
-      case InvokeInstruction call -> write(call, roomy, to);
+      case InvokeInstruction call -> write(call, to);
       case InvokeDynamicInstruction dynamic
           when Member.usedBy(dynamic).stream().anyMatch(member -> standIn(member).isPresent()) ->
           to.invokedynamic(
@@ -149,7 +149,7 @@ final class StandIns {
     return Optional.empty();
   }
 
-  private void write(InvokeInstruction call, boolean roomy, CodeBuilder to) {
+  private void write(InvokeInstruction call, CodeBuilder to) {
     Member member = Member.of(call.method());
     // These classes can be extended, so a call on super, or a reference, must stay as it is.
     boolean isPower =
@@ -158,7 +158,12 @@ final class StandIns {
         .ifPresentOrElse(
             other -> to.invokestatic(other.owner(), other.methodName(), other.invocationType()),
             () -> to.with(call));
-    if (roomy && MAKES_ELEMENTS.matcher(whole(member)).matches()) {
+  }
+
+  /** Follows an instruction with a check of each element, if it gives a stream that makes them. */
+  static void checkElementsOf(Instruction written, CodeBuilder to) {
+    if (written instanceof InvokeInstruction call
+        && MAKES_ELEMENTS.matcher(whole(Member.of(call.method()))).matches()) {
       ClassDesc stream = call.typeSymbol().returnType();
       to.invokestatic(STOPPABLE, "checked", MethodTypeDesc.of(stream, stream));
     }
@@ -212,6 +217,8 @@ final class StandIns {
       return Optional.of(withReceiver(STOPPABLE, member));
     } else if (whole.startsWith("java/util/regex/Pattern.matches(")) {
       return Optional.of(handle(STOPPABLE, member, ""));
+    } else if (RANGE.matcher(whole).matches()) {
+      return Optional.of(handle(RANGES, member, ""));
     }
     return code.isEarlyEdition() ? Optional.empty() : steadyFactory(member);
   }

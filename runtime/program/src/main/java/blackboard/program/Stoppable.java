@@ -22,14 +22,22 @@ public final class Stoppable {
   private Stoppable() {}
 
   /** Counts the steps of one long call. */
-  private static class Steps {
+  static class Steps {
     private int count;
 
+    /** For a step that keeps a few bytes at most. */
     final void step() {
-      if ((++count & 15) == 0) {
-        Checks.allocating();
-        Budget.check();
-      }
+      if ((++count & 1023) == 0) check();
+    }
+
+    /** For one that makes an object, of any size. */
+    final void largeStep() {
+      if ((++count & 15) == 0) check();
+    }
+
+    static void check() {
+      Checks.allocating();
+      Budget.check();
     }
   }
 
@@ -66,7 +74,7 @@ public final class Stoppable {
   /** Follows each call that gives a stream of elements which the JDK makes. */
   public static <T> Stream<T> checked(Stream<T> stream) {
     var steps = new Steps();
-    return stream.peek(_ -> steps.step());
+    return stream.peek(_ -> steps.largeStep());
   }
 
   /** The same for ints. */
