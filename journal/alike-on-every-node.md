@@ -29,4 +29,3 @@ does not repack, and skips the new refusals. The price is that an old program ke
 - Both searches follow declared types and certain flows. An enum hidden behind `Object` in a field, or shared state that passes through a
   stream, escapes them. The two loads with made-up tuples stay as a second net.
 - An identity hash in a rule's body, rather than in a key, is not refused.
-- Nothing tries a revision on a node before it is saved.

@@ -15,8 +15,8 @@ A change that cannot finish leaves the old revision working, and can be replaced
 | Before a pause | Reports say which revision each leader has loaded, and the coordinator waits for all. In a free-running space it then asks a numbered question, as `await` does. |
 | A drain that does not end | It is called off after 4 s, and the next may take twice as long. A phase counts its call-offs, so the later phase wins and no report of an earlier pause counts. |
 | A hold | The deploy gives each partition a sign of life, and seals the hold at all before it is saved. A partition lets an unsealed hold lapse by itself and logs that, so that deploy can never be saved. Partition 0 then ends the pause too. |
-| A restart | A partition stores the spec of the revision that it runs. Its node keeps that jar, and loads it beside the newest. A load that fails is tried again four times. |
-| A program that does not load | Before a hold, up to eight of the space's nodes try it. If it fails only later, the next deploy has partition 0 promise never to enter it, goes back to the program that runs, and is judged against that. |
+| A restart | A partition stores the spec of the revision that it runs. Its node keeps that jar, and loads it beside the newest. A load that fails is tried again four times, and without end if the space runs that revision. |
+| A program that does not load | Before it is saved, up to eight of the space's nodes try it. If it fails only later, the next deploy has partition 0 promise never to enter it, goes back to the program that runs, and is judged against that. |
 
 ## What was considered
 
@@ -32,7 +32,7 @@ A change that cannot finish leaves the old revision working, and can be replaced
 ## Cost
 
 - A free-running upgrade takes one more trip through the tree, and waits for the slowest leader's load. A drain of over 4 s is repeated.
-- A deploy that needs a hold loads the program once more on the nodes, and logs one more entry at each partition.
+- A deploy loads the program once more on the nodes. One that needs a hold logs one more entry at each partition.
 - Every message between partitions has one more byte, as has each report. A partition has up to three more small rows, one of them the size of the program's layout.
 - Time was not measured.
 

@@ -183,6 +183,7 @@ public final class Blackboard implements AutoCloseable {
     Optional<SpaceSpec> existing = currentMap().space(name).map(ClusterMap.Space::spec);
     if (existing.isEmpty()) {
       byte[] layout = check(jar, null).layout().encode();
+      Futures.await(Revisions.tryOnNodes(client, currentMap(), jar, layout));
       int partitions = options.partitions().orElse(0);
       return revise(token ->
           new ControlRequest.CreateSpace(

@@ -29,7 +29,8 @@ final class OpenSpace {
     this.reads = new Reads(partitions);
     this.hints = new Hints(partitions, reads);
     this.watches = new Watches(partitions);
-    this.downloaded = new ProgramCopy(client::download);
+    this.downloaded =
+        new ProgramCopy(client::download, () -> client.onLoop(() -> Revisions.running(partitions)));
   }
 
   /** The program of just this revision. The last is kept, since repeats come in crowds. */

@@ -6,6 +6,7 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.wire.Group;
+import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
@@ -23,6 +24,9 @@ final class Revisions {
 
   /** Longer than a node lets a program take to load. */
   private static final long NODE_MILLIS = 8000;
+
+  /** Enough for an election. Partition 0 never answers if no program loads there. */
+  private static final long RUNNING_MILLIS = 3000;
 
   private static final int MOST_TRYING = 8;
 
@@ -42,6 +46,13 @@ final class Revisions {
         });
   }
 
+  /** The revision that a space runs. No revision is 0, so this forgoes none. */
+  static CompletableFuture<SpaceSpec> running(Partitions partitions) {
+    return partitions
+        .ask(0, new Request.Forgo(0, ""), Reply.Running.class, 0, RUNNING_MILLIS)
+        .thenApply(Reply.Running::spec);
+  }
+
   /** For each of a space's nodes that answers, whether it has failed to load the revision. */
   static CompletableFuture<List<Boolean>> loadFailures(Client client, SpaceSpec spec) {
     return holders(client, spec)
@@ -52,11 +63,23 @@ final class Revisions {
 
   /** Has some of a space's nodes load a program, and fails if one answers that it cannot. */
   static CompletableFuture<?> tryOnNodes(Client client, SpaceSpec spec, byte[] jar, byte[] layout) {
+    return holders(client, spec).thenCompose(nodes -> tryOn(client, nodes, jar, layout));
+  }
+
+  /** The same for a new space, which any node may come to hold. */
+  static CompletableFuture<?> tryOnNodes(Client client, ClusterMap map, byte[] jar, byte[] layout) {
+    return tryOn(
+        client,
+        map.members().stream().filter(Member::up).map(Member::address).toList(),
+        jar,
+        layout);
+  }
+
+  private static CompletableFuture<?> tryOn(
+      Client client, List<String> nodes, byte[] jar, byte[] layout) {
     var request = new NodeRequest.TryProgram(jar, layout);
-    return holders(client, spec)
-        .thenCompose(nodes ->
-            Futures.all(
-                nodes.stream().limit(MOST_TRYING).map(it -> ask(client, it, request)).toList()))
+    return Futures.all(
+            nodes.stream().limit(MOST_TRYING).map(it -> ask(client, it, request)).toList())
         .thenAccept(replies -> {
           for (Optional<NodeReply> reply : replies) {
             if (reply.orElse(null) instanceof NodeReply.Refused(String why)

@@ -188,7 +188,11 @@ public final class Upgrade {
   }
 
   private CompletableFuture<SpaceSpec> run() {
-    if (doubted.isEmpty() && !gainsTiers()) return commit(old);
+    if (doubted.isEmpty() && !gainsTiers()) {
+      return nameOf(jar).equals(old.program())
+          ? commit(old)
+          : tryOnNodes().thenCompose(_ -> commit(old));
+    }
     // A hold is a revision of the present program, and so needs that to load.
     return Revisions.loadFailures(client, old)
         .thenCompose(failed ->
@@ -233,9 +237,13 @@ public final class Upgrade {
     return HexFormat.of().formatHex(Digests.sha256().digest(jar));
   }
 
+  private CompletableFuture<?> tryOnNodes() {
+    return Revisions.tryOnNodes(client, old, jar, next.layout().encode());
+  }
+
   private CompletableFuture<SpaceSpec> judgeAll() {
     // The hold ends only in the new program, so a node that could not load it would prolong that.
-    return Revisions.tryOnNodes(client, old, jar, next.layout().encode())
+    return tryOnNodes()
         .thenCompose(_ ->
             client.onLoop(() -> {
               OpenSpace open = client.open(old);

@@ -76,7 +76,8 @@ final class Allowed {
 
   /** Also refuses the collectors whose maps no {@link SteadyMap} can stand in for. */
   static Optional<String> refusalToDeploy(Member member) {
-    return member.owner().equals("java/util/stream/Collectors") && member.name().contains("Concurrent")
+    return member.owner().equals("java/util/stream/Collectors")
+            && member.name().contains("Concurrent")
         ? Optional.of("is for threads; use toMap or groupingBy")
         : refusal(member);
   }

@@ -75,9 +75,8 @@ record Hoarding(ProgramCode code, boolean smallHeap) {
   private static boolean isRecordOfNumbers(ClassModel type) {
     return ProgramCode.supertypes(type).contains("java/lang/Record")
         && type.fields().stream()
-            .allMatch(
-                field ->
-                    field.flags().has(AccessFlag.STATIC) || field.fieldTypeSymbol().isPrimitive());
+            .allMatch(field ->
+                field.flags().has(AccessFlag.STATIC) || field.fieldTypeSymbol().isPrimitive());
   }
 
   private static boolean matches(Pattern calls, InvokeInstruction call) {

@@ -60,7 +60,8 @@ final class Initializers {
       for (ClassModel type : code.classes().values()) {
         String name = type.thisClass().asInternalName();
         if (done.contains(name) || initializer(type).isEmpty()) continue;
-        Function<Lambdas, Initializers> trial = run -> new Initializers(code, callbacks, done, run).beginWith(name);
+        Function<Lambdas, Initializers> trial =
+            run -> new Initializers(code, callbacks, done, run).beginWith(name);
         if (all.stream().limit(cases).noneMatch(run -> trial.apply(run).readsUnset)) {
           order.add(name);
           done.addAll(trial.apply(Lambdas.NONE).begun);

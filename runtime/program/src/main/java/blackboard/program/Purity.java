@@ -120,7 +120,8 @@ final class Purity {
               ? List.of(member)
               : deploying ? code.inherited(member) : List.of();
       for (Member each : outside) {
-        (deploying ? Allowed.refusalToDeploy(each) : Allowed.refusal(each)).ifPresent(reason -> problems.add(where + member + " " + reason));
+        (deploying ? Allowed.refusalToDeploy(each) : Allowed.refusal(each))
+            .ifPresent(reason -> problems.add(where + member + " " + reason));
       }
     }
   }

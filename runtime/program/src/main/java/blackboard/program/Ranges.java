@@ -10,9 +10,9 @@ import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a program gets in place of the JDK's ranges. Each is walked in parts, with a check
- * before all but the last, so that the JIT compiler can optimize the loop inside a part. Public only because the
- * code that {@link StandIns} rewrites calls it.
+ * What a program gets in place of the JDK's ranges. Each is walked in parts, with a check before
+ * all but the last, so that the JIT compiler can optimize the loop inside a part. Public only
+ * because the code that {@link StandIns} rewrites calls it.
  */
 public final class Ranges {
   /** So many numbers need no check among them. */

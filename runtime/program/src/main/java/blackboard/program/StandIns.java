@@ -28,8 +28,8 @@ import java.util.regex.Pattern;
  * Turns a program's calls of the JDK's shuffling factories, and its references to them, to {@link
  * FixedOrder}. They go through a generated class, which has a method for each overload in use.
  * Calls that would start threads or ask the machine's locale go to {@link Portable}, and those that
- * could run for ever to {@link Stoppable} or {@link Ranges}. Hashed maps and sets become {@link SteadyMap}s and
- * {@link SteadySet}s.
+ * could run for ever to {@link Stoppable} or {@link Ranges}. Hashed maps and sets become {@link
+ * SteadyMap}s and {@link SteadySet}s.
  */
 final class StandIns {
   private static final String BRIDGES = "blackboard/program/Bridges";
@@ -105,7 +105,8 @@ final class StandIns {
   void write(CodeElement element, CodeBuilder to) {
     switch (element) {
       case NewObjectInstruction created -> to.new_(classFor(created.className()));
-      case InvokeInstruction call when call.opcode() == Opcode.INVOKESPECIAL && isReplaced(call.owner()) ->
+      case InvokeInstruction call
+          when call.opcode() == Opcode.INVOKESPECIAL && isReplaced(call.owner()) ->
           to.invokespecial(classFor(call.owner()), call.name().stringValue(), call.typeSymbol());
       case InvokeInstruction call -> write(call, to);
       case InvokeDynamicInstruction dynamic
@@ -132,7 +133,8 @@ final class StandIns {
   }
 
   private Optional<ClassDesc> steadyClass(String internalName) {
-    return Optional.ofNullable(STEADY_CLASSES.get(internalName)).filter(_ -> !code.isEarlyEdition());
+    return Optional.ofNullable(STEADY_CLASSES.get(internalName))
+        .filter(_ -> !code.isEarlyEdition());
   }
 
   private Optional<DirectMethodHandleDesc> steadyFactory(Member member) {
@@ -140,7 +142,10 @@ final class StandIns {
       return steadyClass(member.owner())
           .map(type ->
               MethodHandleDesc.of(
-                  DirectMethodHandleDesc.Kind.CONSTRUCTOR, type, member.name(), member.descriptor()));
+                  DirectMethodHandleDesc.Kind.CONSTRUCTOR,
+                  type,
+                  member.name(),
+                  member.descriptor()));
     } else if (MAKES_HASH_MAP.matcher(whole(member)).matches()) {
       return Optional.of(handle(STEADY_MAP, member, ""));
     } else if (MAKES_HASH_SET.matcher(whole(member)).matches()) {

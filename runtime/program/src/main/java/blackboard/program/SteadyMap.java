@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a program gets in place of a {@link HashMap}, so that its order is the same in every
- * process. While {@link Hashes} finds that so, it is the JDK's map, whose order stored
- * keys and clients' own copies of the program may follow. From then on, it keeps the
- * order of arrival. Public only because the code that {@link StandIns} rewrites uses it.
+ * process. While {@link Hashes} finds that so, it is the JDK's map, whose order stored keys and
+ * clients' own copies of the program may follow. From then on, it keeps the order of arrival.
+ * Public only because the code that {@link StandIns} rewrites uses it.
  */
 @SuppressWarnings("serial")
 public class SteadyMap<K, V> extends HashMap<K, V> {
@@ -95,7 +95,8 @@ public class SteadyMap<K, V> extends HashMap<K, V> {
     int size = super.size() + keys.size();
     var earlier = new HashSet<Object>();
     for (Object key : keys) {
-      if (!Hashes.keepsOrder(key, size, it -> super.containsKey(it) || earlier.contains(it))) return false;
+      if (!Hashes.keepsOrder(key, size, it -> super.containsKey(it) || earlier.contains(it)))
+        return false;
       if (!Hashes.isPlain(key)) earlier.add(key);
     }
     return true;
@@ -127,7 +128,9 @@ public class SteadyMap<K, V> extends HashMap<K, V> {
   @Override
   public @Nullable V computeIfAbsent(K key, Function<? super K, ? extends V> function) {
     admit(key);
-    return linked == null ? super.computeIfAbsent(key, function) : linked.computeIfAbsent(key, function);
+    return linked == null
+        ? super.computeIfAbsent(key, function)
+        : linked.computeIfAbsent(key, function);
   }
 
   @Override
@@ -143,8 +146,11 @@ public class SteadyMap<K, V> extends HashMap<K, V> {
   }
 
   @Override
-  public @Nullable V computeIfPresent(K key, BiFunction<? super K, ? super V, ? extends V> function) {
-    return linked == null ? super.computeIfPresent(key, function) : linked.computeIfPresent(key, function);
+  public @Nullable V computeIfPresent(
+      K key, BiFunction<? super K, ? super V, ? extends V> function) {
+    return linked == null
+        ? super.computeIfPresent(key, function)
+        : linked.computeIfPresent(key, function);
   }
 
   @Override
@@ -154,7 +160,9 @@ public class SteadyMap<K, V> extends HashMap<K, V> {
 
   @Override
   public V getOrDefault(Object key, V otherwise) {
-    return linked == null ? super.getOrDefault(key, otherwise) : linked.getOrDefault(key, otherwise);
+    return linked == null
+        ? super.getOrDefault(key, otherwise)
+        : linked.getOrDefault(key, otherwise);
   }
 
   @Override

@@ -230,7 +230,8 @@ class AlikeEverywhereTest {
   void aConcurrentCollectorIsRefusedButAStoredOneLoads() throws IOException {
     byte[] jar =
         showing(
-            "", "((Map<?, ?>) Stream.of(1).collect(Collectors.groupingByConcurrent(k -> k))).size()");
+            "",
+            "((Map<?, ?>) Stream.of(1).collect(Collectors.groupingByConcurrent(k -> k))).size()");
     assertThatThrownBy(() -> Programs.loadToDeploy(jar, null))
         .hasMessageContaining("use toMap or groupingBy");
     assertThat(Programs.load(early(jar), null).rules()).hasSize(1);

@@ -28,7 +28,10 @@ class CheapChecksTest {
         """
             .formatted(body);
     byte[] jar = Sources.rule(folder, members, "", "f(null, null, null, null, null, 0);");
-    return ClassFile.of().parse(Checks.insert(ProgramJar.open(jar), false).get("P")).methods().stream()
+    return ClassFile.of()
+        .parse(Checks.insert(ProgramJar.open(jar), false).get("P"))
+        .methods()
+        .stream()
         .filter(method -> method.methodName().equalsString("f"))
         .flatMap(method -> ProgramCode.instructions(method).stream())
         .flatMap(instruction -> Member.usedBy(instruction).stream())

@@ -11,6 +11,7 @@ import blackboard.client.Client;
 import blackboard.client.Match;
 import blackboard.client.Upgrade;
 import blackboard.program.Layout;
+import blackboard.program.ProgramException;
 import blackboard.program.Schema;
 import blackboard.wire.Group;
 import blackboard.wire.control.ControlRequest;
@@ -18,6 +19,7 @@ import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -53,6 +55,18 @@ class UnfinishedUpgradesTest {
           .with(done.rows())
           .fire((add, rows, _) -> rows.put(new Done(add.key, add.number, edition)));
       rules.rule("other", rules.bag(Other.class, keys, Other::key)).fire((_, _) -> {});
+    }
+  }
+
+  /** No deploy of it needs a hold. */
+  record Plain(int edition) implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.ranged(PARTITIONS);
+      var done = rules.bag(Done.class, keys, Done::key);
+      rules
+          .rule("add", rules.bag(Add.class, keys, Add::key))
+          .fire((add, out) -> out.emit(done, new Done(add.key, add.number, edition)));
     }
   }
 
@@ -200,6 +214,79 @@ class UnfinishedUpgradesTest {
     assertFires(edition, all());
   }
 
+  @Test
+  void oneThatNeedsNoHoldIsTriedOnTheNodesToo() {
+    startPlain();
+    script.cluster.node(2).cannotLoad = new Plain(2)::equals;
+    assertThat(refusalOf(new Plain(2))).contains("node 2 cannot load it");
+    assertThat(spec().revision()).isEqualTo(1);
+  }
+
+  @Test
+  void goingBackNeedsNoSecondCopyOfTheProgramThatRuns() {
+    startPlain();
+    saveUnloadable(_ -> true);
+    assertThat(refusalOf(new Plain(1))).isEmpty();
+    script.await(script.clients.operator().awaitRevision(spec()));
+    assertFires(1, all());
+  }
+
+  @Test
+  void aClientThatCannotLoadTheSavedProgramUsesTheOneThatRunsUntilTheSwitch() {
+    startPlain();
+    saveUnloadable(new Plain(2)::equals);
+    var failures = new AtomicInteger();
+    SimProcess process = new SimClients("http", script.world, script.cluster).process;
+    var client =
+        new Client(
+            process,
+            List.of(SimNode.addressOf(1)),
+            script.world.dice().fork(),
+            process,
+            (jar, layout) -> {
+              Schema schema = script.cluster.load(jar, layout);
+              if (!script.cluster.node(1).cannotLoad.test(schema.program())) return schema;
+              failures.incrementAndGet();
+              throw new ProgramException("it needs more memory");
+            },
+            Client.Settings.DEFAULT);
+    space = script.await(client.space("test"));
+    assertFires(1, all());
+    assertThat(script.await(client.space("test")).spec().revision()).isEqualTo(1);
+    assertThat(failures).hasValue(1);
+
+    script.cluster.nodes().forEach(node -> node.cannotLoad = _ -> false);
+    script.runFor(20 * SECONDS);
+    assertThat(script.await(client.space("test")).spec().revision()).isEqualTo(2);
+    assertFires(2, all());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theProgramThatRunsIsTriedUntilItLoads(boolean isReplaced) {
+    startPlain();
+    if (isReplaced) saveUnloadable(new Plain(2)::equals);
+    script.cluster.nodes().forEach(node -> node.cannotLoad = _ -> true);
+    restart(_ -> true);
+    script.runFor(250 * SECONDS);
+    script.cluster.nodes().forEach(node -> node.cannotLoad = new Plain(2)::equals);
+    script.runFor(250 * SECONDS);
+    assertFires(1, all());
+  }
+
+  private void startPlain() {
+    script = new Script(3, PARTITIONS, new Plain(1));
+    space = script.space;
+    script.runFor(10 * SECONDS);
+  }
+
+  /** As if the nodes had failed only after their trial. */
+  private void saveUnloadable(Predicate<Program> cannotLoad) {
+    script.cluster.nodes().forEach(node -> node.cannotLoad = cannotLoad);
+    script.await(script.clients.upgrade(spec(), new Plain(2)));
+    script.runFor(3 * SECONDS);
+  }
+
   private void holdAndDie() {
     Client doomed = new SimClients("deploy", script.world, script.cluster).operator();
     var _ = deploying(doomed, 2);
@@ -220,14 +307,21 @@ class UnfinishedUpgradesTest {
   }
 
   private CompletableFuture<SpaceSpec> deploying(Client by, int edition) {
-    var program = new Adding(inRuns, edition);
+    return deploying(by, new Adding(inRuns, edition));
+  }
+
+  private CompletableFuture<SpaceSpec> deploying(Client by, Program program) {
     Schema next = Schema.of(program, Layout.decode(spec().layout()));
     return Upgrade.to(by, spec(), script.cluster.jarOf(program), next);
   }
 
   private String refusalOf(int edition) {
+    return refusalOf(new Adding(inRuns, edition));
+  }
+
+  private String refusalOf(Program program) {
     return script.await(
-        deploying(script.clients.operator(), edition)
+        deploying(script.clients.operator(), program)
             .handle((_, failure) -> failure == null ? "" : failure.getMessage()));
   }
 

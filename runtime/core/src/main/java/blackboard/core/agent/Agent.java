@@ -1,5 +1,6 @@
 package blackboard.core.agent;
 
+import blackboard.core.control.Changes;
 import blackboard.core.control.MapHistory;
 import blackboard.core.control.Tree;
 import blackboard.core.host.Host;
@@ -446,6 +447,9 @@ public final class Agent implements Owner {
                       caller,
                       jar.<NodeReply>map(NodeReply.Jar::new)
                           .orElse(new NodeReply.Refused("node " + self + " lacks that program"))));
+      // A second copy may not fit beside the first, and going back to it needs none.
+      case NodeRequest.TryProgram trial when replicas.hasLoaded(Changes.nameOf(trial.jar())) ->
+          answer(caller, new NodeReply.Noted());
       case NodeRequest.TryProgram(byte[] jar, byte[] layout) ->
           LocalSpace.define(
               parts,

@@ -22,8 +22,9 @@ import java.util.function.Consumer;
  */
 final class LocalSpace implements Surroundings {
   /** A load can fail for want of time or memory that is there later. Each try doubles the wait. */
-  private static final long RETRY_MILLIS = 15_000;
+  private static final long RETRY_NANOS = 15_000_000_000L;
 
+  /** After so many, the wait stays as it is, and only a space that has no program tries on. */
   private static final int MOST_RETRIES = 4;
 
   private final NodeConfig config;
@@ -36,6 +37,7 @@ final class LocalSpace implements Surroundings {
   private SpaceSpec wanted;
   private boolean loading;
   private int retries;
+  private long retryNanos;
 
   /** The jar of each revision that was tried, until all partitions here are past it. */
   private final TreeMap<Integer, String> programs = new TreeMap<>();
@@ -173,20 +175,35 @@ final class LocalSpace implements Surroundings {
     String failure = "%s: %s".formatted(spec.loadFailure(), why);
     if (spec.revision() == wanted.revision()) {
       failure += "; deploy a corrected program or roll back";
-      if (retries < MOST_RETRIES) {
-        parts.network().schedule(RETRY_MILLIS << retries++, () -> retry(spec));
-      }
     }
+    retryNanos = parts.network().nanos() + (RETRY_NANOS << Math.min(retries, MOST_RETRIES));
     failures.put(spec.revision(), failure);
     parts.events().log(failure);
     wake.run();
     loadNext();
   }
 
-  private void retry(SpaceSpec spec) {
-    if (!loading && spec.revision() == wanted.revision() && !isReady()) {
-      start(spec);
+  /** Tries again what has failed, once that is due. */
+  void beat() {
+    if (loading || failures.isEmpty() || parts.network().nanos() - retryNanos < 0) {
+      return;
     }
+    // The partitions ask again for an older revision if they still run it.
+    boolean hadOlder = failures.keySet().removeIf(revision -> revision != wanted.revision());
+    boolean triesNewest = !isReady() && (retries < MOST_RETRIES || loaded.isEmpty());
+    if (hadOlder || triesNewest) {
+      retries++;
+      wake.run();
+    }
+    if (triesNewest) {
+      start(wanted);
+    }
+  }
+
+  boolean hasLoaded(String program) {
+    return loaded.stream()
+        .flatMap(it -> it.recent().values().stream())
+        .anyMatch(it -> it.spec().program().equals(program));
   }
 
   /** The programs that its partitions may need, given the oldest revision among them. */

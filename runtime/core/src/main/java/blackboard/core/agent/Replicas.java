@@ -280,6 +280,7 @@ final class Replicas {
 
   void beat() {
     loneVoters.beat();
+    spaces.values().forEach(LocalSpace::beat);
     noteSolitude();
     reviewMoves();
     reportGivenUp();
@@ -353,6 +354,10 @@ final class Replicas {
         .filter(Replicas::isApplied)
         .map(GroupStatus::leader)
         .orElse(0);
+  }
+
+  boolean hasLoaded(String program) {
+    return spaces.values().stream().anyMatch(space -> space.hasLoaded(program));
   }
 
   private boolean isReady(Group group) {

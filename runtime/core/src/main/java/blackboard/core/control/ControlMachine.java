@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -176,7 +177,9 @@ public final class ControlMachine implements Machine {
 
   @Override
   public Restore restore() {
-    Optional.ofNullable(state).ifPresent(old -> old.jars().forEach(KeptJar::discard));
+    // An image of the old state may still be read, so its jars stay until the new one is whole.
+    var old = new TreeMap<String, KeptJar>();
+    Optional.ofNullable(state).ifPresent(it -> it.jars().forEach(jar -> old.put(jar.program, jar)));
     return new Restore() {
       private final List<KeptJar> jars = new ArrayList<>();
       private @Nullable ControlState rest;
@@ -189,13 +192,16 @@ public final class ControlMachine implements Machine {
           ClusterMap map = head.map().withRest(in);
           rest = new ControlState(map, head.history(), List.of(), head.receipts());
         } else {
-          jars.add(new KeptJar(Codec.of(Jar.class).decode(piece)));
+          Jar jar = Codec.of(Jar.class).decode(piece);
+          jars.add(
+              Objects.requireNonNullElseGet(old.remove(jar.program()), () -> new KeptJar(jar)));
           jars.getLast().moveTo(shelf);
         }
       }
 
       @Override
       public void finish() {
+        old.values().forEach(KeptJar::discard);
         state =
             rest == null
                 ? null

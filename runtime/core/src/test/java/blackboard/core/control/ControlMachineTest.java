@@ -123,6 +123,30 @@ class ControlMachineTest {
     assertThat(image.pieces()).toIterable().hasSize(whole - 1);
   }
 
+  @Test
+  void aRestoreDiscardsOnlyTheJarsThatItsWholeImageLacks() {
+    cluster.create("s", 2);
+    List<byte[]> withoutJar = pieces(cluster.machine);
+    cluster.ask(new ControlRequest.UpgradeSpace(cluster.token(), 1, 1, largeJar(1), new byte[0]));
+    List<byte[]> withJar = pieces(cluster.machine);
+    var disk = new MemoryDisk();
+    Machine follower =
+        new ControlMachine(PaperCluster.TUNING, () -> 0, cluster::map, new Shelf(disk));
+    cluster.log.forEach(follower::apply);
+    var image = follower.image();
+
+    Machine.Restore restore = follower.restore();
+    assertThat(image.pieces()).toIterable().containsExactlyElementsOf(withJar);
+    withJar.forEach(restore::add);
+    restore.finish();
+    assertThat(image.pieces()).toIterable().containsExactlyElementsOf(withJar);
+
+    restore = follower.restore();
+    withoutJar.forEach(restore::add);
+    restore.finish();
+    assertThat(disk.list()).isEmpty();
+  }
+
   private static byte[] largeJar(int content) {
     byte[] jar = new byte[100_000];
     jar[0] = (byte) content;

@@ -58,7 +58,8 @@ public abstract class Codec<T> {
   }
 
   /** The same, but unless it is exact, it writes half a surrogate pair as {@code ?}. */
-  public static Codec<Object> ofTuple(Class<?> record, boolean fixedWidth, int required, boolean exact) {
+  public static Codec<Object> ofTuple(
+      Class<?> record, boolean fixedWidth, int required, boolean exact) {
     return TUPLE_CODECS
         .get(record)
         .computeIfAbsent(

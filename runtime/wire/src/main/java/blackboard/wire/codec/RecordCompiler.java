@@ -67,7 +67,8 @@ final class RecordCompiler {
     }
   }
 
-  private byte[] generate(int required, boolean skipRest, boolean exact) throws ReflectiveOperationException {
+  private byte[] generate(int required, boolean skipRest, boolean exact)
+      throws ReflectiveOperationException {
     var types = new Class<?>[fields.length];
     var getters = new MethodHandle[fields.length];
     for (int i = 0; i < fields.length; i++) {
@@ -90,8 +91,7 @@ final class RecordCompiler {
                   MTD_void,
                   ACC_PUBLIC,
                   code -> code.aload(0).invokespecial(CODEC, INIT_NAME, MTD_void).return_());
-              type.withMethodBody(
-                  "write", WRITE, ACC_PUBLIC, code -> write(code, getters, exact));
+              type.withMethodBody("write", WRITE, ACC_PUBLIC, code -> write(code, getters, exact));
               type.withMethodBody(
                   "read", READ, ACC_PUBLIC, code -> read(code, constructor, required, skipRest));
               declareConstants(type);
