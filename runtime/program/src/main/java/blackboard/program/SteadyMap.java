@@ -45,6 +45,7 @@ public class SteadyMap<K, V> extends HashMap<K, V> {
   }
 
   /** For {@link HashMap#newHashMap}. */
+  @SuppressWarnings("NonApiType") // A stand-in has the type of what it replaces.
   public static <K, V> HashMap<K, V> newHashMap(int entries) {
     return new SteadyMap<>(capacityFor(entries));
   }

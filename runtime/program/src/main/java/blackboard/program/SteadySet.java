@@ -32,6 +32,7 @@ public class SteadySet<E> extends HashSet<E> {
   }
 
   /** For {@link HashSet#newHashSet}. */
+  @SuppressWarnings("NonApiType") // A stand-in has the type of what it replaces.
   public static <E> HashSet<E> newHashSet(int elements) {
     return new SteadySet<>(SteadyMap.capacityFor(elements));
   }

@@ -61,6 +61,7 @@ class SteadyMapTest {
     }
   }
 
+  @SuppressWarnings("NonApiType") // A Map has no clone.
   private static Function<HashMap<Object, Integer>, @Nullable Object> call(
       int kind, Object key, int value) {
     return map ->
