@@ -60,6 +60,11 @@ public final class Budget {
     return Watchdog.HOARDERS_STOPPED.get();
   }
 
+  /** Rises at least every 25 ms or so, once any program has been loaded. */
+  public static int pulse() {
+    return Watchdog.TICKS.get();
+  }
+
   /** Whether a piece that was stopped for memory is being run again. */
   public static boolean isJudgingMemory() {
     return Retrial.isUnderWay();

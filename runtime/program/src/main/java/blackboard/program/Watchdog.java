@@ -41,6 +41,7 @@ final class Watchdog {
   private static final int[] ALLOCATED = new int[COUNTERS * INTS_PER_CACHE_LINE];
 
   static final AtomicInteger HOARDERS_STOPPED = new AtomicInteger();
+  static final AtomicInteger TICKS = new AtomicInteger();
   private static final long MAX_AWAIT_NANOS = 2_000_000_000;
 
   private static final String TOO_LONG =
@@ -152,6 +153,7 @@ final class Watchdog {
   }
 
   private static void tick() {
+    TICKS.incrementAndGet();
     reserveIsSpent();
     Reserve.renew();
     boolean longTask = look() || Retrial.isUnderWay();

@@ -76,6 +76,17 @@ class BudgetTest {
   }
 
   @Test
+  @Timeout(60)
+  void thePulseBeatsOnceAProgramIsLoaded() throws InterruptedException {
+    Programs.load(Sources.rule(folder, MEMBERS, "", ""), null);
+    int before = Budget.pulse();
+    while (Budget.pulse() - before < 2) {
+      Thread.sleep(5);
+    }
+    assertThat(Budget.pulse()).isGreaterThan(before);
+  }
+
+  @Test
   void aCompiledLoopIsStoppedByProcessorTimeAndTheNextTaskRuns() {
     String spin =
         "int[] a = new int[64]; while (a[0] == 0) { for (int i = 1; i < 64; i++) a[i] += i; }";

@@ -1,6 +1,7 @@
 package blackboard.core.agent;
 
 import blackboard.core.partition.Partition;
+import blackboard.core.room.Remedy;
 import blackboard.wire.Group;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.memory.Account;
@@ -84,6 +85,7 @@ final class Overload {
             .space
             .quota()
             .full()
+            .map(why -> Remedy.fit(why, replica.space))
             .ifPresent(why -> problems.put(space, space + " takes no writes: " + why));
       }
       replica

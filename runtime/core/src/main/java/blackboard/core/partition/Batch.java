@@ -42,6 +42,7 @@ final class Batch {
   private long nowNanos;
   private int stride = 1;
   private int untilClock = 1;
+  private int pulse;
 
   Batch(Surroundings surroundings, Store store, long startNanos, int extraMillis) {
     this.surroundings = surroundings;
@@ -94,7 +95,9 @@ final class Batch {
 
   void step() {
     stepsLeft--;
-    if (--untilClock == 0) {
+    // A long task may come after any number of quick ones.
+    if (--untilClock == 0 || pulse != surroundings.pulse()) {
+      pulse = surroundings.pulse();
       long before = nowNanos;
       nowNanos = surroundings.nanos();
       stride = nowNanos - before < CLOCK_NANOS ? Math.min(MAX_STRIDE, stride * 2) : 1;

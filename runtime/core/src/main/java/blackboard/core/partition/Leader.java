@@ -24,6 +24,7 @@ import blackboard.core.progress.Signal;
 import blackboard.core.progress.Standing;
 import blackboard.core.room.LeadersRoom;
 import blackboard.core.room.LeadersSurroundings;
+import blackboard.core.room.Remedy;
 import blackboard.core.room.Surroundings;
 import blackboard.core.room.Surroundings.Code;
 import blackboard.core.room.Surroundings.Loaded;
@@ -551,7 +552,7 @@ final class Leader {
                 "has a full channel"
                     + of(current.awaitedPartition(), " to ")
                     + (current.awaitedPartition().filter(senders::isPressed).isPresent()
-                        ? ", which has no room"
+                        ? ", which has no room; " + Remedy.forSpace(surroundings)
                         : "");
             case NODE_FULL -> "has stopped for lack of room: " + shortage(current);
           };

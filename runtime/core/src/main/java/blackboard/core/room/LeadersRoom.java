@@ -112,12 +112,14 @@ public final class LeadersRoom implements Room {
   /** What is shortest of room, in words for a user. */
   public String whyNot() {
     int follower = allowance().node();
-    return nodeFull()
-        .orElseGet(() ->
-            follower == 0
-                ? footprint.quota.reason()
-                : "node %d holds a replica, and its memory is full; take tuples out, add a node or raise -Xmx"
-                    .formatted(follower));
+    String reason =
+        nodeFull()
+            .orElseGet(() ->
+                follower == 0
+                    ? footprint.quota.reason()
+                    : "node %d holds a replica, and its memory is full; %s"
+                        .formatted(follower, Remedy.USUAL));
+    return Remedy.fit(reason, node);
   }
 
   private Optional<String> nodeFull() {

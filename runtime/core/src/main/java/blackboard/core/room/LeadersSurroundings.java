@@ -11,6 +11,11 @@ public record LeadersSurroundings(Surroundings node, LeadersRoom room) implement
   }
 
   @Override
+  public int pulse() {
+    return node.pulse();
+  }
+
+  @Override
   public Optional<Loaded> program() {
     return node.program();
   }

@@ -51,11 +51,12 @@ public final class Quota {
   }
 
   String reason() {
-    return "its memory is full (this space holds %d MiB, and all spaces %d of %d MiB); take tuples out, add a node or raise -Xmx"
+    return "its memory is full (this space holds %d MiB, and all spaces %d of %d MiB); %s"
         .formatted(
             heldBytes.get() >> 20,
             account.heldBytes(Use.TUPLES) >> 20,
-            account.tuplesLimitBytes() >> 20);
+            account.tuplesLimitBytes() >> 20,
+            Remedy.USUAL);
   }
 
   /** The growth after which the space would hold so many times what is then free. */

@@ -1,6 +1,7 @@
 package blackboard.core.room;
 
 import blackboard.core.limits.PartitionLimits;
+import blackboard.program.Budget;
 import blackboard.program.Schema;
 import blackboard.wire.memory.Account;
 import blackboard.wire.space.SpaceSpec;
@@ -12,6 +13,11 @@ import java.util.TreeMap;
 public interface Surroundings {
   /** A monotonic clock. */
   long nanos();
+
+  /** Changes every few dozen milliseconds, and costs far less to read than the clock. */
+  default int pulse() {
+    return Budget.pulse();
+  }
 
   /**
    * The newest revision of the space whose program this node has loaded, once there is one. The

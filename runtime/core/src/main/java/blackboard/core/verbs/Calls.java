@@ -345,8 +345,8 @@ public final class Calls implements Audience {
       heldBytes += call.sizeBytes;
       attempt(call, firstLook(engine));
     }
-    leases.endBatch();
-    long holdMillis = endHolds(engine);
+    long expiryMillis = leases.endBatch() ? context.clockMillis : Long.MAX_VALUE;
+    long holdMillis = Math.min(expiryMillis, endHolds(engine));
     long servingMillis =
         Math.min(holdMillis, arrived.isEmpty() ? Long.MAX_VALUE : gathering.restEndMillis());
     return Math.min(servingMillis, Math.min(watches.endBatch(), peeks.nextDeadlineMillis()));

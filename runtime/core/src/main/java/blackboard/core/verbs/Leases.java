@@ -53,6 +53,9 @@ public final class Leases {
   private static final int LEASES_PER_INDEXED = 32;
   private static final int LEASE_BYTES = Store.ROW_OVERHEAD_BYTES + 16;
 
+  /** After a long run or a pause all may have run out, and one entry cannot hold millions. */
+  private static final int MOST_EXPIRED_PER_BATCH = 16_384;
+
   private final Context context;
 
   /** The leases that end soonest. An entry is three times a lease's row, so it has not all. */
@@ -66,6 +69,8 @@ public final class Leases {
 
   /** Leases are judged as of this time, so that one is not lost while its worker's call queues. */
   private long judgedMillis;
+
+  private int expiredInBatch;
 
   /** A lease whose term counts from a time at which its worker had not been answered. */
   private record Begun(Held held, long sinceMillis) {}
@@ -161,10 +166,14 @@ public final class Leases {
     judgedMillis = millis;
   }
 
-  void endBatch() {
+  /** Returns whether it has left leases that have run out for the next. */
+  boolean endBatch() {
     if (unindexedMillis != Long.MAX_VALUE && rowCount() == 0) {
       unindexedMillis = Long.MAX_VALUE;
     }
+    boolean leftSome = expiredInBatch == MOST_EXPIRED_PER_BATCH;
+    expiredInBatch = 0;
+    return leftSome;
   }
 
   /** A worker's time runs from its reply, which waits for the batch's tasks, and for a cut. */
@@ -194,12 +203,13 @@ public final class Leases {
 
   /** Ends the leases that have run out, and tells of each. */
   void expire(Consumer<Held> returned) {
-    while (nextEndMillis() <= judgedMillis) {
+    while (nextEndMillis() <= judgedMillis && expiredInBatch < MOST_EXPIRED_PER_BATCH) {
       if (firstIndexedMillis() > judgedMillis) {
         indexAll();
         continue;
       }
       Held held = byEnd.removeFirst();
+      expiredInBatch++;
       Spot spot = held.spot;
       int tree = Trees.leased(spot.type());
       context.store.remove(tree, spot.high(), spot.low(), held.row);

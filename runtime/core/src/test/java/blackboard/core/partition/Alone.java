@@ -62,6 +62,11 @@ final class Alone implements Surroundings, Leadership {
   }
 
   @Override
+  public int pulse() {
+    return (int) (nanos / 25_000_000);
+  }
+
+  @Override
   public Optional<Loaded> program() {
     return Optional.of(new Loaded(spec, schema));
   }

@@ -16,6 +16,7 @@ import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.Tuple;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,6 +32,8 @@ class LongTasksTest {
   record Offer(long id) {}
 
   record Job(long id) {}
+
+  record Chore(long millis) {}
 
   private final Alone alone = new Alone((Program) this::define);
   private final Partition partition = new Partition(new Group(1, 0), Alone.SPEC, alone);
@@ -48,6 +51,9 @@ class LongTasksTest {
           alone.pass(TASK_MILLIS);
           out.emit(offers, new Offer(slow.id()));
         });
+    rules
+        .rule("toil", rules.bag(Chore.class, keys, _ -> 0L))
+        .fire((chore, _) -> alone.pass(chore.millis()));
     rules.rule("lapse", offers).after(Duration.ofMillis(WAIT_MILLIS)).fire((_, _) -> lapsed++);
   }
 
@@ -96,6 +102,48 @@ class LongTasksTest {
     assertThat(complete(lease)).isInstanceOf(Reply.Lapsed.class);
   }
 
+  @Test
+  void aBatchEndsWithTheFirstLongTaskThoughManyQuickOnesCameBefore() {
+    for (int i = 0; i < 300; i++) {
+      write(new Chore(i < 200 ? 0 : TASK_MILLIS));
+    }
+    for (int i = 0; i < 110; i++) {
+      long before = alone.nanos();
+      step();
+      assertThat((alone.nanos() - before) / 1_000_000).isLessThanOrEqualTo(TASK_MILLIS);
+    }
+    assertThat(alone.nanos() / 1_000_000).isEqualTo(100 * TASK_MILLIS);
+  }
+
+  @Test
+  void leasesThatRunOutTogetherReturnInSeveralBatches() {
+    int count = 100_000;
+    TupleType type = alone.schema.type(Job.class);
+    var jobs = new Filter(type.id(), Optional.empty(), List.of());
+    for (int i = 0; i < count; i += 1000) {
+      var some = Collections.nCopies(1000, new Tuple(type.id(), type.codec().encode(new Job(i))));
+      ask(new Request.Write(id(), some));
+    }
+    assertThat(takeAll(jobs, WAIT_MILLIS)).isEqualTo(count + 1);
+    int before = alone.entries.size();
+    alone.pass(2 * WAIT_MILLIS);
+    for (int i = 0; i < 100 && step() <= 1; i++) {
+      alone.pass(1);
+    }
+    assertThat(alone.entries.stream().skip(before).map(entry -> entry.length))
+        .isNotEmpty()
+        .allMatch(bytes -> bytes < 256 << 10);
+    assertThat(takeAll(jobs, 0)).isEqualTo(count + 1);
+  }
+
+  private int takeAll(Filter filter, long leaseMillis) {
+    call(new Request.Take(id(), filter, 100_000, leaseMillis));
+    settle();
+    var got = (Reply.Delivered) Outgoing.REPLIES.decode(alone.answers.getLast());
+    int count = got.taken().tuples().size();
+    return count == 0 ? 0 : count + takeAll(filter, leaseMillis);
+  }
+
   private Lease lease() {
     var jobs = new Filter(alone.schema.type(Job.class).id(), Optional.empty(), List.of());
     var delivered = (Reply.Delivered) ask(new Request.Take(id(), jobs, 1, WAIT_MILLIS));
@@ -131,10 +179,11 @@ class LongTasksTest {
     }
   }
 
-  private void step() {
-    partition.step();
+  private long step() {
+    long dueMillis = partition.step();
     for (; committed < alone.entries.size(); committed++) {
       partition.committed();
     }
+    return dueMillis;
   }
 }

@@ -1,5 +1,6 @@
 package blackboard.node.process;
 
+import blackboard.core.room.Remedy;
 import blackboard.program.Budget;
 import blackboard.wire.memory.Account;
 import java.lang.management.ManagementFactory;
@@ -97,8 +98,8 @@ final class HeapBudget {
 
   private String reason() {
     MemoryUsage usage = oldGeneration().getUsage();
-    return "its memory is full (%d MiB held, %d MiB allowed); take tuples out, add a node or raise -Xmx"
-        .formatted(usage.getUsed() >> 20, limitBytes(usage) >> 20);
+    return "its memory is full (%d MiB held, %d MiB allowed); %s"
+        .formatted(usage.getUsed() >> 20, limitBytes(usage) >> 20, Remedy.USUAL);
   }
 
   private static long limitBytes(MemoryUsage usage) {

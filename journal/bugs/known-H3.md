@@ -1,0 +1,14 @@
+# A full space in runs advised takes, which could not work
+
+**Found** by the project's own review, and shown by an outside test under stress, by a model.
+
+**It showed** when a rule turned 1,500 jobs into results of 100 KB on nodes of 200 MB. The run stalled, and every take got 503 with the advice "take tuples out".
+
+**Cause.** The outputs belong to an unfinished run, so no take may have them. The advice was the same for all spaces, and nobody had tried the other ways out.
+
+**Fix.** In a space that works in runs, takes, writes, `await` and `cluster status` name larger heaps, more nodes, and a deploy (`Remedy`). So does an `await` that waits for a channel to a full partition,
+which named nothing. All three ways worked as they were.
+
+**Cost.** None. Takes still wait for the run: the script that asked for its tuples was replaced.
+
+**Test.** `StalledRunTest`, which checks the errors, and that each way ends the run with every tuple there once.
