@@ -13,6 +13,19 @@ This does not reach the classes that the JDK itself initializes later, inside a 
 every recursive method. It would have to leave the JDK room below the deepest frame, and so would park tasks that now just fit; nor does a count
 of the program's frames bound the JDK's between them. A class that is broken can be mended only by restarting the node.
 
+**A third attempt** was a prototype in plain Java, outside the runtime. A recursive method counts its depth, and every 64 levels down it proves that there is room by
+making 4,096 small calls, so an overflow falls in that probe and not in the JDK. `Duration.parse` then stayed whole in three runs of three, where it broke in three of three without.
+It was not taken:
+
+| | Without | With |
+|---|--:|--:|
+| `fib(40)` | 0.50 s | 0.93 s |
+| 20,000 walks, each 3,000 deep | 0.14 s | 5.0 s |
+| The deepest call that fits | 39,100 | 36,640 |
+
+Java cannot read its stack pointer, so a probe must touch the room that it proves. Compiled, its frames are the smallest there are, while the program's may be interpreted and large,
+so probing less often saves only part of that. It would [park tasks that fire today](streams-five-times-slower.md), and still miss a recursion inside the JDK, as in a regular expression.
+
 **Cost.** A few milliseconds at a load; not measured.
 
 **Test.** `JdkClassesTest`.
