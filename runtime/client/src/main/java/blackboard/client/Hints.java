@@ -29,6 +29,11 @@ final class Hints {
   private static final int MAX_TEMPLATES = 256;
   private static final long RETRY_MILLIS = 100;
 
+  /** A take stays with the partition that it has tried, so an older hint is checked first. */
+  private static final long FRESH_MILLIS = 200;
+
+  private static final long CHECK_MILLIS = 500;
+
   private record Lookout(String template, boolean takeable, int partition) {}
 
   private final Partitions partitions;
@@ -42,6 +47,9 @@ final class Hints {
   /** For each template, a partition for each match that was lately seen and not yet tried. */
   private final LinkedHashMap<String, ArrayDeque<Integer>> seen = new LinkedHashMap<>();
 
+  /** When each partition last answered a look. */
+  private final Map<Integer, Long> answeredMillis = new HashMap<>();
+
   Hints(Partitions partitions, Reads reads) {
     this.partitions = partitions;
     this.reads = reads;
@@ -52,12 +60,37 @@ final class Hints {
     if (search.inOnePartition()) return completedFuture(OptionalInt.of(search.first()));
     ArrayDeque<Integer> known = seen.computeIfAbsent(search.identity(), _ -> new ArrayDeque<>());
     if (seen.size() > MAX_TEMPLATES) seen.pollFirstEntry();
-    if (!known.isEmpty()) return completedFuture(OptionalInt.of(known.removeFirst()));
+    if (known.isEmpty()) return lookAtAll(search, known, timeoutMillis);
+    int partition = known.removeFirst();
+    long startMillis = partitions.millis();
+    if (startMillis - Objects.requireNonNull(answeredMillis.get(partition)) <= FRESH_MILLIS) {
+      return completedFuture(OptionalInt.of(partition));
+    }
+    return glance(partition, search, 1, Math.min(CHECK_MILLIS, timeoutMillis / 2))
+        .thenApply(_ -> OptionalInt.of(partition))
+        .exceptionallyCompose(_ -> {
+          known.clear();
+          long leftMillis = startMillis + timeoutMillis - partitions.millis();
+          return lookAtAll(search, known, Math.max(leftMillis, timeoutMillis / 2));
+        });
+  }
+
+  private CompletableFuture<Integer> glance(
+      int partition, Search search, int most, long timeoutMillis) {
+    return reads
+        .glance(partition, search, most, true, 0, timeoutMillis)
+        .thenApply(found -> {
+          answeredMillis.put(partition, partitions.millis());
+          return found;
+        });
+  }
+
+  private CompletableFuture<OptionalInt> lookAtAll(
+      Search search, ArrayDeque<Integer> known, long timeoutMillis) {
     var result = new CompletableFuture<OptionalInt>();
     List<CompletableFuture<Void>> peeks =
         search.onEach(partition ->
-            reads
-                .glance(partition, search, DEPTH, true, 0, timeoutMillis)
+            glance(partition, search, DEPTH, timeoutMillis)
                 .thenAccept(found -> {
                   if (found == 0 || known.contains(partition)) return;
                   int used = result.isDone() ? 0 : 1;

@@ -8,9 +8,12 @@ import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A call is retried for its timeout on top of its wait, at whichever step the outage finds it. */
@@ -25,6 +28,14 @@ class WaitsOutlastOutagesTest {
     }
   }
 
+  record Shelves() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.bag(Job.class, rules.ranged(PARTITIONS), Job::id);
+    }
+  }
+
+  private static final int PARTITIONS = 20;
   private static final Duration WAIT = Duration.ofSeconds(60);
   private static final Match<Job> ANY = Match.of(Job.class);
 
@@ -64,6 +75,30 @@ class WaitsOutlastOutagesTest {
   @Test
   void aTakeUnderAnIdempotencyKey() {
     assertFindsTheJob(start(false), it -> it.once("k").take(ANY, WAIT));
+  }
+
+  @Test
+  void aTakeDoesNotFollowAnOldHintToALostPartition() {
+    var script = new Script(5, PARTITIONS, new Shelves());
+    script.finish();
+    List<Integer> spared = script.placement(script.partition(0)).holders();
+    List<SimNode> doomed =
+        script.cluster.nodes().stream().filter(node -> !spared.contains(node.id())).toList();
+    List<Integer> doomedIds = doomed.stream().map(SimNode::id).toList();
+    int lost =
+        IntStream.range(0, PARTITIONS)
+            .filter(it -> script.placement(script.partition(it)).holders().containsAll(doomedIds))
+            .findFirst()
+            .orElseThrow();
+    script.await(script.space.write(Collections.nCopies(10, new Job(lost))));
+    script.await(script.space.take(ANY, WAIT));
+    script.runFor(SECONDS);
+    doomed.forEach(SimNode::kill);
+    script.await(script.space.write(new Job(0)));
+    var take = script.space.take(ANY, WAIT);
+    script.runFor(5 * SECONDS);
+
+    assertThat(take).isCompletedWithValue(Optional.of(new Job(0)));
   }
 
   @Test
