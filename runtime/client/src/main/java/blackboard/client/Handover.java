@@ -13,6 +13,7 @@ import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -57,6 +58,11 @@ public final class Handover<T> {
       prolonging.start(space.partitions, outcome.partition(), type, handed.handover());
       var _ = ended.whenComplete((_, _) -> prolonging.goOnFor(0));
     }
+    outcome
+        .kept()
+        .ifPresent(kept -> {
+          var _ = ended.whenComplete((_, _) -> kept.over().complete(true));
+        });
   }
 
   void fill(Decoding.Decoded<T> decoded) {
@@ -136,33 +142,43 @@ public final class Handover<T> {
     CompletableFuture<Boolean> earlier = goingBack;
     return Futures.ended(List.of(earlier))
         .thenCompose(_ -> giveBack(returned, isWhole))
+        .exceptionally(failure -> {
+          throw new Unknown(
+              Reason.UNAVAILABLE,
+              "a taken tuple could not be returned: " + Futures.cause(failure).getMessage());
+        })
         .thenCompose(_ -> earlier);
   }
 
-  private CompletableFuture<Boolean> giveBack(BitSet returned, boolean isWhole) {
+  private CompletableFuture<Reply> giveBack(BitSet returned, boolean isWhole) {
     if (outcome.reply() instanceof Reply.Handed handed && takenCount > 0) {
       List<Away> back = returned.stream().mapToObj(handed.tuples()::get).toList();
-      return send(id -> new Request.EndHandover(id, handed.handover(), type, back, isWhole));
+      if (outcome.kept().isEmpty() || back.isEmpty()) {
+        return sendEnd(handed, back, isWhole, OptionalLong.empty());
+      }
+      List<Away> bare = back.stream().map(it -> it.withBytes(new byte[0])).toList();
+      return sendEnd(handed, bare, isWhole, OptionalLong.of(outcome.kept().get().sequence()))
+          .exceptionallyCompose(failure ->
+              Futures.isRefusal(failure, Reason.EXPIRED)
+                  ? sendEnd(handed, back, isWhole, OptionalLong.empty())
+                  : CompletableFuture.failedFuture(failure));
     }
     if (outcome.reply() instanceof Reply.Delivered it && !keyed && !returned.isEmpty()) {
       List<Lease> leases = returned.stream().mapToObj(it.taken().leases()::get).toList();
       return send(id -> new Request.Renew(id, leases, Request.Renew.UNDELIVERED));
     }
-    return completedFuture(true);
+    return completedFuture(outcome.reply());
   }
 
-  private CompletableFuture<Boolean> send(Function<RequestId, Request.Change> change) {
-    return space
-        .client
-        .onLoop(() ->
-            space.partitions.change(
-                outcome.partition(), change, Reply.class, Timings.IDEMPOTENCY_MILLIS))
-        .handle((_, failure) -> {
-          if (failure == null) return true;
-          throw new Unknown(
-              Reason.UNAVAILABLE,
-              "a taken tuple could not be returned: " + Futures.cause(failure).getMessage());
-        });
+  private CompletableFuture<Reply> sendEnd(
+      Reply.Handed handed, List<Away> back, boolean isWhole, OptionalLong take) {
+    return send(id -> new Request.EndHandover(id, handed.handover(), type, back, isWhole, take));
+  }
+
+  private CompletableFuture<Reply> send(Function<RequestId, Request.Change> change) {
+    return space.client.onLoop(() ->
+        space.partitions.change(
+            outcome.partition(), change, Reply.class, Timings.IDEMPOTENCY_MILLIS));
   }
 
   private Leased<T> leased(T tuple, int index) {

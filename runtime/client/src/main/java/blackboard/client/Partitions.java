@@ -252,6 +252,20 @@ final class Partitions {
         .whenComplete((_, _) -> open.remove(take.sequence()));
   }
 
+  /**
+   * For a change of this session that has only just ended: its partition keeps the reply until
+   * {@code over} is completed, or for as long as it keeps any.
+   */
+  KeptReply keepReply(int partition, RequestId change) {
+    TreeSet<Long> open = unsettled.computeIfAbsent(partition, _ -> new TreeSet<>());
+    open.add(change.sequence());
+    CompletableFuture<Boolean> over = pause(Timings.KEEP_REPLY_MILLIS);
+    var _ = over.thenRunAsync(() -> open.remove(change.sequence()), network);
+    return new KeptReply(change.sequence(), over);
+  }
+
+  record KeptReply(long sequence, CompletableFuture<Boolean> over) {}
+
   /** How long a change is retried. */
   static long patience(long timeoutMillis) {
     return Math.min(timeoutMillis, Timings.RETRY_CHANGE_MILLIS);

@@ -4,6 +4,7 @@ import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Timings;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * Keeps a handover open at its partition, which ends it once its taker falls silent. It holds no
@@ -32,7 +33,9 @@ final class Prolonging {
           var _ =
               partitions.change(
                   partition,
-                  id -> new Request.EndHandover(id, handover, type, List.of(), false),
+                  id ->
+                      new Request.EndHandover(
+                          id, handover, type, List.of(), false, OptionalLong.empty()),
                   Reply.class,
                   Timings.HANDOVER_MILLIS);
           prolongLater(partitions, partition, type, handover);

@@ -92,15 +92,14 @@ public final class ReplyRoom implements AutoCloseable {
     synchronized (this) {
       usedBytes += bytes;
       long more = usedBytes - FREE_BYTES - charge.bytes();
-      if (closed || more <= 0 || charge.tryAdd(more)) return;
-      if (isAlone(charge)) {
-        // One tuple may be larger than the room, and must still be readable.
-        charge.add(more);
-        return;
-      }
+      if (closed || more <= 0 || charge.tryAdd(more) || addIfAlone(charge, more)) return;
       refused = true;
     }
-    throw new Refused(Reason.BUSY, "other replies have taken the memory for this one; retry soon");
+    throw noRoom();
+  }
+
+  static Refused noRoom() {
+    return new Refused(Reason.BUSY, "other replies have taken the memory for this one; retry soon");
   }
 
   /** For what a call could do without. It leaves half of the room to others. */
@@ -133,10 +132,7 @@ public final class ReplyRoom implements AutoCloseable {
     long more = COPIES * bytes - FREE_BYTES - charge.bytes();
     if (more <= 0 || charge.tryAdd(more)) return (int) bytes;
     if (knownBytes == 0) return FREE_BYTES / COPIES;
-    // One tuple may be larger than the room, and must still be takeable.
-    if (memory.heldBytes(Use.REPLIES) > memory.readersRoomBytes() / 2) return 0;
-    charge.add(more);
-    return (int) bytes;
+    return addIfAlone(charge, more) ? (int) bytes : 0;
   }
 
   /** Gives back what was set aside for a take, but for what it has brought. */
@@ -159,9 +155,14 @@ public final class ReplyRoom implements AutoCloseable {
     throw new Refused(Reason.BUSY, "other queries have taken the memory for this one; retry soon");
   }
 
-  private boolean isAlone(Charge own) {
-    return memory != null
-        && memory.heldBytes(Use.REPLIES) - own.bytes() <= own.bytes() / 8 + LEAST_PAGE_BYTES
-        && usedBytes <= memory.limitBytes() / 4;
+  /** One tuple may be larger than the room, and must still be readable and takeable. */
+  private boolean addIfAlone(Charge own, long more) {
+    boolean isAlone =
+        memory != null
+            && memory.heldBytes(Use.REPLIES) - own.bytes()
+                <= (own.bytes() + more) / 8 + LEAST_PAGE_BYTES
+            && usedBytes <= memory.limitBytes() / 4;
+    if (isAlone) own.add(more);
+    return isAlone;
   }
 }

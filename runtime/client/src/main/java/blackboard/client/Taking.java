@@ -45,6 +45,9 @@ final class Taking {
   private static final long WAITING_LOOK_MILLIS = 1000;
   private static final long ROOM_MILLIS = 10;
 
+  /** A task can make a tuple that is more than a small node accepts in one call. */
+  private static final int LARGE_TUPLE_BYTES = 1 << 20;
+
   /**
    * What to take.
    *
@@ -101,8 +104,14 @@ final class Taking {
 
   /**
    * What was taken, and where. Only {@link Reply.Handed} and {@link Reply.Delivered} have tuples.
+   *
+   * @param kept present if a tuple may be too large to go back in a call
    */
-  record Outcome(int partition, Reply reply) {
+  record Outcome(int partition, Reply reply, Optional<Partitions.KeptReply> kept) {
+    Outcome(int partition, Reply reply) {
+      this(partition, reply, Optional.empty());
+    }
+
     List<byte[]> tuples() {
       return switch (reply) {
         case Reply.Handed handed -> handed.tuples().stream().map(Away::bytes).toList();
@@ -345,8 +354,7 @@ final class Taking {
     } else if (partitions.millis() < retryEndMillis) {
       partitions.network.schedule(ROOM_MILLIS, () -> take(partition, missed));
     } else {
-      result.completeExceptionally(
-          new Refused(Reason.BUSY, "other replies have taken the memory for this one; retry soon"));
+      result.completeExceptionally(ReplyRoom.noRoom());
     }
   }
 
@@ -378,6 +386,7 @@ final class Taking {
                     .exceptionallyCompose(this::failAndLearnOutcome)),
         result,
         reply -> {
+          Sent sent = underWay;
           underWay = null;
           room.settleTake(outcome(partition, reply).bytes());
           nextBytes = reply instanceof Reply.TooLarge(int bytes) ? bytes : 0;
@@ -392,10 +401,18 @@ final class Taking {
           } else if (outcome(partition, reply).tuples().isEmpty()) {
             hints.missed(order.search(), partition);
             missed.run();
+          } else if (sent != null && handsOverLargeTuple(reply)) {
+            var kept = partitions.keepReply(partition, sent.id());
+            result.complete(new Outcome(partition, reply, Optional.of(kept)));
           } else {
             result.complete(outcome(partition, reply));
           }
         });
+  }
+
+  private static boolean handsOverLargeTuple(Reply reply) {
+    return reply instanceof Reply.Handed handed
+        && handed.tuples().stream().anyMatch(it -> it.bytes().length > LARGE_TUPLE_BYTES);
   }
 
   /** Nobody can repeat a take without a key, so what it may have taken has to go back. */

@@ -8,6 +8,7 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Client;
+import blackboard.client.Handover;
 import blackboard.client.Match;
 import blackboard.client.Upgrade;
 import blackboard.core.channel.Outgoing;
@@ -21,8 +22,10 @@ import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
+import blackboard.wire.space.Timings;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,18 +69,44 @@ class TuplesAwayTest {
     }
   }
 
+  /** Without a table, its deploys need no hold. */
+  record Audit(boolean counts) implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.ranged(3);
+      rules.bag(Note.class, keys, Note::key);
+      var stock = rules.bag(Stock.class, keys, Stock::key);
+      var orders = rules.bag(Order.class, keys, Order::key);
+      var rows = rules.bag(Row.class, keys, Row::key);
+      if (counts) {
+        rules
+            .rule("count", orders)
+            .with(stock.all(Order::stock))
+            .fire(
+                (order, all, out) -> out.emit(rows, new Row(order.stock(), all.isEmpty() ? 0 : 1)));
+      }
+    }
+  }
+
   private static final Duration MINUTE = Duration.ofMinutes(1);
   private static final Codec<Request> REQUESTS = Codec.of(Request.class);
 
   private boolean lastIsSlowToDrain;
   private boolean takeHasCome;
-  private final Script script =
-      new Script(3, 3, new Shop(1), Limits.forHeap(1L << 30), (_, machine) -> watched(machine));
-  private final AsyncSpace taker =
-      script.await(new SimClients("taker", script.world, script.cluster).operator().space("test"));
+  private int mostCallBytes = Integer.MAX_VALUE;
+  private Script script;
+  private AsyncSpace taker;
 
   @BeforeEach
-  void findTheLeaders() {
+  void beginWithAShop() {
+    begin(new Shop(1));
+  }
+
+  private void begin(Program program) {
+    script = new Script(3, 3, program, Limits.forHeap(1L << 30), (_, machine) -> watched(machine));
+    taker =
+        script.await(
+            new SimClients("taker", script.world, script.cluster).operator().space("test"));
     script.await(taker.write(LongStream.range(0, 3).mapToObj(Note::new).toList()));
   }
 
@@ -177,6 +206,48 @@ class TuplesAwayTest {
     assertThat(script.readAll(Row.class)).containsExactly(new Row(1, 7777));
   }
 
+  @Test
+  void aNewRuleDoesNotMissATupleThatWasTakenDuringThePause() {
+    begin(new Audit(false));
+    script.await(script.space.write(new Stock(1), new Order(1, 1)));
+    lastIsSlowToDrain = true;
+    var deploy = deploying(script.clients.operator(), new Audit(true));
+    script.runFor(SECONDS);
+    Runnable mend = takeUnheardAndCancel(Match.of(Stock.class).at(1L));
+    lastIsSlowToDrain = false;
+    script.runFor(1500 * MILLIS);
+    mend.run();
+    script.await(deploy);
+    script.finish();
+
+    assertThat(script.readAll(Row.class)).containsExactly(new Row(1, 1));
+  }
+
+  @Test
+  void aTupleThatIsLargerThanAnyCallGoesBack() {
+    var held = holdALargeTuple();
+    mostCallBytes = 1 << 20;
+    script.await(taker.write(new Note(1)));
+    held.keep(0);
+
+    assertThat(script.readAll(Trail.class)).isEqualTo(held.tuples());
+  }
+
+  @Test
+  void aLargeTupleGoesBackAlsoOnceTheReplyToItsTakeHasBeenSwept() {
+    var held = holdALargeTuple();
+    held.prolong();
+    script.runFor((Timings.KEEP_REPLY_MILLIS + 5000) * MILLIS);
+    held.keep(0);
+
+    assertThat(script.readAll(Trail.class)).isEqualTo(held.tuples());
+  }
+
+  private Handover<Trail> holdALargeTuple() {
+    script.await(script.space.write(new Trail(1, "x".repeat(2 << 20))));
+    return script.await(taker.takeFor(Match.of(Trail.class), 1, Optional.empty(), MINUTE));
+  }
+
   private Machine watched(Machine real) {
     Machine hearing =
         PlantedBugsTest.replace(
@@ -201,7 +272,9 @@ class TuplesAwayTest {
           takeHasCome |=
               real instanceof Partition
                   && REQUESTS.decode((byte[]) call[1]) instanceof Request.Take;
-          real.call((Caller) call[0], (byte[]) call[1]);
+          if (((byte[]) call[1]).length <= mostCallBytes) {
+            real.call((Caller) call[0], (byte[]) call[1]);
+          }
         });
   }
 
@@ -215,7 +288,10 @@ class TuplesAwayTest {
   }
 
   private CompletableFuture<SpaceSpec> deploying(Client by, int edition) {
-    var program = new Shop(edition);
+    return deploying(by, new Shop(edition));
+  }
+
+  private CompletableFuture<SpaceSpec> deploying(Client by, Program program) {
     Schema next = Schema.of(program, Layout.decode(spec().layout()));
     return Upgrade.to(by, spec(), script.cluster.jarOf(program), next);
   }

@@ -244,11 +244,13 @@ record Changes(
 
   private Reply handOver(TupleType type, List<Row> rows, Engine engine) {
     List<Away> tuples = rows.stream().map(row -> Tuples.away(context.store, type, row)).toList();
+    // A pause does not wait for this take, and the next program may see the type's keys whole.
+    boolean holdsKeys = Handovers.holdsKeysOf(type) || ledger.phase().paused();
     var spots = new LinkedHashSet<Spot>();
     for (Row row : rows) {
       var spot = new Spot(type.id(), row.high(), row.low());
       new Edit.Remove(spot, row.row()).make(context, engine);
-      if (Handovers.holdsKeysOf(type)) {
+      if (holdsKeys) {
         spots.add(spot);
       }
     }
@@ -275,7 +277,9 @@ record Changes(
       refuseIfHeld();
     }
     List<Away> tuples =
-        end.returned().stream().map(it -> placed(engine.schema(), end.type(), it)).toList();
+        whole(end, engine.schema()).stream()
+            .map(it -> placed(engine.schema(), end.type(), it))
+            .toList();
     var back = new Edit.PutBack(end.type(), tuples, open.isEmpty());
     if (engine.schema().type(end.type()) != null) {
       Set<Spot> held = Set.copyOf(open.map(Handovers.Stored::spots).orElse(List.of()));
@@ -293,11 +297,19 @@ record Changes(
     back.make(context, engine);
   }
 
+  private List<Away> whole(Request.EndHandover end, Schema schema) {
+    if (end.take().isPresent()) {
+      return new Sessions(context).handed(end, end.take().getAsLong());
+    }
+    end.returned()
+        .forEach(it -> checkSize(Search.storedType(schema, end.type()).name(), it.bytes()));
+    return end.returned();
+  }
+
   /** The program may have changed since the take, and is not asked whether it wants the tuple. */
   private Away placed(Schema schema, int typeId, Away tuple) {
     Layout.Type stored = Search.storedType(schema, typeId);
     Position was = tuple.position();
-    checkSize(stored.name(), tuple.bytes());
     if (!isOwn(stored, was)) {
       throw notOwn();
     }

@@ -1,5 +1,7 @@
 package blackboard.core.verbs;
 
+import static java.util.stream.Collectors.toSet;
+
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Trees;
@@ -8,13 +10,17 @@ import blackboard.core.store.Store;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.Output;
+import blackboard.wire.space.Away;
 import blackboard.wire.space.Key;
+import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.TakeStep;
 import blackboard.wire.space.Timings;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -123,6 +129,18 @@ final class Sessions {
       floor.varLong(id.doneBelow());
       store.put(Trees.SESSIONS, session.high(), session.low(), FLOOR, floor.toArray());
     }
+  }
+
+  /** The tuples that go back, as the reply to their take has them. */
+  List<Away> handed(Request.EndHandover end, long take) {
+    Input stored = take < 0 || take == LATEST_STEP ? null : read(end.id().session(), take);
+    if (stored == null
+        || !(Outgoing.REPLIES.decode(stored.raw(stored.remaining())) instanceof Reply.Handed handed)
+        || handed.handover() != end.handover()) {
+      throw new Refusal(Reply.Why.EXPIRED, "the take's reply is no longer stored");
+    }
+    Set<Position> places = end.returned().stream().map(Away::position).collect(toSet());
+    return handed.tuples().stream().filter(it -> places.contains(it.position())).toList();
   }
 
   boolean hasStep(Key session) {

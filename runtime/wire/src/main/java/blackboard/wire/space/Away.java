@@ -21,6 +21,10 @@ public record Away(
     this(position, bytes, false, OptionalLong.empty(), 0);
   }
 
+  public Away withBytes(byte[] other) {
+    return new Away(position, other, isNumbered, arrivedMillis, deliveries);
+  }
+
   public Away at(Position other) {
     return new Away(other, bytes, isNumbered, arrivedMillis, deliveries);
   }

@@ -2,6 +2,7 @@ package blackboard.wire.space;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** A call to one partition. Any of them may get {@link Reply.Refused}. */
 public sealed interface Request {
@@ -85,8 +86,16 @@ public sealed interface Request {
    * nobody. Unlike a write, it replaces no row and needs no room. Gets {@link Reply.Saved}.
    *
    * @param isWhole false if the handover goes on for the other tuples, with its full time again
+   * @param take if present, the tuples come without their bytes, which are in the stored reply to
+   *     this request of the same session. Refused as expired if that has gone.
    */
-  record EndHandover(RequestId id, long handover, int type, List<Away> returned, boolean isWhole)
+  record EndHandover(
+      RequestId id,
+      long handover,
+      int type,
+      List<Away> returned,
+      boolean isWhole,
+      OptionalLong take)
       implements Change {}
 
   /** Gets {@link Reply.Saved}, or {@link Reply.Lapsed} if some of the leases no longer stood. */
