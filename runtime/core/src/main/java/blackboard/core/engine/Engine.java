@@ -4,14 +4,10 @@ import blackboard.program.Schema;
 import blackboard.wire.codec.Input;
 import blackboard.wire.space.Away;
 import blackboard.wire.space.Reply;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One leader's tasks under one revision of the program. They run one after another, so rivals for a
@@ -23,12 +19,6 @@ public final class Engine {
 
   /** With this many tasks ready, further arrivals are cheaper left on their channels. */
   private static final int ENOUGH_READY = 64;
-
-  /** A round is decided in one entry, so its later tasks wait once it has written this much. */
-  private static final int ROUND_OUTPUT_BYTES = 4 << 20;
-
-  /** Likewise once it has run for so long. In a batch as old as this, it waits for the next. */
-  private static final long ROUND_MILLIS = 100;
 
   private final Context context;
   private final Post post;
@@ -51,13 +41,9 @@ public final class Engine {
   private final Throttle throttle;
   private final TaskMemory memory;
   private final Overflow overflow;
+  private final Turns turns;
 
-  /** The rounds that got their last keys while the engine stood still, or late in a batch. */
-  private final ArrayDeque<Round> undecided = new ArrayDeque<>();
-
-  private boolean standsStill;
   private boolean mayStartTasks;
-  private long version;
 
   /** What keeps a partition from being quiet. */
   public enum Activity {
@@ -89,7 +75,6 @@ public final class Engine {
     dozers = new Dozers(context, agenda, blocked, memory, post);
     handovers = new Handovers(context, locks, schema.inRuns(), this::addAgain);
     reservations = new Reservations(context, schema, locks, post);
-    rounds = new Rounds(context, locks, lanes, post, this::decideSoon);
     tally = new Tally(context.store, schema, new Emissions(schema));
     matcher =
         new Matcher(
@@ -98,6 +83,8 @@ public final class Engine {
     throttle = new Throttle(context, plan, post, room, agenda, intake);
     runner =
         new Runner(context, plan, agenda, crowds, locks, matcher, intake, post, tally, throttle);
+    turns = new Turns(context, plan, agenda, overflow, crowds, dozers, locks, post, runner, memory);
+    rounds = turns.rounds;
   }
 
   public Schema schema() {
@@ -115,7 +102,7 @@ public final class Engine {
    * @param timerMillis timers up to this time are due
    */
   public void beginBatch(long version, int stage, long timerMillis, boolean mayStartTasks) {
-    this.version = version;
+    turns.version = version;
     this.mayStartTasks = mayStartTasks;
     matcher.mayStartTasks = mayStartTasks;
     runner.openRun = plan.schema.inRuns() ? version : 0;
@@ -216,7 +203,7 @@ public final class Engine {
 
   /** Those of a write's keys at which it might overtake a trigger that could fire. */
   public List<Spot> contested(Stream<Spot> written) {
-    wakeCrowds();
+    turns.wakeCrowds();
     if (plan.schema.inRuns()
         || (agenda.readyCount() + overflow.count() == 0
             && lanes.isEmpty()
@@ -279,9 +266,8 @@ public final class Engine {
 
   /** Does the next small thing; false if there is none. */
   public boolean work() {
-    if (!undecided.isEmpty()) {
-      runner.storeDecodedRows();
-      decide(undecided.remove());
+    if (turns.hasUndecided()) {
+      turns.decideNext();
       return true;
     }
     if (locks.hasGranted()) {
@@ -295,7 +281,7 @@ public final class Engine {
       matcher.rebuildSome();
       return true;
     }
-    wakeCrowds();
+    turns.wakeCrowds();
     // Between runs no letter may leave.
     if (agenda.openStage() >= 0 && dozers.makeRoom()) {
       return true;
@@ -305,7 +291,7 @@ public final class Engine {
     Task task = agenda.poll();
     if (task != null) {
       intake.passOver();
-      run(task);
+      turns.run(task);
       return true;
     }
     if (intake.isEmpty()) {
@@ -317,7 +303,7 @@ public final class Engine {
     }
     task = intake.addNext();
     if (task != null) {
-      run(task);
+      turns.run(task);
       matcher.ranOnArrival(task);
     }
     return true;
@@ -353,70 +339,9 @@ public final class Engine {
     return true;
   }
 
-  private void run(Task task) {
-    if (dozers.wakeAheadOf(task)) {
-      agenda.add(task);
-      return;
-    }
-    if (overflow.keeps(task) || (!lanes.isEmpty() && !hasTurn(task))) {
-      return;
-    }
-    Runner.Outcome outcome = runner.run(task, null);
-    boolean nobodyWaits =
-        outcome == Runner.Outcome.SETTLED && task.lane() == null && task.wokenBy() == null;
-    if (!nobodyWaits && !note(task, outcome, null)) {
-      lanes.keep(task);
-      memory.keepsPlace(task, true);
-      rounds.add(task);
-    }
-  }
-
-  private boolean hasTurn(Task task) {
-    if (task.lane() != null && !agenda.isEnabled(task)) {
-      agenda.postpone(task);
-      return false;
-    }
-    boolean admitted = lanes.admits(task);
-    if (!admitted) {
-      runner.nameKeys(task);
-      memory.keepsPlace(task, !lanes.isInSiding(task));
-    }
-    return admitted;
-  }
-
-  /** Tries a task whose turn it is in a round; false if it needs another. */
-  private boolean attempt(Task task, Round round) {
-    memory.release(task);
-    task.hadTurn = true;
-    return note(task, runner.run(task, round), round);
-  }
-
-  /** Tells those behind a task how it fared; false if it needs a round. */
-  private boolean note(Task task, Runner.Outcome outcome, @Nullable Round round) {
-    Crowd wokenBy = task.wokenBy();
-    if (wokenBy != null && outcome.givesUpPlace()) {
-      crowds.settled(task, wokenBy, round != null);
-    }
-    wakeCrowds();
-    if (outcome.givesUpPlace()) {
-      lanes.leave(task);
-    } else if (outcome == Runner.Outcome.HELD) {
-      lanes.hold(task);
-      memory.keepsPlace(task, false);
-    }
-    return outcome != Runner.Outcome.NEEDS_ROUND;
-  }
-
-  private void wakeCrowds() {
-    if (crowds.anyStirred()) {
-      runner.storeDecodedRows();
-      crowds.wake();
-    }
-  }
-
   public boolean hasWork() {
     return locks.hasGranted()
-        || !undecided.isEmpty()
+        || turns.hasUndecided()
         || (mayRunTasks()
             && (matcher.isRebuilding()
                 || overflow.hasWork()
@@ -431,9 +356,9 @@ public final class Engine {
    * A whole batch that only takes in what is late. It runs no task, and no call that has queued.
    */
   public void standStill(Runnable takeIn) {
-    standsStill = true;
+    turns.standsStill = true;
     takeIn.run();
-    standsStill = false;
+    turns.standsStill = false;
     intake.addAll();
     storeBatch();
   }
@@ -448,7 +373,7 @@ public final class Engine {
     }
     startRounds();
     intake.addAll();
-    wakeCrowds();
+    turns.wakeCrowds();
     if (!matcher.isRebuilding()) {
       fences.release();
     }
@@ -456,7 +381,7 @@ public final class Engine {
   }
 
   private void storeBatch() {
-    wakeCrowds();
+    turns.wakeCrowds();
     matcher.storeFresh();
     runner.endBatch();
     tally.endBatch();
@@ -464,110 +389,8 @@ public final class Engine {
 
   private void startRounds() {
     if (mayStartTasks && agenda.openStage() >= 0) {
-      rounds.start(version);
+      rounds.start(turns.version);
     }
-  }
-
-  private void decideSoon(Round round) {
-    boolean isLate = context.nowMillis() - context.clockMillis > ROUND_MILLIS;
-    if (standsStill || (isLate && !round.isCalledOff)) {
-      undecided.add(round);
-    } else {
-      decide(round);
-    }
-  }
-
-  private void decide(Round round) {
-    // Keys lent in an earlier run may lack writes that were admitted since.
-    boolean current = !round.isCalledOff && (!plan.schema.inRuns() || round.version == version);
-    long mostBytes = runner.outputBytes() + ROUND_OUTPUT_BYTES;
-    long endMillis = context.nowMillis() + ROUND_MILLIS;
-    BooleanSupplier hasRoom =
-        () -> runner.outputBytes() <= mostBytes && context.nowMillis() <= endMillis;
-    wakeCrowds();
-    boolean mayRun = current;
-    for (Task task : round.tasks) {
-      mayRun = mayRun && (task == round.tasks.getFirst() || hasRoom.getAsBoolean());
-      if (mayRun) {
-        var _ = dozers.wakeAheadOf(task);
-        runThoseAhead(task, round, hasRoom);
-      }
-      if (!lanes.admits(task)) {
-        if (mayRun && round.isPartial) {
-          runner.rehearse(task, round);
-        }
-        continue;
-      }
-      if (!mayRun || !agenda.isEnabled(task)) {
-        agenda.add(task);
-      } else if (round.lacksRowsOf(task) && round.triesFrom != Integer.MAX_VALUE) {
-        task.isPatient = true;
-        agenda.add(task);
-      } else if (round.lacksRowsOf(task) && round.tasks.size() > 1) {
-        task.needsOwnRound = true;
-        agenda.add(task);
-      } else if (!attempt(task, round)) {
-        agenda.add(task);
-      }
-    }
-    escortTheStarving(round);
-    rounds.release(round, blocked::waitsOn);
-  }
-
-  /**
-   * A task that a hot key wakes in vain would be ahead again whenever the turn of the one behind it
-   * came. So it does not sleep, but is tried once more in a round that has both. That round may
-   * fail to get both, so it then sleeps in any case, and is not itself what keeps the other
-   * waiting.
-   */
-  private void escortTheStarving(Round round) {
-    if (blocked.isEmpty()) {
-      return;
-    }
-    var woken = new ArrayList<Task>();
-    for (Task task : round.tasks) {
-      if (blocked.has(task)) {
-        if (!task.hasEscorted) {
-          woken.add(task);
-        }
-        task.hasEscorted = false;
-      }
-    }
-    for (Task task : lanes.aheadOfStarving(woken)) {
-      task.hasEscorted = true;
-      blocked.remove(task);
-      task.escorts = true;
-      agenda.add(task);
-    }
-  }
-
-  /**
-   * Tries the older tasks that have woken at a task's key, if the round has what they need. One
-   * that each firing wakes in vain would otherwise let a round fire only one.
-   */
-  private void runThoseAhead(Task task, Round round, BooleanSupplier hasRoom) {
-    Task older;
-    while ((older = lanes.ahead(task)) != null
-        && older.waiting().place == Lanes.Place.AGENDA
-        && (older.hadTurn || (overflow.count() == 0 && !memory.isFullForKeys()))
-        && agenda.isEnabled(older)
-        && hasRoom.getAsBoolean()) {
-      runner.nameKeys(older);
-      if (round.lacksRowsOf(older)
-          || !older.keys.stream().allMatch(need -> isAtHand(need, round))) {
-        return;
-      }
-      agenda.remove(older);
-      if (lanes.admits(older) && !attempt(older, round)) {
-        agenda.add(older);
-        return;
-      }
-    }
-  }
-
-  private boolean isAtHand(Need need, Round round) {
-    return round.hasPlentyOf(need, context.partition)
-        || (need.partition() == context.partition && !locks.isHeld(need.spot()));
   }
 
   private void noLongerWaitedOn(Need need) {
