@@ -21,7 +21,7 @@ So every task is tried, a run ends only when none can fire, and `await` stays ri
 
 **Cost.** While tasks doze, a change of their inputs' types costs a try of them all, with up to half of a busy partition's turns. A younger task that has yielded once can pass a dozer that
 became able to fire after that, if the dozer has lost its keys again meanwhile. A task that waits on several keys takes 48 bytes more. An owner with wishes to be woken looks one more up
-for each change. There is one new letter, `WakeFor`.
+for each change. Dozers that name a lost partition wait for it once they are due, and hold up their keys. There is one new letter, `WakeFor`.
 
 **Test.** `DozingTest`, and `FullPartitionTest.tasksThatWaitOnTooManyKeysAllFireAsTheirInputsCome`. That one and `FullSpaceTest.tasksThatWaitOnManyFarKeysLeaveRoomForWhatTheirOwnersStore` asserted
 the stall, and now assert that there is none.

@@ -37,7 +37,17 @@ final class Turns {
   /** That of the present batch. */
   long version;
 
-  Turns(Context context, Plan plan, Agenda agenda, Overflow overflow, Crowds crowds, Dozers dozers, Locks locks, Post post, Runner runner, TaskMemory memory) {
+  Turns(
+      Context context,
+      Plan plan,
+      Agenda agenda,
+      Overflow overflow,
+      Crowds crowds,
+      Dozers dozers,
+      Locks locks,
+      Post post,
+      Runner runner,
+      TaskMemory memory) {
     this.context = context;
     this.plan = plan;
     this.agenda = agenda;

@@ -130,6 +130,13 @@ class LargeKeysTest {
   }
 
   @Test
+  void aTakeWhoseTestRefusesMoreThanTheLimitIsParked() {
+    writeVouchers(COUNT);
+    assertAnswers(new Claim(COUNT - 1));
+    assertThat(engines.errors(Claim.class)).singleElement().asString().contains("may see at most");
+  }
+
+  @Test
   void aTakeThatNoneSuitsWaitsForOne() {
     writeVouchers(500);
     assertAnswers(new Claim(500));
