@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -136,9 +137,9 @@ public final class AsyncSpace {
 
   /** Runs a call on the network's thread, under the idempotency key if there is one. */
   private <T> CompletableFuture<T> changing(
-      Supplier<Replay.Content> content, Function<Optional<Replay>, CompletableFuture<T>> call) {
+      OptionalInt anchor, Supplier<Replay.Content> content, Function<Optional<Replay>, CompletableFuture<T>> call) {
     return keyed()
-        .map(it -> it.run(content.get(), replay -> call.apply(Optional.of(replay))))
+        .map(it -> it.run(content.get(), anchor, replay -> call.apply(Optional.of(replay))))
         .orElseGet(() -> settingOut(() -> call.apply(Optional.empty())));
   }
 
@@ -148,6 +149,7 @@ public final class AsyncSpace {
       Function<RequestId, Request.Change> change,
       Class<R> reply) {
     return changing(
+        OptionalInt.of(partition),
         content,
         replay ->
             replay.isPresent()
@@ -403,6 +405,7 @@ public final class AsyncSpace {
       Settling settling = Settling.ofLeases(partitions, leases);
       long millis = leaseMillis(more);
       return changing(
+          settling.firstPartition(),
           () -> {
             var content = new Replay.Content("renew");
             leases.forEach(content::add);

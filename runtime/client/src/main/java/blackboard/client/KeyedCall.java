@@ -1,20 +1,20 @@
 package blackboard.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
-import blackboard.wire.codec.Codec;
-import blackboard.wire.control.ControlReply;
-import blackboard.wire.control.ControlRequest;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
-import java.time.Duration;
+import blackboard.wire.space.Timings;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -29,73 +29,153 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
   /** What is remembered of a key. Up to 0.3.0 that was only the session. */
   record FirstUse(Key session, int program) {}
 
+  /**
+   * A kind of call.
+   *
+   * @param anchor a partition that it cannot do without; if none, its session's home is one
+   * @param others the forms that it may have had under another program
+   */
+  record Forms<F>(
+      Function<F, Replay.Content> content,
+      Function<F, OptionalInt> anchor,
+      List<Function<Types, F>> others) {
+    List<F> under(Types program) {
+      return others.stream().flatMap(each -> ifPossible(each, program).stream()).toList();
+    }
+  }
+
   private static final int ANY_PROGRAM = 0;
-  private static final Codec<Object> USES = Codec.ofTuple(FirstUse.class, false, 1);
 
   /** For a call that is the same under every program. */
   <T> CompletableFuture<T> run(
-      Replay.Content content, Function<Replay, CompletableFuture<T>> make) {
-    Key session = sessionOf(content);
-    return space.settingOut(() ->
-        firstUse(new FirstUse(session, ANY_PROGRAM))
-            .thenCompose(first -> make.apply(replay(first, session))));
+      Replay.Content content, OptionalInt anchor, Function<Replay, CompletableFuture<T>> make) {
+    return run(
+        ANY_PROGRAM,
+        content,
+        new Forms<Replay.Content>(it -> it, _ -> anchor, List.of()),
+        (replay, _) -> make.apply(replay));
   }
 
-  /**
-   * Makes a call in the form that its first attempt had.
-   *
-   * @param forms those that it may have had under another program
-   */
+  /** Makes a call in the form that its first attempt had. */
   <F, T> CompletableFuture<T> run(
-      Types types,
-      F form,
-      Function<F, Replay.Content> content,
-      List<Function<Types, F>> forms,
-      BiFunction<Replay, F, CompletableFuture<T>> make) {
-    var mine = new FirstUse(sessionOf(content.apply(form)), markOf(types.spec));
+      Types types, F form, Forms<F> forms, BiFunction<Replay, F, CompletableFuture<T>> make) {
+    return run(markOf(types.spec), form, forms, make);
+  }
+
+  private <F, T> CompletableFuture<T> run(
+      int program, F form, Forms<F> forms, BiFunction<Replay, F, CompletableFuture<T>> make) {
+    var mine = new FirstUse(sessionOf(forms, form), program);
+    Function<FirstUse, CompletableFuture<F>> asFirst =
+        first -> {
+          if (isOfAnother(first, program)) return asFirstMade(first, forms, () -> different(key));
+          return first.session().equals(mine.session()) ? completedFuture(form) : failedFuture(different(key));
+        };
+    int anchor = anchorOf(forms, form, mine.session());
     return space.settingOut(() ->
-        firstUse(mine)
-            .thenCompose(first -> {
-              if (first.program() == ANY_PROGRAM || first.program() == mine.program()) {
-                return make.apply(replay(first, mine.session()), form);
-              }
-              return asFirstMade(first, content, forms, make, () -> different(key));
-            }));
+        uses()
+            .claim(mine, anchor)
+            .thenCompose(seen ->
+                seen.presumed()
+                    ? refuseIfHidden(mine, forms, anchor, seen.lost()).thenApply(_ -> seen)
+                    : completedFuture(seen))
+            .thenCompose(seen -> begin(seen, forms, asFirst, make)));
+  }
+
+  private static boolean isOfAnother(FirstUse first, int program) {
+    return first.program() != ANY_PROGRAM && program != ANY_PROGRAM && first.program() != program;
   }
 
   /** For a call that the present program refuses, which can only be a repeat. It uses no key up. */
   <F, T> CompletableFuture<T> repeat(
-      Refused otherwise,
-      Function<F, Replay.Content> content,
-      Function<Types, F> form,
-      BiFunction<Replay, F, CompletableFuture<T>> make) {
+      Refused otherwise, Forms<F> forms, BiFunction<Replay, F, CompletableFuture<T>> make) {
     return space.settingOut(() ->
-        remember(new byte[0])
-            .exceptionallyCompose(failure ->
-                failedFuture(Futures.isRefusal(failure, Reason.INVALID) ? otherwise : failure))
-            .thenCompose(first ->
-                first.program() == ANY_PROGRAM
-                    ? failedFuture(otherwise)
-                    : asFirstMade(first, content, List.of(form), make, () -> otherwise)));
+        uses()
+            .askHome()
+            .thenCompose(known ->
+                begin(
+                    new KeyUses.Seen(known.orElseThrow(() -> otherwise)),
+                    forms,
+                    first ->
+                        first.program() == ANY_PROGRAM
+                            ? failedFuture(otherwise)
+                            : asFirstMade(first, forms, () -> otherwise),
+                    make)));
   }
 
-  private <F, T> CompletableFuture<T> asFirstMade(
-      FirstUse first,
-      Function<F, Replay.Content> content,
-      List<Function<Types, F>> forms,
-      BiFunction<Replay, F, CompletableFuture<T>> make,
-      Supplier<Refused> ifNone) {
+  private <F, T> CompletableFuture<T> begin(
+      KeyUses.Seen seen,
+      Forms<F> forms,
+      Function<FirstUse, CompletableFuture<F>> asFirst,
+      BiFunction<Replay, F, CompletableFuture<T>> make) {
+    BiFunction<FirstUse, F, CompletableFuture<T>> go =
+        (first, form) -> {
+          var kept = new KeyUses.Seen(first, seen.lost(), false);
+          return make.apply(replay(kept, anchorOf(forms, form, first.session())), form);
+        };
+    return asFirst
+        .apply(seen.first())
+        .thenCompose(form ->
+            uses()
+                .copy(seen, anchorOf(forms, form, seen.first().session()))
+                .thenCompose(first ->
+                    first.equals(seen.first())
+                        ? go.apply(first, form)
+                        : asFirst.apply(first).thenCompose(was -> go.apply(first, was))));
+  }
+
+  private <F> CompletableFuture<F> asFirstMade(
+      FirstUse first, Forms<F> forms, Supplier<Refused> ifNone) {
     Client client = space.open.client;
     return programOf(first)
         .thenApplyAsync(
             program ->
-                forms.stream()
-                    .flatMap(each -> ifPossible(each, program).stream())
-                    .filter(it -> sessionOf(content.apply(it)).equals(first.session()))
+                forms.under(program).stream()
+                    .filter(it -> sessionOf(forms, it).equals(first.session()))
                     .findFirst()
                     .orElseThrow(ifNone),
             client.background)
-        .thenCompose(was -> client.onLoop(() -> make.apply(replay(first, first.session()), was)));
+        .whenCompleteAsync((_, _) -> {}, client.network);
+  }
+
+  /**
+   * Refuses a call that another program may have made at an anchor that is lost, since it would
+   * apply twice.
+   */
+  private <F> CompletableFuture<Boolean> refuseIfHidden(
+      FirstUse mine, Forms<F> forms, int anchor, Set<Integer> lost) {
+    if (mine.program() == ANY_PROGRAM) return completedFuture(true);
+    Client client = space.open.client;
+    return space
+        .open
+        .partitions
+        .ask(anchor, new Request.GetKeysAge(), Reply.Counted.class, 0, leftMillis())
+        .thenCompose(age ->
+            age.count() > Timings.KEEP_SHARED_ID_MILLIS
+                ? completedFuture(List.<Types>of())
+                : space.open.past.allBut(it -> markOf(it) == mine.program(), leftMillis()))
+        .thenApplyAsync(
+            programs ->
+                programs.stream()
+                    .flatMap(program -> forms.under(program).stream())
+                    .anyMatch(was -> lost.contains(anchorOf(forms, was, sessionOf(forms, was)))),
+            client.background)
+        .handleAsync(
+            (hidden, failure) -> {
+              if (failure == null && !hidden) return true;
+              String why =
+                  failure == null
+                      ? "the call would have gone there before the last deploys"
+                      : Futures.cause(failure).getMessage();
+              throw new Refused(
+                  Reason.UNAVAILABLE,
+                  "cannot look up the key: partitions %s have no leader, and %s"
+                      .formatted(lost, why));
+            },
+            client.network);
+  }
+
+  private long leftMillis() {
+    return Math.max(1, begunMillis + space.timeoutMillis - space.open.partitions.millis());
   }
 
   /** A call that belongs to this one. */
@@ -111,8 +191,12 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
     }
   }
 
-  private Key sessionOf(Replay.Content content) {
-    return content.add(key).finish();
+  private <F> Key sessionOf(Forms<F> forms, F form) {
+    return forms.content().apply(form).add(key).finish();
+  }
+
+  private <F> int anchorOf(Forms<F> forms, F form, Key session) {
+    return forms.anchor().apply(form).orElseGet(() -> space.open.partitions.home(session));
   }
 
   /** Enough of a jar's hash to find it among the few in a space's history. */
@@ -120,66 +204,34 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
     return spec.program().hashCode() | 1;
   }
 
-  private CompletableFuture<FirstUse> firstUse(FirstUse mine) {
-    return remember(USES.encode(mine));
+  private KeyUses uses() {
+    return new KeyUses(space, key, begunMillis);
   }
 
-  private CompletableFuture<FirstUse> remember(byte[] value) {
+  private Replay replay(KeyUses.Seen seen, int anchor) {
     Partitions partitions = space.open.partitions;
-    Key keyAlone = sessionOf(new Replay.Content("key"));
-    return partitions
-        .changeAs(
-            keyAlone,
-            1,
-            partitions.home(keyAlone),
-            id -> new Request.Remember(id, value),
-            Reply.Remembered.class,
-            begunMillis,
-            space.timeoutMillis)
-        .thenApply(first -> (FirstUse) USES.decode(first.value()))
-        .exceptionallyCompose(failure ->
-            failedFuture(
-                Futures.cause(failure) instanceof Unknown unknown
-                    ? new Refused(
-                        unknown.reason(), "cannot look up the key: " + unknown.getMessage())
-                    : tooLateIfExpired(failure)));
-  }
-
-  private static Throwable tooLateIfExpired(Throwable failure) {
-    return Futures.isRefusal(failure, Reason.EXPIRED) ? Writes.heldUp() : failure;
-  }
-
-  private Replay replay(FirstUse first, Key session) {
-    if (!first.session().equals(session)) throw different(key);
     return new Replay(
-        space.open.partitions,
+        partitions,
         key,
-        session,
+        seen.first().session(),
+        anchor,
         begunMillis,
-        () -> {
-          var _ = new KeyedCall(space, key, space.open.partitions.millis()).firstUse(first);
-        });
+        () -> new KeyUses(space, key, partitions.millis()).renew(seen, anchor));
   }
 
   private CompletableFuture<Types> programOf(FirstUse first) {
-    Client client = space.open.client;
-    return client
-        .control(
-            new ControlRequest.GetHistory(space.open.partitions.space),
-            Duration.ofMillis(space.timeoutMillis))
-        .thenCompose(reply -> {
-          SpaceSpec spec =
-              ((ControlReply.History) reply)
-                  .revisions().reversed().stream()
-                      .filter(it -> markOf(it) == first.program())
-                      .findFirst()
-                      .orElseThrow(() ->
-                          new Unknown(
-                              Reason.UNAVAILABLE,
-                              "the idempotency key '%s' was used too many deploys ago to tell for what"
-                                  .formatted(key)));
-          return space.open.earlier(spec);
-        });
+    PastPrograms past = space.open.past;
+    return past.history(space.timeoutMillis)
+        .thenCompose(revisions ->
+            past.load(
+                revisions.reversed().stream()
+                    .filter(it -> markOf(it) == first.program())
+                    .findFirst()
+                    .orElseThrow(() ->
+                        new Unknown(
+                            Reason.UNAVAILABLE,
+                            "the idempotency key '%s' was used too many deploys ago to tell for what"
+                                .formatted(key)))));
   }
 
   static Refused different(String key) {

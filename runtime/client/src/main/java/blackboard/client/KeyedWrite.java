@@ -46,14 +46,19 @@ final class KeyedWrite {
     forms.add(first -> first.place(batch.tuples(), lastRevision));
     forms.add(first -> first.place(first.encodeAgain(batch.tuples(), batch.types), lastRevision));
     source.ifPresent(it -> forms.add(formOf(it)));
-    return call.run(batch.types, batch, Batch::content, forms, sender(call));
+    return call.run(batch.types, batch, writes(forms), sender(call));
   }
 
   /**
    * For tuples that the present program refuses, though it may have applied under an earlier one.
    */
   static CompletableFuture<Saved> repeat(KeyedCall call, TupleSource source, Refused otherwise) {
-    return call.repeat(otherwise, Batch::content, formOf(source), sender(call));
+    return call.repeat(otherwise, writes(List.of(formOf(source))), sender(call));
+  }
+
+  private static KeyedCall.Forms<Batch> writes(List<Function<Types, Batch>> forms) {
+    return new KeyedCall.Forms<>(
+        Batch::content, it -> it.pieces.keySet().stream().mapToInt(p -> p).findFirst(), forms);
   }
 
   private static Function<Types, Batch> formOf(TupleSource source) {

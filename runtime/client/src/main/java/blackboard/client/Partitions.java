@@ -206,9 +206,21 @@ final class Partitions {
       Class<R> reply,
       long begunMillis,
       long timeoutMillis) {
+    return changeAs(shared, sequence, partition, new Router.Leader(), change, begunMillis, timeoutMillis)
+        .thenApply(reply::cast);
+  }
+
+  CompletableFuture<Reply> changeAs(
+      Key shared,
+      long sequence,
+      int partition,
+      Router.Leader target,
+      Function<RequestId, Request.Change> change,
+      long begunMillis,
+      long timeoutMillis) {
     LongFunction<Request> request =
         _ -> change.apply(id(shared, sequence, 0, millis() - begunMillis, partition));
-    return convoy.send(() -> sendChange(partition, request, timeoutMillis)).thenApply(reply::cast);
+    return convoy.send(() -> sendChange(partition, target, request, timeoutMillis));
   }
 
   /** Pings the leader until a take ends, since it consumes nothing for a client that is silent. */
@@ -273,21 +285,25 @@ final class Partitions {
 
   private RequestId id(Key of, long sequence, long doneBelow, long ageMillis, int partition) {
     var clock = Optional.of(clocks.getOrDefault(partition, RequestId.Moment.UNKNOWN));
-    int revision =
-        directory
-            .known()
-            .flatMap(map -> map.space(space))
-            .map(it -> it.spec().revision())
-            .orElse(0);
-    return new RequestId(of, sequence, doneBelow, ageMillis, clock, revision);
+    return new RequestId(of, sequence, doneBelow, ageMillis, clock, savedRevision());
+  }
+
+  /** The newest revision in this client's map, or 0. */
+  int savedRevision() {
+    return directory.known().flatMap(map -> map.space(space)).map(it -> it.spec().revision()).orElse(0);
   }
 
   private CompletableFuture<Reply> sendChange(
       int partition, LongFunction<Request> change, long timeoutMillis) {
+    return sendChange(partition, new Router.Leader(), change, timeoutMillis);
+  }
+
+  private CompletableFuture<Reply> sendChange(
+      int partition, Router.Leader target, LongFunction<Request> change, long timeoutMillis) {
     return router.send(
         new Router.Errand<>(
             new Group(space, partition),
-            new Router.Leader(),
+            target,
             age -> REQUESTS.encode(change.apply(age)),
             REPLIES,
             reply -> judgeChange(partition, reply),

@@ -42,16 +42,16 @@ final class Replay {
   private long endMillis;
 
   /** Where a take's steps are logged. */
-  private int home;
+  private final int home;
 
   private byte @Nullable [] lastProposed;
 
-  Replay(Partitions partitions, String key, Key session, long begunMillis, Runnable renewKey) {
+  Replay(Partitions partitions, String key, Key session, int home, long begunMillis, Runnable renewKey) {
     this.renewKey = renewKey;
     this.partitions = partitions;
     this.key = key;
     this.session = session;
-    home = partitions.home(session);
+    this.home = home;
     this.begunMillis = begunMillis;
     endMillis = begunMillis + Timings.RETRY_CHANGE_MILLIS;
   }
@@ -105,10 +105,6 @@ final class Replay {
     int length = tuple.bytes().length;
     while (length > 0 && tuple.bytes()[length - 1] == 0) length--;
     return length;
-  }
-
-  void keepStepsAt(int partition) {
-    home = partition;
   }
 
   /** What the call has left of its time. */

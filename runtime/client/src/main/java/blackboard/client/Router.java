@@ -35,7 +35,16 @@ final class Router {
   /** Who is to answer. */
   sealed interface Target {}
 
-  record Leader() implements Target {}
+  /**
+   * The group's leader.
+   *
+   * @param unlessLost whether to fail with {@link Outages.Lost} once the group counts as lost
+   */
+  record Leader(boolean unlessLost) implements Target {
+    Leader() {
+      this(false);
+    }
+  }
 
   record AnyReplica() implements Target {}
 
@@ -78,6 +87,7 @@ final class Router {
   private final Confirmations confirmations;
   private final RandomGenerator random;
   private final Map<Group, Integer> leaders = new HashMap<>();
+  private final Outages outages = new Outages();
   private boolean closed;
 
   Router(
@@ -134,6 +144,7 @@ final class Router {
 
   void forgetDroppedSpaces(ClusterMap map) {
     leaders.keySet().removeIf(group -> map.placement(group).isEmpty());
+    outages.forgetDropped(map);
   }
 
   private final class Trip<R> {
@@ -178,6 +189,14 @@ final class Router {
       List<Integer> holders = placement.get().holders();
       if (lacking != null && pursuit.haveAllFailed(holders)) {
         fail(lacking.reason(), lacking.message());
+        return;
+      }
+      if (errand.target() instanceof Leader(boolean unlessLost)
+          && unlessLost
+          && pursuit.tries() > 0
+          && outages.isLong(errand.group(), now)
+          && holders.stream().allMatch(it -> pursuit.hasFailed(it) || !isLively(map, it))) {
+        result.completeExceptionally(new Outages.Lost());
         return;
       }
       pursuit.begin(holders);
@@ -300,6 +319,7 @@ final class Router {
             leaders.put(errand.group(), leader);
             if (!isLively(directory.known().orElseThrow(), leader)) awaitSuccessor(leader);
           }
+          noteLeader(leader != 0 && leader != node && isLively(directory.known().orElseThrow(), leader));
           if (leader != 0 && isMovable()) {
             attemptAfter(0);
           } else {
@@ -318,12 +338,18 @@ final class Router {
           mayHaveApplied |= sent;
           lastLoss = "node " + node + ": " + why;
           leaders.remove(errand.group(), node);
+          noteLeader(false);
           moveOn(node);
         }
       }
     }
 
+    private void noteLeader(boolean exists) {
+      if (errand.target() instanceof Leader) outages.note(errand.group(), exists, network.nanos());
+    }
+
     private void answered(int node, byte[] body) {
+      noteLeader(true);
       if (errand.target() instanceof Leader) leaders.put(errand.group(), node);
       R reply;
       try {

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -78,6 +79,10 @@ final class Settling {
     var settling = new Settling(partitions);
     leases.forEach(lease -> settling.add(lease, List.of()));
     return settling;
+  }
+
+  OptionalInt firstPartition() {
+    return pieces.stream().mapToInt(piece -> piece.partition).findFirst();
   }
 
   /** Gives the lease's partition. */

@@ -12,6 +12,7 @@ import blackboard.wire.space.Found;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -144,16 +145,14 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
           .run(
               types,
               search,
-              asked ->
+              new KeyedCall.Forms<>(asked ->
                   new Replay.Content("take")
                       .add(asked.identity())
                       .add(order.most())
                       .add(order.leaseMillis()),
-              List.of(first -> first.search(first.bind(search.filter().type()).type(), match)),
-              (replay, asFirst) -> {
-                if (asFirst.inOnePartition()) replay.keepStepsAt(asFirst.first());
-                return run(order, Optional.of(replay));
-              });
+              asked -> asked.inOnePartition() ? OptionalInt.of(asked.first()) : OptionalInt.empty(),
+              List.of(first -> first.search(first.bind(search.filter().type()).type(), match))),
+              (replay, _) -> run(order, Optional.of(replay)));
     }
 
     private CompletableFuture<Taking.Outcome> run(Taking.Order order, Optional<Replay> replay) {

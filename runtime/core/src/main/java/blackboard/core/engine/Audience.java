@@ -12,4 +12,6 @@ public interface Audience {
 
   /** Tuples at a key may no longer be held back by a parked one. */
   default void freed(Spot spot) {}
+
+  default void keyUsed(Letter.KeyUsed use) {}
 }

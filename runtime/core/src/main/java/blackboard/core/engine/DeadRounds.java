@@ -52,6 +52,7 @@ public final class DeadRounds {
       case Letter.Reserve _, Letter.Try _, Letter.Spans _, Letter.Pages _, Letter.Grant _ -> false;
       case Letter.Wake _, Letter.WakeFor _, Letter.NoWake _, Letter.Forget _, Letter.Deferred _ ->
           true;
+      case Letter.KeyUsed _ -> true;
       case Letter.Changes some -> lent.contains(some.round());
       case Letter.Release release when lent.contains(release.round()) -> true;
       case Letter.Release release -> {

@@ -243,8 +243,13 @@ public final class Engine {
       case Letter.Spans spans -> reservations.widen(from, spans);
       case Letter.Pages pages -> reservations.widen(from, pages);
       case Letter.Forget() -> reservations.forget(from);
+      case Letter.KeyUsed use -> audience.keyUsed(use);
       case Letter.Deferred() -> {}
     }
+  }
+
+  public void tell(int partition, Letter.KeyUsed use) {
+    post.send(partition, use);
   }
 
   private LentChanges lentChanges() {

@@ -1,6 +1,7 @@
 package blackboard.core.engine;
 
 import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Key;
 import java.util.List;
 
 /** What engines tell each other over the channels, besides tuples: exactly once, and in order. */
@@ -73,6 +74,9 @@ public sealed interface Letter {
 
   /** Asks for a {@link Wake} outside a round. */
   record WakeFor(Spot spot) implements Letter {}
+
+  /** The first use of an idempotency key, which its home has missed. */
+  record KeyUsed(Key session, long sequence, byte[] value) implements Letter {}
 
   /** The first row of a span, and as many of about so many bytes as the grant has room for. */
   record Page(Span span, int bytes) {

@@ -180,6 +180,7 @@ final class Leader {
           outgoing.answerIfLeading(caller, inspection().parked(most));
       case Request.GetStats() -> outgoing.answer(caller, inspection().stats(term, busyNanos));
       case Request.KeepHold keep -> outgoing.answer(caller, revisions.keepHold(keep));
+      case Request.GetKeysAge() -> outgoing.answerIfLeading(caller, revisions.keysAge());
       case Request.Forgo forgo ->
           outgoing.answer(caller, revisions.forgo(forgo, tracker.heard().first()));
       case Request.Read _, Request.ExportHeld _, Request.Follow _ ->

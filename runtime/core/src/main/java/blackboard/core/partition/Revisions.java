@@ -33,8 +33,9 @@ final class Revisions {
    * The last revisions of which each thing was true.
    *
    * @param forgone the coordinator enters no revision up to this one
+   * @param sealedMillis when the last hold was sealed
    */
-  record Pledges(int sealed, int lapsed, int forgone) {}
+  record Pledges(int sealed, int lapsed, int forgone, long sealedMillis) {}
 
   private static final Codec<SpaceSpec> SPECS = Codec.of(SpaceSpec.class);
   private static final Codec<Pledges> PLEDGES = Codec.of(Pledges.class);
@@ -56,7 +57,7 @@ final class Revisions {
     this.surroundings = surroundings;
     stored = running(context.store).orElse(null);
     byte[] bytes = context.store.get(Trees.META, Trees.META_PLEDGES, 0, 0);
-    pledges = bytes == null ? new Pledges(0, 0, 0) : PLEDGES.decode(bytes);
+    pledges = bytes == null ? new Pledges(0, 0, 0, 0) : PLEDGES.decode(bytes);
   }
 
   static Optional<SpaceSpec> running(Store store) {
@@ -108,7 +109,7 @@ final class Revisions {
     // The coordinator ends the pause only if the hold has lapsed there, so no deploy relies on it.
     if (context.held && (context.clockMillis >= lapseMillis || !ledger.phase().paused())) {
       context.held = false;
-      pledge(new Pledges(pledges.sealed, revision, pledges.forgone));
+      pledge(new Pledges(pledges.sealed, revision, pledges.forgone, pledges.sealedMillis));
     }
     return context.held ? lapseMillis : Long.MAX_VALUE;
   }
@@ -125,9 +126,15 @@ final class Revisions {
     }
     attendedMillis = context.clockMillis;
     if (keep.seals()) {
-      pledge(new Pledges(keep.revision(), pledges.lapsed, pledges.forgone));
+      pledge(new Pledges(keep.revision(), pledges.lapsed, pledges.forgone, context.clockMillis));
     }
     return new Reply.Saved(phase.version());
+  }
+
+  /** A deploy that could move a tuple seals its hold here before any client has its program. */
+  Reply keysAge() {
+    return new Reply.Counted(
+        pledges.sealed == 0 ? Long.MAX_VALUE : context.clockMillis - pledges.sealedMillis);
   }
 
   /** Takes a call at the coordinator, which has decided on the given phase. */
@@ -137,7 +144,7 @@ final class Revisions {
       throw Refusal.noProgram();
     }
     if (!spec.program().equals(forgo.program()) && forgo.revision() > pledges.forgone) {
-      pledge(new Pledges(pledges.sealed, pledges.lapsed, forgo.revision()));
+      pledge(new Pledges(pledges.sealed, pledges.lapsed, forgo.revision(), pledges.sealedMillis));
     }
     return new Reply.Running(spec);
   }

@@ -4,6 +4,7 @@ import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.Audience;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
+import blackboard.core.engine.Letter;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Spot;
 import blackboard.core.ledger.Ledger;
@@ -254,6 +255,11 @@ public final class Calls implements Audience {
     searching.forEach(call -> call.overtaken |= call.search != null);
   }
 
+  @Override
+  public void keyUsed(Letter.KeyUsed use) {
+    sessions.learn(use);
+  }
+
   /** Makes the changes that had to see a finished run, before the next one's writes enter. */
   public void admitRun(Engine engine) {
     gathering.runAdmitted(context.clockMillis);
@@ -481,9 +487,10 @@ public final class Calls implements Audience {
   private boolean change(Call call, Request.Change change, Turn turn) {
     byte @Nullable [] known = sessions.replyTo(change.id());
     if (known != null) {
-      if (change instanceof Request.Remember(RequestId id, byte[] value)
-          && Arrays.equals(known, Outgoing.REPLIES.encode(new Reply.Remembered(value)))) {
-        sessions.record(id, known);
+      if (change instanceof Request.Remember same
+          && Arrays.equals(known, Outgoing.REPLIES.encode(new Reply.Remembered(same.value())))) {
+        changes.passOn(same, turn.engine());
+        sessions.record(same.id(), known);
       }
       outgoing.answer(call.caller, known);
     } else if (mayBeStale(change.id())) {

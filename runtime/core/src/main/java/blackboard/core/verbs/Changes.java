@@ -3,6 +3,7 @@ package blackboard.core.verbs;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.Handovers;
+import blackboard.core.engine.Letter;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.ParkedArrivals;
 import blackboard.core.engine.Spot;
@@ -23,6 +24,7 @@ import blackboard.wire.space.Lease;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
 import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
@@ -84,6 +86,7 @@ record Changes(
       }
       case Request.Remember remember -> {
         if (remember.value().length == 0) throw Refusal.invalid("nothing is remembered");
+        passOn(remember, turn.engine());
         yield new Reply.Remembered(remember.value());
       }
       case Request.StartWatch start -> {
@@ -96,6 +99,19 @@ record Changes(
         yield saved();
       }
     };
+  }
+
+  /** In runs no partition stands in for another, and tiers could not carry the letter. */
+  void passOn(Request.Remember remember, Engine engine) {
+    int to = remember.passTo();
+    if (to == Request.Remember.NOBODY) {
+      return;
+    }
+    if (to < 0 || to >= context.partitions || to == context.partition || engine.schema().inRuns()) {
+      throw Refusal.invalid("a key cannot be passed to partition %d".formatted(to));
+    }
+    RequestId id = remember.id();
+    engine.tell(to, new Letter.KeyUsed(id.session(), id.sequence(), remember.value()));
   }
 
   void expireLeases(Engine engine) {

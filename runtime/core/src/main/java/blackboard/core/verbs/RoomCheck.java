@@ -39,6 +39,7 @@ record RoomCheck(Context context, LeadersRoom room, Leases leases) {
       case Request.StartWatch _ -> admitLasting();
       case Request.Remove _ when engine.schema().inRuns() -> admitReply();
       case Request.Complete complete when endsALease(complete) -> {}
+      case Request.Remember asking when asking.value().length == 0 -> {}
       case Request.Take _,
           Request.Remove _,
           Request.Complete _,

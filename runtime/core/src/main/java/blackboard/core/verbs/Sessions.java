@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.Context;
+import blackboard.core.engine.Letter;
 import blackboard.core.engine.Trees;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
@@ -19,6 +20,7 @@ import blackboard.wire.space.RequestId;
 import blackboard.wire.space.TakeStep;
 import blackboard.wire.space.Timings;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +143,18 @@ final class Sessions {
     }
     Set<Position> places = end.returned().stream().map(Away::position).collect(toSet());
     return handed.tuples().stream().filter(it -> places.contains(it.position())).toList();
+  }
+
+  /** Takes over what another partition has remembered for this one, unless its own is older. */
+  void learn(Letter.KeyUsed use) {
+    var id = new RequestId(use.session(), use.sequence(), 0, 0);
+    byte[] reply = Outgoing.REPLIES.encode(new Reply.Remembered(use.value()));
+    ReplyLog.Entry own = replyLog.find(id);
+    if (own == null
+        || context.clockMillis - own.millis() > Timings.KEEP_REPLY_MILLIS
+        || Arrays.equals(own.reply(), reply)) {
+      record(id, reply);
+    }
   }
 
   boolean hasStep(Key session) {

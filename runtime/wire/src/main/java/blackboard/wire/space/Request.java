@@ -132,8 +132,16 @@ public sealed interface Request {
   /**
    * Gets {@link Reply.Remembered}, with the first value that was sent under this id. The same value
    * again renews it. An empty value only asks, and is refused as invalid if there is none.
+   *
+   * @param passTo a partition that must learn the value too, as soon as it can, or {@link #NOBODY}
    */
-  record Remember(RequestId id, byte[] value) implements Change {}
+  record Remember(RequestId id, byte[] value, int passTo) implements Change {
+    public static final int NOBODY = -1;
+
+    public Remember(RequestId id, byte[] value) {
+      this(id, value, NOBODY);
+    }
+  }
 
   /**
    * Retries or drops one parked trigger, or a page of those of a type. Gets {@link Reply.Unparked}.
@@ -301,4 +309,10 @@ public sealed interface Request {
    * up to this one. Gets {@link Reply.Running}.
    */
   record Forgo(int revision, String program) implements Request {}
+
+  /**
+   * To the leader: for how many milliseconds, at least, no deploy has changed where a tuple
+   * belongs. Gets {@link Reply.Counted}.
+   */
+  record GetKeysAge() implements Request {}
 }

@@ -1,0 +1,58 @@
+package blackboard.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.space.SpaceSpec;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * The few programs that a space has had, for calls that may be repeats. Those come in crowds, so
+ * what has been fetched is kept for a while. On the loop thread.
+ */
+final class PastPrograms {
+  private static final long KEEP_MILLIS = 60_000;
+
+  private final Client client;
+  private final Partitions partitions;
+
+  /** By revision. */
+  private final Map<Integer, ProgramCopy> loaded = new HashMap<>();
+
+  private CompletableFuture<List<SpaceSpec>> history = completedFuture(List.of());
+  private int historyRevision = 1;
+
+  PastPrograms(Client client, Partitions partitions) {
+    this.client = client;
+    this.partitions = partitions;
+  }
+
+  /** The first revision of each, oldest first, as the control group has them now. */
+  CompletableFuture<List<SpaceSpec>> history(long timeoutMillis) {
+    return client
+        .control(new ControlRequest.GetHistory(partitions.space), Duration.ofMillis(timeoutMillis))
+        .thenApply(reply -> ((ControlReply.History) reply).revisions());
+  }
+
+  /** May complete on any thread. */
+  CompletableFuture<Types> load(SpaceSpec spec) {
+    if (loaded.isEmpty()) partitions.network.schedule(KEEP_MILLIS, loaded::clear);
+    return loaded.computeIfAbsent(spec.revision(), _ -> new ProgramCopy(client::download)).at(spec);
+  }
+
+  /** Loads all but the caller's own. May complete on any thread. */
+  CompletableFuture<List<Types>> allBut(Predicate<SpaceSpec> own, long timeoutMillis) {
+    if (partitions.savedRevision() > historyRevision || history.isCompletedExceptionally()) {
+      historyRevision = partitions.savedRevision();
+      history = history(timeoutMillis);
+    }
+    return history.thenCompose(
+        all -> Futures.all(all.stream().filter(own.negate()).map(this::load).toList()));
+  }
+}

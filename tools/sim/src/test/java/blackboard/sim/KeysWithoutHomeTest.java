@@ -1,0 +1,224 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.AsyncSpace;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.Match;
+import blackboard.wire.Group;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Keyed calls while two of five nodes are cut off, and some keys' homes with them. */
+class KeysWithoutHomeTest {
+  private static final int PARTITIONS = 20;
+
+  /** Enough for every lost partition to be the home of some. */
+  private static final int KEYS = 60;
+
+  /** A deploy that moved common values would be refused. */
+  private static final long RARE = 4711;
+
+  record Order(long number, long kind, long before, long after) {}
+
+  record Done(long number) {}
+
+  record Job(long partition, long number) {}
+
+  record Row(long partition, long number) {}
+
+  /** An order lies in the partition that one of its fields names. */
+  record Shop(boolean moved) implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.ranged(PARTITIONS);
+      var done = rules.bag(Done.class, keys, _ -> 0L);
+      rules.bag(Job.class, keys, Job::partition);
+      rules.table(Row.class, keys, Row::partition, Row::number);
+      rules
+          .rule("ship", rules.bag(Order.class, keys, it -> moved && it.kind() == RARE ? it.after() : it.before()))
+          .fire((order, out) -> out.emit(done, new Done(order.number())));
+    }
+  }
+
+  private final Script script = new Script(5, PARTITIONS, new Shop(false));
+  private AsyncSpace space = script.space.within(Duration.ofSeconds(8));
+  private List<SimNode> two = List.of();
+  private int lost;
+  private int here;
+  private int there;
+
+  @BeforeEach
+  void spareTheControlGroup() {
+    chooseTwo(false);
+  }
+
+  @Test
+  void callsGoOnWithoutTheControlGroupOnceAMovingDeployIsOld() {
+    deployMove();
+    script.runFor(17 * 60 * SECONDS);
+    succeed(each(n -> space.write(new Row(n % PARTITIONS, n))));
+    chooseTwo(true);
+    loseTwo();
+
+    succeed(each(n -> space.once("k" + n).write(new Job(here, n))));
+    assertOthersAreRefused();
+  }
+
+  @Test
+  void callsToAHealthyPartitionGoOnAndApplyOnce() {
+    Runnable mend = loseTwo();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      succeed(each(n -> space.once("job" + n).write(new Job(here, n), new Job(there, n))));
+      succeed(each(n -> space.once("take" + n).take(Match.of(Job.class).at((long) there))));
+      succeed(each(n -> space.once("row" + n).write(new Row(here, n))));
+      succeed(each(n -> space.once("gone" + n).remove(Match.of(Row.class).at((long) here), n)));
+    }
+    mend.run();
+    succeed(each(n -> space.once("job" + n).write(new Job(here, n), new Job(there, n))));
+
+    assertThat(script.readAll(Job.class)).hasSize(KEYS).allMatch(it -> it.partition() == here);
+    assertThat(script.readAll(Row.class)).isEmpty();
+  }
+
+  @Test
+  void aKeyThatWasUsedBeforeTheLossIsRefusedToOtherCalls() {
+    succeed(each(n -> space.once("k" + n).write(new Job(here, n))));
+    Runnable mend = loseTwo();
+    assertOthersAreRefused();
+    mend.run();
+
+    assertThat(script.readAll(Job.class)).hasSize(KEYS);
+  }
+
+  @Test
+  void aKeyThatIsUsedDuringTheLossIsRefusedToOtherCallsThenAndAfterwards() {
+    Runnable mend = loseTwo();
+    succeed(each(n -> space.once("k" + n).write(new Job(here, n))));
+    assertOthersAreRefused();
+    mend.run();
+    script.finish();
+    assertOthersAreRefused();
+
+    assertThat(script.readAll(Job.class)).hasSize(KEYS);
+  }
+
+  @Test
+  void aWriteDuringTheLossIsNotAppliedAgainAfterADeployThatMovesIt() {
+    Runnable mend = loseTwo();
+    succeed(orders(here, there));
+    mend.run();
+    deployMove();
+    succeed(orders(here, there));
+
+    assertShippedOnce();
+  }
+
+  @Test
+  void aWriteBeforeADeployThatMovesItIsNotAppliedAgainDuringTheLoss() {
+    succeed(orders(here, there));
+    deployMove();
+    Runnable mend = loseTwo();
+    succeed(orders(here, there));
+    succeed(each(n -> space.once("new" + n).write(new Job(here, n))));
+    mend.run();
+
+    assertShippedOnce();
+  }
+
+  @Test
+  void aRepeatThatOnlyLostPartitionsCouldKnowIsNotApplied() {
+    succeed(orders(lost, there));
+    deployMove();
+    Runnable mend = loseTwo();
+    for (CompletableFuture<?> repeat : orders(lost, there)) {
+      assertThat(Depot.failureOf(script, repeat).reason()).isEqualTo(Reason.UNAVAILABLE);
+    }
+    mend.run();
+
+    assertShippedOnce();
+  }
+
+  private void assertOthersAreRefused() {
+    for (int partition : List.of(here, there)) {
+      for (var other : each(n -> space.once("k" + n).write(new Job(partition, -1)))) {
+        assertThat(Depot.failureOf(script, other)).hasMessageContaining("a different request");
+      }
+    }
+  }
+
+  private void assertShippedOnce() {
+    script.finish();
+    assertThat(script.readAll(Done.class)).hasSize(KEYS).doesNotHaveDuplicates();
+  }
+
+  private List<CompletableFuture<?>> orders(int before, int after) {
+    return each(n -> space.once("order" + n).write(new Order(n, RARE, before, after)));
+  }
+
+  private static List<CompletableFuture<?>> each(Function<Long, CompletableFuture<?>> call) {
+    return LongStream.range(0, KEYS).boxed().map(call).toList();
+  }
+
+  private void succeed(List<CompletableFuture<?>> calls) {
+    calls.forEach(script::await);
+  }
+
+  private void deployMove() {
+    script.finish();
+    var spec = script.await(script.clients.upgradeJudged(script.spec.id(), new Shop(true)));
+    var other = new SimClients("other", script.world, script.cluster).operator();
+    script.await(other.awaitRevision(spec));
+    space = script.await(other.space("test")).within(Duration.ofSeconds(8));
+  }
+
+  private Runnable loseTwo() {
+    List<Runnable> mends = two.stream().map(script::isolate).toList();
+    script.runFor(3 * SECONDS);
+    return () -> {
+      mends.forEach(Runnable::run);
+      script.rest();
+    };
+  }
+
+  private void chooseTwo(boolean withControlGroup) {
+    List<List<SimNode>> pairs = new ArrayList<>();
+    List<SimNode> nodes = List.copyOf(script.cluster.nodes());
+    for (int i = 0; i < nodes.size(); i++) {
+      for (int j = 0; j < i; j++) pairs.add(List.of(nodes.get(i), nodes.get(j)));
+    }
+    two = pairs.stream()
+        .filter(pair -> isLostWith(pair, Group.CONTROL) == withControlGroup)
+        .filter(pair -> partitions(it -> isLostWith(pair, it)).size() > 2)
+        .findFirst()
+        .orElseThrow();
+    lost = partitions(it -> isLostWith(two, it)).getFirst();
+    here = partitions(it -> !isLostWith(two, it)).get(1);
+    there = partitions(it -> !isLostWith(two, it)).get(2);
+  }
+
+  private boolean isLostWith(List<SimNode> pair, int partition) {
+    return isLostWith(pair, script.partition(partition));
+  }
+
+  private boolean isLostWith(List<SimNode> pair, Group group) {
+    var holders = Set.copyOf(script.placement(group).holders());
+    return pair.stream().allMatch(node -> holders.contains(node.id()));
+  }
+
+  private static List<Integer> partitions(IntPredicate wanted) {
+    return IntStream.range(0, PARTITIONS).filter(wanted).boxed().toList();
+  }
+}
