@@ -412,7 +412,7 @@ public final class Agent implements Owner {
 
   @Override
   public Allowance allowance(Group group) {
-    return meter.allowance(group);
+    return meter.allowance(group).withDisk(parts.storage().isShort());
   }
 
   @Override

@@ -128,6 +128,7 @@ final class LoadMeter {
     parts
         .storage()
         .expectImageOf(gauges.keySet().stream().mapToLong(this::sizeBytes).max().orElse(0));
+    gauges.keySet().forEach(group -> parts.storage().noteStateBytes(group, sizeBytes(group)));
     long elapsedNanos = parts.network().nanos() - readAtNanos;
     if (elapsedNanos >= config.tuning().loadWindowMillis() * 1_000_000) {
       readAtNanos += elapsedNanos;

@@ -244,6 +244,11 @@ final class LocalSpace implements Surroundings {
   }
 
   @Override
+  public boolean diskIsShort() {
+    return parts.storage().isShort();
+  }
+
+  @Override
   public Quota quota() {
     return quota;
   }

@@ -42,6 +42,7 @@ final class Allowances {
   boolean isNews(Raft raft, Allowance now, long slackBytes) {
     if (raft.leader() == toldNode
         && raft.term() == toldTerm
+        && now.diskIsShort() == told.diskIsShort()
         && Math.abs(now.quotaBytes() - told.quotaBytes()) < slackBytes) {
       return false;
     }

@@ -38,6 +38,7 @@ final class DiskRoom {
   private boolean reserveSpent;
 
   private volatile Optional<String> full = Optional.empty();
+  private volatile boolean isShort;
 
   DiskRoom(Disk disk, Chores chores, Storage.Options options) {
     this.disk = disk;
@@ -50,6 +51,11 @@ final class DiskRoom {
   /** Any thread may ask. */
   Optional<String> full() {
     return full;
+  }
+
+  /** Whether half of the room that a full disk keeps has gone too. Any thread may ask. */
+  boolean isShort() {
+    return isShort;
   }
 
   long freeBytes() {
@@ -75,6 +81,8 @@ final class DiskRoom {
       if (writtenBytes > roomBytes) {
         full = refusal(Math.max(0, freeBytes - writtenBytes), keptBytes());
       }
+    } else if (full.isPresent() && writtenBytes > keptBytes() / PARTS) {
+      measure();
     }
   }
 
@@ -125,6 +133,7 @@ final class DiskRoom {
     reserveSpent &= missingBytes > 0;
     long neededBytes = keptBytes + missingBytes;
     full = found >= neededBytes && !reserveSpent ? Optional.empty() : refusal(found, neededBytes);
+    isShort = found < neededBytes - keptBytes / 2;
     if (found >= keptBytes) {
       ballast.take(Math.min(options.segmentBytes(), MAX_BALLAST_BYTES), 0);
     }

@@ -33,6 +33,9 @@ public final class GroupLog {
   private final List<Writing> underWay = new ArrayList<>();
   private int unansweredRequests;
   private boolean carrying;
+
+  /** About the size that a new checkpoint would have, if that has been said. */
+  long stateBytes = Long.MAX_VALUE;
   private boolean removed;
 
   GroupLog(Storage storage, LogRecord.Replica replica, EntryIndex entries) {

@@ -214,9 +214,22 @@ public final class Storage implements AutoCloseable {
     largestImageBytes = bytes;
   }
 
+  /** Sets the size of a group's state, so that a full disk gains by what that has given up. */
+  public void noteStateBytes(Group group, long bytes) {
+    GroupLog known = groups.get(group);
+    if (known != null) {
+      known.stateBytes = bytes;
+    }
+  }
+
   /** Why clients' writes should be refused, in words for a user. Any thread may call this. */
   public Optional<String> full() {
     return log.outOfRoom() ? Optional.of("its disk is full; free some space") : room.full();
+  }
+
+  /** Whether what is left must be kept for calls that free some. Any thread may call this. */
+  public boolean isShort() {
+    return log.outOfRoom() || room.isShort();
   }
 
   /** Whether the disk has no room for a write, or has been sitting on one for this long. */
@@ -406,7 +419,7 @@ public final class Storage implements AutoCloseable {
     List<GroupLog> due = new ArrayList<>();
     for (GroupLog group : groups.values()) {
       boolean pins = tooLong && group.needsBefore(oldestEnd);
-      if (group.isWritingCheckpoint() || !(pins || hasManyEntries(group))) {
+      if (group.isWritingCheckpoint() || !(pins || hasManyEntries(group) || wouldFreeRoom(group))) {
         continue;
       }
       if (pins && shouldCarry(group, budgetBytes)) {
@@ -418,6 +431,15 @@ public final class Storage implements AutoCloseable {
       }
     }
     return due;
+  }
+
+  /** Replies expire, and rows are removed, in entries too small to call for a checkpoint. */
+  private boolean wouldFreeRoom(GroupLog group) {
+    long freedBytes = group.checkpointBytes() - group.stateBytes;
+    return full().isPresent()
+        && freedBytes > Math.max(group.checkpointBytes(), options.segmentBytes()) / 4
+        && group.lastIndex() > group.checkpointIndex()
+        && !group.declinedCheckpoint();
   }
 
   private boolean hasManyEntries(GroupLog group) {

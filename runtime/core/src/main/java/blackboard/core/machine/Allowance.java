@@ -9,11 +9,12 @@ package blackboard.core.machine;
  * @param mostBytes past this, its node has no room for any space's tuples
  * @param lastBytes past this, not even a restore may grow it
  * @param node the node that allows no more, if it is a follower's; otherwise 0
+ * @param diskIsShort whether what is left of the disk must be kept for calls that free some
  */
 public record Allowance(
-    long quotaBytes, long spareBytes, long mostBytes, long lastBytes, int node) {
+    long quotaBytes, long spareBytes, long mostBytes, long lastBytes, int node, boolean diskIsShort) {
   private static final long PLENTY = Long.MAX_VALUE / 4;
-  public static final Allowance UNLIMITED = new Allowance(PLENTY, PLENTY, PLENTY, PLENTY, 0);
+  public static final Allowance UNLIMITED = new Allowance(PLENTY, PLENTY, PLENTY, PLENTY, 0, false);
 
   /** What both allow. */
   public Allowance and(Allowance other) {
@@ -22,10 +23,14 @@ public record Allowance(
         Math.min(spareBytes, other.spareBytes),
         Math.min(mostBytes, other.mostBytes),
         Math.min(lastBytes, other.lastBytes),
-        quotaBytes <= other.quotaBytes ? node : other.node);
+        quotaBytes <= other.quotaBytes ? node : other.node, diskIsShort || other.diskIsShort);
   }
 
   public Allowance at(int follower) {
-    return new Allowance(quotaBytes, spareBytes, mostBytes, lastBytes, follower);
+    return new Allowance(quotaBytes, spareBytes, mostBytes, lastBytes, follower, diskIsShort);
+  }
+
+  public Allowance withDisk(boolean isShort) {
+    return new Allowance(quotaBytes, spareBytes, mostBytes, lastBytes, node, isShort);
   }
 }

@@ -99,6 +99,13 @@ public final class LeadersRoom implements Room {
     return Optional.empty();
   }
 
+  /** Why some replica's disk has room only for calls that free some, if so. */
+  public Optional<String> shortDisk() {
+    return node.diskIsShort() || leadership.followersAllow().diskIsShort()
+        ? nodeFull().or(() -> Optional.of("the disk of one of its replicas is full"))
+        : Optional.empty();
+  }
+
   /** What the partitions that send here have to know. */
   public Pressure pressure() {
     Allowance allowance = allowance();

@@ -42,7 +42,7 @@ public final class Quota {
         sizeBytes + freeBytes(TIMES_FREE_WITH_SPARE),
         sizeBytes + account.freeTupleBytes(),
         sizeBytes + account.freeTupleBytesWithReserve(),
-        0);
+        0, false);
   }
 
   /** Why clients cannot write to the space here, in words for a user, if so. */

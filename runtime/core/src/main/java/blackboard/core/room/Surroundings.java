@@ -36,6 +36,11 @@ public interface Surroundings {
   /** Why the node has no room for any tuples, whatever its account says, in words for a user. */
   Optional<String> full();
 
+  /** Whether what is left of the node's disk must be kept for calls that free some. */
+  default boolean diskIsShort() {
+    return false;
+  }
+
   /** The space's part of the node's memory. */
   Quota quota();
 

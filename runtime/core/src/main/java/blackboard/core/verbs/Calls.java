@@ -516,7 +516,7 @@ public final class Calls implements Audience {
   /** A call that has had a step may have taken tuples, and must be able to end. */
   private void advance(Call call, Request.Advance advance) {
     if (!sessions.hasStep(advance.session())) {
-      roomCheck.admitReply();
+      roomCheck.admitKeyedReply();
     }
     charging(() -> outgoing.answer(call.caller, sessions.advance(advance)));
   }

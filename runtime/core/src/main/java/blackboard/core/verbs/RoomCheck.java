@@ -26,6 +26,10 @@ record RoomCheck(Context context, LeadersRoom room, Leases leases) {
 
   /** Throws a {@link Refusal}, or charges for the tuples that the change brings. */
   void admit(Request.Change change, Engine engine) {
+    // Its tuples go into the log and then stay in its reply, so it frees nothing.
+    if (change instanceof Request.Take && change.id().isShared()) {
+      refuseIfDiskIsShort();
+    }
     switch (change) {
       case Request.Write write -> admitTuples(weight(write.tuples(), engine));
       case Request.Import part ->
@@ -49,7 +53,7 @@ record RoomCheck(Context context, LeadersRoom room, Leases leases) {
           Request.StopWatch _ -> {
         // Any other reply goes with its client's next call.
         if (change.id().isShared()) {
-          admitReply();
+          admitKeyedReply();
         }
       }
       // These end what was admitted before, and refusing them would strand its tuples.
@@ -61,9 +65,17 @@ record RoomCheck(Context context, LeadersRoom room, Leases leases) {
     admit(Level.QUOTA, bytes);
   }
 
+  /** For a reply that stays until its time is up. */
+  void admitKeyedReply() {
+    if (!keepsLittle()) {
+      refuseIfDiskIsShort();
+      admit(Level.RESERVE, 0);
+    }
+  }
+
   /** For what a call must store in order to give tuples up. */
-  void admitReply() {
-    if (!isLittle(leasedBytes())) {
+  private void admitReply() {
+    if (!keepsLittle()) {
       admit(Level.RESERVE, 0);
     }
   }
@@ -78,7 +90,7 @@ record RoomCheck(Context context, LeadersRoom room, Leases leases) {
         .sum();
   }
 
-  /** A full queue drains by leases, so some may always stand. */
+  /** A full queue drains by leases, so some may always stand, whatever replies they have left. */
   private void admitLasting() {
     if (isLittle(leases.standingBytes().orElseGet(this::leasedBytes))) {
       admitReply();
@@ -96,9 +108,13 @@ record RoomCheck(Context context, LeadersRoom room, Leases leases) {
     return type >= 0 && type < Schema.MAX_TYPES;
   }
 
-  private boolean isLittle(long leaseBytes) {
+  private boolean keepsLittle() {
+    return isLittle(leasedBytes() + context.store.sizeBytes(Trees.SESSIONS));
+  }
+
+  private boolean isLittle(long bytes) {
     Store store = context.store;
-    long keptBytes = leaseBytes + store.sizeBytes(Trees.SESSIONS) + store.sizeBytes(Trees.WATCHES);
+    long keptBytes = bytes + store.sizeBytes(Trees.WATCHES);
     return keptBytes <= Math.max(LEAST_KEPT_BYTES, store.sizeBytes() / PARTS_PER_KEPT);
   }
 
@@ -112,10 +128,15 @@ record RoomCheck(Context context, LeadersRoom room, Leases leases) {
   }
 
   private void admit(Level level, long bytes) {
-    room.admit(level, bytes)
-        .ifPresent(reason -> {
-          throw new Refusal(
-              Reply.Why.FULL, "partition %d has no room: %s".formatted(context.partition, reason));
-        });
+    room.admit(level, bytes).ifPresent(this::refuse);
+  }
+
+  private void refuseIfDiskIsShort() {
+    room.shortDisk().ifPresent(why -> refuse(why + ", or take tuples out without a key"));
+  }
+
+  private void refuse(String reason) {
+    throw new Refusal(
+        Reply.Why.FULL, "partition %d has no room: %s".formatted(context.partition, reason));
   }
 }
