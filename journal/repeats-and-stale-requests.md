@@ -50,7 +50,7 @@ elsewhere, is withdrawn under its own id and written as a keyed call of its own 
 None was measured.
 
 - Small keyed replies stay 16 minutes for 11, so by calculation they take 45% more memory. The key's row has 5 more bytes.
-- A keyed call waits for the partition that remembers its key. Before, it gave that 2 s and went on.
+- A keyed call waits for the partition that remembers its key, [unless that is lost](a-key-without-its-home.md). Before, it gave that 2 s and went on.
 - A repeat across a deploy needs the control group, and ends as `Unknown` after ten more programs.
 - An idle partition writes an entry, at most each second, while its replies expire.
 - Each HTTP change reads the clock a few more times. A read does not.
