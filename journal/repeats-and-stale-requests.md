@@ -58,4 +58,4 @@ None was measured.
 ## What is left
 
 - A request that a proxy or TCP itself holds for minutes, outside the server's machine, looks new. So does one in a machine whose monotonic clock stood still.
-- `complete` has no key, and so no row to name its program. Repeated across a change of `@Packed` in its outputs it changes nothing, but says `EXPIRED`.
+- `complete` has no key, and so no row to name its program. Repeated across a change of `@Packed` in its outputs, or of what their constructor makes of them, it changes nothing, but says `EXPIRED`.

@@ -137,7 +137,9 @@ public final class AsyncSpace {
 
   /** Runs a call on the network's thread, under the idempotency key if there is one. */
   private <T> CompletableFuture<T> changing(
-      OptionalInt anchor, Supplier<Replay.Content> content, Function<Optional<Replay>, CompletableFuture<T>> call) {
+      OptionalInt anchor,
+      Supplier<Replay.Content> content,
+      Function<Optional<Replay>, CompletableFuture<T>> call) {
     return keyed()
         .map(it -> it.run(content.get(), anchor, replay -> call.apply(Optional.of(replay))))
         .orElseGet(() -> settingOut(() -> call.apply(Optional.empty())));
@@ -394,6 +396,18 @@ public final class AsyncSpace {
           Settling settling = Settling.ofCompletions(partitions, types, all);
           return settingOut(() -> settling.complete(timeoutMillis));
         });
+  }
+
+  /** Completes the leases of a text, by which a repeat is known after a deploy. */
+  @Internal
+  public CompletableFuture<List<String>> completeFrom(CompletionSource text) {
+    return new RepeatedCompletion(this, text).complete();
+  }
+
+  /** The same for one lease, which is refused as {@code EXPIRED} if it has run out. */
+  @Internal
+  public CompletableFuture<Void> completeOneFrom(CompletionSource text) {
+    return completeFrom(text).thenAccept(Settling::refuseIfAny);
   }
 
   public CompletableFuture<Void> renew(String lease, Duration more) {

@@ -70,8 +70,8 @@ final class KeyUses {
                 ? completedFuture(new Seen(mine))
                 : askUnlessLost(anchor, new TreeSet<>())
                     .thenApply(copy -> new Seen(copy.orElse(first))))
-        .exceptionallyCompose(failure ->
-            isLost(failure) ? withoutHome(mine, anchor) : failedFuture(failure));
+        .exceptionallyCompose(
+            failure -> isLost(failure) ? withoutHome(mine, anchor) : failedFuture(failure));
   }
 
   /** Leaves the copy, and gives the one that the anchor then has. */

@@ -68,7 +68,9 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
     Function<FirstUse, CompletableFuture<F>> asFirst =
         first -> {
           if (isOfAnother(first, program)) return asFirstMade(first, forms, () -> different(key));
-          return first.session().equals(mine.session()) ? completedFuture(form) : failedFuture(different(key));
+          return first.session().equals(mine.session())
+              ? completedFuture(form)
+              : failedFuture(different(key));
         };
     int anchor = anchorOf(forms, form, mine.session());
     return space.settingOut(() ->

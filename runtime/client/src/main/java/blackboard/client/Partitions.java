@@ -206,7 +206,8 @@ final class Partitions {
       Class<R> reply,
       long begunMillis,
       long timeoutMillis) {
-    return changeAs(shared, sequence, partition, new Router.Leader(), change, begunMillis, timeoutMillis)
+    return changeAs(
+            shared, sequence, partition, new Router.Leader(), change, begunMillis, timeoutMillis)
         .thenApply(reply::cast);
   }
 
@@ -290,7 +291,11 @@ final class Partitions {
 
   /** The newest revision in this client's map, or 0. */
   int savedRevision() {
-    return directory.known().flatMap(map -> map.space(space)).map(it -> it.spec().revision()).orElse(0);
+    return directory
+        .known()
+        .flatMap(map -> map.space(space))
+        .map(it -> it.spec().revision())
+        .orElse(0);
   }
 
   private CompletableFuture<Reply> sendChange(

@@ -46,7 +46,13 @@ final class Replay {
 
   private byte @Nullable [] lastProposed;
 
-  Replay(Partitions partitions, String key, Key session, int home, long begunMillis, Runnable renewKey) {
+  Replay(
+      Partitions partitions,
+      String key,
+      Key session,
+      int home,
+      long begunMillis,
+      Runnable renewKey) {
     this.renewKey = renewKey;
     this.partitions = partitions;
     this.key = key;

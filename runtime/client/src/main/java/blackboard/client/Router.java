@@ -319,7 +319,8 @@ final class Router {
             leaders.put(errand.group(), leader);
             if (!isLively(directory.known().orElseThrow(), leader)) awaitSuccessor(leader);
           }
-          noteLeader(leader != 0 && leader != node && isLively(directory.known().orElseThrow(), leader));
+          noteLeader(
+              leader != 0 && leader != node && isLively(directory.known().orElseThrow(), leader));
           if (leader != 0 && isMovable()) {
             attemptAfter(0);
           } else {

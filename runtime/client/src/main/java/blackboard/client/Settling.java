@@ -125,17 +125,27 @@ final class Settling {
    * repeat safe with no key given.
    */
   CompletableFuture<List<String>> complete(long timeoutMillis) {
-    return lapsed(piece -> {
-      Key session = piece.content.finish();
-      return partitions.changeAs(
-          session,
-          1,
-          piece.partition,
-          id -> new Request.Complete(id, piece.completions),
-          Reply.class,
-          partitions.millis(),
-          timeoutMillis);
-    });
+    return lapsed(piece ->
+        byContent(piece, id -> new Request.Complete(id, piece.completions), timeoutMillis));
+  }
+
+  /** What {@link #complete} gave, if it has been made whole. On the loop thread. */
+  CompletableFuture<Optional<List<String>>> recall(long timeoutMillis) {
+    return lapsed(
+            piece -> byContent(piece, id -> new Request.Remember(id, new byte[0]), timeoutMillis))
+        .thenApply(Optional::of)
+        .exceptionallyCompose(failure ->
+            Futures.cause(failure) instanceof BlackboardException unknown
+                    && unknown.reason() == Reason.INVALID
+                ? completedFuture(Optional.empty())
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<Reply> byContent(
+      Piece piece, Function<RequestId, Request.Change> change, long timeoutMillis) {
+    Key session = piece.content.finish();
+    return partitions.changeAs(
+        session, 1, piece.partition, change, Reply.class, partitions.millis(), timeoutMillis);
   }
 
   /** On the loop thread. */

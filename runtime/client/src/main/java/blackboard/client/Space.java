@@ -197,6 +197,18 @@ public final class Space {
     Futures.await(async.complete(lease, outputs));
   }
 
+  /** As {@link AsyncSpace#completeFrom}. */
+  @Internal
+  public List<String> completeFrom(CompletionSource text) {
+    return Futures.await(async.completeFrom(text));
+  }
+
+  /** As {@link AsyncSpace#completeOneFrom}. */
+  @Internal
+  public void completeOneFrom(CompletionSource text) {
+    Futures.await(async.completeOneFrom(text));
+  }
+
   /** Makes a lease run out this long from now. Zero returns the tuple at once. */
   public void renew(String lease, Duration more) {
     Futures.await(async.renew(lease, more));

@@ -145,13 +145,15 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
           .run(
               types,
               search,
-              new KeyedCall.Forms<>(asked ->
-                  new Replay.Content("take")
-                      .add(asked.identity())
-                      .add(order.most())
-                      .add(order.leaseMillis()),
-              asked -> asked.inOnePartition() ? OptionalInt.of(asked.first()) : OptionalInt.empty(),
-              List.of(first -> first.search(first.bind(search.filter().type()).type(), match))),
+              new KeyedCall.Forms<>(
+                  asked ->
+                      new Replay.Content("take")
+                          .add(asked.identity())
+                          .add(order.most())
+                          .add(order.leaseMillis()),
+                  asked ->
+                      asked.inOnePartition() ? OptionalInt.of(asked.first()) : OptionalInt.empty(),
+                  List.of(first -> first.search(first.bind(search.filter().type()).type(), match))),
               (replay, _) -> run(order, Optional.of(replay)));
     }
 

@@ -22,7 +22,8 @@ class KeysOnFullDiskTest {
   private static final long FREE_BYTES = 2500 << 10;
   private static final Match<Note> ALL = Match.of(Note.class);
 
-  private final Script script = new Script(3, 1, rules -> rules.bag(Note.class, rules.hashed(Long.class), Note::id));
+  private final Script script =
+      new Script(3, 1, rules -> rules.bag(Note.class, rules.hashed(Long.class), Note::id));
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

@@ -48,7 +48,10 @@ class KeysWithoutHomeTest {
       rules.bag(Job.class, keys, Job::partition);
       rules.table(Row.class, keys, Row::partition, Row::number);
       rules
-          .rule("ship", rules.bag(Order.class, keys, it -> moved && it.kind() == RARE ? it.after() : it.before()))
+          .rule(
+              "ship",
+              rules.bag(
+                  Order.class, keys, it -> moved && it.kind() == RARE ? it.after() : it.before()))
           .fire((order, out) -> out.emit(done, new Done(order.number())));
     }
   }
@@ -199,11 +202,12 @@ class KeysWithoutHomeTest {
     for (int i = 0; i < nodes.size(); i++) {
       for (int j = 0; j < i; j++) pairs.add(List.of(nodes.get(i), nodes.get(j)));
     }
-    two = pairs.stream()
-        .filter(pair -> isLostWith(pair, Group.CONTROL) == withControlGroup)
-        .filter(pair -> partitions(it -> isLostWith(pair, it)).size() > 2)
-        .findFirst()
-        .orElseThrow();
+    two =
+        pairs.stream()
+            .filter(pair -> isLostWith(pair, Group.CONTROL) == withControlGroup)
+            .filter(pair -> partitions(it -> isLostWith(pair, it)).size() > 2)
+            .findFirst()
+            .orElseThrow();
     lost = partitions(it -> isLostWith(two, it)).getFirst();
     here = partitions(it -> !isLostWith(two, it)).get(1);
     there = partitions(it -> !isLostWith(two, it)).get(2);

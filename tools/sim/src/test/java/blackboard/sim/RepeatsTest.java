@@ -6,17 +6,22 @@ import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.AsyncSpace;
+import blackboard.client.BlackboardException;
 import blackboard.client.Match;
 import blackboard.core.limits.Limits;
 import blackboard.core.machine.Machine;
 import blackboard.sim.Depot.Job;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.NodeStatus;
+import blackboard.wire.space.Request;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Calls that are repeated, or whose copies arrive, after old replies have been swept. */
@@ -105,6 +110,42 @@ class RepeatsTest {
     assertThat(script.readAll(Job.class)).containsExactly(new Job(1, 2), new Job(1, 3));
     script.await(space.write(new Job(1, 4)));
     assertThat(script.readAll(Job.class)).hasSize(3);
+  }
+
+  @Test
+  void aTakeWhoseReplyWasLostIsRememberedFromWhenItGaveUp() {
+    var onTake = new ArrayList<Runnable>();
+    Script script =
+        new Script(
+            3,
+            1,
+            new Depot(false),
+            Limits.forHeap(1L << 30),
+            (_, machine) ->
+                tapping(
+                    machine,
+                    call -> {
+                      if (!onTake.isEmpty() && isTake(call)) onTake.removeLast().run();
+                    }));
+    AsyncSpace other = anotherClient(script);
+    script.await(script.space.write(new Job(1, 1), new Job(1, 2)));
+    List<String> nodes = script.cluster.nodes().stream().map(SimNode::address).toList();
+    onTake.add(() -> script.world.network().cut(nodes, List.of(script.clients.process.address())));
+    var first = script.space.once("k").take(JOBS, LONG);
+    while (!first.isDone()) keepBusy(script, other, 2);
+    assertThat(first.exceptionNow()).isInstanceOf(BlackboardException.Unknown.class);
+    keepBusy(script, other, 590);
+
+    assertThat(script.await(other.once("k").take(JOBS))).contains(new Job(1, 1));
+    assertThat(script.await(other.readAll(JOBS))).containsExactly(new Job(1, 2));
+  }
+
+  private static boolean isTake(byte[] call) {
+    try {
+      return Codec.of(Request.class).decode(call) instanceof Request.Take;
+    } catch (MalformedException _) {
+      return false;
+    }
   }
 
   private static Runnable cutOffClients(Script script) {
@@ -266,13 +307,17 @@ class RepeatsTest {
 
   /** Keeps a way to deliver each call to a partition again. */
   private static Machine copying(Machine machine, List<Runnable> copies) {
+    return tapping(machine, call -> copies.add(() -> machine.call(_ -> {}, call)));
+  }
+
+  private static Machine tapping(Machine machine, Consumer<byte[]> onCall) {
     return (Machine)
         Proxy.newProxyInstance(
             Machine.class.getClassLoader(),
             new Class<?>[] {Machine.class},
             (_, method, arguments) -> {
               if (method.getName().equals("call")) {
-                copies.add(() -> machine.call(_ -> {}, (byte[]) arguments[1]));
+                onCall.accept((byte[]) arguments[1]);
               }
               return method.invoke(machine, arguments);
             });

@@ -36,6 +36,7 @@ public final class GroupLog {
 
   /** About the size that a new checkpoint would have, if that has been said. */
   long stateBytes = Long.MAX_VALUE;
+
   private boolean removed;
 
   GroupLog(Storage storage, LogRecord.Replica replica, EntryIndex entries) {

@@ -12,7 +12,12 @@ package blackboard.core.machine;
  * @param diskIsShort whether what is left of the disk must be kept for calls that free some
  */
 public record Allowance(
-    long quotaBytes, long spareBytes, long mostBytes, long lastBytes, int node, boolean diskIsShort) {
+    long quotaBytes,
+    long spareBytes,
+    long mostBytes,
+    long lastBytes,
+    int node,
+    boolean diskIsShort) {
   private static final long PLENTY = Long.MAX_VALUE / 4;
   public static final Allowance UNLIMITED = new Allowance(PLENTY, PLENTY, PLENTY, PLENTY, 0, false);
 
@@ -23,7 +28,8 @@ public record Allowance(
         Math.min(spareBytes, other.spareBytes),
         Math.min(mostBytes, other.mostBytes),
         Math.min(lastBytes, other.lastBytes),
-        quotaBytes <= other.quotaBytes ? node : other.node, diskIsShort || other.diskIsShort);
+        quotaBytes <= other.quotaBytes ? node : other.node,
+        diskIsShort || other.diskIsShort);
   }
 
   public Allowance at(int follower) {

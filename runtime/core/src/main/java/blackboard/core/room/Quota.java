@@ -42,7 +42,8 @@ public final class Quota {
         sizeBytes + freeBytes(TIMES_FREE_WITH_SPARE),
         sizeBytes + account.freeTupleBytes(),
         sizeBytes + account.freeTupleBytesWithReserve(),
-        0, false);
+        0,
+        false);
   }
 
   /** Why clients cannot write to the space here, in words for a user, if so. */

@@ -605,7 +605,11 @@ public final class Calls implements Audience {
 
   private void answerOnce(Call call, RequestId id, Reply reply) {
     byte[] bytes = Outgoing.REPLIES.encode(reply);
-    sessions.record(id, bytes);
+    if (call.request instanceof Request.Take take && reply instanceof Reply.Delivered) {
+      sessions.recordTaken(take, bytes);
+    } else {
+      sessions.record(id, bytes);
+    }
     replyBytes += bytes.length;
     outgoing.answer(call.caller, reply, bytes);
   }

@@ -112,13 +112,28 @@ final class Sessions {
     return null;
   }
 
+  /**
+   * A take's key counts from the end of its call. If the reply is lost, that is when its taker's
+   * patience ends.
+   */
+  void recordTaken(Request.Take take, byte[] reply) {
+    long patienceMillis = Math.clamp(take.taker().patienceMillis(), 0, Timings.RETRY_CHANGE_MILLIS);
+    record(take.id(), reply, Math.max(0, patienceMillis - Timings.CALL_MILLIS));
+  }
+
   void record(RequestId id, byte[] reply) {
-    Key session = id.session();
-    Output row = stamped();
+    record(id, reply, 0);
+  }
+
+  private void record(RequestId id, byte[] reply, long headStartMillis) {
     if (id.isShared()) {
+      var row = new Output();
+      row.varLong(context.clockMillis + headStartMillis);
       replyLog.add(row, id, reply);
       return;
     }
+    Key session = id.session();
+    Output row = stamped();
     row.raw(reply);
     store.put(Trees.SESSIONS, session.high(), session.low(), id.sequence(), row.toArray());
     if (id.doneBelow() > floor(session)) {

@@ -51,20 +51,21 @@ class FullPartitionTest {
   @Test
   void aFullQueueDrainsByKeyedLeasesThoughTheirRepliesStay() {
     var node =
-        new SmallNode(
-            rules -> {
-              var keys = rules.hashed(Long.class);
-              rules.bag(Page.class, keys, Page::id);
-              rules.bag(Job.class, keys, Job::id);
-            });
+        new SmallNode(rules -> {
+          var keys = rules.hashed(Long.class);
+          rules.bag(Page.class, keys, Page::id);
+          rules.bag(Job.class, keys, Job::id);
+        });
     long pages = node.fill(id -> new Page(id, new byte[100]));
     for (long done = 0; done < pages; ) {
-      Reply got = node.ask(new Request.Take(node.keyedId(), node.all(Page.class), 500, HOUR_MILLIS));
+      Reply got =
+          node.ask(new Request.Take(node.keyedId(), node.all(Page.class), 500, HOUR_MILLIS));
       assertThat(got).as("after %d of %d", done, pages).isInstanceOf(Reply.Delivered.class);
       var completions =
           ((Reply.Delivered) got)
               .taken().leases().stream()
-                  .map(it -> new Request.Completion(it, List.of(node.tuple(new Job(it.position().row())))))
+                  .map(it ->
+                      new Request.Completion(it, List.of(node.tuple(new Job(it.position().row())))))
                   .toList();
       assertThat(completions).isNotEmpty();
       done += completions.size();

@@ -77,7 +77,12 @@ public final class DataCommands {
         try (OutputStream out = Files.newOutputStream(copy)) {
           System.in.transferTo(out);
         }
-        json.tuples(type, Files.newInputStream(copy), tuple -> check(space, tuple));
+        try {
+          json.tuples(type, Files.newInputStream(copy), tuple -> check(space, tuple));
+        } catch (BlackboardException.Refused refused) {
+          repeat(space, copy, refused);
+          return;
+        }
         List<Record> part = new ArrayList<>();
         json.tuples(
             type,
@@ -89,6 +94,18 @@ public final class DataCommands {
         savePart(space, part, copy);
       } finally {
         Files.delete(copy);
+      }
+    }
+
+    /** An earlier program may have accepted the input under this key. */
+    private void repeat(Space space, Path input, BlackboardException.Refused otherwise) {
+      for (long from = 0; saved == from; from += PART_TUPLES) {
+        save(
+            space,
+            () -> {
+              throw otherwise;
+            },
+            json.source(type, () -> open(input), from, PART_TUPLES));
       }
     }
 
@@ -239,10 +256,11 @@ public final class DataCommands {
     @Override
     boolean run(Space space) throws IOException {
       if (lease.isPresent()) {
-        space.complete(lease.get(), json.tuplesByType(utf8(outputs)));
+        space.completeOneFrom(LeaseJson.completion(json, lease.get(), utf8(outputs)));
         return true;
       }
-      List<String> expired = space.complete(LeaseJson.completions(json, System.in.readAllBytes()));
+      List<String> expired =
+          space.completeFrom(LeaseJson.completions(json, System.in.readAllBytes()));
       print(List.of(object("expired", expired)));
       return expired.isEmpty();
     }

@@ -3,9 +3,12 @@ package blackboard.node.data;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Completion;
+import blackboard.client.CompletionSource;
+import blackboard.program.Schema;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -18,8 +21,12 @@ public final class LeaseJson {
     return all(json, text, LeaseJson::name);
   }
 
-  public static List<Completion> completions(TupleJson json, byte[] text) {
-    return all(json, text, parser -> completion(json, parser));
+  public static CompletionSource completions(TupleJson json, byte[] text) {
+    return earlier -> all(json, text, parser -> completion(json, parser, earlier));
+  }
+
+  public static CompletionSource completion(TupleJson json, String lease, byte[] outputs) {
+    return earlier -> List.of(new Completion(lease, json.tuplesByType(outputs, earlier)));
   }
 
   private static <T> List<T> all(TupleJson json, byte[] text, Function<JsonParser, T> reader) {
@@ -28,7 +35,8 @@ public final class LeaseJson {
     return all;
   }
 
-  private static Completion completion(TupleJson json, JsonParser parser) {
+  private static Completion completion(
+      TupleJson json, JsonParser parser, Optional<Schema> earlier) {
     if (!parser.isExpectedStartObjectToken()) throw noCompletion();
     String lease = null;
     List<Record> outputs = List.of();
@@ -36,7 +44,7 @@ public final class LeaseJson {
       parser.nextToken();
       switch (field) {
         case "lease" -> lease = name(parser);
-        case "outputs" -> outputs = json.tuplesByType(parser);
+        case "outputs" -> outputs = json.tuplesByType(parser, earlier);
         default -> throw noCompletion();
       }
     }

@@ -156,15 +156,13 @@ public final class TupleJson {
   /** The tuples of a text, or as many of them from an index on, as any revision reads them. */
   public TupleSource source(String name, Supplier<InputStream> json, long from, long most) {
     return program -> {
-      TupleType type = program.type(name);
-      if (type == null) throw invalid("the program has no " + name);
       List<Record> part = new ArrayList<>();
       long[] index = {-from};
       Consumer<Record> each =
           tuple -> {
             if (index[0]++ >= 0 && part.size() < most) part.add(tuple);
           };
-      values(json.get(), name + " objects", tupleReader(program, type, each));
+      values(json.get(), name + " objects", tupleReader(program, name, each));
       return part;
     };
   }
@@ -175,18 +173,27 @@ public final class TupleJson {
 
   /** Reads an object that has an array of tuples under each type's name. */
   public List<Record> tuplesByType(byte[] json) {
-    return parse(
-        new ByteArrayInputStream(json),
-        parser -> parser.hasCurrentToken() ? tuplesByType(parser) : List.of());
+    return tuplesByType(json, Optional.empty());
   }
 
-  List<Record> tuplesByType(JsonParser parser) {
+  /** As an earlier program reads them, or else the present one. */
+  List<Record> tuplesByType(byte[] json, Optional<Schema> earlier) {
+    return parse(
+        new ByteArrayInputStream(json),
+        parser -> parser.hasCurrentToken() ? tuplesByType(parser, earlier) : List.of());
+  }
+
+  List<Record> tuplesByType(JsonParser parser, Optional<Schema> earlier) {
     if (!parser.isExpectedStartObjectToken())
       throw invalid("expected an object such as {\"Type\": [{...}]}");
     List<Record> tuples = new ArrayList<>();
     for (String type = parser.nextName(); type != null; type = parser.nextName()) {
       parser.nextToken();
-      elements(parser, tupleReader(type, tuples::add));
+      elements(
+          parser,
+          earlier.isPresent()
+              ? tupleReader(earlier.get(), type, tuples::add)
+              : tupleReader(type, tuples::add));
     }
     return tuples;
   }
@@ -233,6 +240,12 @@ public final class TupleJson {
   private Consumer<JsonParser> tupleReader(String name, Consumer<Record> each) {
     TupleType type = space.type(name);
     return tupleReader(space.schema(), type, each);
+  }
+
+  private Consumer<JsonParser> tupleReader(Schema program, String name, Consumer<Record> each) {
+    TupleType type = program.type(name);
+    if (type == null) throw invalid("the program has no " + name);
+    return tupleReader(program, type, each);
   }
 
   private Consumer<JsonParser> tupleReader(Schema program, TupleType type, Consumer<Record> each) {

@@ -113,7 +113,7 @@ final class TupleVerbs {
 
   static CompletableFuture<Response> completeMany(SpaceCall to) {
     return expired(
-        to, to.withBody(body -> to.space().complete(LeaseJson.completions(to.json(), body))));
+        to, to.withBody(body -> to.space().completeFrom(LeaseJson.completions(to.json(), body))));
   }
 
   static CompletableFuture<Response> renewMany(SpaceCall to) {
@@ -142,8 +142,9 @@ final class TupleVerbs {
   static CompletableFuture<Response> complete(SpaceCall to) {
     return done(
         to,
-        to.withBody(
-            body -> to.space().complete(to.call().path("lease"), to.json().tuplesByType(body))));
+        to.withBody(body ->
+            to.space()
+                .completeOneFrom(LeaseJson.completion(to.json(), to.call().path("lease"), body))));
   }
 
   static CompletableFuture<Response> renew(SpaceCall to) {

@@ -10,6 +10,8 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +72,47 @@ class RepeatedTextTest extends OnCluster {
     assertThat(cluster.space(name).count(Match.of(Strict.Order.class))).isOne();
   }
 
+  @Test
+  void fromStandardInputAfterAConstructorThatRefusesIt() throws Exception {
+    String first = runOn(NOBODY, 0, "write", "Order", "--once", "a", "--space", name);
+    assertThat(cluster.space(name).take(Match.of(Lax.Order.class))).isPresent();
+    tighten();
+
+    assertThat(runOn(NOBODY, 0, "write", "Order", "--once", "a", "--space", name)).isEqualTo(first);
+    runOn(ANN + NOBODY, 1, "write", "Order", "--once", "a", "--space", name);
+    runOn(ANN + NOBODY, 1, "write", "Order", "--once", "b", "--space", name);
+    assertThat(cluster.space(name).count(Match.of(Strict.Order.class))).isZero();
+  }
+
+  @Test
+  void aCompletionAfterAConstructorThatRefusesItsOutput() throws Exception {
+    String outputs = "{'Order':[%s]}".formatted(NOBODY);
+    String done = leaseAnOrder();
+    String many = "[{'lease':'%s','outputs':%s}]".formatted(done, outputs);
+    String first = post("/leases/complete", "a", many);
+    assertThat(cluster.space(name).take(Match.of(Lax.Order.class))).isPresent();
+    String standing = leaseAnOrder();
+    tighten();
+
+    assertThat(post("/leases/complete", "a", many)).startsWith("200").isEqualTo(first);
+    assertThat(post("/leases/" + done + "/complete", "a", outputs)).startsWith("200");
+    run(0, "complete", done, outputs, "--space", name);
+    runOn(many, 0, "complete", "--space", name);
+    assertThat(post("/leases/" + standing + "/complete", "b", outputs))
+        .contains("400", "no address");
+    cluster.space(name).complete(standing, List.of());
+    assertThat(cluster.space(name).count(Match.of(Strict.Order.class))).isZero();
+  }
+
+  private String leaseAnOrder() {
+    cluster.space(name).write(new Lax.Order(3, "c"));
+    return cluster
+        .space(name)
+        .lease(Match.of(Lax.Order.class), Duration.ofHours(1), Duration.ZERO)
+        .orElseThrow()
+        .lease();
+  }
+
   private void tighten() throws Exception {
     cluster.deploy(name, Strict.class, Deployment.withPartitions(PARTITIONS));
     // A node that lacks a field asks for the newest program.
@@ -77,7 +120,11 @@ class RepeatedTextTest extends OnCluster {
   }
 
   private String post(String key, String json) throws Exception {
-    var url = URI.create(nodes.http(1).orElseThrow() + "/v1/spaces/" + name + "/tuples/Order");
+    return post("/tuples/Order", key, json);
+  }
+
+  private String post(String path, String key, String json) throws Exception {
+    var url = URI.create(nodes.http(1).orElseThrow() + "/v1/spaces/" + name + path);
     var request =
         HttpRequest.newBuilder(url)
             .header("Idempotency-Key", key)
