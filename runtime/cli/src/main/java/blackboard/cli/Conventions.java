@@ -39,8 +39,13 @@ public final class Conventions {
   }
 
   private static int run(CommandLine.ParseResult parsed) {
-    int status = new CommandLine.RunLast().execute(parsed);
     CommandLine command = parsed.asCommandLineList().getLast();
+    // The JVM turns each byte of an argument that it cannot decode into U+FFFD.
+    if (parsed.originalArgs().stream().anyMatch(argument -> argument.contains("\uFFFD"))) {
+      complain(command, "an argument is not valid text in this locale; in JSON, escape U+FFFD");
+      return CommandLine.ExitCode.SOFTWARE;
+    }
+    int status = new CommandLine.RunLast().execute(parsed);
     if (command.getOut().checkError()) {
       complain(command, "standard output is closed or full");
       return CommandLine.ExitCode.SOFTWARE;

@@ -62,6 +62,7 @@ final class MirrorTable {
 
   final Types.Binding binding;
   final Class<?> recordClass;
+  private final boolean hasIntegerKeys;
   private final int index;
   private final Mirror mirror;
   private final OpenSpace open;
@@ -78,6 +79,28 @@ final class MirrorTable {
     this.open = open;
     this.binding = binding;
     this.recordClass = binding.recordClass();
+    Class<?> keys = binding.type().keyClass();
+    this.hasIntegerKeys = keys == Long.class || keys == Integer.class;
+  }
+
+  /**
+   * Java also passes a short, a byte or a char as a long, but those are stored by their digests.
+   */
+  Key key(long number) {
+    return hasIntegerKeys ? new Key(number, 0) : narrowKey(number);
+  }
+
+  private Key narrowKey(long number) {
+    Class<?> keys = binding.type().keyClass();
+    if (keys == Short.class) return narrowKey(number, (short) number, (short) number);
+    if (keys == Byte.class) return narrowKey(number, (byte) number, (byte) number);
+    if (keys == Character.class) return narrowKey(number, (char) number, (char) number);
+    return mirror.space.types().key(binding.type(), number);
+  }
+
+  /** A number that does not fit has no rows, as it has none among ints. */
+  private Key narrowKey(long number, long narrowed, Object boxed) {
+    return narrowed == number ? binding.type().key(boxed) : new Key(number, 0);
   }
 
   long weightBytes() {
@@ -336,7 +359,7 @@ final class MirrorTable {
   }
 
   synchronized void evict(long[] keys) {
-    for (long key : keys) evict(new Key(key, 0));
+    for (long key : keys) evict(key(key));
   }
 
   private void evict(Key key) {

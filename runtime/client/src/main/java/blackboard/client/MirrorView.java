@@ -100,13 +100,13 @@ public final class MirrorView {
 
   /** One of the rows at an integer key. */
   public <R extends Record> @Nullable R get(Class<R> table, long key, long row) {
-    return table.cast(rows(mirror.indexOf(table), new Key(key, 0)).row(row));
+    return table.cast(rows(mirror.indexOf(table), key).row(row));
   }
 
   /** The rows at an integer key. */
   @SuppressWarnings("unchecked") // The table's codec was made for this class.
   public <R extends Record> View<R> at(Class<R> table, long key) {
-    return (View<R>) (View<?>) rows(mirror.indexOf(table), new Key(key, 0));
+    return (View<R>) (View<?>) rows(mirror.indexOf(table), key);
   }
 
   /** The rows at a key of any type. */
@@ -132,7 +132,8 @@ public final class MirrorView {
     List<KeyRows<Object>> sources = new ArrayList<>(2);
     for (Class<?> table : shelf.recipe.tables()) {
       int index = mirror.indexOf(table);
-      KeyRows<Object> rows = mirror.tables[index].cached(new Key(key, 0), epochs[index]);
+      MirrorTable cache = mirror.tables[index];
+      KeyRows<Object> rows = cache.cached(cache.key(key), epochs[index]);
       if (rows == null) return null;
       sources.add(rows);
     }
@@ -142,8 +143,8 @@ public final class MirrorView {
   /** As {@link #at(Class, long)}, without blocking. A miss completes on the client's threads. */
   @SuppressWarnings("unchecked") // The table's codec was made for this class.
   public <R extends Record> CompletableFuture<View<R>> load(Class<R> table, long key) {
-    return fetch(mirror.indexOf(table), new Key(key, 0))
-        .thenApply(rows -> (View<R>) (View<?>) rows);
+    int index = mirror.indexOf(table);
+    return fetch(index, mirror.tables[index].key(key)).thenApply(rows -> (View<R>) (View<?>) rows);
   }
 
   /**
@@ -154,7 +155,7 @@ public final class MirrorView {
     MirrorTable cache = mirror.tables[index];
     List<Key> missing = null;
     for (long each : keys) {
-      var key = new Key(each, 0);
+      Key key = cache.key(each);
       if (cache.cached(key, epochs[index]) == null && canExist(cache, key)) {
         if (missing == null) missing = new ArrayList<>();
         missing.add(key);
@@ -245,6 +246,10 @@ public final class MirrorView {
                 mirror.atLeast(view.version() + 1, Duration.ofMillis(mirror.space.timeoutMillis)));
       }
     }
+  }
+
+  private KeyRows<Object> rows(int index, long key) {
+    return rows(index, mirror.tables[index].key(key));
   }
 
   private KeyRows<Object> rows(int index, Key key) {

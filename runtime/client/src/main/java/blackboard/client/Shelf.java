@@ -78,7 +78,8 @@ final class Shelf {
     }
     synchronized (page) {
       for (KeyRows<Object> rows : digest.sources) {
-        if (!rows.followed) return;
+        // One is forgotten by its rows' key, which is its own only for ints and longs.
+        if (!rows.followed || rows.key().high() != digest.key) return;
       }
       SLOT.setRelease(page, number & IN_PAGE, digest);
     }

@@ -1,11 +1,14 @@
 package blackboard.client;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import blackboard.client.BlackboardException.Reason;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.Timings;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -27,6 +30,12 @@ final class Watches {
   /** How long a poll that has events waits for other partitions' events to add to them. */
   private static final long GATHER_MILLIS = 2;
 
+  /**
+   * It also waits for those that it has asked to answer at once, unless none has for this long. An
+   * answer that comes after its poll has ended is lost, and the same one would be late each time.
+   */
+  private static final long PATIENCE_MILLIS = 1000;
+
   record Events(List<byte[]> tuples, Tokens.WatchCursor next) {}
 
   private record Bookmark(long watch, int partition, long from) {}
@@ -37,6 +46,9 @@ final class Watches {
    * The long polls that are out. Only those that were answered are sent again for the next call.
    */
   private final Map<Bookmark, Set<Poll>> polling = new HashMap<>();
+
+  /** The partitions that have outlasted a poll's patience, and not answered since. */
+  private final BitSet silent = new BitSet();
 
   Watches(Partitions partitions) {
     this.partitions = partitions;
@@ -74,7 +86,10 @@ final class Watches {
     var poll = new Poll(cursor, room);
     if (waitMillis > 0) {
       for (Bookmark bookmark : bookmarks(cursor)) {
-        if (!polling.containsKey(bookmark)) longPoll(bookmark, poll.shareBytes(), timeoutMillis);
+        if (!polling.containsKey(bookmark)) {
+          poll.expect(bookmark);
+          longPoll(bookmark, poll.shareBytes(), 0, timeoutMillis);
+        }
         Set<Poll> others = polling.computeIfAbsent(bookmark, _ -> new LinkedHashSet<>());
         others.removeIf(other -> other.result.isDone());
         others.add(poll);
@@ -93,13 +108,17 @@ final class Watches {
   private CompletableFuture<Reply.Events> ask(
       Bookmark bookmark, int mostBytes, long waitMillis, long timeoutMillis) {
     var request = new Request.PollWatch(bookmark.watch(), bookmark.from(), waitMillis, mostBytes);
-    return partitions.ask(
-        bookmark.partition(), request, Reply.Events.class, waitMillis, timeoutMillis);
+    return partitions
+        .ask(bookmark.partition(), request, Reply.Events.class, waitMillis, timeoutMillis)
+        .thenApply(events -> {
+          silent.clear(bookmark.partition());
+          return events;
+        });
   }
 
-  private void longPoll(Bookmark bookmark, int mostBytes, long timeoutMillis) {
+  private void longPoll(Bookmark bookmark, int mostBytes, long waitMillis, long timeoutMillis) {
     var _ =
-        ask(bookmark, mostBytes, Timings.WATCH_POLL_MILLIS, timeoutMillis)
+        ask(bookmark, mostBytes, waitMillis, timeoutMillis)
             .whenCompleteAsync(
                 (events, failure) -> {
                   Set<Poll> polls = Objects.requireNonNull(polling.remove(bookmark));
@@ -112,7 +131,8 @@ final class Watches {
                     polls.forEach(poll -> poll.add(bookmark, events));
                   } else if (!polls.isEmpty()) {
                     polling.put(bookmark, polls);
-                    longPoll(bookmark, mostBytes, timeoutMillis);
+                    longPoll(bookmark, mostBytes, Timings.WATCH_POLL_MILLIS, timeoutMillis);
+                    List.copyOf(polls).forEach(poll -> poll.heard(bookmark));
                   }
                 },
                 partitions.network);
@@ -125,6 +145,14 @@ final class Watches {
 
     private final ReplyRoom room;
     private long gatheredBytes;
+    private long chargedBytes;
+
+    /** The partitions that were asked to answer at once, and have not. */
+    private final BitSet expected = new BitSet();
+
+    private long heardNanos;
+    private boolean gathering = true;
+    private int offers;
 
     Poll(Tokens.WatchCursor cursor, ReplyRoom room) {
       this.room = room;
@@ -136,9 +164,20 @@ final class Watches {
       return room.pageBytes() / (room.isBounded() ? cursor.from().size() : 1);
     }
 
+    void expect(Bookmark bookmark) {
+      if (!silent.get(bookmark.partition())) expected.set(bookmark.partition());
+    }
+
+    void heard(Bookmark bookmark) {
+      expected.clear(bookmark.partition());
+      heardNanos = partitions.network.nanos();
+      if (!gathering && expected.isEmpty()) finish();
+    }
+
     /** The wait is over: "nothing" takes an answer from every partition. */
     void sweep(long timeoutMillis) {
-      if (result.isDone()) return;
+      if (result.isDone() || !gathered.isEmpty()) return;
+      bookmarks(cursor).forEach(this::expect);
       List<CompletableFuture<Void>> answers =
           bookmarks(cursor).stream()
               .map(bookmark ->
@@ -150,26 +189,70 @@ final class Watches {
 
     void add(Bookmark bookmark, Reply.Events events) {
       int index = bookmark.partition() - cursor.first();
-      if (result.isDone() || gathered.containsKey(index)) return;
-      // The cursor does not pass the events that are left out, so the next poll gets them.
-      List<byte[]> fitting = new ArrayList<>();
-      long before = gatheredBytes;
-      for (byte[] event : events.tuples()) {
-        if (room.isBounded() && gatheredBytes >= room.pageBytes()) break;
-        fitting.add(event);
-        gatheredBytes += event.length + ReplyRoom.TUPLE_BYTES;
+      if (result.isDone()) return;
+      if (!events.tuples().isEmpty() && !gathered.containsKey(index) && makeRoom()) {
+        keep(index, new Reply.Events(events.first(), share(events.tuples())));
       }
-      if (fitting.isEmpty()) return;
+      heard(bookmark);
+    }
+
+    /** The cursor does not pass the events that are left out, so the next poll gets them. */
+    private List<byte[]> share(List<byte[]> events) {
+      if (!room.isBounded()) return events;
+      int count = 0;
+      long bytes = 0;
+      do {
+        bytes += bytes(events.get(count++));
+      } while (count < events.size() && bytes + bytes(events.get(count)) <= shareBytes());
+      return List.copyOf(events.subList(0, count));
+    }
+
+    private static long bytes(byte[] event) {
+      return (long) event.length + ReplyRoom.TUPLE_BYTES;
+    }
+
+    private static long bytes(Reply.Events events) {
+      return events.tuples().stream().mapToLong(Poll::bytes).sum();
+    }
+
+    /** If large events have filled the page, a late answer has as good a chance as the others. */
+    private boolean makeRoom() {
+      offers++;
+      if (!room.isBounded() || gatheredBytes < room.pageBytes()) return true;
+      if (partitions.random.nextInt(offers) >= gathered.size()) return false;
+      while (gatheredBytes >= room.pageBytes()) {
+        int loser = List.copyOf(gathered.keySet()).get(partitions.random.nextInt(gathered.size()));
+        gatheredBytes -= bytes(Objects.requireNonNull(gathered.remove(loser)));
+      }
+      return true;
+    }
+
+    private void keep(int index, Reply.Events events) {
+      gatheredBytes += bytes(events);
       try {
-        room.takeForTuples(0, gatheredBytes - before);
+        room.takeForTuples(0, Math.max(0, gatheredBytes - chargedBytes));
       } catch (BlackboardException.Refused refused) {
         result.completeExceptionally(refused);
         return;
       }
-      if (gathered.isEmpty()) {
-        partitions.network.schedule(cursor.from().size() == 1 ? 0 : GATHER_MILLIS, this::finish);
+      if (chargedBytes == 0) {
+        partitions.network.schedule(cursor.from().size() == 1 ? 0 : GATHER_MILLIS, this::endSoon);
       }
-      gathered.put(index, new Reply.Events(events.first(), fitting));
+      chargedBytes = Math.max(chargedBytes, gatheredBytes);
+      gathered.put(index, events);
+    }
+
+    private void endSoon() {
+      gathering = false;
+      if (result.isDone()) return;
+      long leftMillis =
+          PATIENCE_MILLIS - NANOSECONDS.toMillis(partitions.network.nanos() - heardNanos);
+      if (expected.isEmpty() || leftMillis <= 0) {
+        silent.or(expected);
+        finish();
+      } else {
+        partitions.network.schedule(leftMillis, this::endSoon);
+      }
     }
 
     private void finish() {
@@ -183,6 +266,8 @@ final class Watches {
       var next =
           new Tokens.WatchCursor(
               cursor.space(), cursor.watch(), cursor.type(), cursor.first(), from);
+      // Timers hold this poll for a while yet.
+      gathered.clear();
       result.complete(new Events(tuples, next));
     }
   }

@@ -71,9 +71,20 @@ final class AutoscaleCommand implements Callable<Integer> {
 
   /** New machines may take minutes to boot, and must not be ordered twice meanwhile. */
   private record Order(int count, ClusterMap before, Deadline deadline) {
-    /** An old member that comes back is none of the machines that were ordered. */
     boolean isMetIn(ClusterMap map) {
-      return newcomers(before, map).count() >= count;
+      Stream<Member> replaced = map.members().stream().filter(this::replacesDeadNode);
+      return Stream.concat(newcomers(before, map), replaced).distinct().count() >= count;
+    }
+
+    /**
+     * A machine at a dead node's address gets its id. An old member that comes back on its own disk
+     * is none of those that were ordered.
+     */
+    private boolean replacesDeadNode(Member member) {
+      return before
+          .member(member.id())
+          .filter(old -> !old.up() && old.profile().boot() != member.profile().boot())
+          .isPresent();
     }
   }
 

@@ -1,6 +1,7 @@
 package blackboard.node.data;
 
 import static blackboard.node.data.Documents.object;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException;
@@ -61,7 +62,7 @@ public final class DataCommands {
     @Override
     boolean run(Space space) throws IOException {
       if (text.isPresent()) {
-        byte[] bytes = utf8(text.get());
+        byte[] bytes = text.get().getBytes(UTF_8);
         save(space, () -> json.tuples(type, bytes), json.source(type, bytes));
       } else {
         saveInput(space);
@@ -256,7 +257,7 @@ public final class DataCommands {
     @Override
     boolean run(Space space) throws IOException {
       if (lease.isPresent()) {
-        space.completeOneFrom(LeaseJson.completion(json, lease.get(), utf8(outputs)));
+        space.completeOneFrom(LeaseJson.completion(json, lease.get(), outputs.getBytes(UTF_8)));
         return true;
       }
       List<String> expired =
@@ -391,7 +392,7 @@ public final class DataCommands {
 
     @Override
     boolean run(Space space) {
-      Object answer = space.query(json.question(question, utf8(fields)), Object.class);
+      Object answer = space.query(json.question(question, fields.getBytes(UTF_8)), Object.class);
       print(List.of(new TupleJson.Answer(answer)));
       return true;
     }

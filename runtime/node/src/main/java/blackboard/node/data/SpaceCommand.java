@@ -1,7 +1,5 @@
 package blackboard.node.data;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import blackboard.cli.Conventions;
 import blackboard.client.Blackboard;
 import blackboard.client.Match;
@@ -137,15 +135,6 @@ abstract class SpaceCommand implements Callable<Integer> {
       json = new TupleJson(space.async());
       return run(space) ? 0 : NOTHING;
     }
-  }
-
-  /** The JVM turns each byte of an argument that it cannot decode into U+FFFD. */
-  static byte[] utf8(String argument) {
-    if (argument.indexOf('\uFFFD') >= 0) {
-      throw new CommandException(
-          "the JSON is not valid text in this locale; if it is meant to hold U+FFFD, escape that");
-    }
-    return argument.getBytes(UTF_8);
   }
 
   /** Prints values, or fails the command. */

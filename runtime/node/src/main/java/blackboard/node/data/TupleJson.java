@@ -275,8 +275,11 @@ public final class TupleJson {
           Reason.NOT_FOUND,
           "%s has no query %s; it has %s".formatted(space.spec().name(), query, names));
     }
+    byte[] given = json.length == 0 ? "{}".getBytes(UTF_8) : json;
+    Type wanted = definition.question();
     return (Record)
-        value(query, definition.question(), json.length == 0 ? "{}" : new String(json, UTF_8));
+        checked(
+            query, wanted, "", () -> parseValue(query, wanted, () -> mapper.createParser(given)));
   }
 
   /**
@@ -307,9 +310,21 @@ public final class TupleJson {
 
   private Object value(String what, Type wanted, String text) {
     Scalar scalar = Scalar.of(ValueReader.raw(wanted));
+    return checked(
+        what,
+        wanted,
+        text,
+        () ->
+            scalar != null && scalar.isText()
+                ? scalar.readKey(text)
+                : parseValue(what, wanted, () -> mapper.createParser(text)));
+  }
+
+  /** The text is quoted if a scalar is wrong. */
+  private static Object checked(String what, Type wanted, String text, Supplier<Object> reading) {
+    Scalar scalar = Scalar.of(ValueReader.raw(wanted));
     try {
-      Object value =
-          scalar != null && scalar.isText() ? scalar.readKey(text) : parseValue(what, wanted, text);
+      Object value = reading.get();
       var _ = Codec.ofType(wanted).encode(value); // Refuses what no tuple could hold.
       return value;
     } catch (IllegalArgumentException e) {
@@ -322,8 +337,8 @@ public final class TupleJson {
     }
   }
 
-  private Object parseValue(String what, Type wanted, String json) {
-    try (JsonParser parser = mapper.createParser(json)) {
+  private Object parseValue(String what, Type wanted, Supplier<JsonParser> json) {
+    try (JsonParser parser = json.get()) {
       if (parser.nextToken() == null) throw new JsonMistake("it is missing");
       Object value = programCode(what, () -> new ValueReader(mapper, parser).value(wanted));
       if (parser.nextToken() != null) throw new JsonMistake("it must be one value");

@@ -231,6 +231,27 @@ class ClusterCommandTest {
   }
 
   @Test
+  void aNewMachineAtADeadNodesAddressMeetsTheOrder(@TempDir Path notes)
+      throws IOException, InterruptedException {
+    start(3);
+    cluster.awaitHealthy(PATIENCE);
+    cluster.wipe(3);
+    Path calls = notes.resolve("calls");
+    Runnable replaceAndLose =
+        () -> {
+          cluster.start(3);
+          cluster.awaitHealthy(PATIENCE);
+          awaitUp(3, true);
+          cluster.kill(3);
+          awaitUp(3, false);
+          Deadline patience = Deadline.inSeconds(PATIENCE.toSeconds());
+          while (calls.toFile().length() < 4 && !patience.hasPassed()) Deadline.sleep(50);
+        };
+    String add = "--add-command=echo $BLACKBOARD_COUNT >> '%s'".formatted(calls);
+    assertThat(autoscaleUntil(calls, 1, replaceAndLose, "--max=3", add)).containsExactly("1", "1");
+  }
+
+  @Test
   void growthPassesOverAMemberThatIsFrozenOrCannotStart() throws IOException {
     start(3);
     cluster.awaitHealthy(PATIENCE);

@@ -1,9 +1,17 @@
 package blackboard.node.verbs;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import blackboard.api.Program;
+import blackboard.api.Rules;
 import blackboard.node.Ran;
+import blackboard.node.data.TupleJson;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -127,6 +135,37 @@ class JsonTest extends OnCluster {
     assertThat(run(1, "write", space, "Sample", sample(field, value)))
         .contains("Sample 1, field " + field);
     run(3, "take", space, "Sample");
+  }
+
+  record Echo(String text) {}
+
+  record Echoing() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.bag(Echo.class, rules.hashed(String.class), Echo::text);
+      rules.query(Echo.class, (asked, _) -> asked.text());
+    }
+  }
+
+  @Test
+  void aQuestionIsDecodedAsATupleIs() {
+    var json = new TupleJson(deploy(new Echoing()).async());
+    String question = "{\"text\":\"M\u00fcller\"}";
+    assertThatThrownBy(() -> json.question("Echo", question.getBytes(ISO_8859_1)))
+        .hasMessageContaining("UTF-8");
+    for (byte[] saved : List.of(question.getBytes(UTF_16), ("\uFEFF" + question).getBytes(UTF_8))) {
+      assertThat(json.question("Echo", saved)).hasToString("Echo[text=M\u00fcller]");
+    }
+  }
+
+  /** The JVM gives U+FFFD for each byte of an argument that it cannot decode. */
+  @Test
+  void anArgumentThatWasNotTextIsRefused() {
+    String echoes = "--space=" + deploy(new Echoing()).spec().name();
+    assertThat(run(1, "take", echoes, "Echo", "text=M\uFFFDller")).contains("not valid text");
+    assertThat(run(1, "write", echoes, "--once=\uFFFD", "Echo", "{'text':''}"))
+        .contains("not valid text");
+    run(3, "take", echoes, "Echo");
   }
 
   @Test

@@ -1,0 +1,58 @@
+package blackboard.node.verbs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.Mirror;
+import blackboard.client.MirrorView;
+import blackboard.client.Space;
+import blackboard.node.Embedded;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Java passes a short, a byte or a char to the methods that take a long. */
+class MirrorKeysTest {
+  record Zone(short code) {}
+
+  record Lane(byte number) {}
+
+  record Grade(char letter) {}
+
+  record Town(String name) {}
+
+  record Tables() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.table(Zone.class, rules.hashed(Short.class), Zone::code);
+      rules.table(Lane.class, rules.hashed(Byte.class), Lane::number);
+      rules.table(Grade.class, rules.hashed(Character.class), Grade::letter);
+      rules.table(Town.class, rules.hashed(String.class), Town::name);
+    }
+  }
+
+  @Test
+  void aNumberFindsItsRowOrIsRefused() {
+    try (Embedded node = Embedded.start()) {
+      Space space = node.deploy(new Tables());
+      var zone = new Zone((short) -7);
+      var lane = new Lane((byte) 2);
+      var grade = new Grade('A');
+      space.write(zone, lane, grade, new Town("7"));
+      try (Mirror mirror =
+          space.mirror(1 << 20, List.of(Zone.class, Lane.class, Grade.class, Town.class))) {
+        MirrorView view = mirror.fresh(Duration.ofSeconds(30)).join();
+        assertThat(view.get(Zone.class, zone.code())).isEqualTo(zone);
+        assertThat(view.at(Lane.class, lane.number()).find(0)).contains(lane);
+        assertThat(view.load(Grade.class, grade.letter()).join().find(0)).contains(grade);
+        assertThat(view.get(Lane.class, 256 + lane.number())).isNull();
+        assertThatThrownBy(() -> view.get(Town.class, 7))
+            .isInstanceOf(Refused.class)
+            .hasMessageContaining("String");
+      }
+    }
+  }
+}
