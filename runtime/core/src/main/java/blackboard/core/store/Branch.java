@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 final class Branch extends Page {
   private static final int ROOM = MAX_ENTRIES + 1;
 
+  /** A page this small joins a neighbour, if that leaves as much room for more. */
+  private static final int SPARSE = MAX_ENTRIES / 4;
+
   final Page[] children;
 
   private Branch(Object owner, int height) {
@@ -55,9 +58,44 @@ final class Branch extends Page {
     Page child = ownChild(index, change);
     child.remove(high, low, row, change);
     if (child.count == 0) {
-      System.arraycopy(children, index + 1, children, index, count - index);
-      removeKey(index);
+      drop(index);
+    } else if (child.count <= SPARSE && fitsWithNext(index - 1)) {
+      repack(index - 1, 2, change);
+    } else if (child.count <= SPARSE && fitsWithNext(index)) {
+      repack(index, 2, change);
+    } else if (child.hasSlack()) {
+      repack(index, 1, change);
     }
+  }
+
+  private boolean fitsWithNext(int index) {
+    return index >= 0
+        && index + 1 < count
+        && children[index].count + children[index + 1].count <= MAX_ENTRIES - SPARSE;
+  }
+
+  /** Replaces some neighbours with one page of their size, since rows are all that is charged. */
+  private void repack(int first, int pages, Change change) {
+    Page packed = height == 1 ? new Leaf(owner) : new Branch(owner, height - 1);
+    for (int i = first; i < first + pages; i++) {
+      change.copiedPages += children[i].owner == owner ? 0 : 1;
+      packed.append(children[i], this, i);
+    }
+    children[first] = packed;
+    for (int i = 1; i < pages; i++) {
+      drop(first + 1);
+    }
+  }
+
+  private void drop(int index) {
+    System.arraycopy(children, index + 1, children, index, count - index);
+    removeKey(index);
+  }
+
+  @Override
+  void append(Page next, Branch parent, int index) {
+    System.arraycopy(((Branch) next).children, 0, children, count, next.count);
+    appendKeys(next, parent, index);
   }
 
   @Override

@@ -249,6 +249,27 @@ final class Leaf extends Page {
   }
 
   @Override
+  void append(Page next, Branch parent, int index) {
+    var other = (Leaf) next;
+    int used = start(count);
+    data = Arrays.copyOf(data, used + other.start(other.count));
+    System.arraycopy(other.data, 0, data, used, data.length - used);
+    ownEnds(count + other.count);
+    for (int i = 0; i < other.count; i++) {
+      ends[count + i] = used + other.ends[i];
+    }
+    if (other.large != null) {
+      large = large == null ? new Object[MAX_ENTRIES + 1] : large;
+      System.arraycopy(other.large, 0, large, count, other.count);
+    }
+    appendKeys(other, other, 0);
+    // A shortcut may still lead there, and must find nothing.
+    if (other.owner == owner) {
+      other.count = 0;
+    }
+  }
+
+  @Override
   boolean scan(long high, long low, long row, Visitor visitor) {
     int found = find(0, high, low, row);
     for (int i = found >= 0 ? found : ~found; i < count; i++) {

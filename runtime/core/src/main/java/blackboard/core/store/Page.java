@@ -45,6 +45,14 @@ abstract sealed class Page extends PageKeys permits Leaf, Branch {
   /** Visits the rows from a key on; false if the visitor ended the scan. */
   abstract boolean scan(long high, long low, long row, Visitor visitor);
 
+  /**
+   * Adds the entries of the next page to this new one. A store that owns that page must have
+   * dropped it.
+   *
+   * @param index of that page in its parent
+   */
+  abstract void append(Page next, Branch parent, int index);
+
   /** Where an overfull page splits. Rows that arrive in order leave full pages behind them. */
   final int splitIndex(int inserted) {
     return inserted == count - 1 ? inserted : count / 2;

@@ -103,6 +103,20 @@ abstract sealed class PageKeys permits Page {
     count++;
   }
 
+  /** Adds all keys of the next page, the first of them as it is at an index of {@code bounds}. */
+  final void appendKeys(PageKeys next, PageKeys bounds, int index) {
+    own(count + next.count);
+    insertKey(count, bounds.high(index), bounds.low(index), bounds.row(index));
+    for (int i = 1; i < next.count; i++) {
+      insertKey(count, next.high(i), next.low(i), next.row(i));
+    }
+  }
+
+  /** Whether its arrays are more than twice as long as they need be. */
+  final boolean hasSlack() {
+    return highs.length > 2 * count + GROWTH;
+  }
+
   final void removeKey(int index) {
     own(count);
     count--;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.core.store.Store;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Loads a small node until it refuses or stalls, by each request and each kind of rule. Its account
@@ -224,6 +226,19 @@ class AccountAgainstHeapTest {
     assertCovered(node);
     node.write(List.of(new Job(parts - 1), new Part(0, -2)));
     assertThat(node.count(Job.class)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 32, 1000})
+  void theFewRowsThatRemovalsLeave(int oneIn) {
+    var store = new Store();
+    for (long start = 0; start < 3_000_000; start += 100_000) {
+      for (long row = start; row < start + 100_000; row++) store.put(0, 1, 1, row, new byte[100]);
+      for (long row = start; row < start + 100_000; row++) {
+        if (row % oneIn != 0) store.remove(0, 1, 1, row);
+      }
+    }
+    assertThat(liveBytes() - idleBytes - NOISE_BYTES).isLessThan(store.sizeBytes() / 4 * 5);
   }
 
   @Test
