@@ -185,17 +185,11 @@ public final class Blackboard implements AutoCloseable {
       byte[] layout = check(jar, null).layout().encode();
       Futures.await(Revisions.tryOnNodes(client, currentMap(), jar, layout));
       int partitions = options.partitions().orElse(0);
+      int replicas = options.replicas().orElse(ClusterMap.USUAL_REPLICAS);
+      Futures.await(NodeRoom.forPartitions(client, partitions, replicas));
       return revise(token ->
           new ControlRequest.CreateSpace(
-              token,
-              name,
-              partitions,
-              options.traced(),
-              0,
-              jar,
-              layout,
-              List.of(),
-              options.replicas().orElse(ClusterMap.USUAL_REPLICAS)));
+              token, name, partitions, options.traced(), 0, jar, layout, List.of(), replicas));
     }
     SpaceSpec old = existing.get();
     if (options.partitions().orElse(old.partitions()) != old.partitions()) {

@@ -2,17 +2,9 @@ package blackboard.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import blackboard.client.BlackboardException.Reason;
-import blackboard.client.BlackboardException.Refused;
 import blackboard.program.Schema;
 import blackboard.program.TupleCosts;
 import blackboard.wire.control.ClusterMap;
-import blackboard.wire.control.Member;
-import blackboard.wire.control.NodeReply;
-import blackboard.wire.control.NodeRequest;
-import blackboard.wire.control.NodeStatus;
-import blackboard.wire.memory.Account;
-import blackboard.wire.memory.Use;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
@@ -66,40 +58,15 @@ record ProgramRoom(Client client, SpaceSpec spec, Schema present, Schema next) {
 
   private CompletableFuture<?> check(ClusterMap map, List<Long> growths) {
     if (growths.stream().allMatch(bytes -> bytes <= 0)) return completedFuture(true);
-    return Futures.all(
-        map.members().stream()
-            .filter(member -> map.isUp(member.id()))
-            .map(member -> check(member, growths))
-            .toList());
-  }
-
-  private CompletableFuture<Boolean> check(Member member, List<Long> growths) {
-    return client
-        .node(member.address(), new NodeRequest.GetStatus())
-        .handle((reply, _) -> {
-          if (reply instanceof NodeReply.Status(NodeStatus status)) check(status, growths);
-          return true;
-        });
-  }
-
-  private void check(NodeStatus node, List<Long> growths) {
-    long addedBytes =
-        node.replicas().stream()
-            .filter(replica -> replica.group().space() == spec.id())
-            .mapToLong(replica -> growths.get(replica.group().partition()))
-            .sum();
-    long heldBytes =
-        node.memory().held().stream()
-            .filter(held -> held.use().equals(Use.TUPLES.label()))
-            .mapToLong(NodeStatus.Held::bytes)
-            .sum();
-    long freeBytes = Math.max(0, Account.withReserve(node.memory().limitBytes()) - heldBytes);
-    if (addedBytes > freeBytes) {
-      throw new Refused(
-          Reason.FULL,
-          ("this program's tasks for the stored tuples would take %d MiB more on node %d, which"
-                  + " has %d MiB free; take tuples out, add a node or raise -Xmx")
-              .formatted(addedBytes >> 20, node.node(), freeBytes >> 20));
-    }
+    return NodeRoom.check(
+        client,
+        map,
+        node ->
+            node.replicas().stream()
+                .filter(replica -> replica.group().space() == spec.id())
+                .mapToLong(replica -> growths.get(replica.group().partition()))
+                .sum(),
+        "this program's tasks for the stored tuples",
+        "take tuples out");
   }
 }

@@ -141,21 +141,22 @@ public final class Restore {
     // The writes that waited belong to the run after the backup's, in the copy too.
     Layout layout = Layout.decode(old.layout());
     long firstVersion = head.version() + (layout.inRuns() ? 1 : 0);
-    return client
-        .change(token ->
-            new ControlRequest.StartRestore(
-                new ControlRequest.CreateSpace(
-                    token,
-                    name,
-                    partitions,
-                    old.traced(),
-                    firstVersion,
-                    head.jar(),
-                    partitions == old.partitions()
-                        ? old.layout()
-                        : layout.withoutTiersInPlace().encode(),
-                    old.rulesPausedByName(),
-                    replicas)))
+    return NodeRoom.forPartitions(client, partitions, replicas)
+        .thenCompose(_ ->
+            client.change(token ->
+                new ControlRequest.StartRestore(
+                    new ControlRequest.CreateSpace(
+                        token,
+                        name,
+                        partitions,
+                        old.traced(),
+                        firstVersion,
+                        head.jar(),
+                        partitions == old.partitions()
+                            ? old.layout()
+                            : layout.withoutTiersInPlace().encode(),
+                        old.rulesPausedByName(),
+                        replicas))))
         .thenApply(reply -> ((ControlReply.Deployed) reply).spec())
         .exceptionallyCompose(failure -> failedFuture(certain(failure)));
   }

@@ -2,13 +2,16 @@ package blackboard.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.client.Client;
 import blackboard.client.Match;
+import blackboard.client.NodeRoom;
 import blackboard.core.limits.Limits;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Machine;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.NodeStatus;
+import blackboard.wire.memory.Use;
 import blackboard.wire.space.Request;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
@@ -144,6 +147,18 @@ class ManyPartitionsTest {
     }
     assertThat(scan.join()).hasSameElementsAs(tuples);
     assertThat(script.world.timeline().nanos() - began).isGreaterThan(100 * Timeline.SECONDS);
+  }
+
+  @Test
+  void theyTakeTheirRoomFromTuplesAndAreRefusedWithoutIt() {
+    Script script = new Script(3, 400, new Walk(false, 0), 32L << 20);
+    for (SimNode node : script.cluster.nodes()) {
+      assertThat(node.memory().heldBytes(Use.TUPLES)).isBetween(1L << 20, 8L << 20);
+    }
+    Client client = script.clients.operator();
+    script.await(NodeRoom.forPartitions(client, 400, 3));
+    assertThat(Depot.failureOf(script, NodeRoom.forPartitions(client, 800, 3)))
+        .hasMessageContainingAll("800 partitions would take", "ask for fewer");
   }
 
   private static Machine slowToScan(World world, Machine machine) {

@@ -34,6 +34,7 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.memory.Account;
+import blackboard.wire.memory.PartitionCosts;
 import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -105,6 +106,7 @@ public final class Partition implements Machine {
     subscriptions = new Subscriptions(group.partition(), snapshots, surroundings);
     committed = new Committed(surroundings.limits().unappliedBytes(), this::shedVersions);
     footprint = new Footprint(surroundings.quota());
+    footprint.setOwn(PartitionCosts.REPLICA_BYTES);
     position = new EntryHeader(Phase.first(spec.firstVersion()));
     trimNanos = surroundings.nanos();
   }
@@ -163,6 +165,8 @@ public final class Partition implements Machine {
       var room = new LeadersRoom(surroundings, term.leadership, footprint);
       var around = new LeadersSurroundings(surroundings, room);
       leader = new Leader(group, spec, around, term.leadership, term.log);
+      footprint.setOwn(
+          PartitionCosts.REPLICA_BYTES + PartitionCosts.leaderBytes(spec.partitions()));
     }
   }
 
@@ -171,6 +175,7 @@ public final class Partition implements Machine {
       earlierBusyNanos += leader.busyNanos();
     }
     leader = null;
+    footprint.setOwn(PartitionCosts.REPLICA_BYTES);
     subscriptions.clear();
   }
 

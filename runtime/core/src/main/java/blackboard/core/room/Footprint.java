@@ -15,6 +15,7 @@ public final class Footprint {
   private volatile long sizeBytes;
   private volatile long unbuiltBytes;
   private long comingBytes;
+  private long ownBytes;
   private boolean closed;
 
   public Footprint(Quota quota) {
@@ -45,6 +46,14 @@ public final class Footprint {
       tuples.set(Math.max(0, bytes - watches.bytes()));
       quota.heldBytes.addAndGet(bytes - sizeBytes);
       sizeBytes = bytes;
+    }
+  }
+
+  /** Sets what the replica itself takes, which no tuple that is given up can free. */
+  public synchronized void setOwn(long bytes) {
+    if (!closed && bytes != ownBytes) {
+      quota.account.addPartitions(bytes - ownBytes);
+      ownBytes = bytes;
     }
   }
 
@@ -87,6 +96,7 @@ public final class Footprint {
 
   /** Gives everything back for good, though the replica's thread may still be at work. */
   public synchronized void close() {
+    setOwn(0);
     setEvents(0);
     setSize(0);
     setTasks(0, 0);

@@ -23,6 +23,8 @@ public final class Account {
   private final AtomicLong unbuilt = new AtomicLong();
   private final AtomicLong refusals = new AtomicLong();
 
+  private long partitionBytes;
+
   public Account(long limitBytes) {
     this.limitBytes = limitBytes;
     for (Use use : Use.values()) {
@@ -81,6 +83,13 @@ public final class Account {
   /** The most that tuples may then take in an account with this limit. */
   public static long withReserve(long limitBytes) {
     return limitBytes - limitBytes / 32;
+  }
+
+  /** Notes a change in the {@link PartitionCosts}. They take their room from tuples. */
+  public synchronized void addPartitions(long bytes) {
+    long before = Math.max(partitionBytes, PartitionCosts.FREE_BYTES);
+    partitionBytes += bytes;
+    add(Use.TUPLES, Math.max(partitionBytes, PartitionCosts.FREE_BYTES) - before);
   }
 
   /** Notes a change in what is charged for tasks that do not exist, as a follower's do not. */
