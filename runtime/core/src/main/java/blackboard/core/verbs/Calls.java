@@ -182,10 +182,12 @@ public final class Calls implements Audience {
     boolean endsHandover = request instanceof Request.EndHandover;
     if (heldBytes - queuingBytes > limits.queueBytes() * (endsHandover ? 2 : 1)
         || (waitMillis > 0 && peeks.sizeBytes() > limits.queueBytes())) {
+      leases.spare(request, batchMillis);
       throw new Refusal(
           Reply.Why.BUSY, "partition %d has too many calls waiting".formatted(context.partition));
     }
     if (request instanceof Request.Change change && mayBeStale(change.id())) {
+      leases.spare(request, batchMillis);
       caller.answer(redate());
       return;
     }
@@ -452,6 +454,7 @@ public final class Calls implements Audience {
     } catch (Refusal refusal) {
       outgoing.answerIfLeading(call.caller, refusal.reply);
     } catch (Sessions.MustRedate _) {
+      leases.spare(call.request, call.earliestMillis);
       outgoing.answer(call.caller, redate());
     } catch (Turn.MustQueue must) {
       queue(call, turn.engine(), must.spots);

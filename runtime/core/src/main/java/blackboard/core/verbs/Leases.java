@@ -16,8 +16,10 @@ import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +80,9 @@ public final class Leases {
   /** Those that were granted or renewed, until their replies have left. */
   private final List<Begun> begun = new ArrayList<>();
 
+  /** Those that stood when a call for them was turned away, until the next batch keeps them. */
+  private final Set<Lease> spared = new LinkedHashSet<>();
+
   Leases(Context context) {
     this.context = context;
     indexAll();
@@ -121,6 +126,10 @@ public final class Leases {
 
   /** The tuple of a lease, if that still stands. */
   @Nullable Held find(Lease lease) {
+    return find(lease, judgedMillis);
+  }
+
+  private @Nullable Held find(Lease lease, long asOfMillis) {
     Key key = lease.position().key();
     long row = lease.position().row();
     if (row < 0 || lease.partition() != context.partition) {
@@ -130,7 +139,7 @@ public final class Leases {
     Term term = stored == null ? null : TERMS.decode(stored);
     return term == null
             || term.token != lease.token()
-            || term.endMillis <= judgedMillis
+            || term.endMillis <= asOfMillis
             || term.endMillis == COMPLETED
         ? null
         : new Held(new Spot(lease.type(), key.high(), key.low()), row, term);
@@ -152,6 +161,21 @@ public final class Leases {
     }
   }
 
+  /** For a call that is turned away untried, and that its caller will send again. */
+  void spare(Request request, long arrivedMillis) {
+    List<Lease> named =
+        switch (request) {
+          case Request.Renew renew -> renew.leases();
+          case Request.Complete complete ->
+              complete.completions().stream().map(Request.Completion::lease).toList();
+          default -> List.of();
+        };
+    for (Lease lease : named) {
+      boolean isType = lease.type() >= 0 && lease.type() <= Trees.typeOf(context.store.treeCount());
+      if (isType && find(lease, arrivedMillis) != null) spared.add(lease);
+    }
+  }
+
   /** Keeps the tuple aside until it is removed. */
   void complete(Held held) {
     moveEnd(held, COMPLETED);
@@ -164,6 +188,14 @@ public final class Leases {
 
   void judgeAsOf(long millis) {
     judgedMillis = millis;
+    if (spared.isEmpty()) {
+      return;
+    }
+    for (Lease lease : spared) {
+      Held held = find(lease, Long.MIN_VALUE);
+      if (held != null) keepForNow(held);
+    }
+    spared.clear();
   }
 
   /** Returns whether it has left leases that have run out for the next. */

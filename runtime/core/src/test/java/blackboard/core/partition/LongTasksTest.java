@@ -94,6 +94,40 @@ class LongTasksTest {
   }
 
   @Test
+  void aCallThatIsSentBackForADateKeepsItsLease() {
+    List<Lease> leases = List.of(lease(1), lease(2));
+    for (int i = 0; i < 3; i++) write(new Slow(i));
+    step();
+    call(new Request.Renew(undated(), leases.subList(1, 2), WAIT_MILLIS));
+    call(
+        new Request.Complete(undated(), List.of(new Request.Completion(leases.get(0), List.of()))));
+    assertThat(Outgoing.REPLIES.decode(alone.answers.getLast())).isInstanceOf(Reply.Redate.class);
+    step();
+    step();
+    assertThat(leases).allMatch(lease -> complete(lease) instanceof Reply.Saved);
+  }
+
+  @Test
+  void aLateCallThatIsSentBackKeepsNothing() {
+    Lease lease = lease();
+    write(new Slow(1));
+    step();
+    step();
+    call(new Request.Renew(undated(), List.of(lease), WAIT_MILLIS));
+    step();
+    assertThat(complete(lease)).isInstanceOf(Reply.Lapsed.class);
+  }
+
+  private RequestId undated() {
+    return new RequestId(new Key(2, 2), calls++, 0, 0, Optional.of(RequestId.Moment.UNKNOWN), 0);
+  }
+
+  private Lease lease(long job) {
+    write(new Job(job));
+    return lease();
+  }
+
+  @Test
   void oneThatComesAfterThatIsLate() {
     Lease lease = lease();
     write(new Slow(1));
