@@ -51,7 +51,7 @@ None was measured.
 
 - Small keyed replies stay 16 minutes for 11, so by calculation they take 45% more memory. The key's row has 5 more bytes.
 - A keyed call waits for the partition that remembers its key, [unless that is lost](a-key-without-its-home.md). Before, it gave that 2 s and went on.
-- A repeat across a deploy needs the control group, and ends as `Unknown` after ten more programs.
+- A repeat across a deploy [that has changed its bytes or partitions](bugs/repeat-after-ten-deploys.md) needs the control group, and ends as `Unknown` after ten more programs.
 - An idle partition writes an entry, at most each second, while its replies expire.
 - Each HTTP change reads the clock a few more times. A read does not.
 

@@ -88,6 +88,13 @@ final class Batch {
     return content;
   }
 
+  /** A hash of which of the content's tuples go to which partition. */
+  int cut() {
+    var cut = new Replay.Content("cut");
+    pieces.values().forEach(all -> all.forEach(it -> cut.add(it.partition).add(it.tuples.size())));
+    return (int) cut.finish().low();
+  }
+
   /** Once every piece has its version. */
   Saved saved() {
     long[] versions = new long[pieceOfTuple.size()];

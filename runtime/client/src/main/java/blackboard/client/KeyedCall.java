@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 
 /**
  * Begins a call under an idempotency key: finds out what the key was first used for, and refuses
@@ -26,18 +27,24 @@ import java.util.function.Supplier;
  * the program of the first attempt.
  */
 record KeyedCall(AsyncSpace space, String key, long begunMillis) {
-  /** What is remembered of a key. Up to 0.3.0 that was only the session. */
-  record FirstUse(Key session, int program) {}
+  /**
+   * What is remembered of a key. Up to 0.3.0 that was only the session.
+   *
+   * @param places a mark of where the call's requests went, which its session does not tell
+   */
+  record FirstUse(Key session, int program, int places) {}
 
   /**
    * A kind of call.
    *
    * @param anchor a partition that it cannot do without; if none, its session's home is one
+   * @param cut a hash of how it is shared out among partitions, if it can need several
    * @param others the forms that it may have had under another program
    */
   record Forms<F>(
       Function<F, Replay.Content> content,
       Function<F, OptionalInt> anchor,
+      ToIntFunction<F> cut,
       List<Function<Types, F>> others) {
     List<F> under(Types program) {
       return others.stream().flatMap(each -> ifPossible(each, program).stream()).toList();
@@ -52,7 +59,7 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
     return run(
         ANY_PROGRAM,
         content,
-        new Forms<Replay.Content>(it -> it, _ -> anchor, List.of()),
+        new Forms<Replay.Content>(it -> it, _ -> anchor, _ -> 0, List.of()),
         (replay, _) -> make.apply(replay));
   }
 
@@ -64,15 +71,19 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
 
   private <F, T> CompletableFuture<T> run(
       int program, F form, Forms<F> forms, BiFunction<Replay, F, CompletableFuture<T>> make) {
-    var mine = new FirstUse(sessionOf(forms, form), program);
+    Key session = sessionOf(forms, form);
+    int anchor = anchorOf(forms, form, session);
+    var mine = new FirstUse(session, program, forms.cut().applyAsInt(form) + anchor);
     Function<FirstUse, CompletableFuture<F>> asFirst =
         first -> {
-          if (isOfAnother(first, program)) return asFirstMade(first, forms, () -> different(key));
-          return first.session().equals(mine.session())
+          boolean isUnchanged = first.session().equals(session) && first.places() == mine.places();
+          if (isOfAnother(first, program) && !isUnchanged) {
+            return asFirstMade(first, forms, () -> different(key));
+          }
+          return first.session().equals(session)
               ? completedFuture(form)
               : failedFuture(different(key));
         };
-    int anchor = anchorOf(forms, form, mine.session());
     return space.settingOut(() ->
         uses()
             .claim(mine, anchor)

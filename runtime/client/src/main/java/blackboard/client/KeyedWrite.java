@@ -58,7 +58,10 @@ final class KeyedWrite {
 
   private static KeyedCall.Forms<Batch> writes(List<Function<Types, Batch>> forms) {
     return new KeyedCall.Forms<>(
-        Batch::content, it -> it.pieces.keySet().stream().mapToInt(p -> p).findFirst(), forms);
+        Batch::content,
+        it -> it.pieces.keySet().stream().mapToInt(p -> p).findFirst(),
+        Batch::cut,
+        forms);
   }
 
   private static Function<Types, Batch> formOf(TupleSource source) {

@@ -153,6 +153,7 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
                           .add(order.leaseMillis()),
                   asked ->
                       asked.inOnePartition() ? OptionalInt.of(asked.first()) : OptionalInt.empty(),
+                  _ -> 0,
                   List.of(first -> first.search(first.bind(search.filter().type()).type(), match))),
               (replay, _) -> run(order, Optional.of(replay)));
     }

@@ -88,6 +88,32 @@ class RepeatsAcrossUpgradesTest {
   }
 
   @Test
+  void aCallThatNoDeployHasChangedNeedsNoneOfTheirPrograms() {
+    Match<Job> jobs = Match.of(Job.class).at(1L);
+    script.await(script.space.once("write").write(new Job(1, 1), new Job(2, 1), new Job(3, 2)));
+    assertThat(script.await(script.space.once("take").take(jobs))).contains(new Job(1, 1));
+    for (int edition = 0; edition < 11; edition++) {
+      String name = "note " + edition;
+      Program next =
+          rules -> {
+            new Bank(false).define(rules);
+            rules
+                .rule(
+                    name,
+                    rules.bag(Plain.Reading.class, rules.hashed(Long.class), Plain.Reading::id))
+                .fire((_, _) -> {});
+          };
+      script.await(script.clients.upgradeJudged(script.spec.id(), next));
+    }
+    var other = new SimClients("other", script.world, script.cluster).operator();
+    AsyncSpace space = script.await(other.space("test"));
+
+    script.await(space.once("write").write(new Job(1, 1), new Job(2, 1), new Job(3, 2)));
+    assertThat(script.await(space.once("take").take(jobs))).contains(new Job(1, 1));
+    assertThat(script.readAll(Job.class)).containsExactlyInAnyOrder(new Job(2, 1), new Job(3, 2));
+  }
+
+  @Test
   void aRepeatedWriteFindsItsFirstReplyAtTheOldKey() {
     PAYMENTS.forEach(it -> script.await(script.space.once("k" + it.id()).write(it)));
     AsyncSpace space = deploy(new Bank(true));
