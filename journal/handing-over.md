@@ -49,7 +49,7 @@ and a taker that cannot tell yet [prolongs it](bugs/slow-reply-returns-late.md).
 |---|---|
 | `cancel`, `orTimeout` | The tuples are kept only if completing the caller's future succeeds. |
 | An interrupt | If the cancel comes too late, the call returns its value, with the thread's flag set. |
-| `Unknown` | The client goes on asking for the outcome under the same id, for five minutes, and returns what was taken. Nobody had reported this one. |
+| `Unknown` | The client goes on asking for the outcome under the same id, [until it is answered](bugs/long-cut-loses-take.md), and returns what was taken. Nobody had reported this one. |
 | `close()`, a node's `SIGTERM`, a signal to the command | `OpenTakes` refuses new takes, withdraws the open ones, and is given 5 s to see them end. |
 | An HTTP reply | It holds as many tuples as fit, and [the others go back at once](bugs/slow-reader-loses-unsent-rows.md). Its own are kept once the socket has taken all of it. A write to a closed connection succeeds, so the socket is read just before. |
 | A constructor that refuses | The tuple goes back, and the take goes on without it. |

@@ -8,14 +8,12 @@ import blackboard.wire.space.Away;
 import blackboard.wire.space.Lease;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
-import blackboard.wire.space.RequestId;
 import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /**
  * What a take or a lease got, on its way to whoever asked. Its holder says how many tuples have
@@ -165,20 +163,23 @@ public final class Handover<T> {
     }
     if (outcome.reply() instanceof Reply.Delivered it && !keyed && !returned.isEmpty()) {
       List<Lease> leases = returned.stream().mapToObj(it.taken().leases()::get).toList();
-      return send(id -> new Request.Renew(id, leases, Request.Renew.UNDELIVERED));
+      return space.client.onLoop(() ->
+          space.partitions.change(
+              outcome.partition(),
+              id -> new Request.Renew(id, leases, Request.Renew.UNDELIVERED),
+              Reply.class,
+              Timings.RETRY_CHANGE_MILLIS));
     }
     return completedFuture(outcome.reply());
   }
 
   private CompletableFuture<Reply> sendEnd(
       Reply.Handed handed, List<Away> back, boolean isWhole, OptionalLong take) {
-    return send(id -> new Request.EndHandover(id, handed.handover(), type, back, isWhole, take));
-  }
-
-  private CompletableFuture<Reply> send(Function<RequestId, Request.Change> change) {
     return space.client.onLoop(() ->
-        space.partitions.change(
-            outcome.partition(), change, Reply.class, Timings.IDEMPOTENCY_MILLIS));
+        space.partitions.changeUntilAnswered(
+            outcome.partition(),
+            (id, isOld) ->
+                new Request.EndHandover(id, handed.handover(), type, back, isWhole, take, isOld)));
   }
 
   private Leased<T> leased(T tuple, int index) {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -36,6 +37,8 @@ final class Partitions {
    * Long enough for a new client to connect to a thousand nodes, or a busy follower to catch up.
    */
   private static final long TELL_MILLIS = 10_000;
+
+  private static final long ROUND_PAUSE_MILLIS = 100;
 
   final Network network;
   final RandomGenerator random;
@@ -184,6 +187,41 @@ final class Partitions {
   }
 
   /**
+   * The same, but it is sent until it is answered. The function is told whether the id may have
+   * been forgotten by now, since a copy gives only the age of the present round of attempts.
+   */
+  CompletableFuture<Reply> changeUntilAnswered(
+      int partition, BiFunction<RequestId, Boolean, Request.Change> change) {
+    return untilAnswered(partition, ++lastSequence, change);
+  }
+
+  private CompletableFuture<Reply> untilAnswered(
+      int partition, long sequence, BiFunction<RequestId, Boolean, Request.Change> change) {
+    TreeSet<Long> open = unsettled.computeIfAbsent(partition, _ -> new TreeSet<>());
+    open.add(sequence);
+    var result = new CompletableFuture<Reply>();
+    new Object() {
+      void send(boolean isOld) {
+        Futures.when(
+            sendChange(
+                partition,
+                age -> change.apply(id(session, sequence, open.first(), age, partition), isOld),
+                Timings.RETRY_CHANGE_MILLIS),
+            result::complete,
+            failure -> {
+              if (Futures.cause(failure) instanceof BlackboardException it
+                  && (it.reason() == Reason.UNAVAILABLE || it.reason() == Reason.BUSY)) {
+                network.schedule(ROUND_PAUSE_MILLIS, () -> send(true));
+              } else {
+                result.completeExceptionally(failure);
+              }
+            });
+      }
+    }.send(false);
+    return result.whenComplete((_, _) -> open.remove(sequence));
+  }
+
+  /**
    * Makes a change once all earlier such changes to the partition have ended. One of those that
    * ended as unknown cannot apply after it, since this says that the client is done with them.
    */
@@ -259,10 +297,7 @@ final class Partitions {
 
   /** The reply to a take of this session that has only just ended as unknown. */
   CompletableFuture<Reply> learnOutcome(int partition, RequestId take) {
-    TreeSet<Long> open = unsettled.computeIfAbsent(partition, _ -> new TreeSet<>());
-    open.add(take.sequence());
-    return withdraw(partition, take, Timings.RETRY_CHANGE_MILLIS)
-        .whenComplete((_, _) -> open.remove(take.sequence()));
+    return untilAnswered(partition, take.sequence(), (id, _) -> new Request.Withdraw(id));
   }
 
   /**
@@ -272,7 +307,7 @@ final class Partitions {
   KeptReply keepReply(int partition, RequestId change) {
     TreeSet<Long> open = unsettled.computeIfAbsent(partition, _ -> new TreeSet<>());
     open.add(change.sequence());
-    CompletableFuture<Boolean> over = pause(Timings.KEEP_REPLY_MILLIS);
+    CompletableFuture<Boolean> over = pause(Timings.KEEP_LAPSED_TAKE_MILLIS);
     var _ = over.thenRunAsync(() -> open.remove(change.sequence()), network);
     return new KeptReply(change.sequence(), over);
   }

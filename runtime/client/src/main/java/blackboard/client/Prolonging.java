@@ -35,7 +35,7 @@ final class Prolonging {
                   partition,
                   id ->
                       new Request.EndHandover(
-                          id, handover, type, List.of(), false, OptionalLong.empty()),
+                          id, handover, type, List.of(), false, OptionalLong.empty(), false),
                   Reply.class,
                   Timings.HANDOVER_MILLIS);
           prolongLater(partitions, partition, type, handover);

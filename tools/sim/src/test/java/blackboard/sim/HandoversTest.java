@@ -13,6 +13,7 @@ import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.Handover;
 import blackboard.client.Leased;
 import blackboard.client.Match;
+import blackboard.wire.space.Timings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A tuple reaches its taker, or is back as it was, and nothing has acted on its absence. */
@@ -97,6 +99,7 @@ class HandoversTest {
   }
 
   private static final Duration MINUTE = Duration.ofMinutes(1);
+  private static final long LONG_CUT_NANOS = (Timings.KEEP_REPLY_MILLIS + 60_000) * MILLIS;
 
   /** So many moments of cancelling, spread from a take's start until a little after its end. */
   private static final int MOMENTS = 24;
@@ -236,8 +239,7 @@ class HandoversTest {
   void aHolderThatDiesWhileItProlongsHoldsNothingUpForLong() {
     holdARow().prolong();
     script.runFor(10 * SECONDS);
-    List<String> nodes = script.cluster.nodes().stream().map(SimNode::address).toList();
-    var _ = script.world.network().cut(List.of("taker"), nodes);
+    var _ = muteTaker();
     var written = script.space.write(new Count(1, 7));
     script.runFor(4500 * MILLIS);
 
@@ -259,6 +261,46 @@ class HandoversTest {
     script.runFor(10 * SECONDS);
 
     assertThat(script.readAll(Count.class)).isEmpty();
+  }
+
+  @Test
+  void aTakeWhoseReplyIsLostGivesBackAfterACutThatOutlastsOtherReplies() {
+    script.await(taker.write(new Count(1, 100)));
+    Runnable mend = deafenTaker();
+    var take = taker.take(at(Count.class, 1));
+    script.runFor(100 * MILLIS);
+    Runnable unmute = muteTaker();
+    script.runFor(LONG_CUT_NANOS);
+    assertThat(take).isCompletedExceptionally();
+    mend.run();
+    unmute.run();
+    script.runFor(20 * SECONDS);
+
+    assertThat(script.readAll(Count.class)).containsExactly(new Count(1, 100));
+  }
+
+  /** A return that gets through before the cut must not count again once its reply is swept. */
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void heldTuplesGoBackOnceAfterSuchACut(boolean firstGetsThrough, boolean inParts) {
+    script.await(taker.write(new Mail(1, 1), new Mail(1, 2)));
+    var held = script.await(taker.takeFor(at(Mail.class, 1), 2, Optional.empty(), Duration.ZERO));
+    Runnable mend = firstGetsThrough ? deafenTaker() : muteTaker();
+    if (inParts) held.offer(1);
+    held.keep(0);
+    script.runFor(100 * MILLIS);
+    Runnable unmute = muteTaker();
+    script.runFor(LONG_CUT_NANOS);
+    mend.run();
+    unmute.run();
+    script.runFor(20 * SECONDS);
+
+    assertThat(script.readAll(Mail.class)).containsExactly(new Mail(1, 1), new Mail(1, 2));
+  }
+
+  private Runnable muteTaker() {
+    List<String> nodes = script.cluster.nodes().stream().map(SimNode::address).toList();
+    return script.world.network().cut(List.of("taker"), nodes);
   }
 
   private Handover<Count> holdARow() {

@@ -4,6 +4,8 @@ import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.RequestId;
 import blackboard.wire.space.Timings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * <p>They are stored beside the reservations, and a new leader gives each its full time again.
  */
 public final class Handovers {
-  /** A stored handover, with the version and type of its take and the keys that it holds. */
-  public record Stored(long version, int type, List<Spot> spots) {}
+  /** A stored handover, with the version, type and id of its take and the keys that it holds. */
+  public record Stored(long version, int type, List<Spot> spots, Key session, long sequence) {}
 
   private static final class Open {
     final Stored stored;
@@ -154,10 +157,11 @@ public final class Handovers {
   }
 
   /** Returns its number. The keys must be free, or held by the take itself. */
-  public long begin(long version, int type, Collection<Spot> spots) {
+  public long begin(long version, int type, Collection<Spot> spots, RequestId take) {
     long number = context.newNumber();
     long kind = inRuns ? BEFORE_RUN : FREE_RUNNING;
-    var stored = new Stored(version, type, inRuns ? List.of() : List.copyOf(spots));
+    List<Spot> held = inRuns ? List.of() : List.copyOf(spots);
+    var stored = new Stored(version, type, held, take.session(), take.sequence());
     context.store.put(Trees.RESERVATIONS, TAKERS, kind, number, STORED.encode(stored));
     index(number, kind, stored);
     return number;
@@ -223,7 +227,7 @@ public final class Handovers {
    * @param isHeldUp whether replies cannot leave. One may be a taker's, so all start afresh after.
    * @param committedCount of this term's entries
    */
-  public long expire(boolean isHeldUp, long committedCount) {
+  public long expire(boolean isHeldUp, long committedCount, BiConsumer<Long, Stored> onLapse) {
     boolean startsAfresh = wasHeldUp && !isHeldUp;
     wasHeldUp = isHeldUp;
     if (isHeldUp) {
@@ -244,7 +248,8 @@ public final class Handovers {
         startAfresh(turn.handover, it);
       } else if (it != null && --it.turnsLeft > 0) {
         startTurn(turn.handover);
-      } else {
+      } else if (it != null) {
+        onLapse.accept(turn.handover, it.stored);
         end(turn.handover);
       }
     }

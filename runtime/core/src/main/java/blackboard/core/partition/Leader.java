@@ -32,6 +32,7 @@ import blackboard.core.store.Store;
 import blackboard.core.verbs.Calls;
 import blackboard.core.verbs.Inspection;
 import blackboard.core.verbs.Refusal;
+import blackboard.core.verbs.Returns;
 import blackboard.program.Schema;
 import blackboard.wire.Group;
 import blackboard.wire.space.Reply;
@@ -75,6 +76,7 @@ final class Leader {
   private final Admission admission;
   private final Receivers receivers;
   private final Calls calls;
+  private final Returns returns;
   private final Revisions revisions;
   private final Regrouper regrouper;
   private final Tracker tracker;
@@ -116,6 +118,7 @@ final class Leader {
     calls =
         new Calls(
             context, term, ledger, outgoing, surroundings, this::isBacklogged, this::inspection);
+    returns = new Returns(context);
     revisions = new Revisions(context, ledger, surroundings);
     regrouper = new Regrouper(context, ledger, surroundings, room);
     tracker = new Tracker(context, ledger, log, outgoing, revisions, term);
@@ -249,7 +252,8 @@ final class Leader {
     if (current != null) {
       // A call that waits may be a taker's, which asks again for a reply that was lost.
       boolean holdsUp = outgoing.holdsUpAnswers() || (cutting.standsStill() && calls.hasArrivals());
-      dueMillis = Math.min(dueMillis, current.handovers().expire(holdsUp, log.committedCount()));
+      long lapseMillis = current.handovers().expire(holdsUp, log.committedCount(), returns::lapsed);
+      dueMillis = Math.min(dueMillis, lapseMillis);
     }
     dueMillis = Math.min(dueMillis, Math.min(senders.poke(), receivers.acknowledge()));
     dueMillis = Math.min(dueMillis, write(phaseMustBeLogged, current != null && hasWork(current)));

@@ -239,7 +239,7 @@ record Changes(
               .formatted(type.name(), remedy));
     }
     if (take.taker().mayGiveBack() && take.leaseMillis() <= 0 && !rows.isEmpty()) {
-      return handOver(type, rows, turn.engine());
+      return handOver(take.id(), type, rows, turn.engine());
     }
     var tuples = new ArrayList<byte[]>();
     var granted = new ArrayList<Lease>();
@@ -258,7 +258,7 @@ record Changes(
     return new Reply.Delivered(new Reply.Taken(tuples, granted), deliveries, List.of());
   }
 
-  private Reply handOver(TupleType type, List<Row> rows, Engine engine) {
+  private Reply handOver(RequestId take, TupleType type, List<Row> rows, Engine engine) {
     List<Away> tuples = rows.stream().map(row -> Tuples.away(context.store, type, row)).toList();
     // A pause does not wait for this take, and the next program may see the type's keys whole.
     boolean holdsKeys = Handovers.holdsKeysOf(type) || ledger.phase().paused();
@@ -270,13 +270,16 @@ record Changes(
         spots.add(spot);
       }
     }
-    return new Reply.Handed(engine.handovers().begin(ledger.version(), type.id(), spots), tuples);
+    long handover = engine.handovers().begin(ledger.version(), type.id(), spots, take);
+    return new Reply.Handed(handover, tuples);
   }
 
   private Reply endHandover(Request.EndHandover end, Turn turn) {
-    if (!end.returned().isEmpty()) {
+    var returns = new Returns(context);
+    if (returns.isDue(end, turn.engine().handovers().find(end.handover()).isPresent())) {
       putBack(end, turn);
     }
+    returns.note(end);
     if (end.isWhole()) {
       turn.engine().handovers().end(end.handover());
     } else {
@@ -315,7 +318,7 @@ record Changes(
 
   private List<Away> whole(Request.EndHandover end, Schema schema) {
     if (end.take().isPresent()) {
-      return new Sessions(context).handed(end, end.take().getAsLong());
+      return new Returns(context).handed(end, end.take().getAsLong());
     }
     end.returned()
         .forEach(it -> checkSize(Search.storedType(schema, end.type()).name(), it.bytes()));

@@ -1,7 +1,5 @@
 package blackboard.core.verbs;
 
-import static java.util.stream.Collectors.toSet;
-
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Letter;
@@ -11,9 +9,7 @@ import blackboard.core.store.Store;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.Output;
-import blackboard.wire.space.Away;
 import blackboard.wire.space.Key;
-import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
@@ -21,8 +17,6 @@ import blackboard.wire.space.TakeStep;
 import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -148,16 +142,22 @@ final class Sessions {
     }
   }
 
-  /** The tuples that go back, as the reply to their take has them. */
-  List<Away> handed(Request.EndHandover end, long take) {
-    Input stored = take < 0 || take == LATEST_STEP ? null : read(end.id().session(), take);
-    if (stored == null
-        || !(Outgoing.REPLIES.decode(stored.raw(stored.remaining())) instanceof Reply.Handed handed)
-        || handed.handover() != end.handover()) {
-      throw new Refusal(Reply.Why.EXPIRED, "the take's reply is no longer stored");
-    }
-    Set<Position> places = end.returned().stream().map(Away::position).collect(toSet());
-    return handed.tuples().stream().filter(it -> places.contains(it.position())).toList();
+  /** What a session's row holds after its time. */
+  byte @Nullable [] find(Key session, long row) {
+    Input stored = row < 0 || row == LATEST_STEP ? null : read(session, row);
+    return stored == null ? null : stored.raw(stored.remaining());
+  }
+
+  /** Stores a row that is swept after another time than a reply. */
+  void keep(Key session, long row, byte[] bytes, long millis) {
+    var out = new Output();
+    out.varLong(context.clockMillis + millis - Timings.KEEP_REPLY_MILLIS);
+    out.raw(bytes);
+    store.put(Trees.SESSIONS, session.high(), session.low(), row, out.toArray());
+  }
+
+  void forget(Key session, long row) {
+    store.remove(Trees.SESSIONS, session.high(), session.low(), row);
   }
 
   /** Takes over what another partition has remembered for this one, unless its own is older. */

@@ -88,6 +88,8 @@ public sealed interface Request {
    * @param isWhole false if the handover goes on for the other tuples, with its full time again
    * @param take if present, the tuples come without their bytes, which are in the stored reply to
    *     this request of the same session. Refused as expired if that has gone.
+   * @param isOld whether its id may have been forgotten since it was first sent. It then returns
+   *     tuples only if the partition still knows that it has not.
    */
   record EndHandover(
       RequestId id,
@@ -95,7 +97,8 @@ public sealed interface Request {
       int type,
       List<Away> returned,
       boolean isWhole,
-      OptionalLong take)
+      OptionalLong take,
+      boolean isOld)
       implements Change {}
 
   /** Gets {@link Reply.Saved}, or {@link Reply.Lapsed} if some of the leases no longer stood. */

@@ -47,6 +47,9 @@ public final class Timings {
   /** A taker that has said nothing of its tuples for this long is taken to have them. */
   public static final long HANDOVER_MILLIS = 3000;
 
+  /** After that, its partition keeps for so long what the taker needs to return them. */
+  public static final long KEEP_LAPSED_TAKE_MILLIS = 60 * 60_000;
+
   /** A taker that cannot tell yet whether it keeps its tuples says so this often. */
   public static final long PROLONG_MILLIS = 500;
 
