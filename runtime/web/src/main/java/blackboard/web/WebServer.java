@@ -5,6 +5,7 @@ import blackboard.net.Fatal;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -200,7 +201,16 @@ public final class WebServer implements AutoCloseable {
         if (options.security().isPresent()) {
           SSLEngine engine = options.security().get().tls().createSSLEngine();
           engine.setUseClientMode(false);
-          channel.pipeline().addLast(new SslHandler(engine), new Handover(threads.workers, serve));
+          var tls = new SslHandler(engine);
+          channel.pipeline().addLast(tls, new Handover(threads.workers, serve));
+          // A client that closes TLS has hung up, though it may keep TCP open. This goes round the
+          // handler, which would first send the rest of a reply that nobody reads.
+          ChannelHandlerContext beneath = channel.pipeline().context(tls);
+          var _ =
+              tls.sslCloseFuture()
+                  .addListener(_ -> {
+                    var _ = beneath.close();
+                  });
         } else {
           serve.accept(channel);
         }

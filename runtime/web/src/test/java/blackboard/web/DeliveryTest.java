@@ -3,18 +3,69 @@ package blackboard.web;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.net.Authority;
+import blackboard.net.Credentials;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class DeliveryTest {
+  /** Under TLS 1.3 a client may say that it has closed, and keep TCP open for the answer. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCloseOfTlsAloneIsAHangUp(boolean isUnread, @TempDir Path folder) throws Exception {
+    Authority.issue(folder, List.of("127.0.0.1"));
+    Credentials credentials = Credentials.load(folder);
+    var asked = new CompletableFuture<Void>();
+    var mayAnswer = new CompletableFuture<Void>();
+    var wasSent = new CompletableFuture<Boolean>();
+    Routes routes =
+        new Routes()
+            .post(
+                "/take",
+                call -> {
+                  asked.complete(null);
+                  if (isUnread) mayAnswer.join();
+                  return mayAnswer.thenCompose(
+                      _ -> call.deliver(Response.json("the tuple"), wasSent::complete));
+                });
+    var security = Optional.of(WebServer.Security.of(credentials));
+    try (var server =
+            WebServer.start(new WebServer.Options("127.0.0.1", 0, 1, 10, security), routes);
+        var tcp =
+            new Socket(InetAddress.getLoopbackAddress(), server.port()) {
+              @Override
+              public void shutdownOutput() {}
+            };
+        Socket client =
+            credentials
+                .sslContext()
+                .getSocketFactory()
+                .createSocket(tcp, "127.0.0.1", server.port(), false)) {
+      tcp.setTcpNoDelay(true);
+      String head =
+          "POST /take HTTP/1.1\r\nHost: 127.0.0.1\r\nAuthorization: Bearer "
+              + credentials.token()
+              + "\r\n\r\n";
+      client.getOutputStream().write(head.getBytes(US_ASCII));
+      asked.get();
+      client.shutdownOutput();
+      mayAnswer.complete(null);
+
+      assertThat(wasSent.get()).isFalse();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aHangUpThatHasArrivedButIsUnreadCounts(boolean hangsUp) throws Exception {
