@@ -27,7 +27,12 @@ class StoredShapesTest {
   private static final List<String> RELEASES =
       List.of(
           "files1-partitions1-backups1-connections1-peers1.txt",
-          "files1-partitions2-backups1-connections1-peers2.txt");
+          "files1-partitions2-backups1-connections1-peers2.txt",
+          "files1-partitions3-backups2-connections2-peers3.txt");
+
+  /** 0.3.0 stored these under their readers' names. */
+  private static final Set<String> RENAMED_BY_0_3 =
+      Set.of("ControlState", "ClusterMap", "partition.Edit");
 
   /** Of these, only the replies to changes were stored. */
   private static final Map<String, Set<Integer>> STORED_CASES =
@@ -66,7 +71,8 @@ class StoredShapesTest {
   void whatAReleaseStoredHasAReader(String stored, String reader) throws IOException {
     for (String release : RELEASES) {
       var comparison = new Comparison(released(release), parse(PRESENT));
-      assertThat(comparison.of(stored, reader)).as(release).isEmpty();
+      boolean wasRenamed = release.equals(RELEASES.getLast()) && RENAMED_BY_0_3.contains(stored);
+      assertThat(comparison.of(wasRenamed ? reader : stored, reader)).as(release).isEmpty();
     }
   }
 

@@ -98,17 +98,27 @@ public final class Backup {
   private CompletableFuture<Summary> run() {
     Client client = open.client;
     return Export.pinning(
-            open, version, () -> client.jar(spec).thenComposeAsync(this::write, client.background))
+            open,
+            version,
+            () ->
+                client
+                    .map()
+                    .thenCompose(map ->
+                        client
+                            .jar(spec)
+                            .thenComposeAsync(
+                                jar -> write(jar, map.replicasOf(spec.id())), client.background)))
         .exceptionallyCompose(failure ->
             !begun && Futures.isRefusal(failure, Reason.EXPIRED)
                 ? save(client, spec.name(), out)
                 : CompletableFuture.failedFuture(failure));
   }
 
-  private CompletableFuture<Summary> write(byte[] jar) {
+  private CompletableFuture<Summary> write(byte[] jar, int replicas) {
     begun = true;
     var file = new BackupFile.Writer(out);
     file.add(new BackupFile.Head(spec, version, jar));
+    file.add(new BackupFile.Replicas(replicas));
     List<Integer> types =
         Layout.decode(spec.layout()).types().stream().map(Layout.Type::id).toList();
     return Export.ofSnapshot(

@@ -18,6 +18,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.zip.CRC32C;
 
 /**
@@ -26,13 +27,14 @@ import java.util.zip.CRC32C;
  */
 final class BackupFile {
   private static final byte[] MARK = "blackboard backup\n".getBytes(UTF_8);
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
+  private static final int FIRST_WITH_REPLICAS = 3;
   private static final int OLDEST_FORMAT = 1;
   private static final int MAX_PART_BYTES = 128 << 20;
   private static final int BUFFER_BYTES = 1 << 20;
   private static final Codec<Part> PARTS = Codec.of(Part.class);
 
-  /** A file has a head, contents and an end, in this order. */
+  /** A file has a head, a count of replicas, contents and an end, in this order. */
   sealed interface Part {}
 
   record Head(SpaceSpec spec, long version, byte[] jar) implements Part {}
@@ -47,6 +49,8 @@ final class BackupFile {
   record End() implements Part {}
 
   record Contents(List<Content> contents) implements Part {}
+
+  record Replicas(int count) implements Part {}
 
   private BackupFile() {}
 
@@ -99,6 +103,13 @@ final class BackupFile {
       throw new UncheckedIOException(new IOException(name + " is not a backup"));
     }
 
+    /** Comes after the head. Empty if the file is too old to say. */
+    OptionalInt replicas() {
+      if (format < FIRST_WITH_REPLICAS) return OptionalInt.empty();
+      if (next() instanceof Replicas(int count)) return OptionalInt.of(count);
+      throw new UncheckedIOException(damaged());
+    }
+
     Part next() {
       try {
         if (offset == 0) readMark();
@@ -131,6 +142,7 @@ final class BackupFile {
       if (in.readInt() != (int) checksum.getValue()) throw damaged();
       Part part = PARTS.decode(bytes);
       if (part instanceof Contents && format == OLDEST_FORMAT) throw damaged();
+      if (part instanceof Replicas && format < FIRST_WITH_REPLICAS) throw damaged();
       offset += length + 2L * Integer.BYTES;
       return part;
     }

@@ -37,7 +37,7 @@ final class BackupParts {
               .toList();
       case BackupFile.WaitingRemoval(int type, Position position) ->
           List.of(new Content.WaitingRemoval(type, position));
-      case BackupFile.Head _, BackupFile.End _ -> List.of();
+      case BackupFile.Head _, BackupFile.Replicas _, BackupFile.End _ -> List.of();
     };
   }
 

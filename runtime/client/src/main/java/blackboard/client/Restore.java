@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -38,6 +39,7 @@ import java.util.function.Function;
  * this client falls silent before that. Its versions go on from the backup's.
  */
 public final class Restore {
+  private static final System.Logger LOG = System.getLogger(Restore.class.getName());
   private static final int PARTS_IN_FLIGHT = 8;
 
   /** A long restore is worth more patience than one call. */
@@ -68,7 +70,24 @@ public final class Restore {
   }
 
   /**
-   * Restores a file whole, or leaves no space.
+   * What to change. Each is empty for what the space had.
+   *
+   * @param caveats hears of whatever the space had and does not get back
+   */
+  @Internal
+  public record Wishes(
+      Optional<String> name,
+      OptionalInt partitions,
+      OptionalInt replicas,
+      Consumer<String> caveats) {
+    private Wishes(Optional<String> name, OptionalInt partitions, OptionalInt replicas) {
+      this(name, partitions, replicas, caveat -> LOG.log(System.Logger.Level.WARNING, caveat));
+    }
+  }
+
+  /**
+   * Restores a file whole, or leaves no space. It logs a warning if the space does not get back its
+   * replicas or its tiers.
    *
    * @param name empty for the name that it had
    * @param partitions empty for the count that it had
@@ -76,16 +95,22 @@ public final class Restore {
   public static Backup.Summary from(
       Path file, Blackboard cluster, Optional<String> name, OptionalInt partitions)
       throws IOException {
-    return from(file, cluster, name, partitions, ClusterMap.USUAL_REPLICAS);
+    return from(file, cluster, new Wishes(name, partitions, OptionalInt.empty()));
   }
 
-  /** The same with 3 or 5 replicas of each partition. A backup does not say how many there were. */
+  /** The same with 3 or 5 replicas of each partition, however many it had. */
   public static Backup.Summary from(
       Path file, Blackboard cluster, Optional<String> name, OptionalInt partitions, int replicas)
       throws IOException {
+    return from(file, cluster, new Wishes(name, partitions, OptionalInt.of(replicas)));
+  }
+
+  @Internal
+  public static Backup.Summary from(Path file, Blackboard cluster, Wishes wishes)
+      throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
       var reader = new BackupFile.Reader(in, file.toString());
-      return Futures.await(from(cluster.client(), reader, name, partitions, replicas));
+      return Futures.await(from(cluster.client(), reader, wishes));
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -98,32 +123,31 @@ public final class Restore {
   @Internal
   public static CompletableFuture<Backup.Summary> from(
       Client client, InputStream in, Optional<String> name, OptionalInt partitions) {
-    return from(
-        client,
-        new BackupFile.Reader(in, "the backup"),
-        name,
-        partitions,
-        ClusterMap.USUAL_REPLICAS);
+    var wishes = new Wishes(name, partitions, OptionalInt.empty());
+    return from(client, new BackupFile.Reader(in, "the backup"), wishes);
   }
 
+  private record Opening(BackupFile.Head head, OptionalInt replicas) {}
+
   private static CompletableFuture<Backup.Summary> from(
-      Client client,
-      BackupFile.Reader file,
-      Optional<String> name,
-      OptionalInt partitions,
-      int replicas) {
-    if (partitions.orElse(1) < 1) {
+      Client client, BackupFile.Reader file, Wishes wishes) {
+    if (wishes.partitions().orElse(1) < 1) {
       return failedFuture(new Refused(Reason.INVALID, "a space needs at least one partition"));
     }
-    return supplyAsync(file::head, client.background)
-        .thenCompose(head -> {
-          var nothing = new Backup.Summary(name.orElse(head.spec().name()), head.version(), 0, 0);
-          return start(
-                  client,
-                  head,
-                  nothing.space(),
-                  partitions.orElse(head.spec().partitions()),
-                  replicas)
+    return supplyAsync(() -> new Opening(file.head(), file.replicas()), client.background)
+        .thenCompose(opening -> {
+          BackupFile.Head head = opening.head();
+          String name = wishes.name().orElse(head.spec().name());
+          var nothing = new Backup.Summary(name, head.version(), 0, 0);
+          return client
+              .currentMap()
+              .thenCompose(map ->
+                  start(
+                      client,
+                      head,
+                      name,
+                      partitions(head.spec(), wishes),
+                      replicas(opening.replicas(), map, wishes)))
               .thenCompose(spec ->
                   Attendance.during(
                       client,
@@ -133,6 +157,37 @@ public final class Restore {
                               .exceptionallyCompose(failure -> abandon(client, spec, failure))
                               .thenCompose(all -> finish(client, spec).thenApply(_ -> all))));
         });
+  }
+
+  private static int partitions(SpaceSpec old, Wishes wishes) {
+    int count = wishes.partitions().orElse(old.partitions());
+    if (count != old.partitions() && !Layout.decode(old.layout()).sharesInPlace().isEmpty()) {
+      wishes
+          .caveats()
+          .accept(
+              "the space had gained tiers in place, which it loses with another count of partitions;"
+                  + " deploy its program again to have them back");
+    }
+    return count;
+  }
+
+  /** A cluster that is being rebuilt should not have to wait for five nodes. */
+  private static int replicas(OptionalInt had, ClusterMap map, Wishes wishes) {
+    if (wishes.replicas().isPresent()) return wishes.replicas().getAsInt();
+    int most = ClusterMap.MOST_REPLICAS;
+    boolean mayHaveMost = map.objectionToReplicas(most).isEmpty();
+    if (had.orElse(0) == most && mayHaveMost) return most;
+    if (had.orElse(0) == most || (had.isEmpty() && mayHaveMost)) {
+      wishes
+          .caveats()
+          .accept(
+              "the space gets 3 replicas, %s; deploy with --replicas 5 to have 5"
+                  .formatted(
+                      had.isEmpty()
+                          ? "since a backup this old does not say how many it had"
+                          : "not the 5 that it had, since the cluster has under 5 nodes"));
+    }
+    return ClusterMap.USUAL_REPLICAS;
   }
 
   private static CompletableFuture<SpaceSpec> start(

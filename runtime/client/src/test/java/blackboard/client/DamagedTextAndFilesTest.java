@@ -86,12 +86,13 @@ class DamagedTextAndFilesTest {
     var bytes = new ByteArrayOutputStream();
     var writer = new BackupFile.Writer(bytes);
     writer.add(new BackupFile.Head(SPEC, 3, new byte[20]));
+    writer.add(new BackupFile.Replicas(5));
     writer.add(
         new BackupFile.Contents(List.of(new Content.WaitingTuple(0, POSITION, new byte[9]))));
     writer.add(new BackupFile.Contents(List.of(new Content.WaitingRemoval(1, POSITION))));
     writer.add(new BackupFile.End());
     byte[] whole = bytes.toByteArray();
-    assertThat(partsOf(whole)).hasSize(4);
+    assertThat(partsOf(whole)).hasSize(5);
 
     for (int at = 0; at < whole.length; at++) {
       byte[] changed = whole.clone();

@@ -5,7 +5,6 @@ import blackboard.client.Blackboard;
 import blackboard.client.Restore;
 import blackboard.node.command.ClusterOption;
 import blackboard.node.command.SpaceOption;
-import blackboard.wire.control.ClusterMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -66,8 +65,8 @@ public final class BackupCommands {
     @Option(
         names = "--replicas",
         paramLabel = "N",
-        description = "3, or 5 to outlive any two nodes. Default: 3.")
-    private int replicas = ClusterMap.USUAL_REPLICAS;
+        description = "3, or 5 to outlive any two nodes. Default: as many as it had.")
+    private @Nullable Integer replicas;
 
     @Parameters(paramLabel = "FILE", description = "From 'blackboard backup'.")
     private Path file;
@@ -77,9 +76,15 @@ public final class BackupCommands {
     @Override
     public Integer call() throws IOException {
       try (Blackboard connection = cluster.connect()) {
-        OptionalInt count = partitions == null ? OptionalInt.empty() : OptionalInt.of(partitions);
-        return report(command, Restore.from(file, connection, name, count, replicas));
+        var wishes =
+            new Restore.Wishes(
+                name, given(partitions), given(replicas), command.commandLine().getErr()::println);
+        return report(command, Restore.from(file, connection, wishes));
       }
+    }
+
+    private static OptionalInt given(@Nullable Integer option) {
+      return option == null ? OptionalInt.empty() : OptionalInt.of(option);
     }
   }
 
