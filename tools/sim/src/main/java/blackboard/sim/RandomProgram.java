@@ -139,15 +139,6 @@ record RandomProgram(
     return gain != null && revision < gain.revision();
   }
 
-  /** Whether a rollback may bring this rule, which emits anywhere, into runs that are apart. */
-  boolean maySurprise(String rule) {
-    return gain != null && !gain.staysJoint() && precedesGain() && rule.endsWith(ruleSuffix());
-  }
-
-  private String ruleSuffix() {
-    return " of revision " + revision;
-  }
-
   /** A key for a task's template: one of its trigger's tier. */
   private long beside(long triggersKey, long choice) {
     int own = tierOf(triggersKey);
@@ -261,7 +252,7 @@ record RandomProgram(
 
     void declareRules() {
       for (int i = dice.nextInt(2, 9); i > 0; i--) {
-        declareRule("rule " + i + ruleSuffix());
+        declareRule("rule " + i + " of revision " + revision);
       }
       if (timed && dice.chance(0.3)) {
         bag(0).expireAfter(Duration.ofMillis(LONGEST_TIMER_MILLIS));
