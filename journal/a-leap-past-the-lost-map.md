@@ -23,5 +23,5 @@ Each is multiplied by the number of eras that have passed, since the lost entrie
 
 ## What it does not mend
 
-- Placements' epochs do not leap. A replica that was down may have seen a lost move, under an epoch that is used again. That was not tried.
-- A partition whose nodes were all down may run a lost revision. It then goes to the map's program without the checks of a deploy. That was not tried either.
+- Placements' epochs leap only with each group's next move; see [lost moves](bugs/lost-moves.md).
+- A partition whose nodes were all down may run a lost revision. It then goes to the map's program without the checks of a deploy. That was not tried.

@@ -360,7 +360,7 @@ class AcceptedLossTest {
   /** As the command does. */
   static void remove(Script script, List<Integer> gone) {
     gone.forEach(script.cluster::markDrained);
-    List<SimNode> rest = script.cluster.staying();
+    List<SimNode> rest = script.cluster.staying().stream().filter(SimNode::isRunning).toList();
     Health health =
         Health.of(
             rest.getLast().map().orElseThrow(),

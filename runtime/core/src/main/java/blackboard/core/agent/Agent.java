@@ -188,7 +188,7 @@ public final class Agent implements Owner {
     map.spaces()
         .forEach(space -> concerns.add(List.of(space.spec().id(), space.spec().revision())));
     map.forEachGroup((group, placement) -> {
-      if (placement.holds(self) || group.equals(Group.CONTROL)) {
+      if (placement.holds(self) || replicas.isOpen(group) || group.equals(Group.CONTROL)) {
         concerns.add(group);
         concerns.add(placement);
         placement.holders().forEach(node -> concerns.add(map.member(node).map(Member::address)));

@@ -1,9 +1,11 @@
 package blackboard.core.agent;
 
 import blackboard.core.control.ControlMachine;
+import blackboard.core.control.LostMoves;
 import blackboard.core.host.Founder;
 import blackboard.core.host.GroupStatus;
 import blackboard.core.host.Host;
+import blackboard.core.limits.Eras;
 import blackboard.core.machine.Machine;
 import blackboard.core.partition.Partition;
 import blackboard.core.room.Turnover;
@@ -22,6 +24,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a node's replicas match the map: opens and deletes them, tells each where its group should
@@ -72,7 +75,7 @@ final class Replicas {
   private final TreeMap<Group, ControlRequest.GroupEpoch> settled = new TreeMap<>();
 
   private boolean isPlacedAlone;
-  private boolean hasMatched;
+  private @Nullable ClusterMap matched;
   private boolean reporting;
   private long beats;
 
@@ -115,8 +118,10 @@ final class Replicas {
     }
     map.forEachGroup((group, placement) -> {
       Replica replica = open.get(group);
-      if (replica == null && placement.holds(self)) {
+      boolean mayBeHere = strays.contains(group) && LostMoves.mayHaveMoved(placement, map);
+      if (replica == null && (placement.holds(self) || mayBeHere)) {
         replica = open(group, map, placement);
+        fenceLostMove(group, placement, map);
       }
       if (replica != null) {
         replica.placement = placement;
@@ -124,10 +129,21 @@ final class Replicas {
         host.place(group, placement.epoch(), placement.replicas());
       }
     });
-    hasMatched = true;
+    matched = map;
     spaces.forEach((id, space) -> map.space(id).ifPresent(each -> space.want(each.spec())));
     noteSolitude();
     reviewMoves();
+  }
+
+  /** A node that a lost move took the group from must not help an old replica to revive it. */
+  private void fenceLostMove(Group group, Placement placement, ClusterMap map) {
+    if (matched != null && Eras.precedes(placement.epoch(), map.term())) {
+      matched.placement(group).ifPresent(was -> host.fence(group, was.settledEpoch()));
+    }
+  }
+
+  boolean isOpen(Group group) {
+    return open.containsKey(group);
   }
 
   /** The map says where a group should be long before its newcomers hold anything. */
@@ -197,6 +213,10 @@ final class Replicas {
     if (placement == null) {
       return group.space() <= map.lastSpace();
     }
+    if (LostMoves.mayHaveMoved(placement, map)
+        && host.status(group).map(it -> it.targetEpoch() > placement.settledEpoch()).orElse(true)) {
+      return false;
+    }
     // A replica that has seen a later placement knows better than this map.
     long reached = host.status(group).map(GroupStatus::placementEpoch).orElse(-1L);
     return !placement.holds(self) && reached <= placement.epoch();
@@ -258,6 +278,20 @@ final class Replicas {
     givenUp.forEach((node, by) -> calls.report(new ControlRequest.GivenUp(node, by), _ -> {}));
   }
 
+  /** Tells the control group of the groups that are not where a map which lost moves has them. */
+  private void reportElsewhere() {
+    ClusterMap map = feed.map();
+    for (Group group : open.keySet()) {
+      Placement at = map.placement(group).orElse(null);
+      if (at != null && LostMoves.mayHaveMoved(at, map)) {
+        leading(group)
+            .filter(it -> it.targetEpoch() > at.epoch() || !at.holders().containsAll(it.voters()))
+            .map(it -> new ControlRequest.Elsewhere(group, it.targetEpoch(), it.voters()))
+            .ifPresent(word -> calls.report(word, _ -> {}));
+      }
+    }
+  }
+
   /** Deletes the jars that the map has replaced, and that no partition here still runs. */
   private void deleteSpareJars() {
     TreeMap<Integer, Integer> oldest = new TreeMap<>();
@@ -284,7 +318,8 @@ final class Replicas {
     noteSolitude();
     reviewMoves();
     reportGivenUp();
-    if (hasMatched) {
+    reportElsewhere();
+    if (matched != null) {
       deleteSpareJars();
     }
     if ((++beats > MOST_BEATS_REPLAYING || !isReplaying()) && host.ailment().isEmpty()) {

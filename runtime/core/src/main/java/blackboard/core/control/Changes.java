@@ -270,6 +270,7 @@ public final class Changes {
   static Outcome remove(List<Integer> nodes, boolean atOnce, Draft draft) throws Refusal {
     Outcome drained = drain(nodes, true, draft);
     nodes.forEach(node -> draft.edit(new MapDelta.Expel(node, atOnce)));
+    LostMoves.keepToSurvivors(draft);
     return drained;
   }
 

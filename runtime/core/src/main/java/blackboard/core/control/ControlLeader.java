@@ -24,6 +24,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -195,6 +196,10 @@ final class ControlLeader {
         finishRemoving(node, by);
         acknowledge(caller);
       }
+      case ControlRequest.Elsewhere word -> {
+        edit(draft -> LostMoves.adopt(word, draft));
+        acknowledge(caller);
+      }
     }
   }
 
@@ -252,7 +257,7 @@ final class ControlLeader {
     if (now >= nextBeatMillis) {
       nextBeatMillis = now + tuning.beatMillis();
       answerFollowers();
-      undoUnattended();
+      edit(draft -> unattended.beat(draft, tuning.beatMillis()));
       mustPlan |= membership.beat(latest.map());
       mustPlan |= loads.beat(latest.map()) || !balanced;
     }
@@ -265,9 +270,9 @@ final class ControlLeader {
     return Math.max(1, (due ? Math.min(nextRoundMillis, nextBeatMillis) : nextBeatMillis) - now);
   }
 
-  private void undoUnattended() {
+  private void edit(Consumer<Draft> editor) {
     Draft draft = new Draft(latest.map());
-    unattended.beat(draft, tuning.beatMillis());
+    editor.accept(draft);
     if (!draft.isEmpty()) {
       propose(draft, Optional.empty(), Optional.empty());
       mustPlan = true;

@@ -1,5 +1,6 @@
 package blackboard.core.control;
 
+import blackboard.core.limits.Eras;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.MapDelta;
 import blackboard.wire.control.Member;
@@ -61,7 +62,10 @@ public final class MapHistory {
   private boolean mayKeep(ClusterMap later, int node) {
     long since = later.roll().since(node);
     boolean isShutOut = map.roll().removal(node, since).filter(Roll.Removal::atOnce).isPresent();
+    // Entries that were lost may have ended it, in a drain.
+    boolean mayBeLost = Eras.precedes(map.term(), later.control().epoch());
     return since > map.version()
+        || (mayBeLost && map.roll().removal(node, since).isEmpty())
         || (map.member(node).isPresent()
             && map.roll().since(node) == since
             && (!isShutOut || later.roll().removal(node, since).isPresent()));

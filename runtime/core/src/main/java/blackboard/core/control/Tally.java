@@ -174,12 +174,7 @@ final class Tally {
 
   /** Starts a move to these replicas, or turns the one under way towards them. */
   void move(Group group, List<Integer> replicas) {
-    Placement old = placement(group);
-    List<Integer> leaving = old.holders().stream().filter(n -> !replicas.contains(n)).toList();
-    put(
-        group,
-        new Placement(
-            old.epoch() + 1, List.copyOf(replicas), leaving, old.settledEpoch(), List.of()));
+    put(group, LostMoves.move(placement(group), replicas, List.of(), draft.map()));
   }
 
   /**

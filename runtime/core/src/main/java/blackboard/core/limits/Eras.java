@@ -13,6 +13,18 @@ public final class Eras {
     return term >> TERM_BITS;
   }
 
+  /** The first term, or placement's epoch, of a term's era. */
+  public static long startOf(long term) {
+    return of(term) << TERM_BITS;
+  }
+
+  /**
+   * Whether one term or epoch is of an earlier era than another. An epoch of -1 is of the first.
+   */
+  public static boolean precedes(long one, long other) {
+    return of(Math.max(0, one)) < of(other);
+  }
+
   public static long firstTermAfter(long term) {
     return (of(term) + 1) << TERM_BITS;
   }

@@ -142,6 +142,7 @@ final class Batch {
     head.varLong(append.reachedEpoch());
     head.unsigned(append.round());
     head.bool(append.probe());
+    head.bool(append.toLearner());
   }
 
   private static Append readAppend(Input head, ByteBuffer rest) {
@@ -158,6 +159,7 @@ final class Batch {
         head.unsigned(),
         head.varLong(),
         head.unsigned(),
+        head.bool(),
         head.bool(),
         entries);
   }

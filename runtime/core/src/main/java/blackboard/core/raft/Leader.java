@@ -365,6 +365,7 @@ final class Leader {
             raft.members().reachedEpoch(),
             round,
             follower.probeDue,
+            !follower.voter,
             entries));
     follower.probeDue = false;
     follower.toldCommitIndex = commit;

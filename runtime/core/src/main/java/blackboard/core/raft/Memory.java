@@ -37,6 +37,14 @@ final class Memory {
     return saved.gone();
   }
 
+  long bornEpoch() {
+    return saved.bornEpoch();
+  }
+
+  long fencedEpoch() {
+    return fencedEpoch;
+  }
+
   /** Whether a change of term or vote is not yet durable. */
   boolean isSaving() {
     return votesBeingSaved > 0;

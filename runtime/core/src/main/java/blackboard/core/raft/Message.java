@@ -11,6 +11,7 @@ public sealed interface Message {
    * @param reachedEpoch as in the leader's {@link Members}
    * @param round the leader's newest request to be confirmed as leader
    * @param probe whether to answer at once, even with nothing new to say
+   * @param toLearner whether the receiver has no vote among the leader's members
    */
   record Append(
       long term,
@@ -20,6 +21,7 @@ public sealed interface Message {
       long reachedEpoch,
       long round,
       boolean probe,
+      boolean toLearner,
       List<Entry> entries)
       implements Message {}
 

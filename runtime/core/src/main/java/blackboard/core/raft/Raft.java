@@ -221,7 +221,12 @@ public final class Raft {
    * move, together they could bring the old members back to life.
    */
   public void fence(long reachedEpoch) {
+    boolean isNewEra = Eras.precedes(memory.fencedEpoch(), reachedEpoch);
     memory.fence(reachedEpoch, members().all().isEmpty());
+    // It leads only what lost moves have left, and the group has gone on elsewhere.
+    if (isNewEra && lacksCommitted()) {
+      resign();
+    }
   }
 
   /** Says no while the log of a sole, unsure voter may be from before its group grew. */
@@ -257,11 +262,15 @@ public final class Raft {
    * went back, so it may hold commits that the leader has lost.
    */
   public boolean isOutlivedBy(Message message) {
-    return message instanceof Append append
-        && Eras.of(append.term()) > followedEra
-        && append.term() >= term()
-        && log.lastIndex() > 0
-        && !members().voters().contains(self);
+    if (!(message instanceof Append append) || log.lastIndex() == 0) {
+      return false;
+    }
+    // A move that the control group has lost may have given it a vote, and even a leader.
+    long seenEpoch = Math.max(members().epoch(), memory.bornEpoch());
+    return (append.toLearner() && Eras.precedes(seenEpoch, append.reachedEpoch()))
+        || (Eras.of(append.term()) > followedEra
+            && append.term() >= term()
+            && !members().voters().contains(self));
   }
 
   /** Makes sure that every later leader knows that commits may have been lost; see {@link Eras}. */

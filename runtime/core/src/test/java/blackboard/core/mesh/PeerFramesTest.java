@@ -25,7 +25,7 @@ class PeerFramesTest {
     var post = new Post(GROUP, new Group(3, 2), 7, 1, 20, new byte[2500]);
     List<PeerMessage> messages =
         List.of(
-            new ForReplica(GROUP, new Message.Append(5, 10, 4, 9, 2, 3, true, entries)),
+            new ForReplica(GROUP, new Message.Append(5, 10, 4, 9, 2, 3, true, false, entries)),
             post,
             new PeerMessage.Relayed(9, post),
             new PeerMessage.Relayed(9, new PeerMessage.Hint(GROUP, 2)),

@@ -1,5 +1,6 @@
 package blackboard.node.cluster;
 
+import blackboard.core.limits.Eras;
 import blackboard.wire.control.ClusterMap;
 import java.util.Collection;
 import java.util.List;
@@ -23,6 +24,11 @@ record Leavers(List<Integer> ids, ClusterMap before) {
     return ids.stream()
         .filter(id -> map.member(id).isEmpty() || map.roll().since(id) == before.roll().since(id))
         .toList();
+  }
+
+  /** Whether one may be missing from the map only because the entry that admitted it was lost. */
+  boolean mayBeUnknown(int id) {
+    return before.member(id).isEmpty() && Eras.of(before.term()) > 0;
   }
 
   /**

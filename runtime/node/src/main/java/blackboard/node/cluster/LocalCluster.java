@@ -419,15 +419,16 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Takes nodes that have left out of the folder. A removed node's data may be the last copy of
-   * what the removal lost, so it stays, under a name that no later node takes.
+   * Takes nodes that have left out of the folder. The data of a removed node, or of one whose
+   * admission was lost, may be the last copy of what a removal lost, so it stays, under a name that
+   * no later node takes.
    */
   void forget(Leavers leavers) {
     ClusterMap map = probe.currentMap();
     List<Integer> gone = leavers.notSucceededIn(map).stream().filter(nodes()::contains).toList();
     processes.stop(gone, false);
     for (int node : gone) {
-      if (leavers.wasRemoved(node, map) && folder.hasData(node)) {
+      if ((leavers.wasRemoved(node, map) || leavers.mayBeUnknown(node)) && folder.hasData(node)) {
         progress.accept("the data of node " + node + " is kept in " + folder.setAside(node));
       } else {
         folder.deleteData(node);

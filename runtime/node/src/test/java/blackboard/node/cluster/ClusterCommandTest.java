@@ -338,6 +338,26 @@ class ClusterCommandTest {
   }
 
   @Test
+  void soDoesThatOfANodeWhoseAdmissionWasLost() throws IOException {
+    start(3);
+    cluster.awaitHealthy(PATIENCE);
+    cluster.kill(3);
+    cluster.addNodes(4);
+    cluster.start(4);
+    Deadline deadline = Deadline.inSeconds(PATIENCE.toSeconds());
+    while (!cluster.probe().currentMap().isUp(4)) {
+      assertThat(deadline.pause(100)).isTrue();
+    }
+    cluster.kill(List.of(1, 2, 4));
+    Files.writeString(cluster.data(4).resolve("mark"), "");
+    cluster.start(3);
+    succeed("remove", "1,2", "--accept-data-loss");
+
+    succeed("scale", "--nodes", "1");
+    assertThat(folder.resolve("removed-4/mark")).exists();
+  }
+
+  @Test
   void aNodeOfAnotherReleaseIsNamedAndIsNotTakenForGone() throws IOException {
     start(3);
     cluster.awaitHealthy(PATIENCE);

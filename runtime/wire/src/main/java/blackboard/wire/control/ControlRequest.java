@@ -21,7 +21,8 @@ public sealed interface ControlRequest {
     return this instanceof Suspect
         || this instanceof Settled
         || this instanceof ReportLoad
-        || this instanceof GivenUp;
+        || this instanceof GivenUp
+        || this instanceof Elsewhere;
   }
 
   /** A change that applies once, however often it is sent. */
@@ -189,4 +190,10 @@ public sealed interface ControlRequest {
 
   /** Gets the reply to a recent change, or a {@code NOT_FOUND} if none had this token. */
   record GetReceipt(long token) implements ControlRequest {}
+
+  /**
+   * From the leader of a group that lost entries have moved, with its members and their epoch. Gets
+   * {@link ControlReply.Done}.
+   */
+  record Elsewhere(Group group, long epoch, List<Integer> nodes) implements ControlRequest {}
 }
