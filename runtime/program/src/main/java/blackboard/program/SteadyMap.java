@@ -1,6 +1,7 @@
 package blackboard.program;
 
 import java.util.AbstractCollection;
+import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collector;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public class SteadyMap<K, V> extends HashMap<K, V> {
   /** Has all the entries, from the first key that would not keep the order. */
   private @Nullable LinkedHashMap<K, V> linked;
+
+  /** It is kept because it equals only itself. */
+  private @Nullable Collection<V> valuesView;
 
   public SteadyMap() {}
 
@@ -78,9 +83,21 @@ public class SteadyMap<K, V> extends HashMap<K, V> {
     return Collectors.groupingBy(key, SteadyMap::new, group);
   }
 
-  /** Comes before a key may be added. */
+  /** Only a new key may move the entries, since a loop over them can outlast any other call. */
+  private boolean wouldMoveEntries(Object key) {
+    return linked == null
+        && !Hashes.keepsOrder(key, super.size(), super::containsKey)
+        && !super.containsKey(key);
+  }
+
+  /** Comes before a key is stored. */
   private void admit(Object key) {
-    if (linked == null && !Hashes.keepsOrder(key, super.size(), super::containsKey)) link();
+    if (wouldMoveEntries(key)) link();
+  }
+
+  private @Nullable V addUnlessNull(K key, @Nullable V value) {
+    if (value != null) put(key, value);
+    return value;
   }
 
   /** Clearing makes iterators fail, as any new key does. */
@@ -96,6 +113,7 @@ public class SteadyMap<K, V> extends HashMap<K, V> {
     int size = super.size() + keys.size();
     var earlier = new HashSet<Object>();
     for (Object key : keys) {
+      if (super.containsKey(key)) continue;
       if (!Hashes.keepsOrder(key, size, it -> super.containsKey(it) || earlier.contains(it)))
         return false;
       if (!Hashes.isPlain(key)) earlier.add(key);
@@ -128,7 +146,7 @@ public class SteadyMap<K, V> extends HashMap<K, V> {
 
   @Override
   public @Nullable V computeIfAbsent(K key, Function<? super K, ? extends V> function) {
-    admit(key);
+    if (wouldMoveEntries(key)) return addUnlessNull(key, function.apply(key));
     return linked == null
         ? super.computeIfAbsent(key, function)
         : linked.computeIfAbsent(key, function);
@@ -136,7 +154,7 @@ public class SteadyMap<K, V> extends HashMap<K, V> {
 
   @Override
   public @Nullable V compute(K key, BiFunction<? super K, ? super V, ? extends V> function) {
-    admit(key);
+    if (wouldMoveEntries(key)) return addUnlessNull(key, function.apply(key, null));
     return linked == null ? super.compute(key, function) : linked.compute(key, function);
   }
 
@@ -226,16 +244,23 @@ public class SteadyMap<K, V> extends HashMap<K, V> {
 
   @Override
   public Set<K> keySet() {
-    return new View<>(() -> linked == null ? super.keySet() : linked.keySet());
+    return new View<>(() -> linked == null ? super.keySet() : linked.keySet(), key -> key);
   }
 
   @Override
   public Set<Map.Entry<K, V>> entrySet() {
-    return new View<>(() -> linked == null ? super.entrySet() : linked.entrySet());
+    return new View<>(
+        () -> linked == null ? super.entrySet() : linked.entrySet(),
+        entry -> linked == null ? new EarlyEntry(entry) : entry);
   }
 
   @Override
   public Collection<V> values() {
+    if (valuesView == null) valuesView = newValuesView();
+    return valuesView;
+  }
+
+  private Collection<V> newValuesView() {
     Supplier<Collection<V>> now = () -> linked == null ? super.values() : linked.values();
     return new AbstractCollection<>() {
       @Override
@@ -254,6 +279,7 @@ public class SteadyMap<K, V> extends HashMap<K, V> {
   @SuppressWarnings("unchecked")
   public Object clone() {
     var copy = (SteadyMap<K, V>) super.clone();
+    copy.valuesView = null;
     if (linked != null) {
       // The superclass has filled its own table, through the view.
       copy.clearTable();
@@ -266,17 +292,83 @@ public class SteadyMap<K, V> extends HashMap<K, V> {
     super.clear();
   }
 
+  /** One that was handed out before the entries moved, and must still read and write the map. */
+  private final class EarlyEntry implements Map.Entry<K, V> {
+    private final Map.Entry<K, V> original;
+
+    EarlyEntry(Map.Entry<K, V> original) {
+      this.original = original;
+    }
+
+    @Override
+    public K getKey() {
+      return original.getKey();
+    }
+
+    @Override
+    public V getValue() {
+      return linked == null
+          ? original.getValue()
+          : linked.getOrDefault(getKey(), original.getValue());
+    }
+
+    @Override
+    public V setValue(V value) {
+      V before = getValue();
+      original.setValue(value);
+      if (linked != null) linked.replace(getKey(), value);
+      return before;
+    }
+
+    private Map.Entry<K, V> now() {
+      return new AbstractMap.SimpleImmutableEntry<>(this);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return now().equals(other);
+    }
+
+    @Override
+    public int hashCode() {
+      return now().hashCode();
+    }
+
+    @Override
+    public String toString() {
+      return now().toString();
+    }
+  }
+
   /** Follows the entries when they move. */
   private static final class View<E> extends AbstractSet<E> {
     private final Supplier<Set<E>> now;
+    private final UnaryOperator<E> handOut;
 
-    View(Supplier<Set<E>> now) {
+    View(Supplier<Set<E>> now, UnaryOperator<E> handOut) {
       this.now = now;
+      this.handOut = handOut;
     }
 
     @Override
     public Iterator<E> iterator() {
-      return now.get().iterator();
+      Iterator<E> each = now.get().iterator();
+      return new Iterator<>() {
+        @Override
+        public boolean hasNext() {
+          return each.hasNext();
+        }
+
+        @Override
+        public E next() {
+          return handOut.apply(each.next());
+        }
+
+        @Override
+        public void remove() {
+          each.remove();
+        }
+      };
     }
 
     @Override

@@ -46,6 +46,8 @@ public class SteadySet<E> extends HashSet<E> {
   public boolean add(E element) {
     if (linked == null) {
       if (Hashes.keepsOrder(element, super.size(), super::contains)) return super.add(element);
+      // A loop over the elements outlasts a call that adds none.
+      if (super.contains(element)) return false;
       var all = new LinkedHashSet<E>();
       super.iterator().forEachRemaining(all::add);
       linked = all;

@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,46 @@ class SteadyMapTest {
           case 14 -> ((Map<?, ?>) map.clone()).remove(key);
           default -> map.put(key, value);
         };
+  }
+
+  /** The first shares its hash code with (0, 31). */
+  private static List<Object> cells(int count) {
+    Stream<Object> others = IntStream.range(2, count).mapToObj(i -> List.of(i, 0));
+    return Stream.concat(Stream.of(List.of(1, 0), List.of(9, 9)), others).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 255, 256, 257})
+  @SuppressWarnings("ModifyCollectionInEnhancedForLoop") // The JDK allows these.
+  void aCallThatAddsNoKeyDisturbsNoLoop(int count) {
+    var map = new SteadyMap<Object, Integer>();
+    var set = new SteadySet<>(cells(count));
+    cells(count).forEach(cell -> map.put(cell, 0));
+    for (Object cell : map.keySet()) {
+      map.put(cell, 1);
+      map.putAll(Map.of(cell, 2));
+      map.merge(cell, 1, Integer::sum);
+      map.putIfAbsent(cell, 0);
+      map.compute(cell, (_, old) -> old + 1);
+      map.compute(List.of(0, 31), (_, _) -> null);
+      map.computeIfAbsent(Month.MAY, _ -> null);
+    }
+    for (Object cell : set) assertThat(set.add(cell)).isFalse();
+    assertThat(map.values()).hasSize(count).containsOnly(4).isSameAs(map.values());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 256})
+  void anEntryStillWritesThroughAfterANewKey(int count) {
+    var map = new SteadyMap<Object, Integer>();
+    cells(count).forEach(cell -> map.put(cell, 1));
+    var entries = new ArrayList<>(map.entrySet());
+    map.put(Month.MAY, 3);
+    map.put(entries.getFirst().getKey(), 1);
+    entries.forEach(entry -> entry.setValue(entry.getValue() + 1));
+    map.replaceAll((key, old) -> key == Month.MAY ? old : old + 1);
+    assertThat(map.values()).containsOnly(3);
+    assertThat(entries).allMatch(entry -> entry.getValue() == 3).allMatch(map.entrySet()::contains);
   }
 
   @Test
