@@ -5,6 +5,7 @@ import static blackboard.check.Promise.ATOMIC;
 import blackboard.check.History.Span;
 import blackboard.wire.space.Timings;
 import blackboard.wire.space.TraceEvent;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -41,8 +42,12 @@ final class LateReturns {
   private static boolean wasCutOff(Span take, List<Span> cutOffs) {
     long end = take.ended() + 2 * HANDOVER_NANOS;
     long nanos = 0;
-    for (Span cutOff : cutOffs) {
-      nanos += Math.max(0, Math.min(end, cutOff.ended()) - Math.max(take.began(), cutOff.began()));
+    // Cuts that overlap count once.
+    long counted = take.began();
+    for (Span cutOff : cutOffs.stream().sorted(Comparator.comparingLong(Span::began)).toList()) {
+      long until = Math.min(end, cutOff.ended());
+      nanos += Math.max(0, until - Math.max(counted, cutOff.began()));
+      counted = Math.max(counted, until);
     }
     return nanos >= HANDOVER_NANOS / 3;
   }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Promise 3 for tables and merged bags, where a write changes the tuple in its row: no read or take
@@ -28,7 +29,7 @@ final class Overwrites {
   private static final Step AMBIGUOUS = new Step(-1, -1);
 
   /** A taker that was cut off for longer than its handover lasts writes these again, in effect. */
-  private final Multiset<Value> returnedLate = new Multiset<>();
+  private final Map<Value, Step> returnedLate = new HashMap<>();
 
   private final History history;
   private final Ending ending;
@@ -103,7 +104,7 @@ final class Overwrites {
       case TraceEvent.Returned it -> {
         removed.put(Value.of(it.tuple()), AMBIGUOUS);
         if (it.isLate()) {
-          returnedLate.add(Value.of(it.tuple()));
+          returnedLate.put(Value.of(it.tuple()), step);
         }
       }
       case TraceEvent.Merged _, TraceEvent.Fired _, TraceEvent.Waited _, TraceEvent.InRun _ -> {}
@@ -117,13 +118,27 @@ final class Overwrites {
     }
     Value value = valueOf(tuple);
     Span origin = savedDuring.get(value);
-    if (origin != null && written.count(value) == 1 && returnedLate.count(value) == 0) {
+    if (origin != null && written.count(value) == 1) {
       verdict.check(
           FRESH,
-          changes.getOrDefault(rowOf(tuple).orElseThrow(), List.of()).stream()
-              .noneMatch(change -> origin.precedes(change) && change.precedes(look)),
+          changesAfter(origin, tuple, look).noneMatch(change -> change.precedes(look)),
           () -> "the call " + look + " got " + tuple + ", which had been replaced or removed");
     }
+  }
+
+  /** Once a row may have gone back late, only the writes that came after that replace it. */
+  private Stream<Span> changesAfter(Span origin, Record tuple, Span look) {
+    Row row = rowOf(tuple).orElseThrow();
+    Step back = returnedLate.get(valueOf(tuple));
+    String type = typeOf(tuple).name();
+    if (back == null
+        || history.givenUp.stream()
+            .noneMatch(take -> take.type().equals(type) && !look.precedes(take.span()))) {
+      return changes.getOrDefault(row, List.of()).stream().filter(origin::precedes);
+    }
+    return saved.getOrDefault(row, List.of()).stream()
+        .filter(write -> wrote.getOrDefault(valueOf(write.tuple()), AMBIGUOUS).index > back.index)
+        .map(Write::span);
   }
 
   /** By the trace, which also knows the tuples that rules and merges made. */

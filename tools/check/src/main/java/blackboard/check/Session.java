@@ -33,7 +33,7 @@ import java.util.random.RandomGenerator;
  * drawn at random, and is written down in the {@link History}.
  */
 public final class Session {
-  private static final List<Duration> PATIENCE =
+  public static final List<Duration> PATIENCE =
       List.of(Duration.ofMillis(150), Duration.ofSeconds(1), Duration.ofSeconds(5));
   private static final Duration UNTIL_KNOWN = Duration.ofMinutes(9);
   private static final long RETRY_MILLIS = 50;
@@ -328,7 +328,7 @@ public final class Session {
     lastSetback = reason;
   }
 
-  private static Optional<Reason> reason(Throwable failure) {
+  public static Optional<Reason> reason(Throwable failure) {
     if (!(cause(failure) instanceof BlackboardException known)) {
       return Optional.empty();
     }

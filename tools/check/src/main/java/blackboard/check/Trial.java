@@ -189,7 +189,10 @@ public final class Trial {
   private CompletableFuture<List<Record>> readParked(AsyncSpace space) {
     return space
         .parked(AsyncSpace.MAX_PAGE)
-        .thenApply(all -> all.tasks().stream().map(Parked.Task::trigger).toList());
+        .thenApply(all -> {
+          workload.checkParked(all, session.verdict);
+          return all.tasks().stream().map(Parked.Task::trigger).toList();
+        });
   }
 
   private CompletableFuture<Optional<List<List<TraceEvent>>>> readTrace() {

@@ -3,6 +3,7 @@ package blackboard.check;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.api.Program;
+import blackboard.client.Parked;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +46,18 @@ public interface Workload extends History.Lineage {
   /** How long to wait at the end for every timer to fire; 0 leaves timers unchecked. */
   default long timerWaitMillis() {
     return 0;
+  }
+
+  /** Whether the program gives cause to park this task with its error. */
+  default boolean mayPark(Parked.Task task) {
+    return false;
+  }
+
+  /** The replay takes a parked task for one that need not fire, so each must have its cause. */
+  default void checkParked(Parked parked, Verdict verdict) {
+    for (Parked.Task task : parked.tasks()) {
+      verdict.check(Promise.SERIAL, mayPark(task), () -> "parked without cause: " + task);
+    }
   }
 
   /** Checks what is particular to this program, given all the tuples of the finished space. */

@@ -42,6 +42,13 @@ class LateReturnsTest {
   }
 
   @Test
+  void shortCutsAtOneTimeDoNotAddUp() {
+    history.givenUp.add(new History.GivenUp(TAKE, "Job"));
+    history.cutOffs.addAll(Collections.nCopies(4, new Span(10 * SECOND, 21 * SECOND / 2)));
+    assertThat(passes(1)).isFalse();
+  }
+
+  @Test
   void aTakeOfAnotherTypeIsNoExcuse() {
     history.givenUp.add(new History.GivenUp(TAKE, "Other"));
     history.cutOffs.add(new Span(10 * SECOND, 14 * SECOND));

@@ -1,20 +1,26 @@
 package blackboard.sim;
 
+import blackboard.core.ledger.EntryHeader;
 import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Image;
 import blackboard.core.machine.Leadership;
 import blackboard.core.machine.Machine;
 import blackboard.wire.Group;
+import blackboard.wire.codec.Input;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
@@ -41,6 +47,37 @@ final class Auditor {
     final List<byte[]> entries = new ArrayList<>();
     final TreeMap<Long, Integer> leaders = new TreeMap<>();
     final PriorityQueue<Late> late = new PriorityQueue<>();
+
+    /** The versions that some replica has refused to a read, as no longer kept. */
+    final Set<Long> dropped = new HashSet<>();
+  }
+
+  /** Notes it if a read is refused because its version is gone. */
+  private record Reader(Caller caller, byte[] request, Truth truth) implements Caller {
+    @Override
+    public void answer(byte[] body) {
+      if (Snapshots.REPLIES.decode(body) instanceof Reply.Refused refused
+          && refused.why() == Reply.Why.DROPPED
+          && Snapshots.REQUESTS.decode(request) instanceof Request.Fetch fetch) {
+        truth.dropped.add(fetch.version());
+      }
+      caller.answer(body);
+    }
+
+    @Override
+    public boolean isGone() {
+      return caller.isGone();
+    }
+
+    @Override
+    public boolean isClient() {
+      return caller.isClient();
+    }
+
+    @Override
+    public void later(long delayMillis, Runnable job) {
+      caller.later(delayMillis, job);
+    }
   }
 
   private record Proposal(byte[] entry, long nanos) {}
@@ -61,6 +98,10 @@ final class Auditor {
     return new Replica(node, group, watched, groups.computeIfAbsent(group, _ -> new Truth()));
   }
 
+  boolean hasRefusedAsDropped(Group group, long version) {
+    return groups.containsKey(group) && groups.get(group).dropped.contains(version);
+  }
+
   /** A machine under watch. Each of its calls is also a point at which its node may crash. */
   final class Replica implements Machine {
     private final SimNode node;
@@ -72,6 +113,7 @@ final class Auditor {
     private boolean leading;
     private boolean restored;
     private boolean restoring;
+    private int restoredPosition;
 
     private Replica(SimNode node, Group group, Machine machine, Truth truth) {
       this.node = node;
@@ -96,6 +138,13 @@ final class Auditor {
 
     boolean isCurrent() {
       return !restoring && position == truth.entries.size();
+    }
+
+    /** Whether it did not see a version close, and got it with an image that may be later. */
+    boolean hasFromImage(long version) {
+      return restoredPosition > 0
+          && EntryHeader.read(new Input(truth.entries.get(restoredPosition - 1))).closed()
+              == version;
     }
 
     long stateChecksum() {
@@ -205,7 +254,7 @@ final class Auditor {
 
     @Override
     public void read(Caller caller, byte[] body) {
-      machine.read(caller, body);
+      machine.read(group.equals(Group.CONTROL) ? caller : new Reader(caller, body, truth), body);
     }
 
     /** The first piece of each image says how many entries it stands for. */
@@ -273,6 +322,7 @@ final class Auditor {
                       ? "log: started from an image"
                       : "log: a follower was overtaken by an image");
           position = imagePosition;
+          restoredPosition = imagePosition;
           restored = true;
           restoring = false;
           restore.finish();

@@ -8,6 +8,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import blackboard.check.Feature;
 import blackboard.check.Session;
 import blackboard.client.AsyncSpace;
+import blackboard.client.BlackboardException.Reason;
 import blackboard.client.Digest;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Runs a real {@link Mirror} through the storm. As each view appears, its version is read straight
@@ -40,7 +42,8 @@ final class MirrorAudit {
 
   private record Place(TupleType table, long key) {}
 
-  private record Shown(MirrorView view, Map<Place, List<ByteBuffer>> truth) {}
+  /** No fetch for the view began before {@code notBeforeNanos}, when the one before it appeared. */
+  private record Shown(MirrorView view, Map<Place, List<ByteBuffer>> truth, long notBeforeNanos) {}
 
   private static final class Kept extends Digest {
     final Record row;
@@ -58,6 +61,7 @@ final class MirrorAudit {
   private final Snapshots snapshots;
   private final List<TupleType> types;
   private final List<TupleType> tables;
+  private final Duration timeout;
 
   /** Every key that has had a row, so that a row which lingers is looked for too. */
   private final Set<Place> places = new LinkedHashSet<>();
@@ -65,6 +69,7 @@ final class MirrorAudit {
   private final List<Shown> held = new ArrayList<>();
   private Optional<Mirror> running = Optional.empty();
   private int viewCount;
+  private long lastShownNanos;
   private boolean stopped;
 
   MirrorAudit(
@@ -75,6 +80,7 @@ final class MirrorAudit {
       List<TupleType> types) {
     this.world = world;
     this.dice = world.dice();
+    this.timeout = dice.pick(Session.PATIENCE);
     this.clients = clients;
     this.session = session;
     this.snapshots = snapshots;
@@ -86,11 +92,12 @@ final class MirrorAudit {
     if (tables.isEmpty()) {
       return;
     }
+    lastShownNanos = clients.process.nanos();
     world.demand(
         clients
-            .insist(() -> open(session.any()))
+            .insist(() -> open(session.any().within(timeout)))
             .thenApply(Optional::of)
-            .exceptionallyCompose(this::emptyIfExcused),
+            .exceptionallyCompose(failure -> emptyIfExcused(failure, _ -> false)),
         opened -> {
           running = opened;
           if (stopped) {
@@ -141,6 +148,8 @@ final class MirrorAudit {
   }
 
   private void show(MirrorView view) {
+    long notBeforeNanos = lastShownNanos;
+    lastShownNanos = clients.process.nanos();
     Map<Place, List<ByteBuffer>> truth = new HashMap<>();
     try {
       for (TupleType table : tables) {
@@ -159,7 +168,7 @@ final class MirrorAudit {
       return;
     }
     world.coverage().count("mirror: views checked");
-    held.add(new Shown(view, truth));
+    held.add(new Shown(view, truth, notBeforeNanos));
     if (held.size() > VIEWS_HELD) {
       held.remove(dice.nextInt(held.size() - 1));
     }
@@ -225,7 +234,9 @@ final class MirrorAudit {
     String kind =
         (rows.isDone() ? "hit" : "miss") + (shown.equals(held.getLast()) ? "" : " in an old view");
     world.demand(
-        rows.thenApply(Optional::of).exceptionallyCompose(this::emptyIfExcused),
+        rows.thenApply(Optional::of)
+            .exceptionallyCompose(
+                failure -> emptyIfExcused(failure, reason -> mayRefuse(shown, place, reason))),
         found ->
             found.ifPresent(view -> {
               List<ByteBuffer> bytes = new ArrayList<>();
@@ -241,9 +252,22 @@ final class MirrorAudit {
             }));
   }
 
+  /** A miss ends only when its time is up, or if a replica no longer has the version. */
+  private boolean mayRefuse(Shown shown, Place place, Reason reason) {
+    world.coverage().count("mirror: a miss was refused as " + reason);
+    int partition = place.table.partitionOf(new Key(place.key, 0), snapshots.spec().partitions());
+    long millis = (clients.process.nanos() - shown.notBeforeNanos) / Timeline.MILLIS;
+    return switch (reason) {
+      case EXPIRED -> snapshots.hasRefusedAsDropped(partition, shown.view.version());
+      case BUSY, UNAVAILABLE -> millis >= timeout.toMillis();
+      case FULL, INVALID, NOT_FOUND, TOO_LARGE -> false;
+    };
+  }
+
   /** Once the audit has stopped, its space may be dropped under the calls that are still out. */
-  private <T> CompletableFuture<Optional<T>> emptyIfExcused(Throwable failure) {
-    return stopped || Session.isPassing(failure)
+  private <T> CompletableFuture<Optional<T>> emptyIfExcused(
+      Throwable failure, Predicate<Reason> excused) {
+    return stopped || Session.reason(failure).filter(excused).isPresent()
         ? completedFuture(Optional.empty())
         : failedFuture(failure);
   }
@@ -260,7 +284,7 @@ final class MirrorAudit {
         mirror
             .fresh(Duration.ofMillis(waitMillis))
             .thenApply(Optional::of)
-            .exceptionallyCompose(this::emptyIfExcused)
+            .exceptionallyCompose(failure -> emptyIfExcused(failure, Reason.UNAVAILABLE::equals))
             .thenCompose(view -> {
               long millis = (clients.process.nanos() - beganNanos) / Timeline.MILLIS;
               if (view.isPresent()) {

@@ -150,7 +150,10 @@ final class Nemesis {
       case CLOCK_JUMP ->
           (dice.chance(0.2) ? clients.process : node.process())
               .jumpClock(dice.spread(10 * MILLIS, 20 * SECONDS));
-      case OLD_DISK -> spoil(node, disk -> disk.restore(backups.getOrDefault(node.id(), Map.of())));
+      case OLD_DISK -> {
+        spoil(node, disk -> disk.restore(backups.getOrDefault(node.id(), Map.of())));
+        node.noteEarlierFolder();
+      }
       case OTHER_FOLDER -> changeFolder(node);
       case EMPTY_DISK -> spoil(node, disk -> disk.restore(Map.of()));
       case DAMAGED_DISK -> spoil(node, disk -> world.note(disk.damage()));
@@ -300,6 +303,7 @@ final class Nemesis {
       next = new SimDisk.Folder(dice.chance(0.7) ? node.disk.copy() : Map.of(), new byte[0]);
     } else {
       world.coverage().count(WENT_BACK);
+      node.noteEarlierFolder();
     }
     otherFolders.put(node.id(), node.disk.exchange(next));
   }

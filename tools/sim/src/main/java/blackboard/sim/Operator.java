@@ -17,8 +17,10 @@ import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,6 +30,9 @@ final class Operator {
   private final SimCluster cluster;
   private final SimClients clients;
   private final List<CompletableFuture<?>> requests = new ArrayList<>();
+
+  /** For each id that was asked to leave, since when it had been a member. */
+  private final Map<Integer, Long> dismissed = new HashMap<>();
 
   Operator(World world, SimCluster cluster, SimClients clients) {
     this.world = world;
@@ -51,8 +56,15 @@ final class Operator {
   }
 
   void drain(SimNode node) {
-    cluster.markDrained(node.id());
+    dismiss(node.id());
     requests.add(askToLeave(node.id(), false));
+  }
+
+  private long dismiss(int id) {
+    cluster.markDrained(id);
+    long since = cluster.map().orElseThrow().roll().since(id);
+    dismissed.put(id, since);
+    return since;
   }
 
   private CompletableFuture<Boolean> askToLeave(int id, boolean forGood) {
@@ -75,10 +87,17 @@ final class Operator {
         });
   }
 
-  /** A drained node that starts again before it has learnt of leaving joins anew, as it may. */
+  /**
+   * A drained node that starts again before it has learnt of leaving joins anew, as it may. One
+   * that never left is not asked twice.
+   */
   void drainReturners() {
-    for (Member member : cluster.map().orElseThrow().members()) {
-      if (cluster.wasDrained(member.id()) && !member.draining() && granted().isDone()) {
+    ClusterMap map = cluster.map().orElseThrow();
+    for (Member member : map.members()) {
+      long since = map.roll().since(member.id());
+      if (dismissed.getOrDefault(member.id(), since) != since
+          && !member.draining()
+          && granted().isDone()) {
         world.coverage().count("control: a drained node came back");
         drain(cluster.node(member.id()));
       }
@@ -102,7 +121,7 @@ final class Operator {
    */
   void removeOverwritten() {
     for (SimNode node : cluster.nodes()) {
-      if (node.hasLeft() && !cluster.wasDrained(node.id())) {
+      if (node.hasLeft() && !cluster.wasDrained(node.id()) && node.hasDiskOfItsRemovedSelf()) {
         world.coverage().count("control: a new node got its removed self's disk");
         remove(node);
       }
@@ -111,9 +130,8 @@ final class Operator {
 
   /** Removes a node that is gone for good, trying again until it is no member. */
   void remove(SimNode lost) {
-    cluster.markDrained(lost.id());
     int id = lost.id();
-    long since = cluster.map().orElseThrow().roll().since(id);
+    long since = dismiss(id);
     requests.add(askToLeave(id, world.dice().nextBoolean()));
     world
         .timeline()

@@ -12,6 +12,7 @@ import blackboard.api.Table;
 import blackboard.api.Template;
 import blackboard.api.Tiers;
 import blackboard.api.View;
+import blackboard.client.Parked;
 import blackboard.program.InputDef.Kind;
 import blackboard.wire.space.PartitionTable;
 import java.time.Duration;
@@ -125,10 +126,22 @@ record RandomProgram(
   }
 
   /** Thrown by hand: the text of the JVM's own exceptions depends on what it has compiled. */
-  private static void failIf(boolean condition) {
+  private static void failIf(boolean condition, Cell culprit) {
     if (condition) {
-      throw new ArithmeticException("a planted failure");
+      throw new ArithmeticException(plantedFailure(culprit));
     }
+  }
+
+  private static String plantedFailure(Cell culprit) {
+    return "planted in " + culprit.value() + ",";
+  }
+
+  /** Whether this program can fail that very task in that way. */
+  boolean explains(Parked.Task task) {
+    boolean ignoresTiers = precedesGain() && task.rule().endsWith(" of revision " + revision);
+    return task.error().contains(plantedFailure((Cell) task.trigger()))
+        || (ignoresTiers
+            && (task.error().contains(" tier") || task.error().startsWith("NeedsJointRun")));
   }
 
   private boolean isHashed() {
@@ -241,7 +254,7 @@ record RandomProgram(
               .merge(
                   Folded::row,
                   (a, b) -> {
-                    failIf(seed % 3 != 0 && mix(a.value, b.value) % 3 == 0);
+                    failIf(seed % 3 != 0 && mix(a.value, b.value) % 3 == 0, b);
                     return new Folded(a.key, b.fuel, mix(a.value, b.value), a.row);
                   }));
       types.add(rules.table(Single.class, keys, Single::key));
@@ -275,7 +288,7 @@ record RandomProgram(
         rule =
             rule.when(trigger -> {
               long digest = mix(salt, trigger.value());
-              failIf(fragile && digest % 10 == 0);
+              failIf(fragile && digest % 10 == 0, trigger);
               return digest % 3 != 0;
             });
       }
@@ -439,7 +452,7 @@ record RandomProgram(
           }
         }
         // Last, so that there is something to undo.
-        failIf(fragile && digest % 5 == 0);
+        failIf(fragile && digest % 5 == 0, trigger);
       }
 
       private void change(Input input, Cell trigger, Object argument, long digest, Out out) {

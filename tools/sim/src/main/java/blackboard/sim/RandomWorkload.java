@@ -186,6 +186,11 @@ final class RandomWorkload implements Workload {
     return session.write(tuples);
   }
 
+  @Override
+  public boolean mayPark(Parked.Task task) {
+    return programs.stream().anyMatch(program -> program.explains(task));
+  }
+
   private CompletableFuture<?> retryParked(Session session) {
     if (session.random.nextInt(4) != 0) {
       return completedFuture(true);
@@ -206,6 +211,7 @@ final class RandomWorkload implements Workload {
     return session
         .insist(space -> space.parked(AsyncSpace.MAX_PAGE))
         .thenApply(parked -> {
+          checkParked(parked, session.verdict);
           if (parked.tasks().stream().anyMatch(task -> task.rule().startsWith("merge"))) {
             session.reach(Feature.FAILED_MERGE);
           }

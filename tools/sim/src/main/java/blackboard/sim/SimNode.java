@@ -71,6 +71,8 @@ final class SimNode {
   private boolean askingForId;
   private boolean toldItsId;
   private boolean left;
+  private boolean startedWithMap;
+  private boolean hasDiskOfItsRemovedSelf;
   private boolean heapFull;
   private long heapBytes;
   private Account memory;
@@ -137,9 +139,30 @@ final class SimNode {
     return askingForId;
   }
 
-  /** Whether it has yet to join, and every node that it was told to ask has left. */
+  /**
+   * Whether it has yet to join, and every node that it was told to ask has left. A member with a
+   * map on its disk needs none of them.
+   */
   boolean isStranded() {
-    return isRunning() && !serving && !seeds.isEmpty() && seeds.stream().allMatch(SimNode::hasLeft);
+    return isRunning()
+        && !serving
+        && !seeds.isEmpty()
+        && seeds.stream().allMatch(SimNode::hasLeft)
+        && !(startedWithMap && !cluster.wasDrained(id) && isInMap());
+  }
+
+  private boolean isInMap() {
+    return cluster.map().flatMap(map -> map.member(id)).isPresent();
+  }
+
+  /** Notes that a fault has put one of its earlier folders in place of the present one. */
+  void noteEarlierFolder() {
+    hasDiskOfItsRemovedSelf = cluster.wasDrained(id);
+  }
+
+  /** Whether that happened once it had been asked to leave, and it has not served since. */
+  boolean hasDiskOfItsRemovedSelf() {
+    return hasDiskOfItsRemovedSelf;
   }
 
   SimProcess process() {
@@ -167,6 +190,7 @@ final class SimNode {
     SimProcess started = new SimProcess(address(), world, this::crashed);
     process = started;
     node = null;
+    seeds = List.of();
     serving = false;
     replicas.clear();
     started.execute(() -> boot(started));
@@ -186,6 +210,7 @@ final class SimNode {
     Dice dice = world.dice().fork();
     Executor background = self.thread(() -> diskSlowdown * weather.syncNanos());
     var found = new Recovery(disk.mount(() -> step(self), this::requireOffLoop));
+    startedWithMap = found.readBlob("map").isPresent();
     if (acceptsLoss) {
       var _ = SavedMap.noteFinalLoss(found, false);
     }
@@ -414,6 +439,7 @@ final class SimNode {
       }
       served = true;
       serving = true;
+      hasDiskOfItsRemovedSelf = false;
       askingForId = false;
       cluster.markCreated();
     }

@@ -8,15 +8,18 @@ import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
 /** Reads a space's snapshots straight from its replicas, in no time. They must all agree. */
 record Snapshots(SimCluster cluster, SpaceSpec spec) {
-  private static final Codec<Request> REQUESTS = Codec.of(Request.class);
+  static final Codec<Request> REQUESTS = Codec.of(Request.class);
   static final Codec<Reply> REPLIES = Codec.of(Reply.class);
+
+  private record Answer(byte[] bytes, boolean isFromImage) {}
 
   /** No running replica of some partition can serve the version. */
   static final class UnavailableException extends RuntimeException {
@@ -46,33 +49,49 @@ record Snapshots(SimCluster cluster, SpaceSpec spec) {
     return found;
   }
 
+  /** One that got the version with an image names the revision there, which may be newer. */
   Reply agreed(int partition, Request.Read request) {
-    List<byte[]> replies = ask(partition, request);
-    if (replies.stream().map(Snapshots::contents).distinct().count() > 1) {
-      throw new Failure("the replicas of partition " + partition + " differ over " + request);
+    List<Answer> answers = answers(partition, request);
+    answers.sort(Comparator.comparing(Answer::isFromImage));
+    Answer first = answers.getFirst();
+    Reply reply = REPLIES.decode(first.bytes);
+    for (Answer other : answers) {
+      byte[] bytes = other.bytes;
+      if (other.isFromImage
+          && REPLIES.decode(bytes) instanceof Reply.Page page
+          && (first.isFromImage || page.revision() > reply.revision())) {
+        bytes = REPLIES.encode(new Reply.Page(page.found(), page.next(), reply.revision()));
+      }
+      if (!Arrays.equals(bytes, first.bytes)) {
+        throw new Failure("the replicas of partition " + partition + " differ over " + request);
+      }
     }
-    return REPLIES.decode(replies.getFirst());
-  }
-
-  /** One that has started between runs names the revision that it found, which may be newer. */
-  private static ByteBuffer contents(byte[] reply) {
-    return ByteBuffer.wrap(
-        REPLIES.decode(reply) instanceof Reply.Page page
-            ? REPLIES.encode(new Reply.Page(page.found(), page.next(), 0))
-            : reply);
+    return reply;
   }
 
   /** The reply of each replica that has the version. */
   List<byte[]> ask(int partition, Request.Read request) {
+    return answers(partition, request).stream().map(Answer::bytes).toList();
+  }
+
+  boolean hasRefusedAsDropped(int partition, long version) {
+    return cluster.auditor().hasRefusedAsDropped(new Group(spec.id(), partition), version);
+  }
+
+  private List<Answer> answers(int partition, Request.Read request) {
     byte[] body = REQUESTS.encode(request);
-    List<byte[]> replies = new ArrayList<>();
+    List<Answer> answers = new ArrayList<>();
     for (SimNode node : cluster.nodes()) {
-      node.replica(new Group(spec.id(), partition)).ifPresent(it -> it.read(replies::add, body));
+      node.replica(new Group(spec.id(), partition))
+          .ifPresent(it ->
+              it.read(
+                  reply -> answers.add(new Answer(reply, it.hasFromImage(request.version()))),
+                  body));
     }
-    replies.removeIf(reply -> REPLIES.decode(reply) instanceof Reply.Refused);
-    if (replies.isEmpty()) {
+    answers.removeIf(answer -> REPLIES.decode(answer.bytes) instanceof Reply.Refused);
+    if (answers.isEmpty()) {
       throw new UnavailableException();
     }
-    return replies;
+    return answers;
   }
 }

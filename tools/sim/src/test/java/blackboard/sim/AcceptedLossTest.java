@@ -52,6 +52,8 @@ class AcceptedLossTest {
 
     SpaceSpec next = script.await(script.clients.create("next", new TreeSum(false), 1, false));
     script.runFor(5 * SECONDS);
+    assertThat(script.cluster.staying())
+        .allMatch(node -> node.map().orElseThrow().space("next").isPresent());
     // The dead are marked down about now, and that version may be on its way.
     script.world.timeline().runUntil(() -> mapVersions(script) == 1, SECONDS / 10);
     assertThat(next.id()).isGreaterThan(later.id());
@@ -221,7 +223,7 @@ class AcceptedLossTest {
     remove(script, List.of(1, 2));
     script.runFor(15 * SECONDS);
     assertThat(survivor.map().orElseThrow().members()).hasSize(1);
-    int revision = survivor.map().orElseThrow().specs().getFirst().revision();
+    SpaceSpec spec = survivor.map().orElseThrow().specs().getFirst();
 
     survivor.kill();
     removed.forEach(node -> node.process().resume());
@@ -236,7 +238,7 @@ class AcceptedLossTest {
 
     ClusterMap map = survivor.map().orElseThrow();
     assertThat(map.members()).hasSize(1);
-    assertThat(map.specs()).map(SpaceSpec::revision).containsExactly(revision);
+    assertThat(map.specs()).usingRecursiveFieldByFieldElementComparator().containsExactly(spec);
   }
 
   @ParameterizedTest

@@ -13,16 +13,21 @@ import blackboard.client.Completion;
 import blackboard.client.Leased;
 import blackboard.client.Match;
 import blackboard.client.Upgrade;
+import blackboard.core.channel.Outgoing;
+import blackboard.core.limits.Limits;
+import blackboard.core.machine.Machine;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.sim.Depot.Done;
 import blackboard.sim.Depot.Job;
 import blackboard.sim.Depot.Total;
+import blackboard.wire.Group;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -73,6 +78,49 @@ class LeasesTest {
     assertThat(script.readAll(Done.class)).containsExactlyInAnyOrder(new Done(0), new Done(1));
     assertThat(script.await(script.space.take(JOBS, 4, Duration.ZERO)))
         .containsExactly(new Job(1, 2), new Job(1, 3));
+  }
+
+  /** The last partition's report is lost, and then nobody is left to call the pause off. */
+  @Test
+  void aCompletionDuringADrainThatCannotEndIsInTime() {
+    var paused = new AtomicBoolean();
+    var stalls = new AtomicBoolean(true);
+    Script script =
+        new Script(
+            5,
+            12,
+            new Depot(false),
+            Limits.forHeap(1L << 30),
+            (_, real) ->
+                PlantedBugsTest.replace(
+                    Machine.class,
+                    real,
+                    "receive",
+                    post -> {
+                      if (stalls.get()
+                          && Outgoing.MAIL.decode((byte[]) post[1]).phase().paused()
+                          && ((Group) post[0]).partition() == 11) {
+                        paused.set(true);
+                      } else {
+                        real.receive((Group) post[0], (byte[]) post[1]);
+                      }
+                    }));
+    script.await(script.space.write(jobs(1)));
+    Leased<Job> held = script.await(script.space.lease(JOBS, TERM, Duration.ZERO)).orElseThrow();
+    int own = script.space.type("Job").partitionOf(script.space.type("Job").key(1L), 12);
+    script.await(script.clients.pause(script.spec, "chore", true));
+    assertThat(script.world.timeline().runUntil(paused::get, 5 * SECONDS)).isTrue();
+    script.runFor(SECONDS / 2);
+    Runnable mend = stallPartitionZero(script, own);
+    stalls.set(false);
+
+    var completed = script.space.complete(held.lease(), List.of(new Done(0)));
+    script.runFor(15 * SECONDS);
+    assertThat(completed).isNotDone();
+    mend.run();
+    script.await(completed);
+    assertThat(script.readAll(Job.class)).isEmpty();
+    assertThat(script.readAll(Done.class)).containsExactly(new Done(0));
   }
 
   @Test

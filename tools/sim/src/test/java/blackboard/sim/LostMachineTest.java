@@ -11,21 +11,29 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Many nodes of a cluster that routes through relays fall silent at once, as on one machine. */
 class LostMachineTest {
   private static final int NODES = Tuning.DEFAULT.mostMeshedNodes() + 20;
   private static final int LOST = NODES / 30;
 
-  @Test
-  void noRunWaitsUntilALinkThatBeatsRarelyIsGivenUp() {
-    Script script = new Script(NODES, NODES, new Walk(true, 4));
+  /** To notice the silence, elect, and go round a relay whose beats are overdue. */
+  private static final long FAILOVER_NANOS = 600 * MILLIS;
+
+  /** These seeds draw quick links. On slow ones a run takes half of the second with no fault. */
+  @ParameterizedTest
+  @ValueSource(longs = {3, 10, 11})
+  void noRunWaitsUntilALinkThatBeatsRarelyIsGivenUp(long seed) {
+    Script script = new Script(seed, NODES, NODES, new Walk(true, 4), Tuning.DEFAULT);
     for (int round = 0; round < 2; round++) {
-      slowestRunNanos(script, 4 * SECONDS);
+      long calmNanos = slowestRunNanos(script, 4 * SECONDS);
       List<SimNode> lost = sharingNoGroup(script, round);
       lost.forEach(SimNode::cutPower);
-      assertThat(slowestRunNanos(script, 6 * SECONDS)).isLessThan(SECONDS);
+      assertThat(slowestRunNanos(script, 6 * SECONDS))
+          .isLessThan(SECONDS)
+          .isLessThan(calmNanos + FAILOVER_NANOS);
       lost.forEach(SimNode::start);
       script.rest();
     }
@@ -35,9 +43,10 @@ class LostMachineTest {
    * Here all have links to all, most of which beat once a second, so it is the new leaders who must
    * spread the news.
    */
-  @Test
-  void inAWideMeshNoRunOverKnownChannelsWaitsForALooseBeat() {
-    Script script = new Script(60, 60, new Walk(true, 4));
+  @ParameterizedTest
+  @ValueSource(longs = {1, 3, 10})
+  void inAWideMeshNoRunOverKnownChannelsWaitsForALooseBeat(long seed) {
+    Script script = new Script(seed, 60, 60, new Walk(true, 4), Tuning.DEFAULT);
     List<Walk.Walker> walkers =
         LongStream.range(0, 60).mapToObj(key -> new Walk.Walker(key, 0)).toList();
     for (int partition : List.of(7, 0)) {

@@ -8,6 +8,7 @@ import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Events;
 import blackboard.client.Match;
+import blackboard.client.Parked;
 import blackboard.client.Partial;
 import java.time.Duration;
 import java.util.List;
@@ -146,7 +147,9 @@ class OldBytesTest {
   }
 
   private void assertHolds(AsyncSpace space, Record merged, Record... parked) {
-    assertThat(script.await(space.parked(10)).tasks()).hasSize(parked.length);
+    assertThat(script.await(space.parked(10)).tasks())
+        .map(Parked.Task::trigger)
+        .containsExactlyInAnyOrder(parked);
     List<Record> all = List.copyOf(script.readAll(merged.getClass()));
     assertThat(all).hasSize(1 + parked.length).contains(merged).containsAll(List.of(parked));
   }
@@ -207,6 +210,12 @@ class OldBytesTest {
     script.await(script.space.write(new Before.Offer(1, 5)));
     script.await(space.write(new After.Offer(2, 9, "Bob")));
     assertThat(script.await(space.parked(10)).tasks()).hasSize(2);
+    assertThat(script.readAll(After.Offer.class))
+        .containsExactlyInAnyOrder(
+            new After.Offer(1, 9, "Bob"),
+            new After.Offer(1, 5, ""),
+            new After.Offer(2, 5, ""),
+            new After.Offer(2, 9, "Bob"));
   }
 
   @Test

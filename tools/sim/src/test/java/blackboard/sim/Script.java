@@ -25,7 +25,7 @@ import java.util.stream.LongStream;
 
 /** A simulated cluster with one space, in which a test causes each fault itself. */
 final class Script {
-  final World world = World.of(1, _ -> {});
+  final World world;
   final SimCluster cluster;
   final SimClients clients;
   final Operator operator;
@@ -37,7 +37,20 @@ final class Script {
   }
 
   Script(int nodes, int partitions, Program program, Tuning tuning) {
-    this(nodes, partitions, program, Limits.forHeap(1L << 30), (_, it) -> it, 1L << 30, tuning);
+    this(1, nodes, partitions, program, tuning);
+  }
+
+  /** Each seed gives other speeds of links and disks, and another history. */
+  Script(long seed, int nodes, int partitions, Program program, Tuning tuning) {
+    this(
+        seed,
+        nodes,
+        partitions,
+        program,
+        Limits.forHeap(1L << 30),
+        (_, it) -> it,
+        1L << 30,
+        tuning);
   }
 
   Script(int nodes, int partitions, Program program, Limits limits) {
@@ -46,6 +59,7 @@ final class Script {
 
   Script(int nodes, int partitions, Program program, long heapBytes) {
     this(
+        1,
         nodes,
         partitions,
         program,
@@ -61,11 +75,12 @@ final class Script {
       Program program,
       Limits limits,
       BiFunction<World, Machine, Machine> tamper) {
-    this(nodes, partitions, program, limits, tamper, 1L << 30, Tuning.DEFAULT);
+    this(1, nodes, partitions, program, limits, tamper, 1L << 30, Tuning.DEFAULT);
   }
 
   /** It has a real node's timings, and a log small enough to be trimmed. */
   private Script(
+      long seed,
       int nodes,
       int partitions,
       Program program,
@@ -73,6 +88,7 @@ final class Script {
       BiFunction<World, Machine, Machine> tamper,
       long heapBytes,
       Tuning tuning) {
+    world = World.of(seed, _ -> {});
     var storage = new Storage.Options(64 << 10, 512 << 10, 1 << 20, 64 << 20);
     Sizes sizes =
         new Sizes(

@@ -177,6 +177,24 @@ class TuplesAwayTest {
   }
 
   @Test
+  void aSecondPauseWaitsForATakeThatCameAfterTheFirst() {
+    pauseWalks();
+    script.runFor(SECONDS);
+    Runnable mend = takeUnheardAndCancel(Match.of(Note.class).at(1L));
+    var resumed =
+        script
+            .clients
+            .pause(spec(), "walk", false)
+            .thenCompose(script.clients.operator()::awaitRevision);
+    script.runFor(2 * SECONDS);
+    assertThat(resumed).isNotDone();
+    mend.run();
+
+    script.await(resumed);
+    assertThat(script.readAll(Note.class)).contains(new Note(1));
+  }
+
+  @Test
   void aTakeThatIsCancelledInAHoldConsumesNothing() {
     script.await(script.space.write(new Row(1, 7777)));
     Client doomed = new SimClients("deploy", script.world, script.cluster).operator();

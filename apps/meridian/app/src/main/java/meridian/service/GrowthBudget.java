@@ -27,7 +27,7 @@ final class GrowthBudget {
   private static final long FRESH_FOR_DRAFTS_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** More than an edge across a large map takes. */
-  private static final long DRAFT_EDGE_BYTES = 64 << 10;
+  static final long DRAFT_EDGE_BYTES = 64 << 10;
 
   /** What a request gets. */
   sealed interface Verdict {}

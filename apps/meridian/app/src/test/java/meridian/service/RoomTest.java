@@ -2,24 +2,30 @@ package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.BlackboardException;
 import blackboard.client.Deployment;
 import blackboard.client.Space;
+import blackboard.client.SpaceInfo;
 import blackboard.node.Embedded;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import meridian.graph.Graph;
 import meridian.index.Graphs;
+import meridian.index.Growth;
 import meridian.index.Loader;
+import meridian.index.MeridianSpace;
+import meridian.index.NodeRooms;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -51,6 +57,10 @@ class RoomTest {
     new Loader(node.client(), "map", Deployment.withPartitions(partitions), _ -> {})
         .load(graph, List.of(), false);
     service = new Service(node.client(), "map", Service.Options.privately(false), _ -> {});
+  }
+
+  private SpaceInfo map() {
+    return node.client().find("map").orElseThrow();
   }
 
   @AfterEach
@@ -156,6 +166,7 @@ class RoomTest {
   @ValueSource(ints = {3, 64})
   void aRepeatNeedsNoRoomForItsEdges(int partitions) throws Exception {
     serve(Graphs.grid(SIDE), partitions);
+    assertThat(MeridianSpace.hasDoors(map())).isEqualTo(partitions == 64);
     long loaded = time("from=1&to=" + VERTICES);
     String edges = farEdges(2400, VERTICES, "1");
     String first = accepted(postOnce("k", edges));
@@ -174,6 +185,28 @@ class RoomTest {
     } while (reply.statusCode() == 413);
     accepted(reply);
     assertThat(time("from=1&to=" + VERTICES)).isEqualTo(1);
+  }
+
+  @Test
+  void aFloodOfDraftsLeavesHalfTheRoomAndGivesItsOwnBack() throws Exception {
+    serve(Graphs.grid(10), 4);
+    var rooms = new NodeRooms(node.client().client(), map());
+    var budget = new GrowthBudget(rooms);
+    // Growth makes the budget ask the nodes, and wait for them.
+    var taken = (GrowthBudget.Taken) budget.take(new Growth(Map.of(), 1), 1).join();
+    taken.shownIn(2);
+    assertThat(budget.beginDraft(1, 1)).isFalse();
+
+    long fitting = rooms.leastBytes().orElseThrow() / 2 / GrowthBudget.DRAFT_EDGE_BYTES;
+    int drafts = 0;
+    while (drafts <= 2 * fitting && budget.beginDraft(1, 2)) {
+      drafts++;
+    }
+    // The node's room moves a little, if it is asked again meanwhile.
+    assertThat((long) drafts).isPositive().isCloseTo(fitting, withinPercentage(10));
+    assertThat(budget.beginDraft(drafts / 2, 2)).isFalse();
+    budget.endDraft(drafts);
+    assertThat(budget.beginDraft(drafts / 2, 2)).isTrue();
   }
 
   @Test

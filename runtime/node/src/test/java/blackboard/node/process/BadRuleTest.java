@@ -8,7 +8,6 @@ import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
-import blackboard.node.cluster.LocalCluster;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -16,7 +15,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -145,18 +143,6 @@ class BadRuleTest {
   }
 
   private void onNode(long megabytes, int cores, Consumer<Blackboard> test) throws Exception {
-    var options = new LocalCluster.Options(1, 0, megabytes << 20, cores);
-    try (LocalCluster cluster = LocalCluster.create(folder, options, _ -> {})) {
-      try {
-        cluster.up();
-        OptionalLong pid = cluster.pid(cluster.nodes().getFirst());
-        try (Blackboard client = Blackboard.connect(folder.toString())) {
-          test.accept(client);
-        }
-        assertThat(cluster.pid(cluster.nodes().getFirst())).isEqualTo(pid);
-      } finally {
-        cluster.kill(cluster.nodes());
-      }
-    }
+    new SmallCluster(1, megabytes, cores).run(folder, test);
   }
 }

@@ -31,11 +31,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -106,6 +108,14 @@ class BusyFixtureTest {
       Blackboard cluster = embedded.client();
       assertFinishesWhole(restore(cluster, "all"));
       assertThat(noteKeys(restore(cluster, "notes"))).isEqualTo(tokens.getProperty("notes"));
+    }
+  }
+
+  /** The part of {@link #write} that depends on timing, so that every build tries it. */
+  @Test
+  void aBackupUnderChurnHasWhatCameBeforeItAndNothingOfWhatCameAfter() throws IOException {
+    try (Embedded embedded = Embedded.start()) {
+      backUpUnderChurn(embedded);
     }
   }
 
@@ -214,19 +224,42 @@ class BusyFixtureTest {
     Blackboard cluster = embedded.client();
     Space notes = embedded.deploy("notes", new Everything.InRuns(), Deployment.withPartitions(2));
     notes.write(LongStream.range(0, NOTES).mapToObj(Note::new).toList());
-    var churn =
-        CompletableFuture.allOf(
-            LongStream.range(0, NOTES)
-                .mapToObj(key ->
-                    key % 2 == 0
-                        ? notes.async().write(new Note(NOTES + key))
-                        : notes.async().remove(Match.of(Note.class).at(key), 0))
-                .toArray(CompletableFuture<?>[]::new));
-    Backup.save(cluster, "notes", folder.resolve("notes.backup"));
-    churn.join();
+    churn(notes, 0).join();
+    var saved = new AtomicBoolean();
+    var steps =
+        CompletableFuture.supplyAsync(
+            () -> {
+              long step = 1;
+              do {
+                churn(notes, step++).join();
+              } while (!saved.get());
+              churn(notes, step).join();
+              return step;
+            },
+            Thread::startVirtualThread);
+    try {
+      Backup.save(cluster, "notes", folder.resolve("notes.backup"));
+    } finally {
+      saved.set(true);
+    }
+    long last = steps.join();
     cluster.drop("notes");
-    tokens.put("notes", noteKeys(restore(cluster, "notes")));
+    Space copy = restore(cluster, "notes");
+    // Each step moves a window of keys on by one, and a run may have ended in the middle of one.
+    LongSummaryStatistics keys =
+        copy.scan(Match.of(Note.class)).mapToLong(Note::key).summaryStatistics();
+    assertThat(keys.getMin()).isBetween(1L, last);
+    assertThat(keys.getCount())
+        .isBetween(NOTES - 1L, NOTES + 1L)
+        .isEqualTo(keys.getMax() - keys.getMin() + 1);
+    tokens.put("notes", noteKeys(copy));
     cluster.drop("notes");
+  }
+
+  private static CompletableFuture<?> churn(Space notes, long step) {
+    return CompletableFuture.allOf(
+        notes.async().write(new Note(NOTES + step)),
+        notes.async().remove(Match.of(Note.class).at(step), 0));
   }
 
   private static void writeWaitingRun(Embedded embedded) {

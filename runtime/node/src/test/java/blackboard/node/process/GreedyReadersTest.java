@@ -14,6 +14,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -100,8 +101,12 @@ class GreedyReadersTest {
     assertThat(json(get(url + "/tuples/Doc?id=5")).path("tuples")).hasSize(1);
   }
 
+  private static String text(int round) {
+    return "%04d".formatted(round).repeat(250);
+  }
+
   private static void rewrite(int round) {
-    String text = String.valueOf((char) ('a' + round % 26)).repeat(1000);
+    String text = text(round);
     space.write(LongStream.range(0, ROWS).mapToObj(id -> new Doc(id, text)).toList());
   }
 
@@ -189,7 +194,14 @@ class GreedyReadersTest {
     for (int round = 1; round <= 40; round++) rewrite(round);
     // A poll returns with the first partition that has events, before it hears from one that ended.
     JsonNode reply = json(get(url + "/watches/" + cursor));
+    var rounds = new HashMap<Integer, Integer>();
     while (!reply.path("tuples").isEmpty()) {
+      for (JsonNode doc : reply.path("tuples")) {
+        int round = rounds.merge(doc.path("id").asInt(), 1, Integer::sum);
+        assertThat(doc.path("text").asString())
+            .as("a row's write %d", round)
+            .isEqualTo(text(round));
+      }
       reply = json(get(url + "/watches/" + reply.path("cursor").asString()));
     }
     assertThat(reply.path("error").asString()).isEqualTo("expired");

@@ -4,18 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
-import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
-import blackboard.node.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -96,19 +93,12 @@ class GreedyTaskTest {
 
   private void onCluster(int nodes, long megabytes, Deployment deployment, Consumer<Space> test)
       throws Exception {
-    var options = new LocalCluster.Options(nodes, 0, megabytes << 20, 1);
-    try (LocalCluster cluster = LocalCluster.create(folder, options, _ -> {})) {
-      try {
-        cluster.up();
-        List<OptionalLong> pids = cluster.nodes().stream().map(cluster::pid).toList();
-        try (Blackboard client = Blackboard.connect(folder.toString())) {
-          client.deploy("greedy", Greedy.class, deployment);
-          test.accept(client.space("greedy", new Greedy()));
-        }
-        assertThat(cluster.nodes().stream().map(cluster::pid)).isEqualTo(pids);
-      } finally {
-        cluster.kill(cluster.nodes());
-      }
-    }
+    new SmallCluster(nodes, megabytes, 1)
+        .run(
+            folder,
+            client -> {
+              client.deploy("greedy", Greedy.class, deployment);
+              test.accept(client.space("greedy", new Greedy()));
+            });
   }
 }

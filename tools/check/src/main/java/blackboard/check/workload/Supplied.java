@@ -6,6 +6,7 @@ import blackboard.api.Program;
 import blackboard.check.Session;
 import blackboard.check.Workload;
 import blackboard.client.AsyncSpace;
+import blackboard.client.Parked;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -34,6 +35,12 @@ public final class Supplied implements Workload {
   public CompletableFuture<?> prepare(Session session) {
     input = readInput.apply(session.any());
     return completedFuture(true);
+  }
+
+  /** Nothing is known of what a user's rules throw. */
+  @Override
+  public boolean mayPark(Parked.Task task) {
+    return true;
   }
 
   @Override

@@ -1,0 +1,42 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.wire.control.ControlRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The simulated operator does not tidy away what only a bug could have caused. */
+class OperatorTest {
+  private final Script script = new Script(4, 1, new TreeSum(false));
+  private final SimNode node = script.cluster.node(4);
+
+  @Test
+  void aNodeThatLeftIsRemovedOnlyIfItsDiskWasOverwritten() {
+    node.destroy();
+    script.operator.removeOverwritten();
+    assertThat(script.cluster.wasDrained(4)).isFalse();
+  }
+
+  @Test
+  void aDrainThatWasForgottenIsNotAskedForAgain() {
+    node.process().pause();
+    script.operator.drain(node);
+    script.await(script.operator.granted());
+    script.await(script.clients.change(new ControlRequest.Drain(1, List.of(4), false)));
+    node.process().resume();
+    script.runFor(SECONDS);
+    script.operator.drainReturners();
+    script.runFor(SECONDS);
+    assertThat(script.cluster.map().orElseThrow().member(4).orElseThrow().draining()).isFalse();
+  }
+
+  @Test
+  void aMemberWithAMapIsNotStrandedThoughItHearsNobody() {
+    script.cluster.nodes().subList(0, 3).forEach(SimNode::destroy);
+    node.kill();
+    node.start();
+    assertThat(script.world.timeline().runUntil(node::isStranded, 5 * SECONDS)).isFalse();
+  }
+}
