@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,11 @@ final class MirrorTable {
   private static final int WARM_SECONDS = 120;
 
   private static final int KEYS_PER_FETCH = 1024;
+
+  /** The name of a key takes about 40 bytes, so a table's late changes take 1% of the bound. */
+  private static final int BYTES_PER_LATE_KEY = 4096;
+
+  private static final int LEAST_LATE_KEYS = 8192;
 
   /** This table at one version that has, or is about to have, a view. */
   static final class Epoch {
@@ -67,6 +73,7 @@ final class MirrorTable {
   private final Mirror mirror;
   private final OpenSpace open;
   private final RowsByKey cache = new RowsByKey();
+  private final List<LateChanges> lateChanges;
   final Guests guests = new Guests();
   private final AtomicLong weightBytes = new AtomicLong();
 
@@ -81,6 +88,9 @@ final class MirrorTable {
     this.recordClass = binding.recordClass();
     Class<?> keys = binding.type().keyClass();
     this.hasIntegerKeys = keys == Long.class || keys == Integer.class;
+    int partitions = open.partitions.count;
+    long lateKeys = Math.max(LEAST_LATE_KEYS, mirror.maxBytes / BYTES_PER_LATE_KEY) / partitions;
+    lateChanges = Stream.generate(() -> new LateChanges(lateKeys)).limit(partitions).toList();
   }
 
   /**
@@ -187,6 +197,7 @@ final class MirrorTable {
       old.next = next;
       List<List<KeyRows<Object>>> changed = changedRows(parts);
       for (int partition = 0; partition < parts.size(); partition++) {
+        lateChanges.get(partition).follow(old.version, parts.get(partition));
         for (KeyRows<Object> rows : changed.get(partition)) {
           Key key = rows.key();
           boolean current = rows.covers(old.version);
@@ -266,9 +277,10 @@ final class MirrorTable {
       long since,
       long timeoutMillis) {
     List<Key> keys = wanted.stream().limit(KEYS_PER_FETCH).map(Wanted::key).toList();
+    long sameFrom = lateChanges.get(partition).sameFrom(epoch.version, keys);
     var request =
         new Request.Fetch(
-            epoch.version, since, binding.type().id(), keys, fromRow, Integer.MAX_VALUE);
+            epoch.version, sameFrom, since, binding.type().id(), keys, fromRow, Integer.MAX_VALUE);
     var _ =
         open.client
             .onLoop(

@@ -68,7 +68,9 @@ record Query(AsyncSpace space, Types types, QueryDef definition, Object question
             QueryRows.Source source =
                 (type, key, row, bytes) ->
                     fetch(
-                        type, new Request.Fetch(version, -1, type.id(), List.of(key), row, bytes));
+                        type,
+                        new Request.Fetch(
+                            version, version, -1, type.id(), List.of(key), row, bytes));
             try (var rows =
                 new QueryRows(version, source, space.room, WORKING_BYTES, failure::set)) {
               return definition.body().apply(question, rows);

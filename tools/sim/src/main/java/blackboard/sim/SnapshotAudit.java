@@ -98,7 +98,8 @@ final class SnapshotAudit {
     for (var rest = Optional.of(new Reply.NextRow(Long.MIN_VALUE, 0)); rest.isPresent(); ) {
       int mostBytes = Math.max(FETCH_BYTES, rest.get().bytes());
       var fetch =
-          new Request.Fetch(version, since, shelf.type, List.of(key), rest.get().row(), mostBytes);
+          new Request.Fetch(
+              version, version, since, shelf.type, List.of(key), rest.get().row(), mostBytes);
       // Whether a row comes as a patch depends on what the replica still has, so any one is asked.
       byte[] reply = world.dice().pick(snapshots.ask(shelf.partition, fetch));
       var page = (Reply.Fetched) Snapshots.REPLIES.decode(reply);

@@ -1,16 +1,22 @@
 package blackboard.sim;
 
 import static blackboard.sim.Timeline.SECONDS;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Client;
 import blackboard.client.Match;
+import blackboard.core.limits.Limits;
 import blackboard.core.limits.Tuning;
+import blackboard.sim.TreeSum.Note;
 import blackboard.sim.TreeSum.Part;
 import blackboard.sim.TreeSum.Subtotal;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -96,6 +102,35 @@ class PartialCutTest {
         .contains(new Subtotal(TreeSum.ROOT, sum));
     assertThat(script.world.timeline().nanos() - startNanos).isLessThan(withinSeconds * SECONDS);
     return sum;
+  }
+
+  /** Small heaps beat slowly there. Only the last node reaches both halves. */
+  @ParameterizedTest
+  @CsvSource({"100,false", "100,true", "1000,false", "1000,true"})
+  void aLargeClusterFindsItsOneBridge(long heapMib, boolean interleaved) {
+    var script = new Script(82, 64, new TreeSum(false), Limits.forHeap(heapMib << 20));
+    script.await(script.space.write(script.onePerPartition()));
+    script.runFor(5 * SECONDS);
+    Map<Boolean, List<String>> halves =
+        IntStream.range(1, 82)
+            .boxed()
+            .collect(
+                partitioningBy(
+                    id -> interleaved ? id % 2 == 0 : id <= 41,
+                    mapping(SimNode::addressOf, toList())));
+    script.world.network().cut(halves.get(true), halves.get(false));
+    script.world.network().cut(halves.get(false), halves.get(true));
+
+    // The long rest lets the ways lapse.
+    for (int restSeconds : List.of(0, 2, 2, 30, 2)) {
+      script.runFor(restSeconds * SECONDS);
+      long startNanos = script.world.timeline().nanos();
+      assertThat(
+              script.await(script.clients.insist(() -> script.space.count(Match.of(Note.class)))))
+          .isEqualTo(64);
+      assertThat(script.world.timeline().nanos() - startNanos)
+          .isLessThan((restSeconds == 2 ? 1 : 25) * SECONDS);
+    }
   }
 
   /** The node that reaches both sides holds no replica, so it has few links. */

@@ -339,6 +339,11 @@ public final class Host implements Network.Receiver {
         }
       }
       case PeerMessage.Knock _ -> {} // It means something only on a detour.
+      case PeerMessage.Bridge bridge -> {
+        if (owner.address(bridge.node()).isPresent()) {
+          detours.hear(bridge);
+        }
+      }
       case Hint(Group group, int leader) -> router.learn(group, leader);
       case PeerMessage.Allows(Group group, Allowance allowance) ->
           withReplica(
@@ -449,6 +454,7 @@ public final class Host implements Network.Receiver {
     }
     sinceChoresMillis += links.beatMillis();
     if (sinceChoresMillis >= HostTimings.CHORE_MILLIS) {
+      detours.tick(sinceChoresMillis);
       sinceChoresMillis = 0;
       doChores();
     }
@@ -475,7 +481,6 @@ public final class Host implements Network.Receiver {
   }
 
   private void doChores() {
-    detours.tick();
     account();
     replicas.forEach(Replica::keepLogForFollowers);
     replicas.forEach(Replica::reviewRoom);
@@ -506,6 +511,11 @@ public final class Host implements Network.Receiver {
       return calls.needs(peer)
           || detours.needs(peer)
           || replicas.stream().anyMatch(replica -> replica.watches(peer));
+    }
+
+    @Override
+    public boolean knowsOfACut() {
+      return detours.knowsOfACut();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package blackboard.core.mesh;
 
+import blackboard.core.mesh.PeerMessage.Bridge;
 import blackboard.core.mesh.PeerMessage.Detoured;
 import blackboard.core.mesh.PeerMessage.Knock;
 import java.util.Collection;
@@ -7,12 +8,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Ways round a link that is cut, through a node that reaches both of its ends. Posts and calls take
  * them, so a partial cut stops nothing that has its majority. Consensus never does.
  *
- * <p>A way counts only while messages come back along it, so a dead node has none.
+ * <p>A way counts only while messages come back along it, so a dead node has none. In a large
+ * cluster one node may be the only bridge among hundreds, so whoever finds it tells its neighbours.
  */
 public final class Detours {
   /** How long a way is trusted, and sought, after it was last heard or wanted. */
@@ -22,7 +25,13 @@ public final class Detours {
   private static final int TRIES_PER_TICK = 3;
 
   /** Longer than the control group takes to mark a dead node down. */
-  private static final int INSIST_AFTER_TICKS = 90;
+  private static final int INSIST_AFTER_MILLIS = 18_000;
+
+  /** How often a node on a detour tells its neighbours, and the least time that they heed one. */
+  private static final int TELL_TICKS = 10;
+
+  /** How long a node that has bridged one cut link is tried for others. */
+  private static final int BRIDGE_TICKS = 3000;
 
   /** The direct links. */
   interface Direct {
@@ -40,14 +49,20 @@ public final class Detours {
     long heardTick = -TRUSTED_TICKS - 1;
     long wantedTick;
     int tries;
-    int fruitlessTicks;
+    long fruitlessMillis;
   }
+
+  /** A node that was lately known to bridge a cut link, or 0. */
+  private record Lead(int node, long tick) {}
 
   private final int self;
   private final Direct direct;
   private final Peers peers;
   private final Map<Integer, Way> ways = new LinkedHashMap<>();
   private long tick;
+  private Lead used = new Lead(0, -BRIDGE_TICKS);
+  private Lead toldOf = new Lead(0, -BRIDGE_TICKS);
+  private long toldTick = -TELL_TICKS;
 
   public Detours(int self, Direct direct, Peers peers) {
     this.self = self;
@@ -94,6 +109,7 @@ public final class Detours {
     if (!isOpen(way) || way.through == neighbour) {
       way.through = neighbour;
       way.heardTick = tick;
+      used = new Lead(neighbour, tick);
     }
     if (!(detoured.message() instanceof Knock(boolean answer, boolean _))) {
       return true;
@@ -104,12 +120,30 @@ public final class Detours {
     return false;
   }
 
-  public void tick() {
+  /** Takes a neighbour's word for a node that bridges a cut. */
+  public void hear(Bridge bridge) {
+    if (tick - toldOf.tick() >= TELL_TICKS) {
+      toldOf = new Lead(bridge.node(), tick);
+    }
+  }
+
+  /** Whether this node, or a neighbour, is going round a cut. */
+  public boolean knowsOfACut() {
+    return tick - Math.max(used.tick(), toldOf.tick()) <= SOUGHT_TICKS;
+  }
+
+  public void tick(int millis) {
     tick++;
     ways.entrySet()
         .removeIf(entry ->
             direct.reachable(entry.getKey()) || tick - entry.getValue().wantedTick > SOUGHT_TICKS);
-    List.copyOf(ways.keySet()).forEach(node -> seek(node, way(node)));
+    List.copyOf(ways.keySet()).forEach(node -> seek(node, way(node), millis));
+    if (peers.isLargeCluster()
+        && tick - used.tick() <= TRUSTED_TICKS
+        && tick - toldTick >= TELL_TICKS) {
+      toldTick = tick;
+      reachable(direct.linked()).forEach(node -> direct.send(node, new Bridge(used.node())));
+    }
   }
 
   private boolean mayPassOn(Detoured detoured) {
@@ -121,23 +155,45 @@ public final class Detours {
 
   /**
    * In a large cluster no link is opened for a detour at first, or every node would dial each one
-   * that dies. But one that stays up in the map is alive, and is worth the new links.
+   * that dies. But one that stays up in the map is alive, and is worth the new links. So is a known
+   * bridge, since only that one dials.
    */
-  private void seek(int node, Way way) {
+  private void seek(int node, Way way, int millis) {
     if (isOpen(way)) {
-      way.fruitlessTicks = 0;
+      way.fruitlessMillis = 0;
       knock(node, way.through, new Knock(false, false));
       return;
     }
-    boolean insists = ++way.fruitlessTicks > INSIST_AFTER_TICKS && peers.isUp(node);
-    Collection<Integer> helpers =
-        peers.isLargeCluster() && !insists ? direct.linked() : peers.nodes();
-    List<Integer> others =
-        helpers.stream().filter(other -> other != self && direct.reachable(other)).toList();
-    for (int i = 0; i < Math.min(insists ? 1 : TRIES_PER_TICK, others.size()); i++) {
-      int through = others.get(Math.floorMod(self + way.tries++, others.size()));
+    way.fruitlessMillis += millis;
+    way.tries++;
+    if (!peers.isLargeCluster()) {
+      tryNext(node, way, peers.nodes(), TRIES_PER_TICK, false);
+      return;
+    }
+    List<Integer> bridges =
+        Stream.of(used, toldOf)
+            .filter(lead -> tick - lead.tick() < BRIDGE_TICKS)
+            .map(Lead::node)
+            .distinct()
+            .toList();
+    reachable(bridges).forEach(through -> knock(node, through, new Knock(false, true)));
+    boolean insists = way.fruitlessMillis > INSIST_AFTER_MILLIS && peers.isUp(node);
+    tryNext(node, way, direct.linked(), insists ? 1 : TRIES_PER_TICK, insists);
+    if (insists) {
+      tryNext(node, way, peers.nodes(), 1, true);
+    }
+  }
+
+  private void tryNext(int node, Way way, Collection<Integer> helpers, int most, boolean insists) {
+    List<Integer> others = reachable(helpers);
+    for (int i = 0; i < Math.min(most, others.size()); i++) {
+      int through = others.get(Math.floorMod(self + (way.tries - 1) * most + i, others.size()));
       knock(node, through, new Knock(false, insists));
     }
+  }
+
+  private List<Integer> reachable(Collection<Integer> nodes) {
+    return nodes.stream().filter(other -> other != self && direct.reachable(other)).toList();
   }
 
   private void knock(int node, int through, Knock knock) {

@@ -120,6 +120,11 @@ final class Link implements Network.Receiver {
     return outbound != null && !welcomed && !down;
   }
 
+  /** Whether it has only just dialled. One that has waited longer may have dialled into a cut. */
+  boolean isNew() {
+    return silentMillis < HostTimings.LOOSE_BEAT_MILLIS;
+  }
+
   int idleMillis() {
     return idleMillis;
   }
@@ -140,7 +145,7 @@ final class Link implements Network.Receiver {
       return;
     }
     batch.add(message);
-    mustOpen |= !repeated && !(message instanceof Hint);
+    mustOpen |= !repeated && !(message instanceof Hint || message instanceof PeerMessage.Bridge);
     int lingerMillis = batch.sizeBytes() < LINGERING_BYTES ? lingerMillis(message) : 0;
     if (lingerMillis > 0 && !flushDue) {
       links.flushWithin(lingerMillis, this);

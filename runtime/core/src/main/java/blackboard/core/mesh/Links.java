@@ -52,6 +52,9 @@ public final class Links implements Detours.Direct {
     /** Whether some group or call must find out if the node dies. */
     boolean needs(int node);
 
+    /** Whether some messages are going round a cut link. */
+    boolean knowsOfACut();
+
     /** Asks for {@link #flush} at the end of the loop's turn. */
     void flushSoon();
 
@@ -260,9 +263,14 @@ public final class Links implements Detours.Direct {
     return isLargeCluster() ? LARGE_CLUSTER_IDLE_MILLIS : HostTimings.IDLE_LINK_MILLIS;
   }
 
-  /** A node that shook hands with all its peers at once would be too busy to send its beats. */
+  /**
+   * A node that shook hands with all its peers at once would be too busy to send its beats. But
+   * beside a cut, dials that nobody answers would keep the links that work waiting for minutes.
+   */
   boolean mayOpenAnother() {
-    return byNode.values().stream().filter(Link::isOpening).count() < MOST_OPENING;
+    boolean isCut = listener.knowsOfACut();
+    return byNode.values().stream().filter(it -> it.isOpening() && (!isCut || it.isNew())).count()
+        < MOST_OPENING;
   }
 
   Connection connect(String to, Link link) {

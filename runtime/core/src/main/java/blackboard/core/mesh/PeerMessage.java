@@ -48,4 +48,7 @@ public sealed interface PeerMessage {
 
   /** A call from the node itself, or the answer to one. */
   record Enveloped(Envelope envelope) implements PeerMessage {}
+
+  /** The sender goes round a cut link through this node. */
+  record Bridge(int node) implements PeerMessage {}
 }

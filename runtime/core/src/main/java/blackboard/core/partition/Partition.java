@@ -383,7 +383,7 @@ public final class Partition implements Machine {
       boolean releases = read instanceof Request.Pin pin && pin.millis() <= 0;
       if (releases
           || !snapshots.holdIfEarly(
-              read.version(), caller, body.length, () -> answer(caller, read))) {
+              snapshots.versionFor(read), caller, body.length, () -> answer(caller, read))) {
         answer(caller, read);
       }
     } catch (Refusal refusal) {

@@ -50,7 +50,7 @@ public final class Reads {
         return new Reply.Version(pin.version(), 0);
       }
     }
-    Store state = snapshots.get(read.version()).state(program);
+    Store state = snapshots.get(snapshots.versionFor(read)).state(program);
     return switch (read) {
       case Request.Pin pin -> new Reply.Version(pin.version(), Tuples.parkedCount(state));
       case Request.Scan scan -> scan(state, scan);

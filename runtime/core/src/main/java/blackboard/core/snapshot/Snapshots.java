@@ -10,6 +10,7 @@ import blackboard.core.store.Store;
 import blackboard.core.verbs.Refusal;
 import blackboard.wire.memory.Account;
 import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
 import blackboard.wire.space.Timings;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -100,6 +101,16 @@ public final class Snapshots {
    */
   public boolean holdIfEarly(long version, Caller caller, int sizeBytes, Runnable read) {
     return early.hold(version, caller, sizeBytes, read);
+  }
+
+  /** The version that answers a read here: its own, or an earlier one that has the same rows. */
+  public synchronized long versionFor(Request.Read read) {
+    return read instanceof Request.Fetch fetch
+            && fetch.sameFrom() <= newestClosed
+            && newestClosed < fetch.version()
+            && find(newestClosed) != null
+        ? newestClosed
+        : read.version();
   }
 
   synchronized long newestClosed() {

@@ -266,11 +266,20 @@ public sealed interface Request {
   /**
    * A page of the tuples at some keys. Gets {@link Reply.Fetched}.
    *
+   * @param sameFrom no later version has changed these keys, so a replica that lags may read any
+   *     from this one on
    * @param since a version at which the caller holds all these keys' tuples, or -1
    * @param fromRow where to begin at the first key
    * @param mostBytes what the caller has room for
    */
-  record Fetch(long version, long since, int type, List<Key> keys, long fromRow, int mostBytes)
+  record Fetch(
+      long version,
+      long sameFrom,
+      long since,
+      int type,
+      List<Key> keys,
+      long fromRow,
+      int mostBytes)
       implements Read {}
 
   /** The waiting writes and the tuples of some types, in order. Gets {@link Reply.Exported}. */
