@@ -147,7 +147,7 @@ public final class Agent implements Owner {
     feed.beat();
     jars.beat();
     replicas.beat();
-    meter.beat(map().term());
+    meter.beat(map());
     joinIfNeeded();
 
     if (saved.version() < map().version() && ++beatsUnsaved >= BEATS_PER_SAVE) {
@@ -174,6 +174,7 @@ public final class Agent implements Owner {
         .removeIf(
             e -> map.member(e.getKey()).map(m -> m.address().equals(e.getValue())).orElse(true));
     jars.want(map);
+    meter.mapChanged(map);
     if (!concerns(saved).equals(concerns(map))) {
       save();
     } else if (!saving) {

@@ -27,9 +27,6 @@ final class LoadMeter {
 
   private static final int NOISE_TASKS = 1000;
 
-  /** Sizes are reported again once they have changed by this part of the node's capacity. */
-  private static final int NOISE_OF_CAPACITY = 50;
-
   private static final class Gauge {
     final Partition partition;
     long busyNanos;
@@ -106,8 +103,17 @@ final class LoadMeter {
 
   /** Notes a map that is on disk. */
   void saved(ClusterMap map) {
-    leaving = map.member(self).map(Member::draining).orElse(false);
-    if (leaving != latest.holdings().leaving()) {
+    leaving = isDraining(map);
+    noteUrgentChange();
+  }
+
+  private boolean isDraining(ClusterMap map) {
+    return map.member(self).map(Member::draining).orElse(false);
+  }
+
+  /** What the control group acts on at once does not wait for the end of a window. */
+  private void noteUrgentChange() {
+    if (leaving != latest.holdings().leaving() || overload.isFull() != latest.holdings().full()) {
       latest =
           new NodeLoad(
               self, latest.cores(), latest.work(), latest.backlog(), latest.leading(), holdings());
@@ -119,11 +125,15 @@ final class LoadMeter {
     reported = null;
   }
 
-  /**
-   * Takes a reading if a window has passed. A new term of the control group has heard nothing, and
-   * balances nothing until it has, so it is told at once.
-   */
-  void beat(long controlTerm) {
+  /** A new term of the control group has heard nothing, and repairs nothing until it has. */
+  void mapChanged(ClusterMap map) {
+    if (reportedInTerm != map.term()) {
+      reportIfDue(map);
+    }
+  }
+
+  /** Takes a reading if a window has passed. */
+  void beat(ClusterMap map) {
     overload.beat();
     parts
         .storage()
@@ -134,6 +144,16 @@ final class LoadMeter {
       readAtNanos += elapsedNanos;
       latest = read(elapsedNanos);
     }
+    if (parts.storage().hasNoRoomForBlob()) {
+      // Only leaving may free its disk, so that cannot wait for the map to be saved.
+      leaving = isDraining(map);
+    }
+    noteUrgentChange();
+    reportIfDue(map);
+  }
+
+  private void reportIfDue(ClusterMap map) {
+    long controlTerm = map.term();
     NodeLoad load = latest;
     // A late copy of an older report can undo the one that a drain waits for.
     boolean due =
@@ -144,7 +164,10 @@ final class LoadMeter {
           new ControlRequest.ReportLoad(load),
           reply -> {
             reporting = false;
-            reported = reply instanceof ControlReply.Done ? load : null;
+            // A leader that is behind this node's map has been deposed, and tells its heir nothing.
+            boolean heard =
+                reply instanceof ControlReply.Done(long version) && version >= map.version();
+            reported = heard ? load : null;
             reportedInTerm = controlTerm;
           });
     }
@@ -217,7 +240,7 @@ final class LoadMeter {
     return old.full() != now.full()
         || old.leaving() != now.leaving()
         || differs(old.capacityBytes(), now.capacityBytes(), 1)
-        || changedBytes > now.capacityBytes() / NOISE_OF_CAPACITY;
+        || changedBytes > now.noiseBytes();
   }
 
   private static boolean differs(long old, long now, long noise) {

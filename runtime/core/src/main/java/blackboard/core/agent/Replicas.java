@@ -322,7 +322,7 @@ final class Replicas {
     if (matched != null) {
       deleteSpareJars();
     }
-    if ((++beats > MOST_BEATS_REPLAYING || !isReplaying()) && host.ailment().isEmpty()) {
+    if ((++beats > MOST_BEATS_REPLAYING || !isReplaying()) && host.isFitToLead()) {
       askForLeads();
     }
   }

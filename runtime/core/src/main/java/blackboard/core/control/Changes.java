@@ -34,10 +34,10 @@ public final class Changes {
 
   private Changes() {}
 
-  static Outcome decide(ControlRequest.Change change, Draft draft) throws Refusal {
+  static Outcome decide(ControlRequest.Change change, Draft draft, Loads loads) throws Refusal {
     return switch (change) {
-      case ControlRequest.CreateSpace create -> create(create, create.name(), draft);
-      case ControlRequest.StartRestore(var create) -> startRestore(create, draft);
+      case ControlRequest.CreateSpace create -> create(create, create.name(), draft, loads);
+      case ControlRequest.StartRestore(var create) -> startRestore(create, draft, loads);
       case ControlRequest.FinishRestore finish -> finishRestore(finish, draft);
       case ControlRequest.UpgradeSpace upgrade -> upgrade(upgrade, draft);
       case ControlRequest.PauseRule pause -> pause(pause, draft);
@@ -67,7 +67,7 @@ public final class Changes {
     };
   }
 
-  private static Outcome create(ControlRequest.CreateSpace create, String name, Draft draft)
+  private static Outcome create(ControlRequest.CreateSpace create, String name, Draft draft, Loads loads)
       throws Refusal {
     ClusterMap map = draft.map();
     if (!NAME.matcher(create.name()).matches()) {
@@ -95,7 +95,7 @@ public final class Changes {
     requireFree(map, create.name());
     Jar jar = jar(create.jar());
     checkReplicas(create.replicas(), map);
-    Ring ring = new Ring(map, create.replicas());
+    Ring ring = new Ring(map, create.replicas(), node -> loads.staysFull(node, map));
     if (ring.size() < Math.min(2, map.staying())) {
       throw new Refusal(Why.NOT_YET, "too few nodes are up to place a space; see cluster status");
     }
@@ -169,7 +169,7 @@ public final class Changes {
     return at.replicas().size() > 1 && at.holders().size() > 3 ? 1 : 0;
   }
 
-  private static Outcome startRestore(ControlRequest.CreateSpace create, Draft draft)
+  private static Outcome startRestore(ControlRequest.CreateSpace create, Draft draft, Loads loads)
       throws Refusal {
     refuseIfTaken(create.name(), draft.map());
     String name = create.name() + SpaceSpec.RESTORING;
@@ -179,7 +179,7 @@ public final class Changes {
         undo(space.spec(), draft);
       }
     }
-    return create(create, name, draft);
+    return create(create, name, draft, loads);
   }
 
   private static Outcome finishRestore(ControlRequest.FinishRestore finish, Draft draft)

@@ -224,7 +224,7 @@ final class ControlLeader {
     ControlReply reply = latest.replyTo(change.token()).orElse(null);
     if (reply == null) {
       Draft draft = new Draft(latest.map());
-      Changes.Outcome outcome = Changes.decide(change, draft);
+      Changes.Outcome outcome = Changes.decide(change, draft, loads);
       reply = outcome.reply();
       Optional<Jar> newJar = outcome.jar().filter(jar -> latest.jar(jar.program()).isEmpty());
       propose(draft, newJar, Optional.of(new Receipt(change.token(), reply)));

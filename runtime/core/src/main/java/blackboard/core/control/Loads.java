@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The load that nodes have reported, damped for balancing. A partition's work counts only once it
@@ -19,7 +20,7 @@ final class Loads {
   private static final int WINDOWS_PER_REVIEW = 3;
   private static final int REVIEWS_OF_REST = 8;
 
-  /** Balancing waits this long for a node's first report. */
+  /** Moves wait this long for a node's first report. */
   private static final int BEATS_TO_REPORT = 10;
 
   /** A node that has been full is given nothing that it need not take for this long. */
@@ -68,7 +69,14 @@ final class Loads {
   }
 
   private static long sizeBytes(NodeLoad load) {
-    return load.holdings().replicas().stream().mapToLong(NodeLoad.GroupSize::sizeBytes).sum();
+    return sizeBytes(load.holdings(), _ -> true);
+  }
+
+  private static long sizeBytes(NodeLoad.Holdings holdings, Predicate<Group> which) {
+    return holdings.replicas().stream()
+        .filter(each -> which.test(each.group()))
+        .mapToLong(NodeLoad.GroupSize::sizeBytes)
+        .sum();
   }
 
   /** Counts one beat, and says whether the balance is worth another look. */
@@ -101,10 +109,30 @@ final class Loads {
 
   /** Whether enough is known to balance: without sizes, it would undo the moves made for them. */
   boolean isInformed(ClusterMap map) {
-    return beats >= outdatedUntilBeat
-        && map.members().stream()
-            .filter(member -> member.up() && !nodes.containsKey(member.id()))
-            .allMatch(m -> beats - awaitedSinceBeat.getOrDefault(m.id(), beats) >= BEATS_TO_REPORT);
+    return beats >= outdatedUntilBeat && !awaitsReports(map);
+  }
+
+  /** Whether some node has yet to report, and may still be expected to. */
+  boolean awaitsReports(ClusterMap map) {
+    return map.members().stream()
+        .filter(member -> member.up() && !hasReported(member.id()))
+        .anyMatch(m -> beats - awaitedSinceBeat.getOrDefault(m.id(), beats) < BEATS_TO_REPORT);
+  }
+
+  boolean hasReported(int node) {
+    return nodes.containsKey(node);
+  }
+
+  /** The size of one node's replica, as it last reported it. */
+  long sizeBytes(Group group, int node) {
+    return sizeBytes(holdings(node), group::equals);
+  }
+
+  /** Whether a node is full, other than with spaces that have been dropped since it said so. */
+  boolean staysFull(int node, ClusterMap map) {
+    NodeLoad.Holdings holdings = holdings(node);
+    return holdings.full()
+        && sizeBytes(holdings, group -> map.placement(group).isEmpty()) <= holdings.noiseBytes();
   }
 
   /** Each partition's size, as its largest replica has it: a new one starts from nothing. */
@@ -116,7 +144,7 @@ final class Loads {
     return sizes;
   }
 
-  /** A node that has not reported is taken to have room. */
+  /** A node that has not reported is neither crowded nor full, but {@link Room} gives it nothing. */
   NodeLoad.Holdings holdings(int node) {
     NodeLoad load = nodes.get(node);
     return load == null

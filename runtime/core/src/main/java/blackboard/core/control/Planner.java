@@ -43,6 +43,7 @@ final class Planner {
   private final int movesPerNode;
   private final ClusterMap map;
   private final Map<Integer, Integer> replicasWanted = new TreeMap<>();
+  private final boolean awaitsReports;
   private final boolean oneFailureDomain;
   private final Map<String, Member> onePerZone = new TreeMap<>();
 
@@ -53,6 +54,7 @@ final class Planner {
     room = new Room(tally, loads);
     movesPerNode = tuning.movesPerNode();
     map = draft.map();
+    awaitsReports = loads.awaitsReports(map);
     tally.takers().forEach(share -> onePerZone.put(share.member.profile().zone(), share.member));
     oneFailureDomain =
         tally.takers().stream()
@@ -98,10 +100,13 @@ final class Planner {
     int wanted =
         replicasWanted.computeIfAbsent(group.space(), space -> Spread.replicasWanted(map, space));
     int size = placement.replicas().size();
-    // A move under way is turned only if it waits for a node that is not coming back.
+    // A move under way is turned only from a node that is not coming back, or has no room.
     int unwanted = first(placement, this::isLost);
     if (unwanted == NOBODY && placement.settled()) {
       unwanted = first(placement, node -> tally.share(node).member.draining());
+    } else if (unwanted == NOBODY && size <= wanted) {
+      turnFromFullNode(group);
+      return;
     }
     boolean mayStart = !placement.settled() || hasTurns(placement);
     if (!mayStart || (unwanted == NOBODY && (size == wanted || !placement.settled()))) {
@@ -115,6 +120,9 @@ final class Planner {
       tally.move(group, replicas);
       return;
     }
+    if (awaitsSizes(group)) {
+      return;
+    }
     List<Share> roomy = outsiders(placement).filter(share -> room.fits(group, share)).toList();
     if (roomy.isEmpty() && outsiders(placement).findAny().isPresent()) {
       homeless.add(group);
@@ -126,6 +134,38 @@ final class Planner {
       replicas.add(newcomer.get().id());
       tally.move(group, replicas);
     }
+  }
+
+  /** A node's own report leaves out the replicas that are on their way to it. */
+  private boolean awaitsSizes(Group group) {
+    return awaitsReports && !group.equals(Group.CONTROL);
+  }
+
+  /** Turns a move to a node that has room, or else back to one that still has its copy. */
+  private void turnFromFullNode(Group group) {
+    Placement placement = tally.placement(group);
+    List<Share> hindering =
+        placement.replicas().stream()
+            .map(tally::share)
+            .filter(share -> room.hinders(group, share))
+            .sorted(Comparator.comparing(share -> !tally.lacksCopy(group, share)))
+            .toList();
+    if (hindering.isEmpty() || awaitsSizes(group)) {
+      return;
+    }
+    Share from = hindering.getFirst();
+    List<Share> roomy =
+        outsiders(placement).filter(to -> room.fits(group, to) && !room.isFull(to)).toList();
+    Optional<Share> instead = bestNewcomer(group, from.id(), roomy);
+    if (instead.isEmpty() && tally.lacksCopy(group, from)) {
+      homeless.add(group);
+      instead =
+          placement.leaving().stream()
+              .map(tally::share)
+              .filter(share -> share.member.up() && !tally.lacksCopy(group, share))
+              .findFirst();
+    }
+    instead.ifPresent(to -> tally.replace(group, from.id(), to.id()));
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * Places a new space. The nodes stand in a ring in which neighbours differ in zone and host, and
@@ -43,16 +44,17 @@ final class Ring {
   private final List<Member> nodes;
   private final int replicas;
 
-  Ring(ClusterMap map, int replicasWanted) {
+  /** Leaves out the nodes that are full, if the others are enough. */
+  Ring(ClusterMap map, int replicasWanted, IntPredicate isFull) {
     this.map = map;
+    List<Member> takers = map.members().stream().filter(Spread::canTake).toList();
+    List<Member> roomy = takers.stream().filter(member -> !isFull.test(member.id())).toList();
     var zones = new TreeMap<String, TreeMap<String, List<Member>>>();
-    for (Member member : map.members()) {
-      if (Spread.canTake(member)) {
+    for (Member member : roomy.size() >= replicasWanted ? roomy : takers) {
         zones
             .computeIfAbsent(member.profile().zone(), _ -> new TreeMap<>())
             .computeIfAbsent(member.profile().host(), _ -> new ArrayList<>())
             .add(member);
-      }
     }
     nodes = interleave(zones.values().stream().map(hosts -> interleave(hosts.values())).toList());
     replicas = Math.min(nodes.size(), replicasWanted);

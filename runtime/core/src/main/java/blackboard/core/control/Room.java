@@ -31,13 +31,26 @@ final class Room {
 
   /** Whether a node could hold a replica at all. A copy that ran it out of memory would stop it. */
   boolean fits(Group group, Share to) {
-    return group.equals(Group.CONTROL) || (!isFull(to) && fillWith(group, to) <= 1);
+    return group.equals(Group.CONTROL)
+        || (isKnown(group, to) && !isFull(to) && fillWith(group, to) <= 1);
+  }
+
+  /** Whether both the room of a node and the size of a group have been reported. */
+  private boolean isKnown(Group group, Share to) {
+    return loads.hasReported(to.id())
+        && tally.placement(group).holders().stream()
+            .anyMatch(node -> tally.share(node).member.up() && loads.hasReported(node));
+  }
+
+  /** Whether a move may never end, or end in a crash, for lack of room at one of its nodes. */
+  boolean hinders(Group group, Share node) {
+    return node.member.up() && (isFull(node) || (node.fill(0) > 1 && tally.lacksCopy(group, node)));
   }
 
   /** Whether a replica is worth the room that it would take, if it is safer there. */
   boolean fitsWell(Group group, Share to) {
     return group.equals(Group.CONTROL)
-        || (!loads.wasLatelyFull(to.id()) && fillWith(group, to) <= TIGHT);
+        || (isKnown(group, to) && !loads.wasLatelyFull(to.id()) && fillWith(group, to) <= TIGHT);
   }
 
   /** Ranks the places for a replica, the lowest first. All that have plenty of room are equal. */
@@ -98,7 +111,7 @@ final class Room {
         .toList();
   }
 
-  private boolean isFull(Share node) {
+  boolean isFull(Share node) {
     return loads.holdings(node.id()).full();
   }
 

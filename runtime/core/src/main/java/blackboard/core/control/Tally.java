@@ -108,7 +108,7 @@ final class Tally {
 
   private void count(Group group, Placement placement, int sign) {
     // A move that cannot go on must not use up its nodes' turns.
-    if (!placement.settled() && !placement.forming() && canChange(placement)) {
+    if (!placement.settled() && !placement.forming() && canGoOn(group, placement)) {
       placement.holders().forEach(node -> share(node).moves += sign);
     }
     if (group.equals(Group.CONTROL)) {
@@ -125,6 +125,17 @@ final class Tally {
     pairs(group).count(placement.replicas(), sign);
     share(placement.leader()).leads += sign;
     share(placement.leader()).work += (long) sign * loads.work(group);
+  }
+
+  private boolean canGoOn(Group group, Placement placement) {
+    return canChange(placement)
+        && placement.replicas().stream()
+            .noneMatch(node -> loads.holdings(node).full() && lacksCopy(group, share(node)));
+  }
+
+  /** Whether a node has reported far less of a group than another holds. */
+  boolean lacksCopy(Group group, Share node) {
+    return 2 * loads.sizeBytes(group, node.id()) < sizeBytes(group);
   }
 
   /** Whether a group seems to have the majority that it needs to change its members. */

@@ -65,10 +65,15 @@ final class Checkup {
     return limp.ailment();
   }
 
+  /** The groups of a node that cannot save the map would never hear of a move or a revision. */
+  boolean isFitToLead() {
+    return ailment().isEmpty() && !storage.hasNoRoomForBlob();
+  }
+
   /** Returns whether there is a new verdict. */
   boolean tick(int millis) {
     // Hundreds of nodes on one machine are all slow in turn, and none could relieve another.
-    if (links.isCrowded() && ailment().isEmpty()) {
+    if (links.isCrowded() && isFitToLead()) {
       return false;
     }
     timeASync();
@@ -128,7 +133,7 @@ final class Checkup {
               .orElse("this node is no longer slow"));
     }
     upMillis += HostTimings.CHECKUP_MILLIS;
-    boolean takesLeads = limp.isWell() && !busy && upMillis >= HostTimings.LOADING_MILLIS;
+    boolean takesLeads = limp.isWell() && isFitToLead() && !busy && upMillis >= HostTimings.LOADING_MILLIS;
     // A sync that has only just begun, or none at all, must not make a partner's disk seem slow.
     int toldSync = Math.max(sync, lastSyncMillis);
     links.announce(new Vitals(roundTrip, toldSync, stretch, ailment().isPresent(), takesLeads));

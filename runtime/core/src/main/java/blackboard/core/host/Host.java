@@ -251,6 +251,11 @@ public final class Host implements Network.Receiver {
     return shared.checkup().ailment();
   }
 
+  /** False while this node hands over whatever it leads. */
+  public boolean isFitToLead() {
+    return shared.checkup().isFitToLead();
+  }
+
   public Successions successions() {
     return shared.successions();
   }
@@ -449,7 +454,7 @@ public final class Host implements Network.Receiver {
   private void tick() {
     loop.schedule(links.beatMillis(), this::tick);
     links.tick();
-    if (shared.checkup().tick(links.beatMillis()) && ailment().isPresent()) {
+    if (shared.checkup().tick(links.beatMillis()) && !isFitToLead()) {
       shedLeads();
     }
     sinceChoresMillis += links.beatMillis();

@@ -197,8 +197,13 @@ final class Replica implements Environment {
   void reviewRoom() {
     int leader = raft.leader();
     if (tenure != null) {
+      // A newcomer that cannot take its copy must not stop a group that is whole without it.
+      Members members = raft.members();
       tenure.setFollowersRoom(
-          raft.peers().stream().flatMap(peer -> links.full(peer.node()).stream()).findFirst(),
+          raft.peers().stream()
+              .filter(peer -> peer.matchIndex() > 0 || members.voters().contains(peer.node()))
+              .flatMap(peer -> links.full(peer.node()).stream())
+              .findFirst(),
           allowances.ofFollowers(raft, loop.nanos()));
     } else if (leader != 0 && leader != self && !group.equals(Group.CONTROL)) {
       Allowance own = owner.allowance(group);

@@ -62,6 +62,11 @@ final class DiskRoom {
     return freeBytes + reserve.heldBytes();
   }
 
+  /** Whether next to nothing is left but the ballast. */
+  boolean isUsedUp() {
+    return freeBytes() < options.segmentBytes() / PARTS;
+  }
+
   /** How many bytes of checkpoints may be under way, if they are more than one. */
   long checkpointBytes() {
     return freeBytes / PARTS;
@@ -101,7 +106,7 @@ final class DiskRoom {
     }
   }
 
-  /** The log has found no room. */
+  /** The log or a small file has found no room. */
   void exhausted() {
     if (reserve.heldBytes() > 0) {
       spendReserve();

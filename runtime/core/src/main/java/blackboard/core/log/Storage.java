@@ -224,7 +224,7 @@ public final class Storage implements AutoCloseable {
 
   /** Why clients' writes should be refused, in words for a user. Any thread may call this. */
   public Optional<String> full() {
-    return log.outOfRoom() ? Optional.of("its disk is full; free some space") : room.full();
+    return outOfRoom() ? Optional.of("its disk is full; free some space") : room.full();
   }
 
   /** Whether what is left must be kept for calls that free some. Any thread may call this. */
@@ -232,9 +232,14 @@ public final class Storage implements AutoCloseable {
     return log.outOfRoom() || room.isShort();
   }
 
+  /** Whether a map or a program is waiting for room, so that the node cannot act on it. */
+  public boolean hasNoRoomForBlob() {
+    return blobs.outOfRoom();
+  }
+
   /** Whether the disk has no room for a write, or has been sitting on one for this long. */
   public boolean hasSavedNothingFor(long millis) {
-    return log.outOfRoom() || log.waitedNanos() / 1_000_000 >= millis;
+    return outOfRoom() || room.isUsedUp() || log.waitedNanos() / 1_000_000 >= millis;
   }
 
   /** Says so, in words for a user, if the disk has been sitting on one write for a while. */
@@ -258,7 +263,7 @@ public final class Storage implements AutoCloseable {
       room.expect(largestCheckpointBytes());
       room.measure();
     }
-    if (log.outOfRoom()) {
+    if (outOfRoom()) {
       room.exhausted();
     }
     groups.values().forEach(GroupLog::tidy);
@@ -367,6 +372,11 @@ public final class Storage implements AutoCloseable {
   /** Positive, so that 0 can stand for none. */
   long newBootId() {
     return random.nextLong(1, Long.MAX_VALUE);
+  }
+
+  /** An idle log has room written ahead, so the first to find none may be a new map. */
+  private boolean outOfRoom() {
+    return log.outOfRoom() || blobs.outOfRoom();
   }
 
   private long checkpointBytes() {

@@ -238,6 +238,11 @@ final class Link implements Network.Receiver {
     if (connection.equals(inbound)) {
       inbound = null;
       links.lost(node);
+      // After a power cut the other connection is dead too, and nothing would show that. A node
+      // that has come back on an old disk counts on being dialled within a second.
+      if (outbound != null && welcomed && (down || isOverdue())) {
+        fail("it has closed its connection");
+      }
     }
   }
 

@@ -47,6 +47,7 @@ public final class PaperCluster implements Leadership {
   IntUnaryOperator megabytes = _ -> 0;
   IntUnaryOperator capacityMegabytes = _ -> 1000;
   IntPredicate isFull = _ -> false;
+  IntPredicate takesCopies = _ -> true;
   IntPredicate reports = _ -> true;
   IntUnaryOperator cores = _ -> 4;
 
@@ -158,7 +159,9 @@ public final class PaperCluster implements Leadership {
         leading.computeIfAbsent(placement.leader(), _ -> new ArrayList<>()).add(load);
         var size =
             new NodeLoad.GroupSize(group, (long) megabytes.applyAsInt(group.partition()) << 20);
-        placement.holders().forEach(n -> held.computeIfAbsent(n, _ -> new ArrayList<>()).add(size));
+        placement.holders().stream()
+            .filter(takesCopies::test)
+            .forEach(n -> held.computeIfAbsent(n, _ -> new ArrayList<>()).add(size));
       }
     });
     for (Member member : map.members()) {
@@ -205,6 +208,7 @@ public final class PaperCluster implements Leadership {
       boolean targetsLive = placement.replicas().stream().noneMatch(dead::contains);
       long alive = placement.replicas().stream().filter(n -> !dead.contains(n)).count();
       if (!placement.settled()
+          && placement.replicas().stream().allMatch(takesCopies::test)
           && (targetsLive
               || (placement.leaving().stream().anyMatch(dead::contains) && alive > 1))) {
         done.add(new ControlRequest.GroupEpoch(group, placement.epoch()));

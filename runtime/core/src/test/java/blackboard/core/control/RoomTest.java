@@ -8,6 +8,7 @@ import blackboard.wire.control.Placement;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Placement by the sizes of partitions and nodes. */
@@ -101,13 +102,113 @@ class RoomTest {
   }
 
   @Test
-  void aNodeThatNeverReportsOnlyDelaysBalancing() {
+  void aNodeThatDoesNotReportIsGivenNothingAndOnlyDelaysTheBalancingOfTheOthers() {
+    var cluster = new PaperCluster(3);
+    cluster.create("s", 20);
+    cluster.reports = node -> node != 4;
+    cluster.grow(5);
+    cluster.pass(10);
+    assertThat(cluster.sumByNode(_ -> 1, Placement::replicas))
+        .containsEntry(4, 0)
+        .hasEntrySatisfying(5, held -> assertThat(held).isGreaterThanOrEqualTo(10));
+    assertThat(moves(cluster).planned()).isTrue();
+    cluster.reports = _ -> true;
+    cluster.pass(20);
+    assertThat(cluster.sumByNode(_ -> 1, Placement::replicas).values()).containsOnly(12);
+  }
+
+  @Test
+  void aNodeThatJoinsWhileARepairWaitsIsGivenOnlyWhatItHasRoomFor() {
+    var cluster = new PaperCluster(3);
+    cluster.create("s", 3);
+    cluster.megabytes = _ -> 50;
+    cluster.capacityMegabytes = node -> node == 4 ? 70 : 1000;
+    cluster.dead.add(3);
+    cluster.pass(61);
+    cluster.grow(4);
+    assertThat(megabytes(cluster)).containsEntry(4, 50);
+    assertThat(moves(cluster).homeless()).hasSize(2);
+  }
+
+  @Test
+  void aNewControlLeaderGoesOnWithADrainOnlyAsFarAsThereIsRoom() {
+    var cluster = new PaperCluster(3);
+    cluster.create("s", 3);
+    cluster.megabytes = _ -> 50;
+    cluster.capacityMegabytes = node -> node == 4 ? 70 : 1000;
+    cluster.grow(4);
+    cluster.ask(new ControlRequest.Drain(cluster.token(), List.of(1), true));
+    cluster.machine.follow();
+    cluster.machine.lead(cluster);
+    // The small node is heard from first, and knows no sizes.
+    cluster.reports = node -> node == 4;
+    cluster.pass(6);
+    cluster.reports = _ -> true;
+    cluster.pass(60);
+    assertThat(megabytes(cluster)).containsEntry(4, 50).containsEntry(1, 100);
+  }
+
+  /** Node 4 joins and is given replicas, and its disk fills before it has their copies. */
+  private static PaperCluster withFullNewcomer(Consumer<PaperCluster> before) {
     var cluster = new PaperCluster(3);
     cluster.create("s", 12);
-    cluster.reports = node -> node != 4;
+    cluster.megabytes = _ -> 10;
+    cluster.takesCopies = node -> node != 4;
+    before.accept(cluster);
     cluster.grow(4);
-    assertThat(cluster.sumByNode(_ -> 1, Placement::replicas).values()).containsOnly(9);
-    assertThat(moves(cluster).planned()).isTrue();
+    assertThat(megabytes(cluster).get(4)).isPositive();
+    cluster.isFull = node -> node == 4;
+    cluster.pass(10);
+    return cluster;
+  }
+
+  @Test
+  void aMoveToANodeThatFillsIsTurnedToOneWithRoom() {
+    var cluster = withFullNewcomer(_ -> {});
+    assertThat(cluster.partitions()).allMatch(it -> it.settled() && !it.holds(4));
+    assertThat(cluster.staysStill(60)).isTrue();
+  }
+
+  @Test
+  void aDrainOntoANodeThatFillsIsTakenBackAndSaysWhy() {
+    var cluster = withFullNewcomer(_ -> {});
+    cluster.isFull = _ -> false;
+    cluster.ask(new ControlRequest.Drain(cluster.token(), List.of(3), true));
+    cluster.pass(10);
+    assertThat(megabytes(cluster).get(4)).isPositive();
+    cluster.isFull = node -> node == 4;
+    cluster.pass(10);
+    assertThat(cluster.partitions()).allMatch(it -> it.settled() && !it.holds(4));
+    assertThat(moves(cluster).homeless()).isNotEmpty();
+    assertThat(cluster.staysStill(60)).isTrue();
+  }
+
+  @Test
+  void aRepairOntoANodeThatFillsGoesToTheNextThatJoins() {
+    var cluster =
+        withFullNewcomer(it -> {
+          it.dead.add(3);
+          it.pass(60);
+        });
+    assertThat(moves(cluster).homeless()).isNotEmpty();
+    cluster.grow(5);
+    assertThat(cluster.partitions()).allMatch(it -> it.settled() && it.holds(5) && !it.holds(4));
+  }
+
+  @Test
+  void aNewSpaceKeepsOffAFullNodeUnlessWhatFilledItHasBeenDropped() {
+    var cluster = new PaperCluster(5);
+    cluster.create("s", 10);
+    cluster.megabytes = _ -> 100;
+    cluster.movesFinish = false;
+    cluster.isFull = node -> node == 5;
+    cluster.pass(6);
+    cluster.ask(cluster.creation("t", 10));
+    assertThat(cluster.map().space("t").orElseThrow().partitions())
+        .allMatch(it -> it.replicas().size() == 3 && !it.holds(5));
+    cluster.ask(new ControlRequest.DropSpace(cluster.token(), 1));
+    cluster.ask(cluster.creation("u", 10));
+    assertThat(cluster.map().space("u").orElseThrow().partitions()).anyMatch(it -> it.holds(5));
   }
 
   @Test

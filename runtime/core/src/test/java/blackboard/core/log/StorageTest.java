@@ -289,6 +289,38 @@ class StorageTest {
   }
 
   @Test
+  void anIdleNodeGivesUpItsBallastToSaveAMap() {
+    sureGroup(A, 1);
+    tick();
+    disk.capacityBytes = disk.usedBytes();
+    List<String> saved = new ArrayList<>();
+    rig.storage.saveBlob("map", body(5), () -> saved.add("map"));
+    tick();
+    assertThat(saved).containsExactly("map");
+  }
+
+  @Test
+  void anIdleDiskWithNoRoomLeftCountsAsOneThatSavesNothing() {
+    sureGroup(A, 1);
+    tick();
+    assertThat(rig.storage.hasSavedNothingFor(1000)).isFalse();
+    disk.capacityBytes = disk.usedBytes();
+    tick();
+    assertThat(rig.storage.hasSavedNothingFor(1000)).isTrue();
+    disk.capacityBytes += Rig.SEGMENT_BYTES;
+    tick();
+    assertThat(rig.storage.hasSavedNothingFor(1000)).isFalse();
+  }
+
+  private void tick() {
+    for (int second = 0; second < 4; second++) {
+      rig.storage.sync(() -> {});
+      rig.settle();
+      rig.storage.dueForCheckpoint();
+    }
+  }
+
+  @Test
   void filesThatAreNotOursAreLeftAlone() {
     List<String> others = List.of("checkpoint-500", "log-old", "notes.txt");
     others.forEach(disk::open);

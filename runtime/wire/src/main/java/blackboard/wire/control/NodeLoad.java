@@ -17,10 +17,17 @@ public record NodeLoad(
    *
    * @param capacityBytes the most that both its heap and its disk could take
    * @param full whether it refuses writes, which it may do well below its capacity
-   * @param leaving whether its disk knows that it is being drained
+   * @param leaving whether it is being drained, and its disk knows that or has no room to
    */
   public record Holdings(
-      long capacityBytes, boolean full, boolean leaving, List<GroupSize> replicas) {}
+      long capacityBytes, boolean full, boolean leaving, List<GroupSize> replicas) {
+    private static final int NOISE_OF_CAPACITY = 50;
+
+    /** A node reports again once its sizes have changed by more than this. */
+    public long noiseBytes() {
+      return capacityBytes / NOISE_OF_CAPACITY;
+    }
+  }
 
   public record GroupSize(Group group, long sizeBytes) {}
 
