@@ -232,7 +232,8 @@ public final class FolderDisk implements Disk, AutoCloseable {
           into.position(into.position() + count);
         }
       } catch (IOException e) {
-        throw failure("read", path, e);
+        throw new UnreadableException(
+            path.getFileName().toString(), failure("read", path, e).getCause());
       }
     }
 

@@ -1,0 +1,16 @@
+# A bad sector kept a node from starting
+
+**Found** by an outside test of the operator's tools, by a model.
+
+**It showed** when one sector of a checkpoint read as an I/O error. Every start ended with "cannot read", though two peers held the group.
+
+**Cause.** A start took a wrong checksum for damage, but any error for the end.
+
+**Fix.** Taking the error for damage would be wrong: shared storage can fail for all nodes at once, and each would empty a good replica.
+So the node reads three times, and then asks the cluster. Only if every group has a current majority without it does it delete the file, which the usual repair then finds missing.
+Otherwise it tries 30 times, keeps the file, and stops with what to do. This covers segments, checkpoints, `synced`, the map and programs.
+
+**Cost.** Such a start takes 2 s longer. Every start reads the programs once more. An error that lasts 2 s on one node costs it a copy from its peers.
+If the peers need this node for a majority, as after a power cut of all, an operator must move the file away.
+
+**Tests.** `DamageTest.unreadableCheckpoints` and `anUnreadableSegment`, on real processes; `UnreadableFilesTest` for the files that must be kept.
