@@ -180,7 +180,8 @@ final class LoadMeter {
         leaving,
         gauges.keySet().stream()
             .map(group -> new NodeLoad.GroupSize(group, sizeBytes(group)))
-            .toList());
+            .toList(),
+        overload.spare());
   }
 
   private NodeLoad read(long elapsedNanos) {
@@ -239,6 +240,8 @@ final class LoadMeter {
     long changedBytes = growth.values().stream().mapToLong(Math::abs).sum();
     return old.full() != now.full()
         || old.leaving() != now.leaving()
+        || !old.spare().fullSpaces().equals(now.spare().fullSpaces())
+        || differs(old.spare().bytes(), now.spare().bytes(), 1)
         || differs(old.capacityBytes(), now.capacityBytes(), 1)
         || changedBytes > now.noiseBytes();
   }

@@ -2,7 +2,9 @@ package blackboard.core.agent;
 
 import blackboard.core.partition.Partition;
 import blackboard.core.room.Remedy;
+import blackboard.core.room.Quota;
 import blackboard.wire.Group;
+import blackboard.wire.control.NodeLoad;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** Says what a node has no room for, in its status and, as it begins and ends, in its log. */
@@ -37,6 +40,24 @@ final class Overload {
   boolean isFull() {
     return parts.full().isPresent()
         || replicas.values().stream().anyMatch(each -> each.space.quota().full().isPresent());
+  }
+
+  NodeLoad.Spare spare() {
+    var fullSpaces = new TreeSet<Integer>();
+    long bytes = new Quota(parts.memory()).freeBytes();
+    long diskBytes = parts.storage().capacityBytes();
+    for (var entry : replicas.entrySet()) {
+      long freeBytes = entry.getValue().space.quota().freeBytes();
+      diskBytes -= entry.getValue().partition.load().sizeBytes();
+      if (freeBytes > 0) {
+        bytes = Math.min(bytes, freeBytes);
+      } else {
+        fullSpaces.add(entry.getKey().space());
+      }
+    }
+    return fullSpaces.isEmpty() || parts.full().isPresent()
+        ? NodeLoad.Spare.NONE
+        : new NodeLoad.Spare(Math.max(0, Math.min(bytes, diskBytes)), List.copyOf(fullSpaces));
   }
 
   List<String> problems() {

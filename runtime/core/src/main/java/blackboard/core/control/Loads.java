@@ -123,9 +123,9 @@ final class Loads {
     return nodes.containsKey(node);
   }
 
-  /** The size of one node's replica, as it last reported it. */
-  long sizeBytes(Group group, int node) {
-    return sizeBytes(holdings(node), group::equals);
+  /** The size of some of a node's replicas, as it last reported them. */
+  long sizeBytes(int node, Predicate<Group> which) {
+    return sizeBytes(holdings(node), which);
   }
 
   /** Whether a node is full, other than with spaces that have been dropped since it said so. */
@@ -148,7 +148,7 @@ final class Loads {
   NodeLoad.Holdings holdings(int node) {
     NodeLoad load = nodes.get(node);
     return load == null
-        ? new NodeLoad.Holdings(Long.MAX_VALUE, false, false, List.of())
+        ? new NodeLoad.Holdings(Long.MAX_VALUE, false, false, List.of(), NodeLoad.Spare.NONE)
         : load.holdings();
   }
 

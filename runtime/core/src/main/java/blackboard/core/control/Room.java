@@ -32,7 +32,17 @@ final class Room {
   /** Whether a node could hold a replica at all. A copy that ran it out of memory would stop it. */
   boolean fits(Group group, Share to) {
     return group.equals(Group.CONTROL)
-        || (isKnown(group, to) && !isFull(to) && fillWith(group, to) <= 1);
+        || (isKnown(group, to) && !isFullFor(group, to) && holds(to, tally.sizeBytes(group)));
+  }
+
+  /** Whether a node has room for what it has been given and for so much more. */
+  private boolean holds(Share node, long moreBytes) {
+    if (!isFull(node)) {
+      return node.fill(moreBytes) <= 1;
+    }
+    // A full space leaves some room to the others, half of which may go to their repairs.
+    long comingBytes = node.sizeBytes - loads.sizeBytes(node.id(), node.partitions::contains);
+    return 2 * (comingBytes + moreBytes) <= loads.holdings(node.id()).spare().bytes();
   }
 
   /** Whether both the room of a node and the size of a group have been reported. */
@@ -44,7 +54,7 @@ final class Room {
 
   /** Whether a move may never end, or end in a crash, for lack of room at one of its nodes. */
   boolean hinders(Group group, Share node) {
-    return node.member.up() && (isFull(node) || (node.fill(0) > 1 && tally.lacksCopy(group, node)));
+    return node.member.up() && (isFullFor(group, node) || (!holds(node, 0) && tally.lacksCopy(group, node)));
   }
 
   /** Whether a replica is worth the room that it would take, if it is safer there. */
@@ -111,7 +121,11 @@ final class Room {
         .toList();
   }
 
-  boolean isFull(Share node) {
+  boolean isFullFor(Group group, Share node) {
+    return loads.holdings(node.id()).isFullFor(group.space());
+  }
+
+  private boolean isFull(Share node) {
     return loads.holdings(node.id()).full();
   }
 

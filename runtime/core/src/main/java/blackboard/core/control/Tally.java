@@ -130,12 +130,12 @@ final class Tally {
   private boolean canGoOn(Group group, Placement placement) {
     return canChange(placement)
         && placement.replicas().stream()
-            .noneMatch(node -> loads.holdings(node).full() && lacksCopy(group, share(node)));
+            .noneMatch(node -> loads.holdings(node).isFullFor(group.space()) && lacksCopy(group, share(node)));
   }
 
   /** Whether a node has reported far less of a group than another holds. */
   boolean lacksCopy(Group group, Share node) {
-    return 2 * loads.sizeBytes(group, node.id()) < sizeBytes(group);
+    return 2 * loads.sizeBytes(node.id(), group::equals) < sizeBytes(group);
   }
 
   /** Whether a group seems to have the majority that it needs to change its members. */

@@ -46,6 +46,11 @@ public final class Quota {
         false);
   }
 
+  /** How much the space may still grow here. */
+  public long freeBytes() {
+    return freeBytes(TIMES_FREE);
+  }
+
   /** Why clients cannot write to the space here, in words for a user, if so. */
   public Optional<String> full() {
     return freeBytes(TIMES_FREE) > 0 ? Optional.empty() : Optional.of(reason());

@@ -172,7 +172,8 @@ public final class PaperCluster implements Leadership {
                 (long) capacityMegabytes.applyAsInt(node) << 20,
                 isFull.test(node),
                 member.draining(),
-                held.getOrDefault(node, List.of()));
+                held.getOrDefault(node, List.of()),
+                NodeLoad.Spare.NONE);
         List<NodeLoad.GroupLoad> led = leading.getOrDefault(node, List.of());
         send(
             new ControlRequest.ReportLoad(

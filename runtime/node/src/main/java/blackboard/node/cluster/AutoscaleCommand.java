@@ -140,13 +140,16 @@ final class AutoscaleCommand implements Callable<Integer> {
     release(target, map);
     List<Member> nodes = working(map);
     // Moves take CPU and hold some replicas twice, so readings taken meanwhile would mislead.
-    if (isChanging(target)) {
+    if (Autoscaler.isChanging(
+        (ControlReply.Moves) target.probe().control(new ControlRequest.GetMoves()))) {
       return;
     }
     List<NodeLoad> loads =
         ((ControlReply.Loads) target.probe().control(new ControlRequest.GetLoads())).nodes();
     int partitions = map.spaces().stream().mapToInt(space -> space.partitions().size()).sum();
-    int wanted = autoscaler.read(nodes.size(), partitions, loads);
+    int mostReplicas =
+        map.spaces().stream().mapToInt(space -> map.replicasOf(space.spec().id())).max().orElse(0);
+    int wanted = autoscaler.read(nodes.size(), partitions, mostReplicas, loads);
     if (wanted == nodes.size()) {
       return;
     }
@@ -166,15 +169,6 @@ final class AutoscaleCommand implements Callable<Integer> {
       new Moves(target.probe(), where::progress)
           .setDraining(spare.stream().map(Member::id).toList(), true);
     }
-  }
-
-  /** A move that waits for a dead node does not count: its replacement may be what it needs. */
-  private static boolean isChanging(Target target) {
-    var moves = (ControlReply.Moves) target.probe().control(new ControlRequest.GetMoves());
-    ClusterMap map = moves.map();
-    return map.spaces().stream()
-        .flatMap(space -> space.partitions().stream())
-        .anyMatch(each -> !each.settled() && each.replicas().stream().allMatch(map::isUp));
   }
 
   private void grow(Target target, ClusterMap map, int count) throws IOException {

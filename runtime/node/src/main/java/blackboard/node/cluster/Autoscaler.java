@@ -3,6 +3,9 @@ package blackboard.node.cluster;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import blackboard.wire.Group;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeLoad;
 import java.util.ArrayList;
@@ -10,6 +13,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Decides how many nodes a cluster should have. It grows quickly and shrinks slowly, a step at a
@@ -57,6 +61,19 @@ final class Autoscaler {
     return heldBytes / Math.max(1, capacityBytes);
   }
 
+  /** A move that waits for a dead node or for room does not count: a new node may end it. */
+  static boolean isChanging(ControlReply.Moves moves) {
+    ClusterMap map = moves.map();
+    List<Group> moving = new ArrayList<>();
+    map.forEachGroup((group, at) -> {
+      if (!at.settled() && at.replicas().stream().allMatch(map::isUp)) {
+        moving.add(group);
+      }
+    });
+    moving.remove(Group.CONTROL);
+    return !Set.copyOf(moves.homeless()).containsAll(moving);
+  }
+
   /** Which nodes to give up: always one of the largest zone, so that the zones stay even. */
   static List<Member> spare(List<Member> nodes, int count) {
     List<Member> staying = new ArrayList<>(nodes);
@@ -79,8 +96,9 @@ final class Autoscaler {
    * Takes one reading, and returns the number of nodes to have now.
    *
    * @param partitions how many there are in all: a node beyond that would have nothing to lead
+   * @param mostReplicas the most that any space has asked for
    */
-  int read(int nodes, int partitions, List<NodeLoad> loads) {
+  int read(int nodes, int partitions, int mostReplicas, List<NodeLoad> loads) {
     // Of what it should be, whichever is scarcer.
     double use = Math.max(cpu(loads) / policy.targetCpu(), fill(loads) / TARGET_FILL);
     long backlog = backlog(loads);
@@ -99,6 +117,10 @@ final class Autoscaler {
       wanted = Math.min(partitions, Math.clamp(needed, nodes + Math.ceilDiv(nodes, 4), 2 * nodes));
     } else if (lowReadings >= READINGS_TO_SHRINK) {
       wanted = Math.max(needed, nodes - Math.ceilDiv(nodes, 4));
+    }
+    // Only an operator lowers the replicas that a space has asked for.
+    if (mostReplicas > ClusterMap.USUAL_REPLICAS) {
+      wanted = Math.max(wanted, mostReplicas);
     }
     wanted = Math.clamp(wanted, policy.leastNodes(), policy.mostNodes());
     if (wanted != nodes) {

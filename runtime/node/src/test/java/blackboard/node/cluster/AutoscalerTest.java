@@ -3,6 +3,11 @@ package blackboard.node.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.wire.Group;
+import blackboard.wire.space.SpaceSpec;
+import blackboard.wire.control.Roll;
+import blackboard.wire.control.Placement;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeLoad;
 import java.util.ArrayList;
@@ -17,22 +22,45 @@ class AutoscalerTest {
   /** How many nodes' whole capacity the tuples would fill. */
   private double data;
 
+  private int replicas = 3;
+
   /** Offers some cores' worth of work to one-core nodes, for a number of readings. */
   private void offer(double cores, long backlog, int readings) {
     for (int i = 0; i < readings; i++) {
       int nodes = sizes.getLast();
       int work = (int) (1000 * Math.min(1, cores / nodes));
       var share = new NodeLoad.GroupSize(new Group(1, 0), (long) (1000 * data / nodes));
-      var holdings = new NodeLoad.Holdings(1000, false, false, List.of(share));
+      var holdings = new NodeLoad.Holdings(1000, false, false, List.of(share), NodeLoad.Spare.NONE);
       List<NodeLoad> loads =
           IntStream.range(0, nodes)
               .mapToObj(n -> new NodeLoad(n, 1, work, backlog, List.of(), holdings))
               .toList();
-      int wanted = autoscaler.read(nodes, 100, loads);
+      int wanted = autoscaler.read(nodes, 100, replicas, loads);
       if (wanted != nodes) {
         sizes.add(wanted);
       }
     }
+  }
+
+  @Test
+  void idlenessLeavesASpaceItsFiveReplicas() {
+    replicas = 5;
+    sizes.add(7);
+    offer(0.1, 0, 100);
+    assertThat(sizes).endsWith(7, 5);
+  }
+
+  @Test
+  void aMoveThatWaitsForRoomDoesNotStopTheReadings() {
+    var partition = new Group(1, 0);
+    var moving = new Placement(2, List.of(1), List.of(), 1, List.of());
+    var spec = new SpaceSpec(1, "s", 1, false, 0, 1, "", new byte[0], List.of());
+    var member = new Member(1, new Member.Profile("n:1", "", "", "", 1, 1), 1, true, false);
+    var spaces = List.of(new ClusterMap.Space(spec, List.of(moving)));
+    var map = new ClusterMap(1, 1, 1, List.of(member), moving, spaces, 1, Roll.EMPTY, List.of());
+    assertThat(Autoscaler.isChanging(new ControlReply.Moves(map, true, List.of()))).isTrue();
+    assertThat(Autoscaler.isChanging(new ControlReply.Moves(map, true, List.of(partition))))
+        .isFalse();
   }
 
   @Test
@@ -81,7 +109,7 @@ class AutoscalerTest {
   @Test
   void nodesThatHaveNotReportedAreNotTakenForIdle() {
     for (int i = 0; i < 100; i++) {
-      assertThat(autoscaler.read(8, 100, List.of())).isEqualTo(8);
+      assertThat(autoscaler.read(8, 100, 3, List.of())).isEqualTo(8);
     }
   }
 }

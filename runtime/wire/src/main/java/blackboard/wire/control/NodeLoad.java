@@ -20,13 +20,22 @@ public record NodeLoad(
    * @param leaving whether it is being drained, and its disk knows that or has no room to
    */
   public record Holdings(
-      long capacityBytes, boolean full, boolean leaving, List<GroupSize> replicas) {
+      long capacityBytes, boolean full, boolean leaving, List<GroupSize> replicas, Spare spare) {
     private static final int NOISE_OF_CAPACITY = 50;
+
+    public boolean isFullFor(int space) {
+      return full && (spare.bytes() == 0 || spare.fullSpaces().contains(space));
+    }
 
     /** A node reports again once its sizes have changed by more than this. */
     public long noiseBytes() {
       return capacityBytes / NOISE_OF_CAPACITY;
     }
+  }
+
+  /** What any other space could still add to a node that is full only for these spaces. */
+  public record Spare(long bytes, List<Integer> fullSpaces) {
+    public static final Spare NONE = new Spare(0, List.of());
   }
 
   public record GroupSize(Group group, long sizeBytes) {}
