@@ -160,7 +160,9 @@ final class Router {
     /** The node whose answer it waits for, or 0 between attempts. */
     private int asked;
 
-    private boolean awaitsSuccessor;
+    /** The silent nodes whose successors it has asked for. */
+    private final Set<Integer> doubted = new HashSet<>();
+
     private boolean mayHaveApplied;
     private Reason reason = Reason.UNAVAILABLE;
     private String advice = "";
@@ -254,14 +256,13 @@ final class Router {
     }
 
     private void awaitSuccessor(int silentNode) {
-      if (awaitsSuccessor || result.isDone()) return;
-      awaitsSuccessor = true;
+      if (result.isDone() || !doubted.add(silentNode)) return;
       successors.await(
           directory.known().orElseThrow(),
           errand.group(),
           silentNode,
           leader -> {
-            awaitsSuccessor = false;
+            doubted.remove(silentNode);
             if (leader == 0) return;
             leaders.put(errand.group(), leader);
             if (asked == silentNode) {
