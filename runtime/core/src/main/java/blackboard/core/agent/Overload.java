@@ -1,8 +1,8 @@
 package blackboard.core.agent;
 
 import blackboard.core.partition.Partition;
-import blackboard.core.room.Remedy;
 import blackboard.core.room.Quota;
+import blackboard.core.room.Remedy;
 import blackboard.wire.Group;
 import blackboard.wire.control.NodeLoad;
 import blackboard.wire.control.NodeStatus;

@@ -67,8 +67,8 @@ public final class Changes {
     };
   }
 
-  private static Outcome create(ControlRequest.CreateSpace create, String name, Draft draft, Loads loads)
-      throws Refusal {
+  private static Outcome create(
+      ControlRequest.CreateSpace create, String name, Draft draft, Loads loads) throws Refusal {
     ClusterMap map = draft.map();
     if (!NAME.matcher(create.name()).matches()) {
       throw new Refusal(

@@ -144,7 +144,9 @@ final class Loads {
     return sizes;
   }
 
-  /** A node that has not reported is neither crowded nor full, but {@link Room} gives it nothing. */
+  /**
+   * A node that has not reported is neither crowded nor full, but {@link Room} gives it nothing.
+   */
   NodeLoad.Holdings holdings(int node) {
     NodeLoad load = nodes.get(node);
     return load == null

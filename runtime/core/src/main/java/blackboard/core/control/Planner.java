@@ -155,7 +155,9 @@ final class Planner {
     }
     Share from = hindering.getFirst();
     List<Share> roomy =
-        outsiders(placement).filter(to -> room.fits(group, to) && !room.isFullFor(group, to)).toList();
+        outsiders(placement)
+            .filter(to -> room.fits(group, to) && !room.isFullFor(group, to))
+            .toList();
     Optional<Share> instead = bestNewcomer(group, from.id(), roomy);
     if (instead.isEmpty() && tally.lacksCopy(group, from)) {
       homeless.add(group);

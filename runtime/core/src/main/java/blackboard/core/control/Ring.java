@@ -51,10 +51,10 @@ final class Ring {
     List<Member> roomy = takers.stream().filter(member -> !isFull.test(member.id())).toList();
     var zones = new TreeMap<String, TreeMap<String, List<Member>>>();
     for (Member member : roomy.size() >= replicasWanted ? roomy : takers) {
-        zones
-            .computeIfAbsent(member.profile().zone(), _ -> new TreeMap<>())
-            .computeIfAbsent(member.profile().host(), _ -> new ArrayList<>())
-            .add(member);
+      zones
+          .computeIfAbsent(member.profile().zone(), _ -> new TreeMap<>())
+          .computeIfAbsent(member.profile().host(), _ -> new ArrayList<>())
+          .add(member);
     }
     nodes = interleave(zones.values().stream().map(hosts -> interleave(hosts.values())).toList());
     replicas = Math.min(nodes.size(), replicasWanted);

@@ -54,7 +54,8 @@ final class Room {
 
   /** Whether a move may never end, or end in a crash, for lack of room at one of its nodes. */
   boolean hinders(Group group, Share node) {
-    return node.member.up() && (isFullFor(group, node) || (!holds(node, 0) && tally.lacksCopy(group, node)));
+    return node.member.up()
+        && (isFullFor(group, node) || (!holds(node, 0) && tally.lacksCopy(group, node)));
   }
 
   /** Whether a replica is worth the room that it would take, if it is safer there. */

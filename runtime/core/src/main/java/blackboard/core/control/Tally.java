@@ -130,7 +130,8 @@ final class Tally {
   private boolean canGoOn(Group group, Placement placement) {
     return canChange(placement)
         && placement.replicas().stream()
-            .noneMatch(node -> loads.holdings(node).isFullFor(group.space()) && lacksCopy(group, share(node)));
+            .noneMatch(node ->
+                loads.holdings(node).isFullFor(group.space()) && lacksCopy(group, share(node)));
   }
 
   /** Whether a node has reported far less of a group than another holds. */

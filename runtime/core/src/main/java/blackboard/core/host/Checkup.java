@@ -133,7 +133,8 @@ final class Checkup {
               .orElse("this node is no longer slow"));
     }
     upMillis += HostTimings.CHECKUP_MILLIS;
-    boolean takesLeads = limp.isWell() && isFitToLead() && !busy && upMillis >= HostTimings.LOADING_MILLIS;
+    boolean takesLeads =
+        limp.isWell() && isFitToLead() && !busy && upMillis >= HostTimings.LOADING_MILLIS;
     // A sync that has only just begun, or none at all, must not make a partner's disk seem slow.
     int toldSync = Math.max(sync, lastSyncMillis);
     links.announce(new Vitals(roundTrip, toldSync, stretch, ailment().isPresent(), takesLeads));

@@ -8,8 +8,7 @@ import java.util.List;
 /**
  * A node's data folder, as a flat set of files. Any thread may use it. A power cut may lose any
  * part of a file's writes since its last {@link File#sync}, and any change of names since the last
- * {@link #syncNames}. Failures are {@link UncheckedIOException}s, except {@link
- * FullException}.
+ * {@link #syncNames}. Failures are {@link UncheckedIOException}s, except {@link FullException}.
  */
 public interface Disk {
   /** The files' names, sorted. */
@@ -58,10 +57,12 @@ public interface Disk {
   /** A read has failed, for good or for now. */
   final class UnreadableException extends UncheckedIOException {
     private final String name;
+    private final String reason;
 
     public UnreadableException(String name, IOException cause) {
       super(cause);
       this.name = name;
+      reason = String.valueOf(cause.getMessage());
     }
 
     /** The file's name in the folder. */
@@ -71,7 +72,7 @@ public interface Disk {
 
     /** In words for a user. */
     public String reason() {
-      return String.valueOf(getCause().getMessage());
+      return reason;
     }
   }
 

@@ -44,7 +44,13 @@ final class Monitoring {
           new Incarnation(0, 0, "", List.of(), 0),
           0,
           0,
-          new NodeLoad(0, 0, 0, 0, List.of(), new NodeLoad.Holdings(0, false, false, List.of(), NodeLoad.Spare.NONE)),
+          new NodeLoad(
+              0,
+              0,
+              0,
+              0,
+              List.of(),
+              new NodeLoad.Holdings(0, false, false, List.of(), NodeLoad.Spare.NONE)),
           List.of(
               "it is reading its data folder, asking whether it is still a member, or waiting to join"),
           List.of(),

@@ -199,7 +199,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
   }
 
   private static UncheckedIOException failure(String verb, Path path, IOException e) {
-    return new UncheckedIOException(new IOException("cannot " + verb + " " + path + ": " + e, e));
+    return new UncheckedIOException(explain(verb, path, e));
+  }
+
+  private static IOException explain(String verb, Path path, IOException e) {
+    return new IOException("cannot " + verb + " " + path + ": " + e, e);
   }
 
   private final class OpenFile implements File {
@@ -232,8 +236,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
           into.position(into.position() + count);
         }
       } catch (IOException e) {
-        throw new UnreadableException(
-            path.getFileName().toString(), failure("read", path, e).getCause());
+        throw new UnreadableException(path.getFileName().toString(), explain("read", path, e));
       }
     }
 

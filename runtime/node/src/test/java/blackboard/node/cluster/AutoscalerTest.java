@@ -3,13 +3,13 @@ package blackboard.node.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.wire.Group;
-import blackboard.wire.space.SpaceSpec;
-import blackboard.wire.control.Roll;
-import blackboard.wire.control.Placement;
-import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeLoad;
+import blackboard.wire.control.Placement;
+import blackboard.wire.control.Roll;
+import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
