@@ -201,9 +201,23 @@ public final class Blackboard implements AutoCloseable {
     if (options.traced() && !old.traced()) {
       throw new Refused(Reason.INVALID, name + " exists, and only a new space can be traced");
     }
-    if (options.replicas().isEmpty()) return upgrade(old, jar, OptionalLong.empty());
+    return upgradeAndReplicate(old, jar, options.replicas());
+  }
+
+  /** As {@link #deploy}, but refused if the space has had another revision since it was seen. */
+  @Internal
+  public SpaceInfo deployIfUnchanged(SpaceInfo seen, byte[] jar, OptionalInt replicas) {
+    SpaceSpec now = Client.specIn(currentMap(), seen.name());
+    if (now.id() != seen.id() || now.revision() != seen.revision()) {
+      throw Upgrade.changed(seen.name());
+    }
+    return upgradeAndReplicate(now, jar, replicas);
+  }
+
+  private SpaceInfo upgradeAndReplicate(SpaceSpec old, byte[] jar, OptionalInt wanted) {
+    if (wanted.isEmpty()) return upgrade(old, jar, OptionalLong.empty());
     // The number is judged first and changed last, so that either refusal leaves both as they were.
-    int replicas = options.replicas().getAsInt();
+    int replicas = wanted.getAsInt();
     Optional<String> objection = currentMap().objectionToReplicas(replicas);
     if (objection.isPresent()) throw new Refused(Reason.INVALID, objection.get());
     SpaceInfo upgraded = upgrade(old, jar, OptionalLong.empty());

@@ -143,7 +143,7 @@ public final class Upgrade {
                 SpaceSpec now = map.space(old.id()).map(ClusterMap.Space::spec).orElse(null);
                 if (now == null || (now.revision() == revision && !overtaken))
                   return failedFuture(failure);
-                if (attemptsLeft == 1 || !hasSameProgram(now)) throw changed();
+                if (attemptsLeft == 1 || !hasSameProgram(now)) throw changed(old.name());
                 return new Upgrade(client, now, jar, next, present, givenToken)
                     .attempt(attemptsLeft - 1);
               });
@@ -154,9 +154,9 @@ public final class Upgrade {
     return other.program().equals(old.program()) && Arrays.equals(other.layout(), old.layout());
   }
 
-  private Refused changed() {
+  static Refused changed(String space) {
     return new Refused(
-        Reason.UNAVAILABLE, "someone else has changed " + old.name() + " meanwhile; try again");
+        Reason.UNAVAILABLE, "someone else has changed " + space + " meanwhile; try again");
   }
 
   private @Nullable TupleType presentType(int id) {
@@ -290,7 +290,7 @@ public final class Upgrade {
   }
 
   private CompletableFuture<SpaceSpec> judgeAndCommit(OpenSpace open, SpaceSpec held, long since) {
-    if (!hasSameProgram(held)) throw changed();
+    if (!hasSameProgram(held)) throw changed(old.name());
     // Only the held space can show that no tuple is leased, so a bag to regroup is read whole.
     return Export.ofHeld(open, held.revision(), since, doubted(false), this::judge)
         .thenCompose(

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import meridian.graph.BadInputException;
 import meridian.graph.Columns;
 import meridian.graph.GraphParts;
@@ -86,6 +87,8 @@ public final class LoadCommand implements Runnable {
       description = "For temporary files, 50 bytes an edge. Default: ${DEFAULT-VALUE}.")
   private Path scratch = Columns.TEMPORARY.folder();
 
+  private int vertices;
+
   @Override
   public void run() {
     Deployment deployment =
@@ -111,28 +114,24 @@ public final class LoadCommand implements Runnable {
     var progress = new Progress();
     try (Blackboard connected = cluster.connect()) {
       var loader = new Loader(connected, cluster.space, deployment, progress);
-      GraphParts graph;
-      Optional<ServedGraph.Source> source = Optional.empty();
       if (replace) {
         loader.takeTurn();
       }
-      if (file == null) {
-        ServedGraph served = loader.readBack();
-        source = Optional.of(served.source());
-        graph = StoredParts.of(served.graph(), StoredParts.BLOCK_SIZE, columns);
-      } else {
-        graph = graphs.parts(file, columns, progress);
-      }
-      List<Origin> origins =
-          originsFile == null
-              ? List.of()
-              : OriginsCsv.read(originsFile, id -> graph.vertexOf(id) >= 0);
-      OriginsCsv.warnings(origins).forEach(progress);
       long edges;
       try (var leftovers = new LeftoverReport(leftoversFile, cluster.space)) {
+        BiFunction<GraphParts, Optional<ServedGraph.Source>, Loader.Job> jobs =
+            (graph, source) -> {
+              vertices = graph.vertexCount();
+              return new Loader.Job(
+                  graph, origins(graph, progress), replace, leftovers, share, columns, tiers, source);
+            };
         edges =
-            loader.load(
-                new Loader.Job(graph, origins, replace, leftovers, share, columns, tiers, source));
+            file != null
+                ? loader.load(jobs.apply(graphs.parts(file, columns, progress), Optional.empty()))
+                : loader.reload(served ->
+                    jobs.apply(
+                        StoredParts.of(served.graph(), StoredParts.BLOCK_SIZE, columns),
+                        Optional.of(served.source())));
       }
       if (share.number() > 1) {
         System.out.printf("Loaded part %s in %.1f s%n", part, progress.seconds());
@@ -143,8 +142,17 @@ public final class LoadCommand implements Runnable {
               .count(Match.of(Standing.class));
       System.out.printf(
           "Loaded %,d vertices, %,d edges and %,d origins in %.1f s%n",
-          graph.vertexCount(), edges, held, progress.seconds());
+          vertices, edges, held, progress.seconds());
     }
+  }
+
+  private List<Origin> origins(GraphParts graph, Progress progress) {
+    List<Origin> origins =
+        originsFile == null
+            ? List.of()
+            : OriginsCsv.read(originsFile, id -> graph.vertexOf(id) >= 0);
+    OriginsCsv.warnings(origins).forEach(progress);
+    return origins;
   }
 
   private Share share() {

@@ -2,12 +2,15 @@ package meridian.index;
 
 import blackboard.client.Client;
 import blackboard.client.SpaceInfo;
+import blackboard.wire.Group;
+import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeLoad;
 import blackboard.wire.control.NodeStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -29,11 +32,19 @@ final class Headroom {
 
   private final Client client;
   private final SpaceInfo space;
+
+  /** By how much more replicas will multiply each node's part of the space. */
+  private final double growth;
+
   private long nextLookNanos = System.nanoTime();
 
-  Headroom(Client client, SpaceInfo space) {
+  /** @param replicas how many the space will have afterwards; empty for as many as now */
+  Headroom(Client client, SpaceInfo space, OptionalInt replicas) {
     this.client = client;
     this.space = space;
+    ClusterMap map = client.map().join();
+    int present = map.placement(new Group(space.id(), 0)).map(it -> it.replicas().size()).orElse(1);
+    growth = Math.max(1, (double) Math.min(replicas.orElse(present), map.staying()) / present);
   }
 
   /** Refuses a graph whose index is not likely to fit. */
@@ -78,14 +89,20 @@ final class Headroom {
 
   private Optional<String> shortage(NodeStatus node, long bytes) {
     NodeLoad.Holdings holdings = node.load().holdings();
-    long ours = node.replicas().stream().filter(one -> one.group().space() == space.id()).count();
-    long held = node.replicas().stream().mapToLong(NodeStatus.Replica::sizeBytes).sum();
-    long needed = held + bytes * ours / space.partitions();
+    List<NodeStatus.Replica> ours =
+        node.replicas().stream().filter(one -> one.group().space() == space.id()).toList();
+    long part = sizeOf(ours) + bytes * ours.size() / space.partitions();
+    double most = Math.min(growth, (double) space.partitions() / Math.max(1, ours.size()));
+    long needed = sizeOf(node.replicas()) - sizeOf(ours) + (long) (part * most);
     long room = (long) (holdings.capacityBytes() * MOST_FILL);
-    return ours == 0 || holdings.capacityBytes() == 0 || needed <= room
+    return ours.isEmpty() || holdings.capacityBytes() == 0 || needed <= room
         ? Optional.empty()
         : Optional.of(
             "node %d would hold at least %,d MiB, and may hold %,d"
                 .formatted(node.node(), needed >> 20, room >> 20));
+  }
+
+  private static long sizeOf(List<NodeStatus.Replica> replicas) {
+    return replicas.stream().mapToLong(NodeStatus.Replica::sizeBytes).sum();
   }
 }

@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import meridian.cut.Fingerprint;
@@ -30,7 +31,6 @@ import meridian.graph.StoredParts;
 import meridian.rules.Catalog;
 import meridian.rules.Meridian;
 import meridian.rules.MeridianWithDoors;
-import meridian.rules.Names;
 import meridian.rules.Steer;
 import meridian.rules.TallMeridian;
 import meridian.rules.TieredMeridian;
@@ -140,7 +140,7 @@ public final class Loader {
     }
     Turn turn = taken != null || !job.replace() ? taken : turnNow();
     taken = null;
-    loadedSpace(job.replace()).ifPresent(space -> checkTiers(space.spec(), job.tiers()));
+    loadedSpace(job.replace()).ifPresent(space -> settings(space, job));
     Register.check(job.graph(), job.origins());
     var overview =
         new Overview(
@@ -157,12 +157,27 @@ public final class Loader {
       if (turn == null || space.spec().id() != turn.space()) {
         throw Release.superseded();
       }
-      SpaceInfo spec = readyForRelease(space, job.tiers());
-      var plan = new Assembly.Plan(overview, sizes, MeridianSpace.table(spec), job.share());
-      var headroom = new Headroom(cluster.client(), space.spec());
-      Release.run(space, headroom, plan, job, turn.run(), progress);
+      Settings settings = settings(space, job);
+      var plan = new Assembly.Plan(overview, sizes, settings.table(), job.share());
+      Release.run(space, settings, plan, job, turn.run(), progress);
     }
     return overview.edgeCount();
+  }
+
+  /**
+   * Releases the served graph again. If a loader that started earlier switches meanwhile, this one
+   * keeps its turn and starts over with that graph.
+   */
+  public long reload(Function<ServedGraph, Job> jobs) {
+    Turn turn = taken != null ? taken : turnNow();
+    while (true) {
+      taken = turn;
+      try {
+        return load(jobs.apply(readBack()));
+      } catch (Release.SourceReplaced _) {
+        progress.accept("an earlier release has replaced the map");
+      }
+    }
   }
 
   /** The served graph, for a release that needs no file. */
@@ -174,31 +189,8 @@ public final class Loader {
     return ServedGraph.read(space.within(PATIENCE), progress);
   }
 
-  private static boolean hasTiers(SpaceInfo spec) {
-    return MeridianSpace.table(spec).shares().size() > 1;
-  }
-
-  private void checkTiers(SpaceInfo spec, Optional<Boolean> wanted) {
-    boolean has = hasTiers(spec);
-    if (has && !wanted.orElse(true)) {
-      throw new BadInputException(
-          "the space " + name + " has tiers, and keeps them; leave out --no-tiers");
-    }
-    if (!has && wanted.orElse(false) && spec.partitions() > 1 << Names.PLACE_BITS) {
-      throw new BadInputException(
-          "a space of more than %d partitions cannot move to tiers"
-              .formatted(1 << Names.PLACE_BITS));
-    }
-  }
-
-  private SpaceInfo readyForRelease(Space space, Optional<Boolean> tiers) {
-    SpaceInfo spec = space.spec();
-    MeridianSpace.deployRules(cluster, spec, deployment.replicas());
-    if (!tiers.orElse(false) || hasTiers(spec)) {
-      return spec;
-    }
-    progress.accept("dividing the partitions into tiers");
-    return MeridianSpace.addTiers(cluster, space);
+  private Settings settings(Space space, Job job) {
+    return new Settings(cluster, space.spec(), deployment.replicas(), job.tiers());
   }
 
   /** Loads agree in this only if they make the same tuples. Another version may cut otherwise. */
@@ -241,7 +233,7 @@ public final class Loader {
     }
     Optional<Space> begun =
         begunSpace(fingerprint)
-            .filter(space -> job.tiers().stream().allMatch(wish -> wish == hasTiers(space.spec())));
+            .filter(space -> job.tiers().stream().allMatch(wish -> wish == MeridianSpace.hasTiers(space.spec())));
     if (begun.isPresent()) {
       progress.accept("going on with an unfinished load");
       MeridianSpace.deployRules(cluster, begun.get().spec(), deployment.replicas());

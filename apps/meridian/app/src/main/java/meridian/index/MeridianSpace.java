@@ -2,8 +2,8 @@ package meridian.index;
 
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
-import blackboard.client.Deployment;
-import blackboard.client.Match;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
 import blackboard.program.Layout;
@@ -12,6 +12,7 @@ import blackboard.wire.Digests;
 import blackboard.wire.space.PartitionTable;
 import java.util.HexFormat;
 import java.util.OptionalInt;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import meridian.graph.BadInputException;
 import meridian.rules.Catalog;
@@ -19,15 +20,15 @@ import meridian.rules.Change;
 import meridian.rules.Meridian;
 import meridian.rules.MeridianInPlace;
 import meridian.rules.MeridianWithDoors;
-import meridian.rules.Releasing;
 import meridian.rules.Shape;
-import meridian.rules.Steer;
 import meridian.rules.TallMeridian;
 import meridian.rules.TieredMeridian;
 import meridian.rules.Unreported;
 
 /** Opens a space of Meridian's, whichever version loaded it. */
 public final class MeridianSpace {
+  private static final int MOST_DEPLOYS = 5;
+
   private MeridianSpace() {}
 
   /**
@@ -43,7 +44,7 @@ public final class MeridianSpace {
           "the space " + spec.name() + " runs another program; choose another with --space");
     }
     if (layout.type(Unreported.class.getSimpleName()).isEmpty()) {
-      cluster.deploy(spec.name(), rules(spec).getClass(), Deployment.DEFAULT);
+      deployRules(cluster, spec, OptionalInt.empty());
     }
     return cluster.space(spec.name(), rules(spec));
   }
@@ -57,7 +58,7 @@ public final class MeridianSpace {
     return Layout.decode(spec.layout()).table(spec.partitions());
   }
 
-  private static Program rules(SpaceInfo spec) {
+  static Program rules(SpaceInfo spec) {
     PartitionTable table = table(spec);
     return switch (table.shares().size()) {
       case 1 -> new Meridian();
@@ -67,15 +68,8 @@ public final class MeridianSpace {
     };
   }
 
-  /** Gives a space tiers, which work as one until a release has dealt its cells to them. */
-  static SpaceInfo addTiers(Blackboard cluster, Space space) {
-    space.write(new Steer(new Steer.Dealt(false)));
-    space.freshVersion();
-    if (space.read(Match.of(Releasing.Building.class).at(Catalog.KEY)).isEmpty()) {
-      throw new BadInputException(
-          "the space cannot move to tiers while tasks of its last release are parked");
-    }
-    return cluster.deploy(space.spec().name(), MeridianInPlace.class, Deployment.DEFAULT);
+  static boolean hasTiers(SpaceInfo spec) {
+    return table(spec).shares().size() > 1;
   }
 
   /**
@@ -84,10 +78,41 @@ public final class MeridianSpace {
    * @param replicas empty to leave them as they are
    */
   static void deployRules(Blackboard cluster, SpaceInfo spec, OptionalInt replicas) {
-    byte[] jar = ProgramJar.of(rules(spec).getClass());
-    if (replicas.isPresent()
-        || !HexFormat.of().formatHex(Digests.sha256().digest(jar)).equals(spec.program())) {
-      cluster.deploy(spec.name(), jar, new Deployment(OptionalInt.empty(), false, replicas));
+    deploy(cluster, spec, MeridianSpace::rules, replicas);
+  }
+
+  /**
+   * Deploys the rules that suit the space as it is, and chooses again if another changes it first.
+   * Rules that were chosen earlier could take its new tiers away.
+   */
+  static void deploy(
+      Blackboard cluster,
+      SpaceInfo spec,
+      Function<SpaceInfo, Program> choice,
+      OptionalInt replicas) {
+    for (int attempt = 1; ; attempt++) {
+      SpaceInfo seen = now(cluster, spec);
+      byte[] jar = ProgramJar.of(choice.apply(seen).getClass());
+      if (replicas.isEmpty()
+          && HexFormat.of().formatHex(Digests.sha256().digest(jar)).equals(seen.program())) {
+        return;
+      }
+      try {
+        cluster.deployIfUnchanged(seen, jar, replicas);
+        return;
+      } catch (Refused refused) {
+        if (attempt == MOST_DEPLOYS || refused.reason() != Reason.UNAVAILABLE || now(cluster, spec).revision() == seen.revision()) {
+          throw refused;
+        }
+      }
     }
+  }
+
+  private static SpaceInfo now(Blackboard cluster, SpaceInfo earlier) {
+    return cluster
+        .find(earlier.name())
+        .filter(spec -> spec.id() == earlier.id())
+        .orElseThrow(
+            () -> new Refused(Reason.NOT_FOUND, "the space " + earlier.name() + " was dropped"));
   }
 }

@@ -59,10 +59,23 @@ final class Release {
 
   private static final long LONGEST_WARMING_SECONDS = 60;
 
+  /** Far less than the time for which the rules keep the roster of a map that was overtaken. */
+  private static final long OWNING_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** The graph was read back from a map that is no longer served. */
+  static final class SourceReplaced extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    SourceReplaced() {
+      super("this load changed nothing: another has replaced the map since");
+    }
+  }
+
   record State(long run, Catalog served, Releases releases) {}
 
   private final Space space;
   private final Mirror mirror;
+  private final Settings settings;
   private final Headroom headroom;
   private final Assembly.Plan plan;
   private final Loader.Job job;
@@ -75,17 +88,20 @@ final class Release {
   /** The parts of the next map's roster that have been written. */
   private final List<Record> roster = new ArrayList<>();
 
+  private long ownedNanos = System.nanoTime();
+
   private Release(
       Space space,
       Mirror mirror,
-      Headroom headroom,
+      Settings settings,
       Assembly.Plan plan,
       Loader.Job job,
       long turn,
       Consumer<String> progress) {
     this.space = space;
     this.mirror = mirror;
-    this.headroom = headroom;
+    this.settings = settings;
+    headroom = settings.headroom();
     this.plan = plan;
     this.job = job;
     this.progress = progress;
@@ -98,8 +114,7 @@ final class Release {
         throw superseded();
       }
       if (job.source().isPresent() && job.source().get().map() != before.served().map()) {
-        throw new BadInputException(
-            "this load changed nothing: another has replaced the map since");
+        throw new SourceReplaced();
       }
       long number = before.releases().lastMap() + 1;
       int end = freeCells(before) + plan.cellCount();
@@ -121,13 +136,13 @@ final class Release {
    */
   static void run(
       Space space,
-      Headroom headroom,
+      Settings settings,
       Assembly.Plan plan,
       Loader.Job job,
       long turn,
       Consumer<String> progress) {
     try (Mirror mirror = space.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
-      new Release(space, mirror, headroom, plan, job, turn, progress).run(job.leftovers());
+      new Release(space, mirror, settings, plan, job, turn, progress).run(job.leftovers());
     }
   }
 
@@ -145,8 +160,7 @@ final class Release {
     OriginCarrier origins;
     try {
       Settlement.makeUp(space, mirror, leftovers, progress);
-      // What a failed task holds can be carried over only if it is applied first.
-      space.retryAll();
+      retryFailures();
       Succession succession = match();
       origins = new OriginCarrier(space, old.map(), succession, job.origins());
       var next = new Register(job.graph(), origins.wanted(Leftovers.IGNORED), map, job.columns());
@@ -168,8 +182,41 @@ final class Release {
     } finally {
       beats.shutdownNow();
     }
-    origins.wanted(leftovers);
-    new Settlement(space, mirror, old, leftovers, progress).run();
+    try {
+      applySettings();
+    } finally {
+      origins.wanted(leftovers);
+      new Settlement(space, mirror, old, leftovers, progress).run();
+    }
+  }
+
+  /**
+   * What a failed task holds can be carried over only if it is applied first. That may take this
+   * build's rules, and until then the space answers no lookup.
+   */
+  private void retryFailures() {
+    if (!space.parked(1).tasks().isEmpty()) {
+      own();
+      settings.deployRules();
+    }
+    space.retryAll();
+  }
+
+  private void applySettings() {
+    try {
+      settings.apply(
+          () -> {
+            if (state().served().map() != map) {
+              throw new BadInputException(
+                  "a later release has replaced the new map already, so this one leaves the replicas and tiers alone");
+            }
+          },
+          progress);
+    } catch (BlackboardException e) {
+      throw new BadInputException(
+          "the new map is served, but the rules, tiers or replicas may be as they were: "
+              + e.getMessage());
+    }
   }
 
   private Succession match() {
@@ -204,6 +251,7 @@ final class Release {
     long[] keys = roster.isEmpty() ? next.keys() : new long[0];
     List<Record> parts = roster(next.map(), roster.size(), cells, keys);
     if (!parts.isEmpty()) {
+      ownLately();
       roster.addAll(parts);
       space.write(parts);
     }
@@ -229,13 +277,23 @@ final class Release {
   }
 
   private Catalog upload(Register next) {
-    Upload upload =
+    var upload =
         new Upload(
             tuples -> {
               headroom.check();
+              ownLately();
               return space.async().write(tuples);
             },
             BATCHES_IN_FLIGHT);
+    try {
+      return upload(next, upload);
+    } finally {
+      // A batch that came after the map was given up would stay for good.
+      upload.stop();
+    }
+  }
+
+  private Catalog upload(Register next, Upload upload) {
     Depot depot =
         new Depot() {
           @Override
@@ -312,6 +370,14 @@ final class Release {
       throw superseded();
     }
     return state;
+  }
+
+  private synchronized void ownLately() {
+    long now = System.nanoTime();
+    if (now - ownedNanos > OWNING_NANOS) {
+      own();
+      ownedNanos = now;
+    }
   }
 
   private boolean isBuilding(State state) {

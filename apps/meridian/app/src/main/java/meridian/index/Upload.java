@@ -31,6 +31,7 @@ final class Upload {
       CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
 
   private final Function<List<Record>, CompletableFuture<Saved>> writer;
+  private final int batchesInFlight;
   private final Semaphore room;
 
   /** Completes only with the first write that fails. */
@@ -42,6 +43,7 @@ final class Upload {
 
   Upload(Function<List<Record>, CompletableFuture<Saved>> writer, int batchesInFlight) {
     this.writer = writer;
+    this.batchesInFlight = batchesInFlight;
     room = new Semaphore(batchesInFlight);
   }
 
@@ -57,6 +59,13 @@ final class Upload {
     var lot = new Lot();
     tuples.forEach(lot::add);
     lot.finish();
+  }
+
+  /** Returns once no batch is on its way, and sends no more. */
+  void stop() {
+    failure.completeExceptionally(new IllegalStateException("the upload has stopped"));
+    room.acquireUninterruptibly(batchesInFlight);
+    room.release(batchesInFlight);
   }
 
   private final class Lot {
@@ -117,6 +126,7 @@ final class Upload {
    * Batches of large cells can fill the client's own queue, and a refused write changed nothing.
    */
   private CompletableFuture<Saved> write(List<Record> tuples, long firstTriedNanos) {
+    throwIfFailed();
     return writer
         .apply(tuples)
         .exceptionallyCompose(error -> {

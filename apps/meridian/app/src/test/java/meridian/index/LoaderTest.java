@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -277,7 +278,7 @@ class LoaderTest {
   @Test
   void aMapThatWouldFillANodeIsRefused() {
     loader("roomy").load(road(1), List.of(), false);
-    var headroom = new Headroom(node.client().client(), space("roomy").spec());
+    var headroom = new Headroom(node.client().client(), space("roomy").spec(), OptionalInt.empty());
     headroom.requireRoomFor(2000);
     assertThatThrownBy(() -> headroom.requireRoomFor(1L << 40))
         .hasMessageContainingAll("does not fit", "node 1");

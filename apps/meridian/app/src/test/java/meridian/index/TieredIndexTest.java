@@ -22,6 +22,7 @@ import meridian.graph.Graph;
 import meridian.graph.Origin;
 import meridian.graph.StoredParts;
 import meridian.graph.TrafficRow;
+import meridian.rules.MeridianInPlace;
 import meridian.rules.Releasing;
 import meridian.rules.Steer;
 import org.junit.jupiter.api.AfterAll;
@@ -154,7 +155,10 @@ class TieredIndexTest {
       var trial = new Trial(seed);
       List<Origin> origins = List.copyOf(trial.origins.values());
       Space space = load("short" + seed, trial.graph, origins, trial.sizes, false, 16);
-      MeridianSpace.addTiers(node.client(), space);
+      // 0.3.0 added the tiers before it built.
+      space.write(new Steer(new Steer.Dealt(false)));
+      space.freshVersion();
+      node.client().deploy("short" + seed, MeridianInPlace.class, Deployment.DEFAULT);
       space.write(new Steer(new Steer.Begin(1, 7, 1000)));
       space.write(new Steer(new Steer.Abandon(1)));
       try (Mirror mirror = space.mirror(16 << 20, RoadIndex.TABLES)) {

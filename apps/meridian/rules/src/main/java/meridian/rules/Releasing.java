@@ -42,8 +42,16 @@ public final class Releasing {
    */
   public record Building(long key, boolean stays) {}
 
-  /** A duty for every cell of a map, from one part of its roster on. */
-  public record Sweep(long map, long part, Chore.Duty duty) {}
+  /**
+   * A duty for every cell of a map, from one part of its roster on.
+   *
+   * @param keepsRoster whether a deletion will be repeated, for tuples that are still coming
+   */
+  public record Sweep(long map, long part, Chore.Duty duty, boolean keepsRoster) {
+    Sweep(long map, Chore.Duty duty) {
+      this(map, 0, duty, false);
+    }
+  }
 
   /** The tables and the bag that hold a map. */
   record Index(
@@ -161,13 +169,13 @@ public final class Releasing {
               .building(map)
               .map(next -> heardFrom(next, out.run() + Releases.NOTICE_RUNS, state, out))
               .orElse(state);
-      case Steer.Abandon(long map) -> abandon(map, state, served, out);
+      case Steer.Abandon(long map) -> abandon(map, false, state, served, out);
       case Steer.Lapse(long map, long beats) ->
-          state.building(map).filter(next -> next.beats() == beats).isPresent()
-              ? abandon(map, state, served, out)
+          beats == Steer.Lapse.OVERTAKEN || state.building(map).filter(next -> next.beats() == beats).isPresent()
+              ? abandon(map, false, state, served, out)
               : state;
       case Steer.Forget(long map) -> {
-        out.emit(sweeps, new Sweep(map, 0, new Chore.Delete()));
+        out.emit(sweeps, new Sweep(map, new Chore.Delete()));
         yield state.with(state.retired().stream().filter(old -> old.map() != map).toList());
       }
       case Steer.Redefined() -> state.withOriginChanged();
@@ -180,7 +188,11 @@ public final class Releasing {
     if (begin.map() != state.lastMap() + 1 || state.hasOvertaken(turn, out.run())) {
       return state;
     }
-    state.next().ifPresent(rival -> abandon(rival.map(), state, served, out));
+    state.next().ifPresent(rival -> {
+      // Its loader writes on for a moment, and may then die before it has cleared up.
+      abandon(rival.map(), true, state, served, out);
+      out.emit(timers, new Later(new Steer.Lapse(rival.map(), Steer.Lapse.OVERTAKEN)));
+    });
     var begun =
         new Releases(
             state.key(),
@@ -200,12 +212,12 @@ public final class Releasing {
         Optional.of(new Releases.Next(next.map(), next.loader(), beats, earliestRun)));
   }
 
-  private Releases abandon(long map, Releases state, Slot<Catalog> served, Out out) {
+  private Releases abandon(long map, boolean keepsRoster, Releases state, Slot<Catalog> served, Out out) {
     if (!served.exists() || served.get().map() == map || state.retirement(map).isPresent()) {
       return state;
     }
-    out.emit(sweeps, new Sweep(served.get().map(), 0, new Chore.LetGo(map)));
-    out.emit(sweeps, new Sweep(map, 0, new Chore.Delete()));
+    out.emit(sweeps, new Sweep(served.get().map(), new Chore.LetGo(map)));
+    out.emit(sweeps, new Sweep(map, 0, new Chore.Delete(), keepsRoster));
     return state.with(state.next().filter(next -> next.map() != map));
   }
 
@@ -223,7 +235,7 @@ public final class Releasing {
     owed.put(new Unreported(old));
     out.emit(index.recounts(), new AddedEdges.Recount(true, 0));
     served.set(order.built().at(Catalog.KEY));
-    out.emit(sweeps, new Sweep(old, 0, new Chore.Retire()));
+    out.emit(sweeps, new Sweep(old, new Chore.Retire()));
     out.emit(timers, new Later(new Steer.Forget(old)));
     out.emit(steps, new Steer(new Steer.Dealt(order.inTiers())));
   }
@@ -239,9 +251,11 @@ public final class Releasing {
     }
     if (sweep.duty() instanceof Chore.Delete) {
       Arrays.stream(roster.keys()).forEach(key -> out.emit(erasures, new Erase(key)));
-      parts.remove(roster.part());
+      if (!sweep.keepsRoster()) {
+ parts.remove(roster.part());
+}
     }
-    out.emit(sweeps, new Sweep(sweep.map(), roster.part() + 1, sweep.duty()));
+    out.emit(sweeps, new Sweep(sweep.map(), roster.part() + 1, sweep.duty(), sweep.keepsRoster()));
   }
 
   private void perform(

@@ -29,7 +29,10 @@ public record Steer(Step step, long turn) {
   public record Abandon(long map) implements Step {}
 
   /** Abandons a map whose loader has not been heard from since this beat. */
-  public record Lapse(long map, long beats) implements Step {}
+  public record Lapse(long map, long beats) implements Step {
+    /** In place of a beat, for a map whose loader must have noticed by now that it has lost. */
+    static final long OVERTAKEN = -1;
+  }
 
   /** Deletes a retired map. */
   public record Forget(long map) implements Step {}

@@ -32,7 +32,7 @@ public final class TieredMeridian implements Program {
   }
 
   /** They add up to a power of two, so that no tier ends within a place. */
-  static int[] shares() {
+  public static int[] shares() {
     return new int[] {11, 4, 1};
   }
 

@@ -1,0 +1,209 @@
+package meridian.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.client.Deployment;
+import blackboard.client.Match;
+import blackboard.client.Mirror;
+import blackboard.client.Space;
+import blackboard.client.SpaceInfo;
+import blackboard.node.Embedded;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import meridian.graph.Columns;
+import meridian.graph.EdgeList;
+import meridian.graph.Graph;
+import meridian.graph.StoredParts;
+import meridian.rules.Catalog;
+import meridian.rules.Meridian;
+import meridian.rules.Releasing;
+import meridian.rules.Roster;
+import meridian.rules.Shape;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class RivalReleasesTest {
+  private static final String SPACE = "roads";
+
+  private final Embedded node = Embedded.start();
+  private Space space;
+
+  /** Passes every handler of the loader's, as the end of its process would. */
+  private static final class Killed extends Error {
+    private static final long serialVersionUID = 1;
+  }
+
+  @BeforeEach
+  void loadFirstMap() {
+    loader(_ -> {}).load(road(1), List.of(), false);
+    space = node.client().space(SPACE, new Meridian());
+  }
+
+  @AfterEach
+  void stop() {
+    node.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "matching", "carrying", "switching"})
+  void aReleaseThatLosesDeploysNothing(String step) {
+    int revision = spec().revision();
+    Runnable rival = () -> loader(_ -> {}).load(road(2), List.of(), true);
+    Loader loser = loaderOfThreeReplicas(step.isEmpty() ? _ -> {} : onceAt(step, rival));
+    loser.takeTurn();
+    if (step.isEmpty()) {
+      rival.run();
+    }
+
+    assertThatThrownBy(() -> loser.load(inTiers(road(3)))).hasMessageContaining("changed nothing");
+
+    assertThat(spec().revision()).isEqualTo(revision);
+    assertThat(time()).isEqualTo(2 * 99);
+  }
+
+  @Test
+  void aReleaseThatFailsDeploysNothingAndTheNextMovesToTiers() {
+    int revision = spec().revision();
+    Runnable failure =
+        () -> {
+          throw new IllegalStateException("no disk");
+        };
+    assertThatThrownBy(
+            () -> loaderOfThreeReplicas(onceAt("switching", failure)).load(inTiers(road(3))))
+        .hasMessage("no disk");
+    assertThat(spec().revision()).isEqualTo(revision);
+
+    loaderOfThreeReplicas(_ -> {}).load(inTiers(road(4)));
+    assertThat(MeridianSpace.table(spec()).tiers()).isEqualTo(3);
+    assertThat(space.count(Match.of(Releasing.Building.class))).isZero();
+    assertThat(time()).isEqualTo(4 * 99);
+  }
+
+  @Test
+  void aReleaseThatIsHeldUpAfterItsSwitchLeavesALaterOnesSpaceAlone() {
+    int revision = spec().revision();
+    Runnable rival = () -> loader(_ -> {}).load(road(2), List.of(), true);
+
+    assertThatThrownBy(
+            () -> loaderOfThreeReplicas(onceAt("the new map", rival)).load(inTiers(road(3))))
+        .hasMessageContaining("leaves the replicas and tiers alone");
+
+    assertThat(spec().revision()).isEqualTo(revision);
+    assertThat(time()).isEqualTo(2 * 99);
+  }
+
+  @Test
+  void rulesThatWereChosenBeforeTheMoveToTiersDoNotUndoIt() {
+    SpaceInfo before = spec();
+    loader(_ -> {}).load(inTiers(road(2)));
+    String tiered = spec().program();
+
+    MeridianSpace.deployRules(node.client(), before, OptionalInt.of(3));
+
+    assertThat(spec().program()).isEqualTo(tiered);
+  }
+
+  @Test
+  void aLaterReleaseWithoutAFileStartsOverWithTheEarlierOnesMap() {
+    Loader earlier = loader(_ -> {});
+    earlier.takeTurn();
+    Consumer<String> rival = onceAt("", () -> earlier.load(road(2), List.of(), true));
+
+    loader(_ -> {})
+        .reload(served -> {
+          rival.accept("");
+          return job(served.graph(), Optional.empty(), Optional.of(served.source()));
+        });
+
+    assertThat(space.read(Match.of(Catalog.class).at(Catalog.KEY)).orElseThrow().map())
+        .isEqualTo(2);
+    assertThat(time()).isEqualTo(2 * 99);
+  }
+
+  @Test
+  void whatAnOvertakenLoaderWroteLateGoesThoughItIsKilled() {
+    Catalog first = space.read(Match.of(Catalog.class).at(Catalog.KEY)).orElseThrow();
+    Runnable overtakenAndKilled =
+        () -> {
+          space.freshVersion();
+          List<Shape> late =
+              space.scan(Match.of(Shape.class)).filter(row -> !first.has(row.cell())).toList();
+          assertThat(late).isNotEmpty();
+          loader(_ -> {}).load(road(2), List.of(), true);
+          space.write(late);
+          throw new Killed();
+        };
+    long cells = space.count(Match.of(Shape.class));
+    assertThatThrownBy(
+            () -> loader(onceAt("carrying", overtakenAndKilled)).load(road(1), List.of(), true))
+        .isInstanceOf(Killed.class);
+
+    node.advance(Duration.ofSeconds(181));
+
+    assertThat(time()).isEqualTo(2 * 99);
+    assertThat(space.count(Match.of(Shape.class))).isEqualTo(2 * cells);
+    assertThat(space.readAll(Match.of(Roster.class))).noneMatch(part -> part.map() == 1);
+  }
+
+  private SpaceInfo spec() {
+    return node.client().find(SPACE).orElseThrow();
+  }
+
+  private long time() {
+    try (Mirror mirror = space.mirror(1 << 20, RoadIndex.TABLES)) {
+      return Release.read(mirror, view -> RoadIndex.of(view).route(1, 100, false).time());
+    }
+  }
+
+  private static Consumer<String> onceAt(String step, Runnable action) {
+    var done = new AtomicBoolean();
+    return now -> {
+      if (now.startsWith(step) && !done.getAndSet(true)) {
+        action.run();
+      }
+    };
+  }
+
+  private Loader loader(Consumer<String> progress) {
+    return new Loader(node.client(), SPACE, Deployment.withPartitions(4), progress);
+  }
+
+  private Loader loaderOfThreeReplicas(Consumer<String> progress) {
+    return new Loader(node.client(), SPACE, Deployment.DEFAULT.withReplicas(3), progress);
+  }
+
+  private static Loader.Job inTiers(Graph graph) {
+    return job(graph, Optional.of(true), Optional.empty());
+  }
+
+  private static Loader.Job job(
+      Graph graph, Optional<Boolean> tiers, Optional<ServedGraph.Source> source) {
+    return new Loader.Job(
+        StoredParts.of(graph, StoredParts.BLOCK_SIZE, Columns.TEMPORARY),
+        List.of(),
+        true,
+        Leftovers.IGNORED,
+        Share.ALL,
+        Columns.TEMPORARY,
+        tiers,
+        source);
+  }
+
+  private static Graph road(int weight) {
+    EdgeList edges = new EdgeList(200);
+    for (int v = 1; v < 100; v++) {
+      edges.addBothWays(v - 1, v, weight);
+    }
+    return edges.toGraph(100);
+  }
+}
