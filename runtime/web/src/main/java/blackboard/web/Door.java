@@ -5,12 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
 /**
@@ -36,6 +38,11 @@ final class Door extends ChannelInboundHandlerAdapter {
 
     /** The total of the pauses when its socket was last known to hold nothing. */
     private volatile long emptyAtNanos;
+
+    /** Whether its thread has yet to get to that errand. A slow one must not be sent more. */
+    private final AtomicBoolean catchingUp = new AtomicBoolean();
+
+    private final AtomicBoolean shedding = new AtomicBoolean();
 
     Guest(Pauses pauses, long emptyAtNanos) {
       this.pauses = pauses;
@@ -108,11 +115,21 @@ final class Door extends ChannelInboundHandlerAdapter {
     if (behind) {
       List<Channel> unread =
           open.stream().filter(it -> it.attr(GUEST).get().emptyAtNanos < total).toList();
-      unread.forEach(channel -> channel.eventLoop().execute(() -> catchUp(channel, total)));
+      unread.forEach(channel -> send(channel, channel.attr(GUEST).get().catchingUp, () -> catchUp(channel, total)));
       behind = !unread.isEmpty();
     }
     if (listener.isOpen() || !open.isEmpty()) {
       var _ = listener.eventLoop().schedule(() -> beat(listener), Pauses.BEAT_MILLIS, MILLISECONDS);
+    }
+  }
+
+  private static void send(Channel channel, AtomicBoolean sent, Runnable errand) {
+    EventLoop thread = channel.eventLoop();
+    if (sent.compareAndSet(false, true)) {
+      thread.execute(() -> {
+        sent.set(false);
+        errand.run();
+      });
     }
   }
 
@@ -164,7 +181,7 @@ final class Door extends ChannelInboundHandlerAdapter {
         .filter(each -> each.idleNanos > IDLE_NANOS)
         .sorted(Comparator.comparing(Candidate::used).thenComparingLong(each -> -each.idleNanos))
         .limit(1 + open.size() / 16)
-        .forEach(each -> each.channel.eventLoop().execute(() -> shed(each.channel)));
+        .forEach(each -> send(each.channel, each.channel.attr(GUEST).get().shedding, () -> shed(each.channel)));
   }
 
   private void resume(ChannelHandlerContext context) {

@@ -3,6 +3,7 @@ package blackboard.web;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.util.concurrent.SingleThreadEventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,7 +23,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class PausesTest {
   private final AtomicLong nanos = new AtomicLong();
-  private final WebServer.Threads threads = new WebServer.Threads(1, Capacity.alone(), nanos::get);
+  private final Semaphore clockReadings = new Semaphore(0);
+  private final WebServer.Threads threads = new WebServer.Threads(1, Capacity.alone(), this::clock);
   private final CompletableFuture<Call> held = new CompletableFuture<>();
   private final CompletableFuture<Void> resumed = new CompletableFuture<>();
   private final List<String> applied = new CopyOnWriteArrayList<>();
@@ -54,6 +57,11 @@ class PausesTest {
   void stop() {
     resumed.complete(null);
     threads.close();
+  }
+
+  private long clock() {
+    clockReadings.release();
+    return nanos.get();
   }
 
   private Socket send(String line) throws IOException {
@@ -96,6 +104,22 @@ class PausesTest {
       }
     }
     assertThat(applied).containsExactly("new");
+  }
+
+  @Test
+  void aWorkerThatStaysSlowAfterAPauseIsNotSentTheSameErrandAgain() throws Exception {
+    try (var _ = send("POST /hold")) {
+      var worker = (SingleThreadEventExecutor) held.join().executor();
+      nanos.addAndGet(Duration.ofSeconds(3).toNanos());
+      int errands = 0;
+      for (int round = 0; round < 2; round++) {
+        errands = worker.pendingTasks();
+        clockReadings.drainPermits();
+        clockReadings.acquire(3);
+      }
+
+      assertThat(errands).isPositive().isEqualTo(worker.pendingTasks());
+    }
   }
 
   @Test

@@ -353,7 +353,8 @@ final class Release {
         boolean inTiers = plan.partitions().shares().size() > 1;
         long run =
             space.write(new Switch(catalog, state.releases().originChanges(), inTiers)).version();
-        if (state().served().map() == map) {
+        State after = state();
+        if (after.served().map() == map || after.releases().retirement(map).isPresent()) {
           progress.accept("the new map is served from run " + run);
           return;
         }

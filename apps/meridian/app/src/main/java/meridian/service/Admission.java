@@ -15,14 +15,17 @@ import java.util.function.Supplier;
  * lookups with {@code stale=ok} go on through both.
  */
 final class Admission {
-  /** A request's futures and parameters. */
-  private static final int WAITING_BYTES = 2 << 10;
+  /** A request's futures and parameters, and its connection, even once the caller has hung up. */
+  private static final int WAITING_BYTES = 4 << 10;
 
   /** A body becomes rows, tuples and their encoding. */
   private static final int BODY_COPIES = 4;
 
-  /** A lookup that waits for rows has a stack and a half-done search. */
+  /** A request that waits for rows has a thread too. */
   private static final int FETCHING_BYTES = 8 << 10;
+
+  /** A half-done search holds the rows of its cells, which the cache may have let go. */
+  private static final int SEARCH_BYTES = 32 << 10;
 
   private final Account memory;
   private final Charge forCluster;
@@ -44,6 +47,17 @@ final class Admission {
   /** For a lookup that finds that it must wait. One that need not is never refused for those. */
   void requireRoomForRows() {
     requireRoom(forRows);
+  }
+
+  /** Runs a search that may wait for rows, whether or not it has waited for its run first. */
+  <T> T searching(Supplier<T> search) {
+    requireRoomForRows();
+    forRows.add(SEARCH_BYTES);
+    try {
+      return search.get();
+    } finally {
+      forRows.add(-SEARCH_BYTES);
+    }
   }
 
   private void requireRoom(Charge charge) {

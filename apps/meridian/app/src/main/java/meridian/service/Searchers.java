@@ -8,6 +8,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import meridian.index.LongSearchException;
 import meridian.index.RoadIndex;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +52,7 @@ final class Searchers implements AutoCloseable {
 
   /** Begins on the calling thread, and starts again on one of these if the search is long. */
   <T> CompletableFuture<T> run(MirrorView view, Lookup<T> lookup) {
-    return view.compute(v -> lookup.answer(RoadIndex.brief(admitted(v)), v.version()))
+    return view.compute(v -> admitted(v, () -> lookup.answer(RoadIndex.brief(v), v.version())))
         .exceptionallyCompose(failure ->
             cause(failure) instanceof LongSearchException
                 ? runAside(view, lookup)
@@ -97,14 +98,11 @@ final class Searchers implements AutoCloseable {
   }
 
   private <T> CompletableFuture<T> inFull(MirrorView view, Lookup<T> lookup) {
-    return view.compute(v -> lookup.answer(RoadIndex.of(admitted(v)), v.version()));
+    return view.compute(v -> admitted(v, () -> lookup.answer(RoadIndex.of(v), v.version())));
   }
 
-  private MirrorView admitted(MirrorView view) {
-    if (view.mayWait()) {
-      admission.requireRoomForRows();
-    }
-    return view;
+  private <T> T admitted(MirrorView view, Supplier<T> search) {
+    return view.mayWait() ? admission.searching(search) : search.get();
   }
 
   long count() {

@@ -2,6 +2,10 @@ package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.client.Deployment;
+import blackboard.client.Mirror;
+import blackboard.client.MirrorView;
+import blackboard.node.Embedded;
 import blackboard.web.Response;
 import blackboard.web.Routes;
 import blackboard.web.Takes;
@@ -11,10 +15,17 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import meridian.index.Graphs;
+import meridian.index.Loader;
+import meridian.index.RoadIndex;
+import meridian.rules.Meridian;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -55,6 +66,42 @@ class AdmissionTest {
       fetched.complete(Response.json(1));
 
       assertThat(List.of(first.join().statusCode(), second, third)).containsExactly(200, 429, 200);
+    }
+  }
+
+  @Test
+  void searchesThatWaitForRowsAreBoundedHoweverTheyCameByTheirRun() {
+    var arrived = new CompletableFuture<Boolean>();
+    try (Embedded node = Embedded.start();
+        var searchers = new Searchers(1, new Admission(new Account(600_000)))) {
+      new Loader(node.client(), "roads", Deployment.withPartitions(1), _ -> {})
+          .load(Graphs.grid(3), List.of(), false);
+      try (Mirror mirror =
+          node.client().space("roads", new Meridian()).mirror(1 << 20, RoadIndex.TABLES)) {
+        MirrorView view = mirror.fresh(Duration.ofSeconds(30)).join();
+        List<CompletableFuture<Boolean>> lookups = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+          var waiting = new CompletableFuture<Boolean>();
+          Thread caller = Thread.currentThread();
+          CompletableFuture<Boolean> lookup =
+              searchers.run(
+                  view,
+                  (_, _) -> {
+                    if (Thread.currentThread().equals(caller)) {
+                      view.compute(Function.identity()).join().beforeWaiting();
+                    }
+                    waiting.complete(true);
+                    return arrived.join();
+                  });
+          lookups.add(lookup.exceptionally(error -> !error.getMessage().contains("too many")));
+          CompletableFuture.anyOf(waiting, lookups.getLast()).join();
+        }
+        arrived.complete(true);
+
+        assertThat(lookups).filteredOn(CompletableFuture::join).hasSize(4);
+        assertThat(searchers.run(view, (index, _) -> index.route(1, 9, false)).join().reachable())
+            .isTrue();
+      }
     }
   }
 
