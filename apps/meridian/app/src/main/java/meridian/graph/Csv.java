@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.commons.io.input.BOMInputStream;
 
@@ -37,6 +38,8 @@ final class Csv {
   }
 
   private static final int SNIFFED_LINES = 100;
+
+  private static final Pattern DECIMAL_COMMA = Pattern.compile("\\d+,\\d+");
 
   private final List<List<String>> spellings;
   private final List<String> columns;
@@ -168,6 +171,10 @@ final class Csv {
       // A header may yet put the ids in any columns.
       return isHeader(cells) || cells.stream().filter(Csv::isId).count() >= idColumns.size();
     }
+    // A row with one malformed id must be refused, and not pass as part of a note.
+    if (cells.size() >= width && idColumns.stream().anyMatch(i -> isId(cells.get(places[i])))) {
+      return true;
+    }
     // A note that lacks a quote falls into several cells, which push the ids to the right.
     return IntStream.rangeClosed(0, Math.max(0, cells.size() - width))
         .anyMatch(surplus -> hasIds(cells.subList(surplus, cells.size())));
@@ -214,7 +221,7 @@ final class Csv {
       return;
     }
     extras = used > width;
-    if (extras && !extrasAllowed) {
+    if (extras && (!extrasAllowed || (headed && mayBeSplit(fields)))) {
       throw new BadInputException(
           "expected %d columns (%s), but found %d"
               .formatted(width, String.join(",", columns), used));
@@ -230,6 +237,17 @@ final class Csv {
     }
     rows.accept(List.of(values), line);
     rowsRead++;
+  }
+
+  /**
+   * Whether a row's further cells may come of a separator in a note before a known column, or of a
+   * decimal comma in the value. What it says is then not what its writer meant.
+   */
+  private boolean mayBeSplit(List<String> fields) {
+    int value = places[places.length - 1];
+    return Arrays.stream(places).anyMatch(place -> place >= places.length)
+        || (separator == ','
+            && DECIMAL_COMMA.matcher(fields.get(value) + "," + fields.get(value + 1)).matches());
   }
 
   private static List<String> names(List<String> fields) {

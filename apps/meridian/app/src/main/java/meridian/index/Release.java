@@ -259,7 +259,7 @@ final class Release {
 
   private static List<Record> roster(long map, long firstPart, long[] cells, long[] keys) {
     return IntStream.range(0, Math.ceilDiv(Math.max(cells.length, keys.length), ROSTER_PART))
-        .<Record>mapToObj(i -> new Roster(map, firstPart + i, part(cells, i), part(keys, i)))
+        .<Record>mapToObj(i -> Roster.of(map, firstPart + i, part(cells, i), part(keys, i)))
         .toList();
   }
 

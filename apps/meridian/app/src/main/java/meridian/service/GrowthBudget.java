@@ -4,9 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.web.HttpError;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.index.Growth;
@@ -18,8 +20,12 @@ import meridian.index.NodeRooms;
  * hold; this knows what this service has let in since.
  */
 final class GrowthBudget {
-  /** A request may be judged at a run that is this much older than the last that was. */
+  /** A request may always be judged at a run that is this much older than the last that was. */
   private static final int REMEMBERED_RUNS = 16;
+
+  /** Older growth is kept for slower requests, up to so many cells of about 150 bytes. */
+  private static final long REMEMBERED_CELLS =
+      Math.min(50_000, Runtime.getRuntime().maxMemory() >> 14);
 
   /** The nodes' answer serves the requests at one run for this long, and drafts for longer. */
   private static final long FRESH_NANOS = Duration.ofMillis(200).toNanos();
@@ -47,6 +53,10 @@ final class GrowthBudget {
       this.growth = growth;
     }
 
+    private int cells() {
+      return 1 + growth.cells().size();
+    }
+
     /** Notes the run that will have grown by it, or 0 if the write failed. */
     void shownIn(long run) {
       this.run = run;
@@ -57,9 +67,10 @@ final class GrowthBudget {
   private record Look(long run, long nanos, CompletableFuture<Boolean> answered) {}
 
   private final NodeRooms nodes;
-  private final List<Taken> taken = new ArrayList<>();
+  private final Queue<Taken> taken = new ArrayDeque<>();
   private final AtomicLong draftedEdges = new AtomicLong();
   private volatile Look look = new Look(-1, System.nanoTime(), completedFuture(false));
+  private long takenCells;
   private long forgottenRun;
 
   GrowthBudget(NodeRooms nodes) {
@@ -108,12 +119,23 @@ final class GrowthBudget {
     var more = new Taken(growth);
     if (!growth.isNone()) {
       synchronized (this) {
-        forgottenRun = Math.max(forgottenRun, run - REMEMBERED_RUNS);
-        taken.removeIf(one -> one.run <= forgottenRun);
         taken.add(more);
+        takenCells += more.cells();
+        forgetUpTo(run - REMEMBERED_RUNS);
       }
     }
     return more;
+  }
+
+  private void forgetUpTo(long run) {
+    for (Iterator<Taken> all = taken.iterator(); all.hasNext() && takenCells > REMEMBERED_CELLS; ) {
+      Taken one = all.next();
+      if (one.run <= run) {
+        all.remove();
+        takenCells -= one.cells();
+        forgottenRun = Math.max(forgottenRun, one.run);
+      }
+    }
   }
 
   /**

@@ -226,6 +226,25 @@ class CsvTest {
     assertThatThrownBy(() -> speeds(lines)).hasMessageContainingAll("line 1", message);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "from,to,speed/1,2,0,5",
+        "from,to,speed,note/1,2,0,5,jam",
+        "from,to,street,speed/1,2,Main St, 12,50"
+      })
+  void aRowWithMoreCellsThanItsHeaderIsRefusedIfItsSpeedIsInDoubt(String lines) {
+    assertThatThrownBy(() -> speeds(lines)).hasMessageContainingAll("line 2", "expected");
+    assertThat(speeds("from,to,speed/1,2,50,0.8,jam")).containsExactly("1,2,50.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"3,4x", "x3,4", ",4"})
+  void twoStrayQuotesHideNoRowWithAMalformedId(String ids) {
+    String text = "from,to,weight,note\n1,2,30,\"\n" + ids + ",closed,\"\n";
+    assertThatThrownBy(() -> traffic(text.getBytes(UTF_8))).hasMessageContaining("a quote");
+  }
+
   @Test
   void namesTheColumnsThatItIgnores() {
     assertThat(speeds("from,to,kmh,Expires/1,2,0,2020-01-01").getFirst()).contains("\"expires\"");

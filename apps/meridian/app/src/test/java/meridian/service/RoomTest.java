@@ -8,24 +8,32 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.BlackboardException;
 import blackboard.client.Deployment;
+import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
 import blackboard.node.Embedded;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import meridian.graph.Graph;
 import meridian.index.Graphs;
 import meridian.index.Growth;
 import meridian.index.Loader;
 import meridian.index.MeridianSpace;
 import meridian.index.NodeRooms;
+import meridian.rules.Meridian;
+import meridian.rules.Names;
+import meridian.rules.Places;
+import meridian.rules.Roster;
+import meridian.rules.Steer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -141,6 +149,53 @@ class RoomTest {
     accepted(post("traffic", farEdges(2400, VERTICES, "closed")));
     accepted(post("traffic", farEdges(2400, VERTICES, "reset")));
     assertThat(time("from=1&to=" + VERTICES)).isEqualTo(loaded);
+  }
+
+  @Test
+  void aRequestThatTookManyRunsToWorkOutIsJudgedWithWhatCameSince() throws Exception {
+    serve(Graphs.grid(3), 1);
+    var nodes = new NodeRooms(node.client().client(), node.client().find("map").orElseThrow());
+    var budget = new GrowthBudget(nodes);
+    var small = new Growth(Map.of(), 100);
+    for (int run = 1; run < 200; run++) {
+      budget.add(small, run).shownIn(run + 1);
+    }
+    assertThat(budget.take(small, 1).join()).isInstanceOf(GrowthBudget.Taken.class);
+
+    budget.add(new Growth(Map.of(), 1L << 50), 1).shownIn(2);
+    assertThat(budget.take(small, 1).join()).isInstanceOf(GrowthBudget.Crowded.class);
+  }
+
+  @Test
+  void theMapOfALoaderThatDiedIsDeletedThoughItsSpaceIsFarPastItsQuota() throws Exception {
+    serve(Graphs.grid(SIDE), 4);
+    long loaded = time("from=1&to=" + VERTICES);
+    Space space = node.client().space("map", new Meridian());
+    long served = space.count(Match.of(Places.class));
+    long[] cells =
+        IntStream.range(1000, 6000)
+            .mapToLong(number -> Names.placed(Names.cell(number, 0), number % 1000))
+            .toArray();
+    space.write(new Steer(new Steer.Begin(1, 7, 6000)));
+    space.write(Roster.of(1, 0, cells, LongStream.range(1L << 40, (1L << 40) + 100).toArray()));
+    long[] ids = new Random(1).longs(50_000).toArray();
+    assertThatThrownBy(
+            () -> {
+              for (long cell : cells) {
+                space.write(new Steer(new Steer.Beat(1)));
+                space.write(new Places(cell, ids, new int[0], new int[0], new int[0], new float[0]));
+              }
+            })
+        .isInstanceOf(BlackboardException.Refused.class);
+    space.freshVersion();
+    fillAnotherSpace();
+
+    node.advance(Duration.ofSeconds(181));
+
+    assertThat(time("from=1&to=" + VERTICES)).isEqualTo(loaded);
+    assertThat(space.count(Match.of(Places.class))).isEqualTo(served);
+    assertThat(space.count(Match.of(Roster.class))).isZero();
+    accepted(post("traffic", "1,2,5"));
   }
 
   @Test

@@ -46,10 +46,22 @@ public final class Releasing {
    * A duty for every cell of a map, from one part of its roster on.
    *
    * @param keepsRoster whether a deletion will be repeated, for tuples that are still coming
+   * @param giver for {@link Chore.Clear}, the map that may be sending traffic to this one, if any
    */
-  public record Sweep(long map, long part, Chore.Duty duty, boolean keepsRoster) {
-    Sweep(long map, Chore.Duty duty) {
-      this(map, 0, duty, false);
+  public record Sweep(long map, long part, Chore.Duty duty, boolean keepsRoster, long giver) {
+    private static final long NO_GIVER = -1;
+
+    static Sweep of(long map, Chore.Duty duty) {
+      return new Sweep(map, 0, duty, false, NO_GIVER);
+    }
+
+    /** It begins with the cells, which makes room for the rest. */
+    static Sweep deleting(long map, boolean keepsRoster, long giver) {
+      return new Sweep(map, 0, new Chore.Clear(new long[0]), keepsRoster, giver);
+    }
+
+    Sweep from(long firstPart, Chore.Duty next) {
+      return new Sweep(map, firstPart, next, keepsRoster, giver);
     }
   }
 
@@ -175,7 +187,7 @@ public final class Releasing {
               ? abandon(map, false, state, served, out)
               : state;
       case Steer.Forget(long map) -> {
-        out.emit(sweeps, new Sweep(map, new Chore.Delete()));
+        out.emit(sweeps, Sweep.deleting(map, false, Sweep.NO_GIVER));
         yield state.with(state.retired().stream().filter(old -> old.map() != map).toList());
       }
       case Steer.Redefined() -> state.withOriginChanged();
@@ -216,8 +228,7 @@ public final class Releasing {
     if (!served.exists() || served.get().map() == map || state.retirement(map).isPresent()) {
       return state;
     }
-    out.emit(sweeps, new Sweep(served.get().map(), new Chore.LetGo(map)));
-    out.emit(sweeps, new Sweep(map, 0, new Chore.Delete(), keepsRoster));
+    out.emit(sweeps, Sweep.deleting(map, keepsRoster, served.get().map()));
     return state.with(state.next().filter(next -> next.map() != map));
   }
 
@@ -235,7 +246,7 @@ public final class Releasing {
     owed.put(new Unreported(old));
     out.emit(index.recounts(), new AddedEdges.Recount(true, 0));
     served.set(order.built().at(Catalog.KEY));
-    out.emit(sweeps, new Sweep(old, new Chore.Retire()));
+    out.emit(sweeps, Sweep.of(old, new Chore.Retire()));
     out.emit(timers, new Later(new Steer.Forget(old)));
     out.emit(steps, new Steer(new Steer.Dealt(order.inTiers())));
   }
@@ -243,19 +254,42 @@ public final class Releasing {
   private void sweep(Sweep sweep, Rows<Roster> parts, Out out) {
     Iterator<Roster> rest = parts.range(sweep.part(), Long.MAX_VALUE).iterator();
     if (!rest.hasNext()) {
+      if (sweep.duty() instanceof Chore.Clear) {
+        out.emit(sweeps, sweep.from(0, new Chore.Delete()));
+        if (sweep.giver() != Sweep.NO_GIVER) {
+          out.emit(sweeps, Sweep.of(sweep.giver(), new Chore.LetGo(sweep.map())));
+        }
+      }
       return;
     }
     Roster roster = rest.next();
-    for (long cell : roster.cells()) {
-      out.emit(chores, new Chore(cell, sweep.duty()));
+    if (sweep.duty() instanceof Chore.Clear) {
+      clear(roster.cells(), out);
+      parts.put(sweep.keepsRoster() ? roster.forSecondDeletion() : roster.withoutCells());
+    } else if (!sweep.keepsRoster()) {
+      for (long cell : roster.cells()) {
+        out.emit(chores, new Chore(cell, sweep.duty()));
+      }
     }
     if (sweep.duty() instanceof Chore.Delete) {
       Arrays.stream(roster.keys()).forEach(key -> out.emit(erasures, new Erase(key)));
       if (!sweep.keepsRoster()) {
- parts.remove(roster.part());
-}
+        parts.remove(roster.part());
+      }
     }
-    out.emit(sweeps, new Sweep(sweep.map(), roster.part() + 1, sweep.duty(), sweep.keepsRoster()));
+    out.emit(sweeps, sweep.from(roster.part() + 1, sweep.duty()));
+  }
+
+  private void clear(long[] cells, Out out) {
+    long[] sorted = Arrays.stream(cells).map(Names::key).sorted().map(Names::cellAt).toArray();
+    for (int first = 0; first < sorted.length; first += Roster.CELLS_PER_CHORE) {
+      clear(sorted, first, Math.min(sorted.length, first + Roster.CELLS_PER_CHORE), out);
+    }
+  }
+
+  private void clear(long[] cells, int first, int end, Out out) {
+    long[] rest = Arrays.copyOfRange(cells, first + 1, end);
+    out.emit(chores, new Chore(cells[first], new Chore.Clear(rest)));
   }
 
   private void perform(
@@ -265,7 +299,10 @@ public final class Releasing {
       Rows<Clique> cliques,
       Slot<Places> places,
       Out out) {
-    if (chore.duty() instanceof Chore.Delete) {
+    if (chore.duty() instanceof Chore.Clear(long[] rest) && rest.length > 0) {
+      clear(rest, 0, rest.length, out);
+    }
+    if (chore.duty() instanceof Chore.Delete || chore.duty() instanceof Chore.Clear) {
       shape.remove();
       slot.remove();
       places.remove();
