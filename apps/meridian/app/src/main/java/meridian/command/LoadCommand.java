@@ -2,7 +2,6 @@ package meridian.command;
 
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
-import blackboard.client.Match;
 import blackboard.wire.control.ControlRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,10 +16,8 @@ import meridian.graph.Origin;
 import meridian.graph.OriginsCsv;
 import meridian.graph.StoredParts;
 import meridian.index.Loader;
-import meridian.index.MeridianSpace;
 import meridian.index.ServedGraph;
 import meridian.index.Share;
-import meridian.rules.Standing;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -137,12 +134,9 @@ public final class LoadCommand implements Runnable {
         System.out.printf("Loaded part %s in %.1f s%n", part, progress.seconds());
         return;
       }
-      long held =
-          MeridianSpace.open(connected, connected.find(cluster.space).orElseThrow())
-              .count(Match.of(Standing.class));
       System.out.printf(
           "Loaded %,d vertices, %,d edges and %,d origins in %.1f s%n",
-          vertices, edges, held, progress.seconds());
+          vertices, edges, loader.originCount(), progress.seconds());
     }
   }
 

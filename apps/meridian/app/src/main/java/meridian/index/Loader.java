@@ -31,6 +31,7 @@ import meridian.graph.StoredParts;
 import meridian.rules.Catalog;
 import meridian.rules.Meridian;
 import meridian.rules.MeridianWithDoors;
+import meridian.rules.Standing;
 import meridian.rules.Steer;
 import meridian.rules.TallMeridian;
 import meridian.rules.TieredMeridian;
@@ -187,6 +188,13 @@ public final class Loader {
             .orElseThrow(
                 () -> new BadInputException("the space " + name + " holds no graph; name a file"));
     return ServedGraph.read(space.within(PATIENCE), progress);
+  }
+
+  /** Of the served map alone: a rival's map, or a retired one, may have origins too. */
+  public long originCount() {
+    Space space = loadedSpace(true).orElseThrow().within(PATIENCE);
+    long map = space.read(Match.of(Catalog.class).at(Catalog.KEY)).orElseThrow().map();
+    return space.scan(Match.of(Standing.class)).filter(one -> RoadIndex.isOf(map, one)).count();
   }
 
   private Settings settings(Space space, Job job) {

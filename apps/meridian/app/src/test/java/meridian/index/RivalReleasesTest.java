@@ -13,11 +13,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import meridian.graph.Columns;
 import meridian.graph.EdgeList;
 import meridian.graph.Graph;
+import meridian.graph.Origin;
 import meridian.graph.StoredParts;
 import meridian.rules.Catalog;
 import meridian.rules.Meridian;
@@ -153,6 +156,18 @@ class RivalReleasesTest {
     assertThat(time()).isEqualTo(2 * 99);
     assertThat(space.count(Match.of(Shape.class))).isEqualTo(2 * cells);
     assertThat(space.readAll(Match.of(Roster.class))).noneMatch(part -> part.map() == 1);
+  }
+
+  @Test
+  void theCountOfOriginsLeavesOutThoseOfARivalsMap() {
+    var depot = new Origin("depot", new long[] {1}, OptionalLong.empty());
+    loader(_ -> {}).load(road(1), List.of(depot), true);
+    var counted = new AtomicLong();
+    Runnable count = () -> counted.set(loader(_ -> {}).originCount());
+
+    loader(onceAt("switching", count)).load(road(2), List.of(), true);
+
+    assertThat(counted).hasValue(1);
   }
 
   private SpaceInfo spec() {
