@@ -20,10 +20,10 @@ import meridian.rules.Change;
 import meridian.rules.Meridian;
 import meridian.rules.MeridianInPlace;
 import meridian.rules.MeridianWithDoors;
+import meridian.rules.Releasing;
 import meridian.rules.Shape;
 import meridian.rules.TallMeridian;
 import meridian.rules.TieredMeridian;
-import meridian.rules.Unreported;
 
 /** Opens a space of Meridian's, whichever version loaded it. */
 public final class MeridianSpace {
@@ -43,7 +43,7 @@ public final class MeridianSpace {
       throw new BadInputException(
           "the space " + spec.name() + " runs another program; choose another with --space");
     }
-    if (layout.type(Unreported.class.getSimpleName()).isEmpty()) {
+    if (layout.type(Releasing.Clearing.class.getSimpleName()).isEmpty()) {
       deployRules(cluster, spec, OptionalInt.empty());
     }
     return cluster.space(spec.name(), rules(spec));

@@ -16,11 +16,4 @@ public record Chore(long cell, Duty duty) {
 
   /** Delete the cell. */
   public record Delete() implements Duty {}
-
-  /**
-   * Delete the cell, and pass the chore on, which takes no room.
-   *
-   * @param rest in the order of their keys, so that it never goes to an earlier tier
-   */
-  public record Clear(long[] rest) implements Duty {}
 }

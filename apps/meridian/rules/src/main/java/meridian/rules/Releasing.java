@@ -46,24 +46,37 @@ public final class Releasing {
    * A duty for every cell of a map, from one part of its roster on.
    *
    * @param keepsRoster whether a deletion will be repeated, for tuples that are still coming
-   * @param giver for {@link Chore.Clear}, the map that may be sending traffic to this one, if any
+   * @param clears whether this is a deletion's first pass, of the cells alone, which makes room
+   *     for the rest
+   * @param giver for that pass, the map that may be sending traffic to this one, if any
    */
-  public record Sweep(long map, long part, Chore.Duty duty, boolean keepsRoster, long giver) {
+  public record Sweep(
+      long map, long part, Chore.Duty duty, boolean keepsRoster, boolean clears, long giver) {
     private static final long NO_GIVER = -1;
 
     static Sweep of(long map, Chore.Duty duty) {
-      return new Sweep(map, 0, duty, false, NO_GIVER);
+      return new Sweep(map, 0, duty, false, false, NO_GIVER);
     }
 
-    /** It begins with the cells, which makes room for the rest. */
     static Sweep deleting(long map, boolean keepsRoster, long giver) {
-      return new Sweep(map, 0, new Chore.Clear(new long[0]), keepsRoster, giver);
+      return new Sweep(map, 0, new Chore.Delete(), keepsRoster, true, giver);
     }
 
-    Sweep from(long firstPart, Chore.Duty next) {
-      return new Sweep(map, firstPart, next, keepsRoster, giver);
+    Sweep from(long firstPart) {
+      return new Sweep(map, firstPart, duty, keepsRoster, clears, giver);
+    }
+
+    Sweep secondPass() {
+      return new Sweep(map, 0, duty, keepsRoster, false, NO_GIVER);
     }
   }
+
+  /**
+   * Deletes the first of some cells and passes the others on, which takes no room.
+   *
+   * @param cells in the order of their keys, so that it never goes to an earlier tier
+   */
+  public record Clearing(long[] cells) {}
 
   /** The tables and the bag that hold a map. */
   record Index(
@@ -88,6 +101,7 @@ public final class Releasing {
   private final Bag<Long, Sweep> sweeps;
   private final Bag<Long, Chore> chores;
   private final Bag<Long, Erase> erasures;
+  private final Bag<Long, Clearing> clearings;
 
   Releasing(Rules rules, Meridian.Placing placing, Index index) {
     Keys<Long> cells = placing.cells();
@@ -103,6 +117,7 @@ public final class Releasing {
     chores = rules.bag(Chore.class, cells, chore -> Names.key(chore.cell()));
     erasures = rules.bag(Erase.class, numbers, Erase::key);
     unreported = rules.table(Unreported.class, numbers, _ -> Catalog.KEY, Unreported::map);
+    clearings = rules.bag(Clearing.class, cells, clearing -> Names.key(clearing.cells()[0]));
   }
 
   void define(Rules rules) {
@@ -145,6 +160,19 @@ public final class Releasing {
         .with(index.cliques().rows())
         .with(index.places().slot())
         .fire(this::perform);
+    rules
+        .rule("clear cells", clearings)
+        .with(index.shapes().slot())
+        .with(index.weights().slot())
+        .with(index.cliques().rows())
+        .with(index.places().slot())
+        .fire((clearing, shape, weights, cliques, places, out) -> {
+          delete(shape, weights, cliques, places);
+          long[] cells = clearing.cells();
+          if (cells.length > 1) {
+            out.emit(clearings, new Clearing(Arrays.copyOfRange(cells, 1, cells.length)));
+          }
+        });
     rules
         .rule("erase key", erasures)
         .with(index.pages().slot())
@@ -254,8 +282,8 @@ public final class Releasing {
   private void sweep(Sweep sweep, Rows<Roster> parts, Out out) {
     Iterator<Roster> rest = parts.range(sweep.part(), Long.MAX_VALUE).iterator();
     if (!rest.hasNext()) {
-      if (sweep.duty() instanceof Chore.Clear) {
-        out.emit(sweeps, sweep.from(0, new Chore.Delete()));
+      if (sweep.clears()) {
+        out.emit(sweeps, sweep.secondPass());
         if (sweep.giver() != Sweep.NO_GIVER) {
           out.emit(sweeps, Sweep.of(sweep.giver(), new Chore.LetGo(sweep.map())));
         }
@@ -263,7 +291,7 @@ public final class Releasing {
       return;
     }
     Roster roster = rest.next();
-    if (sweep.duty() instanceof Chore.Clear) {
+    if (sweep.clears()) {
       clear(roster.cells(), out);
       parts.put(sweep.keepsRoster() ? roster.forSecondDeletion() : roster.withoutCells());
     } else if (!sweep.keepsRoster()) {
@@ -271,25 +299,21 @@ public final class Releasing {
         out.emit(chores, new Chore(cell, sweep.duty()));
       }
     }
-    if (sweep.duty() instanceof Chore.Delete) {
+    if (sweep.duty() instanceof Chore.Delete && !sweep.clears()) {
       Arrays.stream(roster.keys()).forEach(key -> out.emit(erasures, new Erase(key)));
       if (!sweep.keepsRoster()) {
         parts.remove(roster.part());
       }
     }
-    out.emit(sweeps, sweep.from(roster.part() + 1, sweep.duty()));
+    out.emit(sweeps, sweep.from(roster.part() + 1));
   }
 
   private void clear(long[] cells, Out out) {
     long[] sorted = Arrays.stream(cells).map(Names::key).sorted().map(Names::cellAt).toArray();
     for (int first = 0; first < sorted.length; first += Roster.CELLS_PER_CHORE) {
-      clear(sorted, first, Math.min(sorted.length, first + Roster.CELLS_PER_CHORE), out);
+      int end = Math.min(sorted.length, first + Roster.CELLS_PER_CHORE);
+      out.emit(clearings, new Clearing(Arrays.copyOfRange(sorted, first, end)));
     }
-  }
-
-  private void clear(long[] cells, int first, int end, Out out) {
-    long[] rest = Arrays.copyOfRange(cells, first + 1, end);
-    out.emit(chores, new Chore(cells[first], new Chore.Clear(rest)));
   }
 
   private void perform(
@@ -299,14 +323,8 @@ public final class Releasing {
       Rows<Clique> cliques,
       Slot<Places> places,
       Out out) {
-    if (chore.duty() instanceof Chore.Clear(long[] rest) && rest.length > 0) {
-      clear(rest, 0, rest.length, out);
-    }
-    if (chore.duty() instanceof Chore.Delete || chore.duty() instanceof Chore.Clear) {
-      shape.remove();
-      slot.remove();
-      places.remove();
-      removeAll(cliques);
+    if (chore.duty() instanceof Chore.Delete) {
+      delete(shape, slot, cliques, places);
       return;
     }
     if (!slot.exists() || slot.get().retired()) {
@@ -329,6 +347,14 @@ public final class Releasing {
       slot.set(weights.inRetirement());
       removeAll(cliques);
     }
+  }
+
+  private static void delete(
+      Slot<Shape> shape, Slot<Weights> weights, Rows<Clique> cliques, Slot<Places> places) {
+    shape.remove();
+    weights.remove();
+    places.remove();
+    removeAll(cliques);
   }
 
   private static void removeAll(Rows<Clique> cliques) {
