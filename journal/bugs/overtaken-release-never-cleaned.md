@@ -13,3 +13,6 @@ within the next moment can still leave four batches.
 **Cost.** One fresh read a second during an upload.
 
 **Test.** `RivalReleasesTest.whatAnOvertakenLoaderWroteLateGoesThoughItIsKilled`.
+
+**On the way.** The look first went through the loader's mirror, and a large release hung: a mirror wakes its callers in the common pool, whose threads all
+waited for that look. It is now a plain read. `aLoaderNoticesItsLossBeforeItUploadsThoughItsPoolIsBusy` shows both.

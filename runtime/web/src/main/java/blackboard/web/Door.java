@@ -115,7 +115,8 @@ final class Door extends ChannelInboundHandlerAdapter {
     if (behind) {
       List<Channel> unread =
           open.stream().filter(it -> it.attr(GUEST).get().emptyAtNanos < total).toList();
-      unread.forEach(channel -> send(channel, channel.attr(GUEST).get().catchingUp, () -> catchUp(channel, total)));
+      unread.forEach(channel ->
+          send(channel, channel.attr(GUEST).get().catchingUp, () -> catchUp(channel, total)));
       behind = !unread.isEmpty();
     }
     if (listener.isOpen() || !open.isEmpty()) {
@@ -181,7 +182,8 @@ final class Door extends ChannelInboundHandlerAdapter {
         .filter(each -> each.idleNanos > IDLE_NANOS)
         .sorted(Comparator.comparing(Candidate::used).thenComparingLong(each -> -each.idleNanos))
         .limit(1 + open.size() / 16)
-        .forEach(each -> send(each.channel, each.channel.attr(GUEST).get().shedding, () -> shed(each.channel)));
+        .forEach(each ->
+            send(each.channel, each.channel.attr(GUEST).get().shedding, () -> shed(each.channel)));
   }
 
   private void resume(ChannelHandlerContext context) {

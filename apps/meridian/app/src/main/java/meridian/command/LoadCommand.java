@@ -120,7 +120,14 @@ public final class LoadCommand implements Runnable {
             (graph, source) -> {
               vertices = graph.vertexCount();
               return new Loader.Job(
-                  graph, origins(graph, progress), replace, leftovers, share, columns, tiers, source);
+                  graph,
+                  origins(graph, progress),
+                  replace,
+                  leftovers,
+                  share,
+                  columns,
+                  tiers,
+                  source);
             };
         edges =
             file != null

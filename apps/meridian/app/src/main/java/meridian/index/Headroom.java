@@ -38,7 +38,9 @@ final class Headroom {
 
   private long nextLookNanos = System.nanoTime();
 
-  /** @param replicas how many the space will have afterwards; empty for as many as now */
+  /**
+   * @param replicas how many the space will have afterwards; empty for as many as now
+   */
   Headroom(Client client, SpaceInfo space, OptionalInt replicas) {
     this.client = client;
     this.space = space;

@@ -241,7 +241,9 @@ public final class Loader {
     }
     Optional<Space> begun =
         begunSpace(fingerprint)
-            .filter(space -> job.tiers().stream().allMatch(wish -> wish == MeridianSpace.hasTiers(space.spec())));
+            .filter(space ->
+                job.tiers().stream()
+                    .allMatch(wish -> wish == MeridianSpace.hasTiers(space.spec())));
     if (begun.isPresent()) {
       progress.accept("going on with an unfinished load");
       MeridianSpace.deployRules(cluster, begun.get().spec(), deployment.replicas());

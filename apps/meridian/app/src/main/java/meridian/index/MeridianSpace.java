@@ -101,7 +101,9 @@ public final class MeridianSpace {
         cluster.deployIfUnchanged(seen, jar, replicas);
         return;
       } catch (Refused refused) {
-        if (attempt == MOST_DEPLOYS || refused.reason() != Reason.UNAVAILABLE || now(cluster, spec).revision() == seen.revision()) {
+        if (attempt == MOST_DEPLOYS
+            || refused.reason() != Reason.UNAVAILABLE
+            || now(cluster, spec).revision() == seen.revision()) {
           throw refused;
         }
       }

@@ -123,7 +123,7 @@ final class Release {
       if (after.releases().lastMap() < number) {
         throw new BadInputException("this load could not begin; 'blackboard parked' says why");
       }
-    } while (!isBuilding(after) || after.served().map() != before.served().map());
+    } while (!isBuilding(after.releases()) || after.served().map() != before.served().map());
     old = after.served();
     map = after.releases().lastMap();
     firstCell = after.releases().nextCell() - plan.cellCount();
@@ -367,22 +367,25 @@ final class Release {
   /** The state now, in which this load must still be the one that builds. */
   private State own() {
     State state = state();
-    if (!isBuilding(state)) {
+    if (!isBuilding(state.releases())) {
       throw superseded();
     }
     return state;
   }
 
+  /** Not through the mirror, which wakes its callers in the pool that is building the cells. */
   private synchronized void ownLately() {
     long now = System.nanoTime();
     if (now - ownedNanos > OWNING_NANOS) {
-      own();
+      if (space.read(Match.of(Releases.class).at(Catalog.KEY)).filter(this::isBuilding).isEmpty()) {
+        throw superseded();
+      }
       ownedNanos = now;
     }
   }
 
-  private boolean isBuilding(State state) {
-    return state.releases().next().filter(next -> next.loader() == loader).isPresent();
+  private boolean isBuilding(Releases releases) {
+    return releases.next().filter(next -> next.loader() == loader).isPresent();
   }
 
   static BadInputException superseded() {

@@ -14,8 +14,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import meridian.graph.Columns;
 import meridian.graph.EdgeList;
@@ -156,6 +160,34 @@ class RivalReleasesTest {
     assertThat(time()).isEqualTo(2 * 99);
     assertThat(space.count(Match.of(Shape.class))).isEqualTo(2 * cells);
     assertThat(space.readAll(Match.of(Roster.class))).noneMatch(part -> part.map() == 1);
+  }
+
+  @Test
+  void aLoaderNoticesItsLossBeforeItUploadsThoughItsPoolIsBusy() {
+    var busy = new Semaphore(0);
+    Runnable overtaken =
+        () -> {
+          loader(_ -> {}).load(road(2), List.of(), true);
+          for (int i = 0; i < 2 * ForkJoinPool.getCommonPoolParallelism(); i++) {
+            ForkJoinPool.commonPool().execute(busy::acquireUninterruptibly);
+          }
+          for (long end = System.nanoTime() + 1_100_000_000; System.nanoTime() - end < 0; ) {
+            LockSupport.parkNanos(end - System.nanoTime());
+          }
+        };
+    try {
+      CompletableFuture<Void> load =
+          CompletableFuture.runAsync(
+              () -> loader(onceAt(Assembly.BUILDING, overtaken)).load(road(3), List.of(), true),
+              Thread::startVirtualThread);
+
+      assertThat(load)
+          .failsWithin(Duration.ofSeconds(60))
+          .withThrowableThat()
+          .withMessageContaining("changed nothing");
+    } finally {
+      busy.release(Integer.MAX_VALUE);
+    }
   }
 
   @Test

@@ -183,7 +183,8 @@ class RoomTest {
             () -> {
               for (long cell : cells) {
                 space.write(new Steer(new Steer.Beat(1)));
-                space.write(new Places(cell, ids, new int[0], new int[0], new int[0], new float[0]));
+                space.write(
+                    new Places(cell, ids, new int[0], new int[0], new int[0], new float[0]));
               }
             })
         .isInstanceOf(BlackboardException.Refused.class);

@@ -46,8 +46,8 @@ public final class Releasing {
    * A duty for every cell of a map, from one part of its roster on.
    *
    * @param keepsRoster whether a deletion will be repeated, for tuples that are still coming
-   * @param clears whether this is a deletion's first pass, of the cells alone, which makes room
-   *     for the rest
+   * @param clears whether this is a deletion's first pass, of the cells alone, which makes room for
+   *     the rest
    * @param giver for that pass, the map that may be sending traffic to this one, if any
    */
   public record Sweep(
@@ -211,7 +211,8 @@ public final class Releasing {
               .orElse(state);
       case Steer.Abandon(long map) -> abandon(map, false, state, served, out);
       case Steer.Lapse(long map, long beats) ->
-          beats == Steer.Lapse.OVERTAKEN || state.building(map).filter(next -> next.beats() == beats).isPresent()
+          beats == Steer.Lapse.OVERTAKEN
+                  || state.building(map).filter(next -> next.beats() == beats).isPresent()
               ? abandon(map, false, state, served, out)
               : state;
       case Steer.Forget(long map) -> {
@@ -228,11 +229,13 @@ public final class Releasing {
     if (begin.map() != state.lastMap() + 1 || state.hasOvertaken(turn, out.run())) {
       return state;
     }
-    state.next().ifPresent(rival -> {
-      // Its loader writes on for a moment, and may then die before it has cleared up.
-      abandon(rival.map(), true, state, served, out);
-      out.emit(timers, new Later(new Steer.Lapse(rival.map(), Steer.Lapse.OVERTAKEN)));
-    });
+    state
+        .next()
+        .ifPresent(rival -> {
+          // Its loader writes on for a moment, and may then die before it has cleared up.
+          abandon(rival.map(), true, state, served, out);
+          out.emit(timers, new Later(new Steer.Lapse(rival.map(), Steer.Lapse.OVERTAKEN)));
+        });
     var begun =
         new Releases(
             state.key(),
@@ -252,7 +255,8 @@ public final class Releasing {
         Optional.of(new Releases.Next(next.map(), next.loader(), beats, earliestRun)));
   }
 
-  private Releases abandon(long map, boolean keepsRoster, Releases state, Slot<Catalog> served, Out out) {
+  private Releases abandon(
+      long map, boolean keepsRoster, Releases state, Slot<Catalog> served, Out out) {
     if (!served.exists() || served.get().map() == map || state.retirement(map).isPresent()) {
       return state;
     }
