@@ -108,6 +108,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Pricing growth and searches in bytes](pricing-in-bytes.md)
 - [The graph that a car sees](the-graph-a-car-sees.md)
 - [Zones behind zones](zones-behind-zones.md)
+- [Phases by area](phases-by-area.md)
 - [Releasing a map without a pause](releasing-a-map.md)
 - [One reading of an edge, and leftovers that outlive their loader](one-reading-of-an-edge.md)
 - [Loading a graph that nobody holds](loading-in-regions.md)

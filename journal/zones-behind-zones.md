@@ -16,7 +16,8 @@ two holes, which ended [zone-open-behind-zone](bugs/zone-open-behind-zone.md) an
 Each later round looks at the states that are still off every network. In each separate part of those it takes the largest open
 network that local roads meet at two nodes or more; one that they meet once cannot be cut short. The leaving and the arriving
 copy of an island are separate parts, so each is split by itself. A round may double the states of its part, and a zone with many
-small loops offers a new network for ever, so there are at most four rounds.
+small loops offers a new network for ever, so there are at most four rounds. [Phases by area](phases-by-area.md) has since
+replaced these parts by areas of the map itself.
 
 ## A car that comes out of a zone
 

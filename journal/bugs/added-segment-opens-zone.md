@@ -19,9 +19,8 @@ through open roads that lay behind a zone.
 [fork-start-crosses-zone](fork-start-crosses-zone.md), Monaco grows from 18,243 vertices to 18,857, and Andorra stays at 16,696.
 On a map with zones, a large part that no road joins to the largest has two vertices a node.
 
-**Still open,** from reading. A label has room for the phase at the main network only, and for one bit of which part it is in.
-So an added segment can still open a zone of a network that lies behind another zone, and two can lead through a separate part
-into a zone and out of it. Between two parts that are both apart from the largest, an added segment does not serve arriving cars.
+That left zones behind other zones, and separate parts of the map, to
+[added-segment-opens-nested-zone](added-segment-opens-nested-zone.md), which also replaced these flags.
 
 **Test.** `MapRulesTest.aSegmentAddedInOrBesideAZoneServesOnlyTheTripsThatNeedTheZone` and the three after it. `RandomZonesTest`
 adds segments to 200 towns, and compares every pair of nodes with searches that allow every zone, and none.

@@ -12,6 +12,14 @@ junction began as leaving. So did a car that had just come out of another zone t
 open road from a node that leads to the network is through traffic.
 
 **Cost.** One more vertex at each such junction. In the tester's 200 random towns, crossings between nodes of the main network fell
-from 104 in about 25 towns to 11 in four at most. Those towns all have bollards, and the 11 were not explained.
+from 104 in about 25 towns to 11 in four.
+
+**The 11 are no crossings.** The tester took as the main network the largest set of nodes that one node can reach and be reached
+from. With bollards and restrictions that is no network: a bollard reaches both its sides, and they do not reach each other. In
+the trip that was traced in each of the four towns, the start or the end lies behind a zone, and the zone is the way between it
+and the main network. An open road joins the two ends as well, but not by way of that network.
+
+**A trip from a zone's mouth may cross the zone.** Its start is a node of the destination-only road, so it uses that road to leave
+the start, as does a trip from a centimetre further in. That was left so, and the manual now says it.
 
 **Test.** `MapRulesTest.aTripFromAForkKeepsOutOfAZoneThatOnlyTripsFromItsStreetNeed`, and `RandomZonesTest`.

@@ -68,7 +68,7 @@ public final class Dijkstra {
   public static Dijkstra backward(Graph map, SplitMap split) {
     Graph drivable = split.graph();
     Dijkstra search = backward(drivable);
-    IntUnaryOperator node = vertex -> map.vertexOf(Copy.id(drivable.ids()[vertex]));
+    IntUnaryOperator node = vertex -> map.vertexOf(Copy.id(drivable.ids(), vertex));
     Arrays.setAll(
         search.edges,
         arc ->

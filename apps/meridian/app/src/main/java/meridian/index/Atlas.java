@@ -48,7 +48,7 @@ final class Atlas {
 
   private static Spot spot(Places places, int index) {
     return new Spot(
-        Copy.id(places.ids()[index]), places.longitudes()[index], places.latitudes()[index]);
+        Copy.id(places.ids(), index), places.longitudes()[index], places.latitudes()[index]);
   }
 
   Optional<Road> road(long from, long to) {

@@ -17,8 +17,8 @@ public sealed interface Errand {
   /** Times to the vertices of a cell's boundary. */
   record Labels(long[] times) implements Finding {}
 
-  /** The vertices along a route, and their labels in the input file; none if there is no route. */
-  record Trail(long[] vertices, long[] labels) implements Finding {}
+  /** The vertices along a route, and their ids in the input file; none if there is no route. */
+  record Trail(long[] vertices, long[] ids) implements Finding {}
 
   record Lent(byte[] row) implements Finding {}
 
@@ -52,7 +52,7 @@ public sealed interface Errand {
   /** A {@link Trail} with this time between two of a cell's boundary, without its first vertex. */
   record Passage(long cell, int from, int to, long time) implements Errand {}
 
-  /** A {@link Trail} of just these vertices, for their labels. */
+  /** A {@link Trail} of just these vertices, for their ids. */
   record Naming(long[] vertices) implements Errand {}
 
   /** The {@link Verdicts} on rows of traffic, whose vertices are known. */

@@ -32,7 +32,7 @@ final class Errands {
       }
       case Passage(long cell, int from, int to, long time) ->
           new Unpacking(tables, null).across(cell, from, to, time);
-      case Errand.Naming(long[] vertices) -> Unpacking.labelled(vertices, tables);
+      case Errand.Naming(long[] vertices) -> Unpacking.withIds(vertices, tables);
       case Errand.Listing(long cell, long firstCell, int enough) ->
           new Errand.Listed(ChangePage.read(tables, null, cell, firstCell, enough));
       case Errand.Loan loan -> lend(Territory.CELL_TABLES.get(loan.table()), loan, tables);

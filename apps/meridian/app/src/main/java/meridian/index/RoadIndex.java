@@ -181,7 +181,7 @@ public final class RoadIndex {
     long[] ids = tables.places(descend(cell, 0, random).cell()).ids();
     return ids.length == 0
         ? catalog.firstIds()[isMap() ? 1 : 0]
-        : Copy.id(ids[random.nextInt(ids.length)]);
+        : Copy.id(ids, random.nextInt(ids.length));
   }
 
   private Shape descend(Shape from, int level, RandomGenerator random) {

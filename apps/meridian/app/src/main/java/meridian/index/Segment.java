@@ -2,7 +2,7 @@ package meridian.index;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
-import java.util.OptionalLong;
+import java.util.OptionalInt;
 import java.util.function.LongUnaryOperator;
 import meridian.graph.Copy;
 import meridian.rules.Names;
@@ -55,51 +55,17 @@ public record Segment(long[] tails, long[] heads, boolean loaded) {
     if (from[0] == to[0]) {
       return new Segment(from, to, false);
     }
-    for (long tail : from) {
-      entry(labels.applyAsLong(tail), to, labels)
-          .ifPresent(head -> {
-            tails.add(tail);
-            heads.add(head);
-          });
+    long[] fromLabels = Arrays.stream(from).map(labels).toArray();
+    long[] toLabels = Arrays.stream(to).map(labels).toArray();
+    var entries = new Entries(fromLabels, toLabels);
+    long nodeItself = to[0] - 1;
+    for (int tail = 0; tail < from.length; tail++) {
+      OptionalInt entry = entries.of(fromLabels[tail]);
+      if (entry.isPresent()) {
+        tails.add(from[tail]);
+        heads.add(Copy.has(toLabels[0], Copy.BARRIER) ? nodeItself : to[entry.getAsInt()]);
+      }
     }
     return new Segment(tails.toArray(), heads.toArray(), false);
-  }
-
-  /**
-   * Where an added segment brings a car with this label, if it may take one. The segment is an open
-   * road, so the car keeps what it may do about zones. The first copy always may take it.
-   */
-  private static OptionalLong entry(long car, long[] copies, LongUnaryOperator labels) {
-    if (!Copy.has(car, Copy.START)
-        && Copy.has(car, Copy.BARRIER | Copy.UNFINISHED | Copy.PARTWAY)) {
-      return OptionalLong.empty();
-    }
-    long first = labels.applyAsLong(copies[0]);
-    if (Copy.has(first, Copy.BARRIER)) {
-      long nodeItself = copies[0] - 1;
-      return OptionalLong.of(nodeItself);
-    }
-    // A car from another part of the map has yet to reach the network of this one.
-    boolean leaving =
-        Copy.has(car, Copy.LEAVING) || Copy.has(car, Copy.APART) != Copy.has(first, Copy.APART);
-    if (!leaving && Copy.has(car, Copy.ARRIVING)) {
-      return entryFor(Copy.ARRIVING, copies, labels);
-    }
-    long through = entryFor(0, copies, labels).orElse(copies[0]);
-    return OptionalLong.of(
-        leaving ? entryFor(Copy.LEAVING, copies, labels).orElse(through) : through);
-  }
-
-  /** The phase is the flag for leaving or arriving, or neither. */
-  private static OptionalLong entryFor(int phase, long[] copies, LongUnaryOperator labels) {
-    int others = (Copy.LEAVING | Copy.ARRIVING) & ~phase;
-    return Arrays.stream(copies)
-        .filter(copy -> {
-          long label = labels.applyAsLong(copy);
-          return Copy.has(label, Copy.ENTRY)
-              && (phase == 0 || Copy.has(label, phase))
-              && !Copy.has(label, others);
-        })
-        .findFirst();
   }
 }

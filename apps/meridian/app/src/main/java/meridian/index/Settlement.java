@@ -130,13 +130,16 @@ final class Settlement {
     return rows;
   }
 
-  /** The keys of the next map's cells that were sent these edges. */
+  /** The keys of the next map's cells that were sent these edges. A node's copies share one. */
   private static long[] receivers(List<EdgeState> edges, Successors next) {
     return edges.stream()
         .flatMapToLong(edge ->
             LongStream.of(next.of(edge.from()))
-                .flatMap(
-                    tail -> LongStream.of(next.of(edge.to())).map(head -> Names.entry(tail, head))))
+                .limit(1)
+                .flatMap(tail ->
+                    LongStream.of(next.of(edge.to()))
+                        .limit(1)
+                        .map(head -> Names.entry(tail, head))))
         .map(Names::key)
         .distinct()
         .toArray();
@@ -194,7 +197,7 @@ final class Settlement {
       return List.of();
     }
     return IntStream.range(0, weights.length)
-        .filter(i -> tables.standsForSegment(from[i], to[i]))
+        .filter(i -> weights[i] != Edit.Traffic.SPAN && tables.standsForSegment(from[i], to[i]))
         .mapToObj(i -> new TrafficRow(tables.id(from[i]), tables.id(to[i]), weights[i]))
         .toList();
   }

@@ -54,13 +54,13 @@ final class Snapper {
     // An added edge is not known to follow a straight line.
     if (weight < 0
         || loaded < 0
-        || Copy.id(tailLabel) == Copy.id(headLabel)
+        || tables.id(tail) == tables.id(head)
         || Copy.has(headLabel, Copy.BY_FERRY)) {
       return;
     }
     boolean connected =
         end == Snap.End.START
-            ? (Copy.standsForSegment(tailLabel, headLabel) || Copy.has(tailLabel, Copy.PARTWAY))
+            ? (Copy.isStart(tailLabel) || Copy.has(tailLabel, Copy.PARTWAY))
                 && !Copy.has(headLabel, Copy.NO_WAY_OUT)
             : !Copy.has(tailLabel, Copy.NO_WAY_IN);
     if (connected || !onlyConnected) {

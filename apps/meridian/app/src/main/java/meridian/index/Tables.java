@@ -83,7 +83,7 @@ interface Tables {
 
   /** A vertex's id in the input file. */
   default long id(long vertex) {
-    return Copy.id(label(vertex));
+    return Copy.id(places(Names.home(vertex)).ids(), Names.index(vertex));
   }
 
   /** The same, except for a {@link Copy}. */
@@ -93,7 +93,7 @@ interface Tables {
 
   /** True of exactly one edge of each {@link Segment}. */
   default boolean standsForSegment(long tail, long head) {
-    return Copy.standsForSegment(label(tail), label(head));
+    return Copy.isStart(label(tail)) && id(tail) != id(head);
   }
 
   /** The tables of a cluster, as a mirror has them. */

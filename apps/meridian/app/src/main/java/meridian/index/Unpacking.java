@@ -24,7 +24,7 @@ final class Unpacking {
   private final Scratch scratch = Scratch.FORWARD.get();
   private final @Nullable Far far;
 
-  /** The labels of the vertices that other regions have told of. */
+  /** The ids of the vertices that other regions have told of. */
   private @Nullable LongLongHashMap told;
 
   private boolean hasFreeEdge;
@@ -47,7 +47,7 @@ final class Unpacking {
     for (int i = 0; i < ids.length; i++) {
       long vertex = vertices.get(skipped + i);
       if (told != null && told.containsKey(vertex)) {
-        ids[i] = Copy.id(told.get(vertex));
+        ids[i] = told.get(vertex);
         continue;
       }
       if (Names.home(vertex) != home) {
@@ -55,13 +55,13 @@ final class Unpacking {
           // An added edge has brought another region's vertex into the top.
           var named =
               (Errand.Trail) far.ask(Names.home(vertex), new Errand.Naming(new long[] {vertex}));
-          ids[i] = Copy.id(named.labels()[0]);
+          ids[i] = named.ids()[0];
           continue;
         }
         home = Names.home(vertex);
         homeIds = tables.places(home).ids();
       }
-      ids[i] = Copy.id(homeIds[Names.index(vertex)]);
+      ids[i] = Copy.id(homeIds, Names.index(vertex));
     }
     // The last edge may lead from a node's copy to the node itself.
     int last = ids.length - 1;
@@ -81,11 +81,11 @@ final class Unpacking {
   }
 
   private Errand.Trail trail() {
-    return labelled(vertices.toArray(), tables);
+    return withIds(vertices.toArray(), tables);
   }
 
-  static Errand.Trail labelled(long[] names, Tables tables) {
-    return new Errand.Trail(names, Arrays.stream(names).map(tables::label).toArray());
+  static Errand.Trail withIds(long[] names, Tables tables) {
+    return new Errand.Trail(names, Arrays.stream(names).map(tables::id).toArray());
   }
 
   private void follow(long start, List<Hop> hops) {
@@ -111,7 +111,7 @@ final class Unpacking {
       told = new LongLongHashMap();
     }
     for (int i = 0; i < trail.vertices().length; i++) {
-      told.put(trail.vertices()[i], trail.labels()[i]);
+      told.put(trail.vertices()[i], trail.ids()[i]);
     }
     vertices.add(trail.vertices());
     return trail.vertices().length > 0;

@@ -128,7 +128,9 @@ final class Warming {
 
   private synchronized void notePages(long[] labels) {
     for (long label : labels) {
-      pagesWanted.set(Nodes.pageOf(catalog, Copy.id(label)));
+      if (!Copy.isCopy(label)) {
+        pagesWanted.set(Nodes.pageOf(catalog, label));
+      }
     }
   }
 

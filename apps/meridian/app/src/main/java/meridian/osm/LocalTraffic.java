@@ -3,21 +3,22 @@ package meridian.osm;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
 import meridian.graph.Copy;
+import meridian.graph.Phase;
 
 /**
- * Keeps through traffic off destination-only roads, with no penalty to distort times. A trip has up
- * to three phases: it leaves by any roads until it is on the open network, keeps to open roads, and
- * from its next local road on may not return to the network. Open roads that lie behind local ones
- * are not part of the network, so they stay reachable. They may be a network with zones of its own,
- * for which the same is done again.
+ * Keeps through traffic off destination-only roads, with no penalty to distort times. A car leaves
+ * by any roads until it is on the open network, keeps to open roads, and from its next local road
+ * on may not return to the network. Open roads that lie behind local ones are not part of the
+ * network, so they stay reachable. The same is done for each level of {@link OpenNetworks} in turn.
+ *
+ * <p>So a car that has driven on a network, and has stayed in its area since, does not come back to
+ * it after a local road. That also holds with the segments that traffic adds.
  */
 final class LocalTraffic {
-  /** Each may double the states behind it, and a zone may have any number of small open loops. */
-  private static final int MOST_NETWORKS_IN_A_ROW = 4;
-
-  private enum Phase {
+  private enum Role {
     LEAVING,
     THROUGH,
     ARRIVING,
@@ -29,76 +30,117 @@ final class LocalTraffic {
     PARTWAY
   }
 
+  /**
+   * The states after some levels.
+   *
+   * @param origins the state of {@link Turns} that each is a copy of
+   * @param strays those of through traffic that no open road leads back to its network
+   */
+  private record Layer(States states, IntArrayList origins, BitSet strays) {}
+
+  private final Layer last;
   private final States before;
   private final OpenNetworks networks;
+  private final BitSet local;
   private final States states;
-  private final boolean isMain;
 
-  /** For each phase, the new state of each earlier one, or -1. */
+  /** For each role, the new state of each earlier one, or -1. */
   private final int[][] numbers;
 
   private final IntArrayList earlierStates = new IntArrayList();
 
-  /** The new states that are still off every network. */
-  private final BitSet behind = new BitSet();
-
-  private LocalTraffic(States before, OpenNetworks networks, int nodeCount, boolean isMain) {
-    this.before = before;
+  private LocalTraffic(Layer last, OpenNetworks networks, Network network) {
+    this.last = last;
+    this.before = last.states();
     this.networks = networks;
-    this.states = new States(nodeCount);
-    this.isMain = isMain;
-    numbers = new int[Phase.values().length][before.count()];
+    this.local = network.local();
+    this.states = new States(network.graph().vertexCount());
+    numbers = new int[Role.values().length][before.count()];
     Arrays.stream(numbers).forEach(row -> Arrays.fill(row, -1));
   }
 
-  static States of(States turns, Network network) {
-    if (network.local().isEmpty()) {
-      return turns;
+  static States of(States turns, Network network, List<OpenNetworks> levels) {
+    var origins = IntArrayList.from(IntStream.range(0, turns.count()).toArray());
+    var layer = new Layer(turns, origins, new BitSet());
+    for (OpenNetworks networks : levels) {
+      layer = new LocalTraffic(layer, networks, network).build();
     }
-    States states = turns;
-    OpenNetworks networks = OpenNetworks.main(states, network.local());
-    for (int depth = 1; ; depth++) {
-      var traffic = new LocalTraffic(states, networks, network.graph().vertexCount(), depth == 1);
-      states = traffic.build(network.barriers());
-      networks = OpenNetworks.among(traffic.behind, states, network.local());
-      if (depth == MOST_NETWORKS_IN_A_ROW || networks.isEmpty()) {
-        return states;
-      }
-    }
+    return layer.states();
   }
 
-  private States build(BitSet barriers) {
+  private Layer build() {
     int nodeCount = states.count();
     for (int node = 0; node < nodeCount; node++) {
-      boolean leaving = !networks.leadsToOne(node) || moves(node).anyMatch(networks::isLocal);
-      row(leaving ? Phase.LEAVING : Phase.THROUGH)[node] = node;
+      boolean leaving = !networks.leadsToOne(node) || moves(node).anyMatch(this::isLocal);
+      row(leaving ? Role.LEAVING : Role.THROUGH)[node] = node;
       earlierStates.add(node);
     }
+    addPartwayStarts(nodeCount);
+    var entered = new BitSet();
     for (int earlier = 0; earlier < before.count(); earlier++) {
-      if (earlier < nodeCount ? isFork(earlier) : before.has(earlier, Copy.PARTWAY)) {
-        var _ = state(Phase.PARTWAY, earlier);
-      }
       if (before.has(earlier, Copy.ENTRY)) {
-        addEntry(networks.leadsToOne(earlier) ? Phase.THROUGH : Phase.LEAVING, earlier);
-      } else if (isMain && earlier < nodeCount && !barriers.get(earlier)) {
+        entered.set(before.nodes.get(earlier));
         addEntries(earlier);
       }
     }
+    IntStream.range(0, nodeCount).filter(node -> !entered.get(node)).forEach(this::addEntries);
+    var next = new Layer(states, new IntArrayList(), new BitSet());
     for (int state = 0; state < states.count(); state++) {
-      int earlier = earlierStates.get(state);
-      Phase phase = phaseOf(state, earlier);
-      boolean intrudes =
-          phase == Phase.PASSING || (phase == Phase.ARRIVING && networks.reachNodeOf(earlier));
-      states.mark(
-          state, (before.flags.get(earlier) & ~Copy.ENTRY) | flags(earlier, phase, intrudes));
-      behind.set(state, phase != Phase.THROUGH && networks.isAround(earlier));
-      // The last segment back to the network is still there, for trips that end partway along it.
-      if (!intrudes || !networks.reach(earlier)) {
-        addMoves(earlier, phase, intrudes);
-      }
-      states.finishState();
+      finish(state, next);
     }
-    return states;
+    return next;
+  }
+
+  private void finish(int state, Layer next) {
+    int earlier = earlierStates.get(state);
+    int origin = origin(earlier);
+    Role role = roleOf(state, earlier);
+    boolean intrudes =
+        role == Role.PASSING || (role == Role.ARRIVING && networks.reachNodeOf(origin));
+    states.mark(
+        state,
+        (before.flags.get(earlier) & ~Copy.ENTRY)
+            | (intrudes ? Copy.UNFINISHED : 0)
+            | (role == Role.PASSING ? Copy.BY_DETOUR : 0)
+            | (role == Role.PARTWAY ? Copy.PARTWAY : 0));
+    states.phases.set(
+        state, phase(role, origin).putIn(before.phases.get(earlier), networks.level()));
+    next.origins().add(origin);
+    next.strays()
+        .set(
+            state,
+            last.strays().get(earlier) || (role == Role.THROUGH && !networks.leadsToOne(origin)));
+    // The last segment back to the network is still there, for trips that end partway along it.
+    if (!intrudes || !networks.reach(origin)) {
+      addMoves(earlier, role, intrudes);
+    }
+    states.finishState();
+  }
+
+  /** The phase in which a car goes on by an open road. */
+  private Phase phase(Role role, int origin) {
+    if (!networks.isAround(origin)) {
+      return Phase.NONE;
+    }
+    return switch (role) {
+      case LEAVING, PARTWAY -> networks.leadsToOne(origin) ? Phase.THROUGH : Phase.LEAVING;
+      case THROUGH -> Phase.THROUGH;
+      case ARRIVING, PASSING -> Phase.ARRIVING;
+    };
+  }
+
+  /** A node that is a fork at any level gets one such state. */
+  private void addPartwayStarts(int nodeCount) {
+    int[] starts = new int[nodeCount];
+    Arrays.setAll(starts, node -> isFork(node) ? node : -1);
+    IntStream.range(nodeCount, before.count())
+        .filter(earlier -> before.has(earlier, Copy.PARTWAY))
+        .forEach(earlier -> starts[before.nodes.get(earlier)] = earlier);
+    for (int earlier : starts) {
+      if (earlier >= 0) {
+        var _ = state(Role.PARTWAY, earlier);
+      }
+    }
   }
 
   /** Whether open roads lead from a node to a network, but not by each of its open segments. */
@@ -107,89 +149,93 @@ final class LocalTraffic {
   }
 
   private boolean strays(int move) {
-    return !networks.isLocal(move) && !networks.joinsOne(move);
+    return !isLocal(move) && !joinsOne(move) && networks.isAround(origin(before.heads.get(move)));
   }
 
   /** A segment that traffic adds may bring a car of any phase to a node, where no road does. */
-  private void addEntries(int node) {
-    if (!networks.isAround(node)) {
-      return;
-    }
+  private void addEntries(int earlier) {
+    int node = origin(earlier);
     if (!networks.leadsToOne(node)) {
-      addEntry(Phase.LEAVING, node);
+      addEntry(Role.LEAVING, earlier);
     }
-    if (row(Phase.THROUGH)[node] != node) {
-      addEntry(Phase.THROUGH, node);
-    }
-    if (!networks.reachNodeOf(node)) {
-      addEntry(Phase.ARRIVING, node);
+    if (networks.isAround(node)) {
+      addEntry(Role.THROUGH, earlier);
+      // A stray would have met no zone since its own network. Any that has counts as arriving
+      // there.
+      if (!networks.reachNodeOf(node) && !last.strays().get(earlier)) {
+        addEntry(Role.ARRIVING, earlier);
+      }
     }
   }
 
-  private void addEntry(Phase phase, int earlier) {
-    states.mark(state(phase, earlier), Copy.ENTRY);
+  /** A node with no other entry than its start needs no flag, and so may stay one vertex. */
+  private void addEntry(Role role, int earlier) {
+    int state = state(role, earlier);
+    int node = origin(earlier);
+    boolean only =
+        !networks.isAround(node) || (networks.leadsToOne(node) && networks.reachNodeOf(node));
+    if (state != node || !only || before.has(earlier, Copy.ENTRY)) {
+      states.mark(state, Copy.ENTRY);
+    }
   }
 
-  /** A label has room for the phase at the main network only. */
-  private int flags(int earlier, Phase phase, boolean intrudes) {
-    int flags =
-        switch (phase) {
-          case LEAVING -> isMain && networks.isAround(earlier) ? Copy.LEAVING : 0;
-          case THROUGH -> 0;
-          case ARRIVING -> isMain ? Copy.ARRIVING : 0;
-          case PASSING -> Copy.BY_DETOUR;
-          case PARTWAY -> Copy.PARTWAY;
-        };
-    return flags
-        | (intrudes ? Copy.UNFINISHED : 0)
-        | (isMain && networks.isApart(earlier) ? Copy.APART : 0);
+  private int origin(int earlier) {
+    return last.origins().get(earlier);
   }
 
   private IntStream moves(int earlier) {
     return IntStream.range(before.firstMove.get(earlier), before.firstMove.get(earlier + 1));
   }
 
-  private void addMoves(int earlier, Phase phase, boolean intrudes) {
+  private boolean isLocal(int move) {
+    return local.get(before.segments.get(move));
+  }
+
+  private boolean joinsOne(int move) {
+    return !isLocal(move) && networks.leadsToOne(origin(before.heads.get(move)));
+  }
+
+  private void addMoves(int earlier, Role role, boolean intrudes) {
     for (int move : moves(earlier).toArray()) {
       int head = before.heads.get(move);
-      Phase next;
-      if (!networks.isAround(head)) {
-        next = Phase.LEAVING;
-      } else if (phase == Phase.PARTWAY) {
-        next = networks.joinsOne(move) ? Phase.THROUGH : Phase.LEAVING;
-      } else if (phase == Phase.LEAVING) {
-        boolean joined = networks.leadsToOne(earlier) && !networks.isLocal(move);
-        next = joined || networks.joinsOne(move) ? Phase.THROUGH : Phase.LEAVING;
-      } else if (phase == Phase.THROUGH) {
-        next = networks.isLocal(move) ? Phase.ARRIVING : Phase.THROUGH;
-      } else if (!intrudes || !networks.serveSegment(move)) {
-        next = Phase.ARRIVING;
-      } else if (networks.serve(head)) {
+      Role next;
+      if (!networks.isAround(origin(head))) {
+        next = Role.LEAVING;
+      } else if (role == Role.PARTWAY) {
+        next = joinsOne(move) ? Role.THROUGH : Role.LEAVING;
+      } else if (role == Role.LEAVING) {
+        boolean joined = networks.leadsToOne(origin(earlier)) && !isLocal(move);
+        next = joined || joinsOne(move) ? Role.THROUGH : Role.LEAVING;
+      } else if (role == Role.THROUGH) {
+        next = isLocal(move) ? Role.ARRIVING : Role.THROUGH;
+      } else if (!intrudes || !networks.serveSegment(before.segments.get(move))) {
+        next = Role.ARRIVING;
+      } else if (networks.serve(origin(head))) {
         continue;
       } else {
-        next = Phase.PASSING;
+        next = Role.PASSING;
       }
       states.move(before.segments.get(move), state(next, head));
     }
   }
 
-  private int state(Phase phase, int earlier) {
-    if (row(phase)[earlier] < 0) {
-      row(phase)[earlier] = states.add(before.nodes.get(earlier));
+  private int state(Role role, int earlier) {
+    if (row(role)[earlier] < 0) {
+      row(role)[earlier] = states.add(before.nodes.get(earlier));
       earlierStates.add(earlier);
     }
-    return row(phase)[earlier];
+    return row(role)[earlier];
   }
 
-  private Phase phaseOf(int state, int earlier) {
-    return Arrays.stream(Phase.values())
-        .filter(phase -> row(phase)[earlier] == state)
+  private Role roleOf(int state, int earlier) {
+    return Arrays.stream(Role.values())
+        .filter(role -> row(role)[earlier] == state)
         .findAny()
         .orElseThrow();
   }
 
   @SuppressWarnings("EnumOrdinal") // The table is private, and sized by the enum.
-  private int[] row(Phase phase) {
-    return numbers[phase.ordinal()];
+  private int[] row(Role role) {
+    return numbers[role.ordinal()];
   }
 }

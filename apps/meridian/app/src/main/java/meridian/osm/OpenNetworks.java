@@ -1,27 +1,36 @@
 package meridian.osm;
 
-import com.carrotsearch.hppc.LongHashSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import meridian.graph.Copy;
+import meridian.graph.Phase;
 
 /**
- * In each separate part of some states, the largest network of open roads, and where a car can go
- * from it without coming back to it through a zone.
+ * One level of networks of open roads, and where a car can go from each without coming back to it
+ * through a zone. Each is the largest in its area. At level 0 that is the whole map, and at level 1
+ * a separate part of it. The areas of a later level are the pieces into which the last ones fall
+ * without their networks. All states here are those of {@link Turns}.
  */
 final class OpenNetworks {
+  /** With fewer states, open roads that a zone meets only once are a driveway or a car park. */
+  private static final int LEAST_MET_ONCE = 100;
+
+  private final int level;
   private final States states;
-  private final BitSet local;
+  private final Network network;
   private final int[] tails;
 
-  /** The separate part that each state is in. A barrier may stand in two. */
-  private final int[] regions;
+  /** The states that this level divides into areas. */
+  private final BitSet divided;
 
-  private final int largestRegion;
+  /** By node, so that an added segment can tell from its two nodes whether it stays in one. */
+  private final int[] areas;
 
-  private final BitSet regionsWithOne = new BitSet();
+  private final BitSet areasWithOne = new BitSet();
+  private final BitSet core = new BitSet();
 
   /** The states from which open roads lead to a network, and those that it leads to. */
   private final BitSet toNetwork;
@@ -31,80 +40,137 @@ final class OpenNetworks {
   /** Also those that it leads to through zones. */
   private final BitSet served;
 
-  /** These two hold each number with its region. */
-  private final LongHashSet nodesFromNetwork = new LongHashSet();
+  private final BitSet nodesFromNetwork = new BitSet();
+  private final BitSet servedSegments = new BitSet();
 
-  private final LongHashSet servedSegments = new LongHashSet();
-
-  static OpenNetworks main(States states, BitSet local) {
-    return new OpenNetworks(states, local, _ -> true, true);
+  /** The levels that have a network, in order. A map without zones has none. */
+  static List<OpenNetworks> levels(States turns, Network network) {
+    if (network.local().isEmpty()) {
+      return List.of();
+    }
+    var all = new BitSet();
+    all.set(0, turns.count());
+    var main = new OpenNetworks(0, turns, network, all);
+    if (main.core.isEmpty()) {
+      return List.of();
+    }
+    BitSet apart = main.apart();
+    var islands = new OpenNetworks(1, turns, network, apart);
+    BitSet behind = main.behind();
+    behind.andNot(apart);
+    behind.or(islands.behind());
+    List<OpenNetworks> levels = new ArrayList<>(List.of(main, islands));
+    while (levels.size() < Phase.LEVELS && !behind.isEmpty()) {
+      levels.add(new OpenNetworks(levels.size(), turns, network, behind));
+      behind = levels.getLast().behind();
+    }
+    return levels.stream().filter(networks -> !networks.core.isEmpty()).toList();
   }
 
-  /** Only those that local roads meet twice, since no other can be cut short through a zone. */
-  static OpenNetworks among(BitSet some, States states, BitSet local) {
-    return new OpenNetworks(states, local, some::get, false);
-  }
-
-  private OpenNetworks(States states, BitSet local, IntPredicate some, boolean isMain) {
+  private OpenNetworks(int level, States states, Network network, BitSet divided) {
+    this.level = level;
     this.states = states;
-    this.local = local;
+    this.network = network;
+    this.divided = divided;
     Links links = states.links();
     tails = links.tails();
-    IntPredicate inside = move -> some.test(tails[move]) && some.test(states.heads.get(move));
-    regions = links.keeping(inside).weakParts();
-    int[] sizes = Links.sizes(regions);
-    largestRegion =
-        IntStream.range(0, sizes.length).reduce(0, (a, b) -> sizes[b] > sizes[a] ? b : a);
-    Links open = links.keeping(move -> inside.test(move) && !isLocal(move));
-    var core = new BitSet();
+    areas = level == 0 ? new int[network.graph().vertexCount()] : pieces();
+    Links open = links.keeping(move -> isInside(move) && !isLocal(move));
     int[] parts = open.strongParts();
-    addLargest(core, parts, isMain ? _ -> true : metTwice(parts)::get);
-    if (isMain) {
+    if (level < 2) {
+      BitSet zoned = areasWithZones();
+      addLargest(parts, part -> zoned.get(area(part)));
       // A part of nothing but one-way streets has no such states, so there direction is ignored.
-      addLargest(core, open.weakParts(), _ -> true);
+      addLargest(open.weakParts(), part -> zoned.get(area(part)));
+    } else {
+      addLargest(parts, worthGuarding(parts));
     }
     toNetwork = open.reversed().reach(core::get);
     fromNetwork = open.reach(core::get);
-    fromNetwork.stream()
-        .filter(state -> !states.has(state, Copy.UNFINISHED))
-        .forEach(state -> nodesFromNetwork.add(inRegion(state, states.nodes.get(state))));
-    IntPredicate inward = move -> inside.test(move) && !isDeadEnd(tails[move]);
+    fromNetwork.stream().forEach(state -> nodesFromNetwork.set(states.nodes.get(state)));
+    IntPredicate inward = move -> isInside(move) && !isDeadEnd(tails[move]);
     served = links.keeping(inward).reach(core::get);
-    for (int move = 0; move < tails.length; move++) {
-      if (served.get(tails[move])
-          && inward.test(move)
-          && !states.has(states.heads.get(move), Copy.BY_DETOUR)) {
-        servedSegments.add(inRegion(tails[move], states.segments.get(move)));
-      }
-    }
+    moves()
+        .filter(move -> served.get(tails[move]) && inward.test(move))
+        .forEach(move -> servedSegments.set(states.segments.get(move)));
+  }
+
+  private IntStream moves() {
+    return IntStream.range(0, tails.length);
+  }
+
+  private boolean isInside(int move) {
+    return divided.get(tails[move]) && divided.get(states.heads.get(move));
+  }
+
+  private boolean isLocal(int move) {
+    return network.local().get(states.segments.get(move));
+  }
+
+  /** For each node, one node of its piece of the divided states. */
+  private int[] pieces() {
+    var segments = new BitSet();
+    moves().filter(this::isInside).forEach(move -> segments.set(states.segments.get(move)));
+    return new Links(network.graph().firstEdge(), network.graph().heads())
+        .keeping(segments::get)
+        .weakParts();
+  }
+
+  /** The states that no road joins to the network. */
+  private BitSet apart() {
+    int[] pieces = pieces();
+    int joined = pieces[states.nodes.get(core.nextSetBit(0))];
+    return where(state -> pieces[states.nodes.get(state)] != joined);
+  }
+
+  private BitSet behind() {
+    return where(state -> isAround(state) && !core.get(state));
+  }
+
+  private BitSet where(IntPredicate test) {
+    var some = new BitSet();
+    divided.stream().filter(test).forEach(some::set);
+    return some;
+  }
+
+  private BitSet areasWithZones() {
+    var zoned = new BitSet();
+    moves()
+        .filter(move -> isInside(move) && isLocal(move))
+        .forEach(move -> zoned.set(area(tails[move])));
+    return zoned;
   }
 
   private boolean isDeadEnd(int state) {
     return reachNodeOf(state) && !reach(state);
   }
 
-  /** Gives each region that has no network yet the largest of its eligible parts. */
-  private void addLargest(BitSet core, int[] parts, IntPredicate eligible) {
+  /** Gives each area that has no network yet the largest of its eligible parts. */
+  private void addLargest(int[] parts, IntPredicate eligible) {
     int[] sizes = Links.sizes(parts);
-    int[] largest = new int[parts.length];
+    int[] largest = new int[areas.length];
     Arrays.fill(largest, -1);
     for (int part = 0; part < parts.length; part++) {
-      int region = regions[part];
-      int toBeat = largest[region] < 0 ? 1 : sizes[largest[region]];
-      if (sizes[part] > toBeat && eligible.test(part) && !regionsWithOne.get(region)) {
-        largest[region] = part;
+      int area = area(part);
+      int toBeat = largest[area] < 0 ? 1 : sizes[largest[area]];
+      if (sizes[part] > toBeat && eligible.test(part) && !areasWithOne.get(area)) {
+        largest[area] = part;
       }
     }
     for (int state = 0; state < parts.length; state++) {
-      if (parts[state] == largest[regions[state]]) {
+      if (parts[state] == largest[area(state)]) {
         core.set(state);
-        regionsWithOne.set(regions[state]);
+        areasWithOne.set(area(state));
       }
     }
   }
 
-  /** The parts that local roads meet at two nodes or more. */
-  private BitSet metTwice(int[] parts) {
+  /**
+   * Each network multiplies the states of its area. Loaded roads can cut one short through a zone
+   * only if local roads meet it twice, but with an added segment once is enough.
+   */
+  private IntPredicate worthGuarding(int[] parts) {
+    int[] sizes = Links.sizes(parts);
     int[] mouths = new int[parts.length];
     Arrays.fill(mouths, -1);
     var twice = new BitSet();
@@ -119,36 +185,29 @@ final class OpenNetworks {
         }
       }
     }
-    return twice;
+    return part -> twice.get(part) || (mouths[part] >= 0 && sizes[part] >= LEAST_MET_ONCE);
   }
 
-  private long inRegion(int state, int number) {
-    return ((long) regions[state] << 32) | number;
+  private int area(int state) {
+    return areas[states.nodes.get(state)];
   }
 
-  boolean isEmpty() {
-    return regionsWithOne.isEmpty();
+  int level() {
+    return level;
   }
 
-  boolean isLocal(int move) {
-    return local.get(states.segments.get(move));
+  /** The node's area, or -1 if that has no network. */
+  int areaOfNode(int node) {
+    return areasWithOne.get(areas[node]) ? areas[node] : -1;
   }
 
-  /** Whether the state's region has a network. */
+  /** Whether the state is in an area with a network. */
   boolean isAround(int state) {
-    return regionsWithOne.get(regions[state]);
-  }
-
-  boolean isApart(int state) {
-    return regions[state] != largestRegion;
+    return divided.get(state) && areasWithOne.get(area(state));
   }
 
   boolean leadsToOne(int state) {
     return toNetwork.get(state);
-  }
-
-  boolean joinsOne(int move) {
-    return !isLocal(move) && leadsToOne(states.heads.get(move));
   }
 
   /** By open roads alone. */
@@ -157,7 +216,7 @@ final class OpenNetworks {
   }
 
   boolean reachNodeOf(int state) {
-    return nodesFromNetwork.contains(inRegion(state, states.nodes.get(state)));
+    return nodesFromNetwork.get(states.nodes.get(state));
   }
 
   /** By open roads, and then through zones that the car does not leave again. */
@@ -165,7 +224,7 @@ final class OpenNetworks {
     return served.get(state);
   }
 
-  boolean serveSegment(int move) {
-    return servedSegments.contains(inRegion(tails[move], states.segments.get(move)));
+  boolean serveSegment(int segment) {
+    return servedSegments.get(segment);
   }
 }

@@ -2,11 +2,13 @@ package meridian.osm;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import meridian.graph.Copy;
 import meridian.graph.EdgeList;
 import meridian.graph.Graph;
+import meridian.graph.Phase;
 import meridian.graph.SplitMap;
 
 /** Lays out a car's states as a {@link SplitMap}. A node with one plain state stays one vertex. */
@@ -16,7 +18,7 @@ final class Splitter {
 
   private Splitter() {}
 
-  static SplitMap split(Network network, States states) {
+  static SplitMap split(Network network, States states, List<OpenNetworks> levels) {
     Graph nodes = network.graph();
     int[] flags = flags(network, states);
     int[] counts = new int[nodes.vertexCount()];
@@ -25,9 +27,16 @@ final class Splitter {
     }
     int[] first = new int[nodes.vertexCount() + 1];
     for (int node = 0; node < counts.length; node++) {
-      first[node + 1] = first[node] + (counts[node] > 1 || flags[node] != 0 ? counts[node] + 1 : 1);
+      int copies = counts[node] + areas(levels, node).length;
+      boolean plain = copies == 1 && flags[node] == 0 && states.phases.get(node) == Phase.PLAIN;
+      first[node + 1] = first[node] + (plain ? 1 : copies + 1);
     }
     long[] labels = new long[first[counts.length]];
+    for (int node = 0; node < counts.length; node++) {
+      long[] areas = areas(levels, node);
+      System.arraycopy(areas, 0, labels, first[node + 1] - areas.length, areas.length);
+      counts[node] += areas.length;
+    }
     int[] vertices = new int[states.count()];
     var edges = new EdgeList(states.heads.size());
     for (int state = 0; state < states.count(); state++) {
@@ -36,8 +45,9 @@ final class Splitter {
       vertices[state] = vertex;
       labels[first[node]] = nodes.ids()[node];
       if (vertex != first[node]) {
+        int start = state == node ? Copy.START : 0;
         labels[vertex] =
-            Copy.label(nodes.ids()[node], flags[state] | (state == node ? Copy.START : 0));
+            Copy.label(nodes.ids()[node], flags[state] | start, states.phases.get(state));
         if (!states.has(state, Copy.UNFINISHED)) {
           edges.add(vertex, first[node], 0);
         }
@@ -53,6 +63,14 @@ final class Splitter {
     var positions =
         new Graph.Coordinates(repeated(at.longitudes(), first), repeated(at.latitudes(), first));
     return new SplitMap(edges.toGraph(labels).withCoordinates(positions), first);
+  }
+
+  /** The labels that follow a node's states. All nodes lie in one area at level 0. */
+  private static long[] areas(List<OpenNetworks> levels, int node) {
+    return levels.stream()
+        .filter(networks -> networks.level() > 0 && networks.areaOfNode(node) >= 0)
+        .mapToLong(networks -> Copy.areaLabel(networks.level(), networks.areaOfNode(node)))
+        .toArray();
   }
 
   private static int[] repeated(int[] byNode, int[] first) {

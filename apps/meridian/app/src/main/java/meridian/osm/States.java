@@ -1,6 +1,7 @@
 package meridian.osm;
 
 import com.carrotsearch.hppc.IntArrayList;
+import meridian.graph.Phase;
 
 /**
  * The states that a car can be in, and its moves between them. A state is a node together with what
@@ -18,6 +19,9 @@ final class States {
   /** What is known so far of each state, as the flags of a {@link meridian.graph.Copy}. */
   final IntArrayList flags = new IntArrayList();
 
+  /** The {@link Phase}s in which a car goes on from each state by an open road. */
+  final IntArrayList phases = new IntArrayList();
+
   States(int nodeCount) {
     for (int node = 0; node < nodeCount; node++) {
       add(node);
@@ -31,6 +35,7 @@ final class States {
   int add(int node) {
     nodes.add(node);
     flags.add(0);
+    phases.add(Phase.PLAIN);
     return nodes.size() - 1;
   }
 

@@ -200,6 +200,88 @@ class MapRulesTest {
     assertThat(index.route(7, 6, true).path()).containsExactly(7, 1, 20, 21, 5, 6);
   }
 
+  /** An open road of so many nodes, numbered from its first. */
+  private void road(long first, int count) {
+    long[] nodes = LongStream.range(first, first + count).toArray();
+    Arrays.stream(nodes).forEach(node -> map.node(node, (double) -node, -30, ""));
+    map.way(first, "highway=road", nodes);
+  }
+
+  /** Puts the shortcut's town behind a ferry from a longer road, 100-101-... */
+  private void mainland() {
+    road(100, 20);
+    map.way(9, "route=ferry,motor_vehicle=customers", 100, 7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,2", "1,10", "12,10", "10,12", "11,1", "12,2", "11,6", "7,11"})
+  void anAddedSegmentOpensNoZoneThatLiesBehindAnother(long from, long to) {
+    mainland();
+    RoadIndex index = loadShortcut("oneway=-1");
+    add(index, from, to);
+    assertThat(index.route(101, 6, true).path()).containsExactly(101, 100, 7, 1, 3, 4, 5, 6);
+    assertThat(index.route(6, 101, true).path()).containsExactly(6, 5, 4, 3, 1, 7, 100, 101);
+    assertThat(index.route(from, to, true).path()).containsExactly(from, to);
+  }
+
+  @Test
+  void aCarThatAnAddedSegmentBringsBehindAZoneKeepsOutOfTheNextOne() {
+    mainland();
+    RoadIndex index = loadShortcut("");
+    add(index, 101, 1);
+    assertThat(index.route(101, 6, true).path()).containsExactly(101, 1, 3, 4, 5, 6);
+  }
+
+  @Test
+  void aNetworkWithAOneWayRoadToTheMainOneHasZonesOfItsOwn() {
+    road(100, 20);
+    map.way(9, "highway=road,oneway=yes", 7, 100);
+    assertThat(loadShortcut("").route(7, 6, true).path()).containsExactly(7, 1, 3, 4, 5, 6);
+  }
+
+  @Test
+  void anAddedSegmentOpensNoZoneOfALargeNetworkThatZonesMeetOnce() {
+    road(1000, 200);
+    road(100, 100);
+    map.node(20, -100, -31, "").way(9, "highway=road,access=destination", 1000, 20, 100);
+    RoadIndex index = load("", "");
+    add(index, 20, 199);
+    assertThat(index.route(101, 199, true).path()).hasSize(99);
+    assertThat(index.route(1000, 199, true).path()).containsExactly(1000, 20, 199);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,11", "11,6"})
+  void addedSegmentsByWayOfAnIslandLeadThroughNoZone(long out, long back) {
+    road(100, 2);
+    RoadIndex index = loadShortcut("");
+    add(index, out, 100);
+    add(index, 101, back);
+    assertThat(index.route(7, 6, true).path()).containsExactly(7, 1, 3, 4, 5, 6);
+    assertThat(index.route(7, 101, true).path()).endsWith(out, 100, 101);
+    assertThat(index.route(100, 6, true).path()).startsWith(100, 101, back);
+  }
+
+  @Test
+  void anAddedSegmentBetweenTwoIslandsServesTheirZones() {
+    road(100, 20);
+    road(200, 2);
+    RoadIndex index = loadShortcut("");
+    add(index, 12, 200);
+    add(index, 200, 12);
+    assertThat(index.route(6, 201, true).path()).containsExactly(6, 5, 12, 200, 201);
+    assertThat(index.route(201, 6, true).path()).containsExactly(201, 200, 12, 5, 6);
+  }
+
+  @Test
+  void anAddedSegmentFromAZoneIsNoShortcutToABarrierOnTheNetwork() {
+    map.node(8, 9, 0, "barrier=bollard").way(4, "highway=road", 6, 8);
+    RoadIndex index = loadShortcut("");
+    add(index, 11, 8);
+    assertThat(index.route(7, 8, true).path()).containsExactly(7, 1, 3, 4, 5, 6, 8);
+    assertThat(index.route(10, 8, true).path()).containsExactly(10, 11, 8);
+  }
+
   @Test
   void anOnlyTurnThatLeavesTheExtractStillBansTheOthers() {
     map.way(5, "highway=road", 2, 99)

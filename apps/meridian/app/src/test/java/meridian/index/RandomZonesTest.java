@@ -3,6 +3,7 @@ package meridian.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -25,69 +26,133 @@ class RandomZonesTest {
   @Test
   void tripsOnTheNetworkKeepToOpenRoadsAndNothingIsCutOff() {
     for (int seed = 0; seed < 200; seed++) {
-      var town = new Town(seed);
-      town.check();
-      for (int i = 0; i < 3; i++) {
-        town.addSegment();
-        town.check();
-      }
+      var town = new Town(seed, COUNT);
+      town.addGrid(0, SIDE, 0);
+      town.load();
+      long[][] times = town.shortest(town.open);
+      IntStream.range(0, COUNT)
+          .mapToObj(one -> network(one, times))
+          .max(Comparator.comparingInt(BitSet::cardinality))
+          .filter(part -> part.cardinality() > COUNT / 2)
+          .ifPresent(part -> town.networks.add(new Network(part, 0, COUNT)));
+      town.checkAsSegmentsAreAdded(3, 1);
     }
   }
 
+  /**
+   * The first four districts lie one behind another. The fifth is an island with the sixth behind
+   * it, and the last is another island. Each has a grid with bollards, and a long open road that
+   * ranks its network.
+   */
+  @Test
+  void noTripComesBackToANetworkThroughItsZonesInNestedDistrictsAndOnIslands() {
+    int side = 3;
+    int size = side * side;
+    int[] roads = {80, 60, 40, 20, 40, 20, 20};
+    int[] areaEnds = {7, 4, 4, 4, 6, 6, 7};
+    for (int seed = 0; seed < 40; seed++) {
+      var town = new Town(seed, roads.length * size);
+      for (int district = 0; district < roads.length; district++) {
+        int first = district * size;
+        town.addGrid(first, side, 0.1);
+        int end = town.addRoad(first, roads[district]);
+        town.addZonedSpur(end);
+        town.addZonedSpur(first);
+        if (district > 0 && district != 4 && district != 6) {
+          town.addWay(
+              first - 1 - town.random.nextInt(size), first + town.random.nextInt(size), true);
+        }
+      }
+      town.load();
+      long[][] times = town.shortest(town.open);
+      for (int district = 0; district < roads.length; district++) {
+        int first = district * size;
+        town.networks.add(new Network(network(first, times), first, areaEnds[district] * size));
+      }
+      town.checkAsSegmentsAreAdded(3, 8);
+    }
+  }
+
+  private static BitSet network(int member, long[][] times) {
+    var nodes = new BitSet();
+    IntStream.range(0, times.length)
+        .filter(other -> times[member][other] + times[other][member] < NEVER)
+        .forEach(nodes::set);
+    return nodes;
+  }
+
+  /** An open network as it was loaded, and a span of nodes that all lie in its area. */
+  private record Network(BitSet nodes, int areaStart, int areaEnd) {}
+
   private final class Town {
     final int seed;
+    final int count;
     final SplittableRandom random;
     final MapText text = new MapText();
-    final long[][] any = new long[COUNT][COUNT];
-    final long[][] open = new long[COUNT][COUNT];
+    final long[][] any;
+    final long[][] open;
     final BitSet mouths = new BitSet();
+    final BitSet bollards = new BitSet();
     final Interpreter space = new Interpreter();
-    final RoadIndex index;
 
-    /** The open network as it was loaded. */
-    final int[] network;
+    /** The main one is first. */
+    final List<Network> networks = new ArrayList<>();
 
-    Town(int seed) {
+    /** Nodes from {@code count} on are on dead ends, which no search looks at. */
+    int nextNode;
+
+    Town(int seed, int count) {
       this.seed = seed;
+      this.count = count;
+      nextNode = count;
       random = new SplittableRandom(seed);
-      for (int node = 0; node < COUNT; node++) {
+      any = new long[count][count];
+      open = new long[count][count];
+      for (int node = 0; node < count; node++) {
         Arrays.fill(any[node], NEVER);
         Arrays.fill(open[node], NEVER);
-        text.node(node, node % SIDE, Math.floorDiv(node, SIDE), "");
       }
-      for (int node = 1; node < COUNT; node++) {
-        if (node % SIDE > 0) {
-          addWay(node, node - 1);
-        }
-        if (node >= SIDE && (node % SIDE == 0 || random.nextInt(3) > 0)) {
-          addWay(node, node - SIDE);
-        }
-      }
-      space.load(text.read(folder), List.of(), new CellTree.Sizes(4, 2, 1000));
-      index = new RoadIndex(space);
-      for (int pair = 0; pair < COUNT * COUNT; pair++) {
-        if (any[pair / COUNT][pair % COUNT] < NEVER) {
-          weigh(pair / COUNT, pair % COUNT, open[pair / COUNT][pair % COUNT] < NEVER);
-        }
-      }
-      long[][] times = shortest(open);
-      network =
-          IntStream.range(0, COUNT)
-              .mapToObj(one ->
-                  IntStream.range(0, COUNT)
-                      .filter(other -> times[one][other] + times[other][one] < NEVER)
-                      .toArray())
-              .max(Comparator.comparingInt(part -> part.length))
-              .filter(part -> part.length > COUNT / 2)
-              .orElse(new int[0]);
     }
 
-    void addWay(int one, int other) {
-      boolean local = random.nextInt(4) == 0;
+    void addGrid(int first, int side, double bollardShare) {
+      for (int i = 0; i < side * side; i++) {
+        int node = first + i;
+        bollards.set(node, i > 0 && bollardShare > 0 && random.nextDouble() < bollardShare);
+        text.node(
+            node, i % side, Math.floorDiv(node, side), bollards.get(node) ? "barrier=bollard" : "");
+        if (i % side > 0) {
+          addWay(node, node - 1, random.nextInt(4) == 0);
+        }
+        if (i >= side && (i % side == 0 || random.nextInt(3) > 0)) {
+          addWay(node, node - side, random.nextInt(4) == 0);
+        }
+      }
+    }
+
+    int addRoad(int from, int length) {
+      int end = from;
+      for (int i = 0; i < length; i++) {
+        end = addDeadEnd(end, "highway=road");
+      }
+      return end;
+    }
+
+    void addZonedSpur(int from) {
+      var _ = addDeadEnd(from, "highway=road,access=destination");
+      mouths.set(from);
+    }
+
+    int addDeadEnd(int from, String tags) {
+      text.node(nextNode, -nextNode, 0, "")
+          .way((long) count * count + nextNode, tags, from, nextNode);
+      return nextNode++;
+    }
+
+    void addWay(int one, int other, boolean local) {
       int kind = random.nextInt(8);
       String oneWay = kind == 0 ? "yes" : kind == 1 ? "-1" : "no";
       text.way(
-          (long) one * COUNT + other,
+          (long) one * count + other,
           "highway=road,oneway=" + oneWay + (local ? ",access=destination" : ""),
           one,
           other);
@@ -108,9 +173,30 @@ class RandomZonesTest {
       }
     }
 
+    void load() {
+      space.load(text.read(folder), List.of(), new CellTree.Sizes(4, 2, 1000));
+      for (int pair = 0; pair < count * count; pair++) {
+        if (any[pair / count][pair % count] < NEVER) {
+          weigh(pair / count, pair % count, open[pair / count][pair % count] < NEVER);
+        }
+      }
+    }
+
+    RoadIndex index() {
+      return new RoadIndex(space);
+    }
+
+    void checkAsSegmentsAreAdded(int rounds, int segments) {
+      check();
+      for (int round = 0; round < rounds; round++) {
+        IntStream.range(0, segments).forEach(_ -> addSegment());
+        check();
+      }
+    }
+
     void addSegment() {
-      int from = random.nextInt(COUNT);
-      int to = random.nextInt(COUNT);
+      int from = random.nextInt(count);
+      int to = random.nextInt(count);
       if (from != to && any[from][to] == NEVER) {
         weigh(from, to, true);
       }
@@ -120,45 +206,70 @@ class RandomZonesTest {
       int weight = 1 + random.nextInt(9000);
       any[from][to] = weight;
       open[from][to] = isOpen ? weight : NEVER;
-      index.traffic(List.of(new TrafficRow(from, to, weight))).tuples().forEach(space::write);
+      index().traffic(List.of(new TrafficRow(from, to, weight))).tuples().forEach(space::write);
     }
 
     void check() {
       space.runInStages();
-      long[] ids = IntStream.range(0, COUNT).asLongStream().toArray();
-      long[][] times = index.table(ids, ids);
+      long[] ids = IntStream.range(0, count).asLongStream().toArray();
+      long[][] times = index().table(ids, ids);
       long[][] least = shortest(any);
       long[][] byOpenRoads = shortest(open);
-      for (int from = 0; from < COUNT; from++) {
-        for (int to = 0; to < COUNT; to++) {
+      for (int from = 0; from < count; from++) {
+        for (int to = 0; to < count; to++) {
           long time = times[from][to] < 0 ? NEVER : times[from][to];
           var answer = assertThat(time).as("seed %d, from %d to %d", seed, from, to);
           answer.isBetween(least[from][to], byOpenRoads[from][to]);
           if (least[from][to] < NEVER) {
             answer.isLessThan(NEVER);
           }
-          if (isOnNetwork(from) && !mouths.get(from) && isOnNetwork(to)) {
+          if (isOnMainNetwork(from) && !mouths.get(from) && isOnMainNetwork(to)) {
             answer.isEqualTo(byOpenRoads[from][to]);
+          }
+          if (time < byOpenRoads[from][to]) {
+            long[] path = index().route(from, to, true).path();
+            assertThat(networks)
+                .as(() -> "seed %d, %s".formatted(seed, Arrays.toString(path)))
+                .noneMatch(network -> crossesZone(path, network));
           }
         }
       }
     }
 
-    boolean isOnNetwork(int node) {
-      return Arrays.binarySearch(network, node) >= 0;
+    boolean isOnMainNetwork(int node) {
+      return !networks.isEmpty() && networks.getFirst().nodes().get(node);
     }
-  }
 
-  private static long[][] shortest(long[][] weights) {
-    long[][] times = Arrays.stream(weights).map(long[]::clone).toArray(long[][]::new);
-    for (int via = 0; via < COUNT; via++) {
-      times[via][via] = 0;
-      for (long[] row : times) {
-        for (int to = 0; to < COUNT; to++) {
-          row[to] = Math.min(row[to], row[via] + times[via][to]);
+    /** Whether it drives on the network, then in a zone, and comes back, all within the area. */
+    boolean crossesZone(long[] path, Network network) {
+      boolean driven = false;
+      boolean zoned = false;
+      for (int i = 1; i < path.length; i++) {
+        int tail = (int) path[i - 1];
+        int head = (int) path[i];
+        boolean inArea = network.areaStart() <= head && head < network.areaEnd();
+        boolean local = open[tail][head] == NEVER;
+        driven = inArea && (driven || (!local && network.nodes().get(tail)));
+        zoned = driven && (zoned || local);
+        if (zoned && network.nodes().get(head)) {
+          return true;
         }
       }
+      return false;
     }
-    return times;
+
+    long[][] shortest(long[][] weights) {
+      long[][] times = Arrays.stream(weights).map(long[]::clone).toArray(long[][]::new);
+      for (int via = 0; via < count; via++) {
+        times[via][via] = 0;
+        for (int from = 0; from < count && !bollards.get(via); from++) {
+          long[] row = times[from];
+          for (int to = 0; to < count; to++) {
+            row[to] = Math.min(row[to], row[via] + times[via][to]);
+          }
+        }
+      }
+      return times;
+    }
   }
 }

@@ -44,6 +44,7 @@ import meridian.index.NodeRooms;
 import meridian.index.RoadIndex;
 import meridian.index.ServedGraph;
 import meridian.index.Share;
+import meridian.osm.MapText;
 import meridian.osm.OpenStreetMap;
 import meridian.rules.Catalog;
 import meridian.rules.Clique;
@@ -644,6 +645,30 @@ class ReleaseTest {
     post("traffic", "2,1,open");
     assertThat(time(5, 1)).isEqualTo(209);
     assertThat(leftOver).containsExactly("4,5,5");
+  }
+
+  @Test
+  void aMapWithManyNetworksBehindZonesKeepsTheTrafficOfEverySegment(@TempDir Path folder) {
+    var map = new MapText();
+    var rows = new StringBuilder();
+    for (int node = 0; node < 240; node++) {
+      map.node(node, node % 16, Math.floorDiv(node, 16), "");
+      for (int other : new int[] {node % 16 == 0 ? -1 : node - 1, node - 16}) {
+        if (other >= 0) {
+          boolean open = other == node - 1 && node % 2 == 1;
+          map.way(
+              240L * node + other,
+              "highway=road" + (open ? "" : ",access=destination"),
+              node,
+              other);
+          rows.append("%d,%d,7 %d,%d,7 ".formatted(node, other, other, node));
+        }
+      }
+    }
+    load(map.read(folder));
+    post("traffic", rows.toString().strip());
+    load(map.read(folder));
+    assertThat(time(239, 32)).isEqualTo(7 * (15 + 12));
   }
 
   @Test

@@ -15,6 +15,12 @@ public sealed interface Edit {
 
     /** Carries over a closure of 0.2.0, which a speed lifts as well as {@link #OPEN}. */
     static final int SHUT = -5;
+
+    /**
+     * Widens the row before to every loaded edge whose ends lie between that row's and this one's.
+     * A map's node may have a hundred copies, too many to list in pairs.
+     */
+    public static final int SPAN = -6;
   }
 
   /** Some entries of a child's clique have new times: those whose bits are set, in order. */

@@ -80,7 +80,8 @@ final class Repair {
   private void run(List<Change> changes) {
     for (Change change : changes) {
       switch (change.edit()) {
-        case Edit.Traffic rows -> {
+        case Edit.Traffic sent -> {
+          Edit.Traffic rows = change.carried() ? Forwarding.spelledOut(sent, shape) : sent;
           for (int i = 0; i < rows.weights().length; i++) {
             applyRow(change, rows.from()[i], rows.to()[i], rows.weights()[i]);
           }
