@@ -147,6 +147,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Reading the fixes against each other](reading-the-fixes.md)
 - [Reading 0.3.0's features against each other](reading-0.3.md)
 - [Where the documents of 0.3.0 disagreed](contradictions.md)
+- [What became of the doubts in 0.3.0's own records](the-earlier-records.md)
 
 ## The source tree
 
