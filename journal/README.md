@@ -144,6 +144,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Trying the product as a new user](as-a-new-user.md)
 - [Reading the code against what it relies on, and feeding it nonsense](reading-against-the-documentation.md)
 - [Reviewing the whole tree, and the changes of 0.2.0](reviewing-the-whole-tree.md)
+- [Five old stalls, traced for faults of logic](stalls-around-faults.md)
 - [Reading the fixes against each other](reading-the-fixes.md)
 - [Reading 0.3.0's features against each other](reading-0.3.md)
 - [Where the documents of 0.3.0 disagreed](contradictions.md)

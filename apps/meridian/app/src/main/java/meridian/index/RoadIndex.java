@@ -144,7 +144,7 @@ public final class RoadIndex {
 
   /** The same for any map that has been built. */
   public static List<String> warm(Space space, Mirror mirror, long maxBytes, Catalog map) {
-    new Warming(mirror, map, maxBytes).run();
+    warmCells(mirror, maxBytes, map);
     long[] sources =
         space
             .scan(Match.of(Standing.class))
@@ -152,6 +152,11 @@ public final class RoadIndex {
             .mapToLong(Standing::source)
             .toArray();
     return mirror.latest().compute(view -> of(view).originNames(sources)).join();
+  }
+
+  /** The part of that which needs no fresh snapshot, and so no majority. */
+  public static void warmCells(Mirror mirror, long maxBytes, Catalog map) {
+    new Warming(mirror, map, maxBytes).run();
   }
 
   private List<String> originNames(long[] sources) {

@@ -45,6 +45,7 @@ final class Link implements AutoCloseable {
   private static final int USUAL_WAIT_MILLIS = 15_000;
   private static final int LONGEST_WAIT_MILLIS = 600_000;
   private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration ORIGINS_WAIT = Duration.ofSeconds(3);
 
   /** Longer than any lookup takes that neither waits for a row nor is a long job. */
   private static final Duration VIEW_GRACE = Duration.ofMillis(200);
@@ -81,6 +82,7 @@ final class Link implements AutoCloseable {
   private volatile Optional<String> cacheWarning = Optional.empty();
   private volatile @Nullable Open open;
   private volatile String trouble = "the graph is being loaded";
+  private volatile boolean isFilled;
   private volatile boolean warm;
   private volatile boolean closed;
 
@@ -170,6 +172,7 @@ final class Link implements AutoCloseable {
     Open old = open;
     open = null;
     warm = false;
+    isFilled = false;
     warmedAhead = 0;
     cacheWarning = Optional.empty();
     if (old != null) {
@@ -187,32 +190,51 @@ final class Link implements AutoCloseable {
     }
     try {
       long start = System.nanoTime();
-      Catalog map = RoadIndex.of(now.mirror().latest()).catalog();
-      cacheFit.expect(map).ifPresent(this::warnOfCache);
-      List<String> origins = RoadIndex.warm(now.space(), now.mirror(), 0);
-      var filled = new CompletableFuture<Long>();
-      try (var aside = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory())) {
-        aside.execute(() -> preparation.rehearse().accept(origins, filled));
-        try {
-          RoadIndex.warm(now.space(), now.mirror(), options.cacheBytes());
-          filled.complete(System.nanoTime());
-        } finally {
-          filled.cancel(false);
-        }
-        cacheFit
-            .judge(map, cachedBytes())
-            .ifPresentOrElse(this::warnOfCache, () -> cacheWarning = Optional.empty());
-        log.accept(
-            "Cached %,d MiB in %.1f s"
-                .formatted(cachedBytes() >> 20, (double) (System.nanoTime() - start) / 1e9));
-        preparation.cached().accept(cachedBytes());
+      if (!isFilled) {
+        fill(now, start);
+        isFilled = true;
       }
+      RoadIndex.warm(now.space(), now.mirror(), 0);
       warm = true;
       log.accept(
           "The service is warm, after %.1f s"
               .formatted((double) (System.nanoTime() - start) / 1e9));
     } catch (NotLoadedException | BlackboardException | CompletionException _) {
       // Still loading, or the cluster did not answer; the next round goes on from what is cached.
+    }
+  }
+
+  /** Any replica serves this, so a service that starts in an outage does not meet its end cold. */
+  private void fill(Open now, long startNanos) {
+    Catalog map = RoadIndex.of(now.mirror().latest()).catalog();
+    cacheFit.expect(map).ifPresent(this::warnOfCache);
+    List<String> origins = originsAtHand(now);
+    var filled = new CompletableFuture<Long>();
+    try (var aside = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory())) {
+      aside.execute(() -> preparation.rehearse().accept(origins, filled));
+      try {
+        RoadIndex.warmCells(
+            now.mirror(), options.cacheBytes(), RoadIndex.of(now.mirror().latest()).catalog());
+        filled.complete(System.nanoTime());
+      } finally {
+        filled.cancel(false);
+      }
+      cacheFit
+          .judge(map, cachedBytes())
+          .ifPresentOrElse(this::warnOfCache, () -> cacheWarning = Optional.empty());
+      log.accept(
+          "Cached %,d MiB in %.1f s"
+              .formatted(cachedBytes() >> 20, (double) (System.nanoTime() - startNanos) / 1e9));
+      preparation.cached().accept(cachedBytes());
+    }
+  }
+
+  /** Listing them takes a fresh snapshot. The rehearsal can do without. */
+  private static List<String> originsAtHand(Open now) {
+    try {
+      return RoadIndex.warm(now.space().within(ORIGINS_WAIT), now.mirror(), 0);
+    } catch (BlackboardException _) {
+      return List.of();
     }
   }
 

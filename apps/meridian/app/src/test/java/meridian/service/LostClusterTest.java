@@ -13,10 +13,13 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -59,6 +62,33 @@ class LostClusterTest {
       awaitStatus(service, "/ready", 503);
       assertThat(status(service, CACHED)).isEqualTo(503);
       assertThat(status(service, "/v1/route?from=1&to=2&wait_ms=500")).isEqualTo(503);
+    }
+  }
+
+  /** A paused rule keeps a run from ending, as a partition without its majority does. */
+  @Test
+  void aServiceFillsItsCacheWhileNoRunCanEnd() throws Exception {
+    try (var client = Blackboard.connect(restored("stalled").address(1))) {
+      try (var first = new Service(client, "meridian", Service.Options.privately(true), _ -> {})) {
+        awaitStatus(first, "/ready", 200);
+        client.pauseRule("meridian", "repair cell", true);
+        var post =
+            HttpRequest.newBuilder(first.url().resolve("/v1/traffic"))
+                .POST(HttpRequest.BodyPublishers.ofString("1,2,987"));
+        assertThat(http.send(post.build(), HttpResponse.BodyHandlers.discarding()).statusCode())
+            .isEqualTo(200);
+        awaitStatus(first, "/v1/route?from=1&to=2&wait_ms=500", 503);
+      }
+      var cached = new CompletableFuture<String>();
+      Consumer<String> log =
+          line -> {
+            if (line.startsWith("Cached")) cached.complete(line);
+          };
+      try (var service = new Service(client, "meridian", Service.Options.privately(true), log)) {
+        assertThat(cached).succeedsWithin(Duration.ofSeconds(60));
+        client.pauseRule("meridian", "repair cell", false);
+        awaitStatus(service, "/ready", 200);
+      }
     }
   }
 
