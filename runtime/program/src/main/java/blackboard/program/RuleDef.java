@@ -42,6 +42,22 @@ public record RuleDef(
     return waitMillis != null;
   }
 
+  /** Whether nothing in a trigger, or in other tuples, can keep its task from firing. */
+  public boolean firesForEveryTrigger() {
+    return guard == null && !isTimed() && !mayBlock();
+  }
+
+  boolean mayBlock() {
+    return inputGuard != null || inputs.stream().anyMatch(RuleDef::mayBeMissing);
+  }
+
+  private static boolean mayBeMissing(InputDef input) {
+    return switch (input.kind()) {
+      case TAKE, TAKE_ANY, READ, GATHER, EXISTING -> true;
+      case ALL, SLOT, ROWS -> false;
+    };
+  }
+
   /** A test of a trigger and one argument for each input. */
   @FunctionalInterface
   public interface Guard {

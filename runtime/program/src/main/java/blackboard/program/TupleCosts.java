@@ -11,15 +11,22 @@ public final class TupleCosts {
   private static final int ARRIVAL_BYTES = 44;
 
   private final int[] taskBytes;
-  private final boolean[] timed;
+  private final boolean[] dated;
 
   public TupleCosts(Schema schema) {
-    int types = schema.rules().stream().mapToInt(rule -> rule.trigger().id() + 1).max().orElse(0);
+    int types = schema.types().stream().filter(TupleType::isBag).mapToInt(type -> type.id() + 1).max().orElse(0);
     taskBytes = new int[types];
-    timed = new boolean[types];
+    dated = new boolean[types];
+    for (TupleType type : schema.types()) {
+      if (type.merge() != null) {
+        dated[type.id()] =
+            schema.rules().stream()
+                .noneMatch(rule -> rule.trigger().id() == type.id() && rule.firesForEveryTrigger());
+      }
+    }
     for (RuleDef rule : schema.rules()) {
-      taskBytes[rule.trigger().id()] += TASK_BYTES + (mayBlock(rule) ? BLOCKED_BYTES : 0);
-      timed[rule.trigger().id()] |= rule.isTimed();
+      taskBytes[rule.trigger().id()] += TASK_BYTES + (rule.mayBlock() ? BLOCKED_BYTES : 0);
+      dated[rule.trigger().id()] |= rule.isTimed();
     }
   }
 
@@ -29,26 +36,15 @@ public final class TupleCosts {
   }
 
   public int ofTasks(int type) {
-    return isTrigger(type) ? taskBytes[type] : 0;
+    return isKnown(type) ? taskBytes[type] : 0;
   }
 
-  /** Its tasks, and the note of its arrival if a rule waits for its age. */
+  /** Its tasks, and the note of its arrival if it gets one. */
   public int of(int type) {
-    return isTrigger(type) ? taskBytes[type] + (timed[type] ? ARRIVAL_BYTES : 0) : 0;
+    return isKnown(type) ? taskBytes[type] + (dated[type] ? ARRIVAL_BYTES : 0) : 0;
   }
 
-  private boolean isTrigger(int type) {
+  private boolean isKnown(int type) {
     return type >= 0 && type < taskBytes.length;
-  }
-
-  private static boolean mayBlock(RuleDef rule) {
-    return rule.inputGuard() != null || rule.inputs().stream().anyMatch(TupleCosts::mayBeMissing);
-  }
-
-  private static boolean mayBeMissing(InputDef input) {
-    return switch (input.kind()) {
-      case TAKE, TAKE_ANY, READ, GATHER, EXISTING -> true;
-      case ALL, SLOT, ROWS -> false;
-    };
   }
 }

@@ -207,7 +207,7 @@ final class Matcher {
         && !store.contains(Trees.arrived(type), parcel.high(), parcel.low(), parcel.row())) {
       new ParkedArrivals(store, parcel.spot()).dateBefore(parcel.row(), context::nowMillis);
     }
-    long arrived = arrivedMillis(role, placed);
+    long arrived = !joins && role.lingers() ? date(role, placed) : arrivedMillis(role, placed);
     for (RuleDef rule : role.rules()) {
       if (!hasTasks || rule.looksAtTrigger()) {
         schedule(rule, placed, placed.row(), arrived);
@@ -437,19 +437,21 @@ final class Matcher {
     return true;
   }
 
-  /** Notes the present time for a tuple whose age matters, unless it has been noted. */
   private long arrivedMillis(Role role, Parcel stored) {
-    if (!role.timed()) {
-      return 0;
-    }
+    return role.timed() ? date(role, stored) : 0;
+  }
+
+  /** Notes when a tuple arrived, unless that has been noted. */
+  private long date(Role role, Parcel stored) {
     int tree = Trees.arrived(stored.type());
     byte[] noted = store.get(tree, stored.high(), stored.low(), stored.row());
     if (noted != null) {
       return MILLIS.decode(noted);
     }
-    long now = context.nowMillis();
-    store.put(tree, stored.high(), stored.low(), stored.row(), MILLIS.encode(now));
-    return now;
+    long millis =
+        role.type().merge() == null ? Ages.arrivedMillis(context, stored.row()) : context.nowMillis();
+    store.put(tree, stored.high(), stored.low(), stored.row(), MILLIS.encode(millis));
+    return millis;
   }
 
   private static long due(RuleDef rule, Object trigger, long arrivedMillis) {

@@ -1,5 +1,6 @@
 package blackboard.core.engine;
 
+import java.util.Arrays;
 import blackboard.program.InputDef;
 import blackboard.program.RuleDef;
 import blackboard.program.Schema;
@@ -36,6 +37,7 @@ final class Plan {
    * @param triggers whether it triggers any rule, paused or not
    * @param shared whether a template names it, so that others than its own tasks can take it
    * @param timed whether a rule waits for its age
+   * @param lingers whether its tuples may lie for long, since no rule is sure to consume them
    * @param fleeting whether only its one task can see it, so that it need be stored only if that
    *     task has not run when the batch ends
    * @param staysDecoded whether its rows may wait in {@link DecodedRows}: tasks see them only as
@@ -47,6 +49,7 @@ final class Plan {
       boolean triggers,
       boolean shared,
       boolean timed,
+      boolean lingers,
       boolean fleeting,
       boolean staysDecoded) {
     /** Whether a tuple's one task can run as it arrives, with nothing to decide first. */
@@ -65,6 +68,7 @@ final class Plan {
           triggered.stream().filter(r -> !pausedRules.contains(r.name())).toArray(RuleDef[]::new);
       boolean shared = inputs.stream().anyMatch(input -> input.type() == type);
       boolean timed = triggered.stream().anyMatch(RuleDef::isTimed);
+      boolean lingers = Arrays.stream(rules).noneMatch(RuleDef::firesForEveryTrigger);
       boolean fleeting =
           triggered.size() == 1 && rules.length == 1 && !shared && !timed && type.merge() == null;
       boolean staysDecoded =
@@ -77,7 +81,7 @@ final class Plan {
                           || input.kind() == InputDef.Kind.SLOT
                           || input.kind() == InputDef.Kind.EXISTING);
       roles[type.id()] =
-          new Role(type, rules, !triggered.isEmpty(), shared, timed, fleeting, staysDecoded);
+          new Role(type, rules, !triggered.isEmpty(), shared, timed, lingers, fleeting, staysDecoded);
     }
     narrowedBags =
         schema.types().stream()

@@ -47,6 +47,9 @@ public final class Trees {
   /** Likewise, when they arrived. */
   public static final long META_LIFTED_ARRIVED = 43;
 
+  /** Also in {@link #META}, at (this, 0, number): when all lower numbers had been drawn. */
+  public static final long META_MARKS = 56;
+
   /** (partition, 0, sequence): chunks that were sent and are not yet acknowledged. */
   public static final int OUTBOX = 1;
 
@@ -108,7 +111,7 @@ public final class Trees {
     return tuples(type) + 2;
   }
 
-  /** When a tuple arrived, if a rule waits for its age or {@link ParkedArrivals} need that. */
+  /** When a tuple arrived, if a rule waits for its age, or if it is merged and may lie for long. */
   public static int arrived(int type) {
     return tuples(type) + 3;
   }

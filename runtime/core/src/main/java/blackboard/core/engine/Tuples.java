@@ -306,14 +306,4 @@ public final class Tuples {
     }
     return count;
   }
-
-  /** Whether any tuple's time of arrival is noted. */
-  public static boolean anyIsAging(Store store) {
-    for (int type = Trees.typeOf(store.treeCount()); type >= 0; type--) {
-      if (!store.isEmpty(Trees.arrived(type))) {
-        return true;
-      }
-    }
-    return false;
-  }
 }

@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.engine.Ages;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Pace;
@@ -51,6 +52,9 @@ final class Leader {
   /** How long bookkeeping, and a clock that timers depend on, may go unwritten. */
   private static final long HOUSEKEEPING_MILLIS = 1000;
 
+  /** The same for a clock that only a later program's timers could depend on. */
+  private static final long UNTIMED_MILLIS = 10_000;
+
   /** How often to look whether a full node has room again. */
   private static final long FULL_MILLIS = 100;
 
@@ -70,6 +74,7 @@ final class Leader {
   private final Tiering tiering;
   private final Context context;
   private final Ledger ledger;
+  private final Ages ages;
   private final Outgoing outgoing;
   private final Pace pace;
   private final Senders senders;
@@ -106,6 +111,7 @@ final class Leader {
     tiering = new Tiering(store, spec);
     context = new Context(store, group.partition(), tiering.table(), spec.traced());
     ledger = new Ledger(context, spec.firstVersion());
+    ages = new Ages(context);
     zeroNanos = surroundings.nanos() - context.clockMillis * 1_000_000;
     context.runningClock = () -> millisAt(surroundings.nanos());
     loggedMillis = context.clockMillis;
@@ -361,6 +367,7 @@ final class Leader {
     engine = next;
     foresight = schema.inRuns() ? new Foresight(schema, pausedRules) : null;
     context.revision = engineRevision;
+    ages.use(schema);
     calls.use(next);
   }
 
@@ -565,25 +572,28 @@ final class Leader {
 
   /** Proposes the batch if it changed anything, and returns when bookkeeping alone is worth it. */
   private long write(boolean phaseMustBeLogged, boolean hasWork) {
-    // A tuple grows older also while it has no task: while it is parked, or its rule is paused.
-    boolean timersRun = nextTimerMillis() != Long.MAX_VALUE || Tuples.anyIsAging(context.store);
-    boolean housekeeping = timersRun || senders.canTrim();
     if (calls.sweepDueMillis() <= context.clockMillis) {
       calls.sweep();
     }
     if (phaseMustBeLogged
         || !context.store.isUntouchedSince(log.newest())
-        || (housekeeping && context.clockMillis - loggedMillis >= HOUSEKEEPING_MILLIS)) {
+        || context.clockMillis >= nextHousekeepingMillis()) {
       senders.trim();
       calls.sweep();
       propose(hasWork);
-      housekeeping = timersRun;
     }
-    return Math.min(
-        calls.sweepDueMillis(), housekeeping ? loggedMillis + HOUSEKEEPING_MILLIS : Long.MAX_VALUE);
+    return Math.min(calls.sweepDueMillis(), nextHousekeepingMillis());
+  }
+
+  private long nextHousekeepingMillis() {
+    if (nextTimerMillis() != Long.MAX_VALUE || ages.matter() || senders.canTrim()) {
+      return loggedMillis + HOUSEKEEPING_MILLIS;
+    }
+    return ages.mayMatter() ? loggedMillis + UNTIMED_MILLIS : Long.MAX_VALUE;
   }
 
   private void propose(boolean hasWork) {
+    ages.noteEntry();
     ledger.save();
     log.propose(context.store, ledger.phase(), hasWork);
     loggedMillis = context.clockMillis;
