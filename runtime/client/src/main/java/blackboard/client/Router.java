@@ -1,5 +1,6 @@
 package blackboard.client;
 
+import java.util.stream.Stream;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
@@ -59,7 +60,9 @@ final class Router {
     /** Send it again at once. */
     AGAIN,
     /** Ask the other replicas, once each. */
-    ELSEWHERE
+    ELSEWHERE,
+    /** Ask the other replicas, until most have said the same. */
+    ELSEWHERE_OR_LATER
   }
 
   record Setback(Reason reason, String message, Remedy remedy) {}
@@ -168,6 +171,7 @@ final class Router {
     private String advice = "";
     private String lastLoss = "no node was tried";
     private @Nullable Setback lacking;
+    private List<Integer> lackers = List.of();
 
     Trip(Errand<R> errand, long timeoutMillis) {
       this.errand = errand;
@@ -189,7 +193,7 @@ final class Router {
         return;
       }
       List<Integer> holders = placement.get().holders();
-      if (lacking != null && pursuit.haveAllFailed(holders)) {
+      if (lacking != null && pursuit.haveAllFailed(holders) && isFinal(lacking, holders)) {
         fail(lacking.reason(), lacking.message());
         return;
       }
@@ -213,6 +217,11 @@ final class Router {
       } else {
         send(node, member.get().address(), now);
       }
+    }
+
+    private boolean isFinal(Setback setback, List<Integer> holders) {
+      return setback.remedy() == Remedy.ELSEWHERE
+          || 2 * holders.stream().filter(lackers::contains).count() > holders.size();
     }
 
     private void send(int node, String address, long now) {
@@ -375,7 +384,11 @@ final class Router {
           pursuit.fail(node);
           attemptAfter(pursuit.pauseMillis());
         }
-        case ELSEWHERE -> {
+        case ELSEWHERE, ELSEWHERE_OR_LATER -> {
+          if (setback.remedy() == Remedy.ELSEWHERE_OR_LATER) {
+            note(Reason.UNAVAILABLE, "the replicas that may keep this snapshot do not answer");
+            lackers = Stream.concat(lackers.stream(), Stream.of(node)).distinct().toList();
+          }
           lacking = setback;
           pursuit.fail(node);
           if (errand.target() instanceof ReplicaAt) {

@@ -1,6 +1,7 @@
 package blackboard.sim;
 
 import blackboard.core.ledger.EntryHeader;
+import blackboard.core.snapshot.PinnedPieces;
 import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Image;
@@ -149,7 +150,12 @@ final class Auditor {
 
     long stateChecksum() {
       CRC32C checksum = new CRC32C();
-      machine.image().pieces().forEachRemaining(checksum::update);
+      machine.image().pieces().forEachRemaining(piece -> {
+        // Each replica has its own pins.
+        if (group.equals(Group.CONTROL) || !PinnedPieces.isOne(piece)) {
+          checksum.update(piece);
+        }
+      });
       return checksum.getValue();
     }
 

@@ -403,7 +403,7 @@ public final class Store {
     }
   }
 
-  private @Nullable Page root(int tree) {
+  @Nullable Page root(int tree) {
     return tree < roots.length ? roots[tree] : null;
   }
 
