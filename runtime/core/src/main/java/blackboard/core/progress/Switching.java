@@ -15,6 +15,9 @@ final class Switching {
   /** Longer than a failover. Each drain that is called off doubles it, so a slow one still ends. */
   private static final long FIRST_DRAIN_MILLIS = 4000;
 
+  /** However long a drain may take, it is called off if a partition is silent for this long. */
+  private static final long MOST_SILENT_MILLIS = 32_000;
+
   /** For the tasks whose waiting may have been what held up the drain. */
   private static final long REST_MILLIS = 1000;
 
@@ -26,28 +29,36 @@ final class Switching {
 
   private long drainMillis = FIRST_DRAIN_MILLIS;
   private long pausedMillis;
+
+  /** When all partitions last showed that they work. */
+  private long heardMillis;
+
   private long restEndMillis;
 
   Switching(Protocol protocol, long nowMillis) {
     this.protocol = protocol;
     isFreeRunning = protocol instanceof FreeRunning;
-    pausedMillis = nowMillis;
+    beginPause(nowMillis);
     restEndMillis = nowMillis;
   }
 
-  /** Says whether the partitions must be asked a question before the space can pause. */
+  /** Says whether the partitions must be asked a question before the space can pause, or stay so. */
   boolean wantsAnswers(Standing standing, Report whole, Revision newest, long nowMillis) {
     Phase phase = standing.first();
-    if (!newest.follows(phase) || phase.paused() || phase.revision() == 0) {
+    if (!newest.follows(phase) || phase.revision() == 0) {
       rollCall = null;
     } else if (isFreeRunning
         && rollCall == null
-        && nowMillis >= restEndMillis
+        && (phase.paused() ? isTimeToCheck(nowMillis) : nowMillis >= restEndMillis)
         && isLoaded(whole, newest)
         && protocol.end(standing) instanceof Goal.Quiet quiet) {
       rollCall = quiet;
     }
     return rollCall != null;
+  }
+
+  private boolean isTimeToCheck(long nowMillis) {
+    return drainMillis > MOST_SILENT_MILLIS && nowMillis - heardMillis >= MOST_SILENT_MILLIS / 4;
   }
 
   /**
@@ -62,6 +73,10 @@ final class Switching {
       return Optional.of(newest.follows(phase) ? enter(standing, newest, nowMillis) : standing);
     }
     if (phase.paused()) {
+      if (whole.current() && isAnswered(answered)) {
+        rollCall = null;
+        heardMillis = nowMillis;
+      }
       return newest.follows(phase) && whole.isSettled() && isLoaded(whole, newest)
           ? Optional.of(enter(standing, newest, nowMillis))
           : callOffIfDue(standing, newest, nowMillis);
@@ -72,16 +87,25 @@ final class Switching {
     if (!whole.current()) {
       return Optional.of(standing);
     }
-    boolean allWork = !isFreeRunning || (rollCall != null && answered >= rollCall.question());
-    if (!allWork) {
+    if (isFreeRunning && !isAnswered(answered)) {
       return Optional.empty();
     }
     rollCall = null;
     if (!isLoaded(whole, newest)) {
       return Optional.empty();
     }
-    pausedMillis = nowMillis;
+    beginPause(nowMillis);
     return Optional.of(standing.withEach(each -> each.withProgram(phase.revision(), true)));
+  }
+
+  private boolean isAnswered(long answered) {
+    return rollCall != null && answered >= rollCall.question();
+  }
+
+  private void beginPause(long nowMillis) {
+    rollCall = null;
+    pausedMillis = nowMillis;
+    heardMillis = nowMillis;
   }
 
   private static boolean isLoaded(Report whole, Revision newest) {
@@ -90,12 +114,12 @@ final class Switching {
 
   private Standing enter(Standing standing, Revision newest, long nowMillis) {
     drainMillis = FIRST_DRAIN_MILLIS;
-    pausedMillis = nowMillis;
+    beginPause(nowMillis);
     return standing.withEach(each -> each.withProgram(newest.number(), newest.held()));
   }
 
   private Optional<Standing> callOffIfDue(Standing standing, Revision newest, long nowMillis) {
-    boolean isOverdue = isFreeRunning && nowMillis - pausedMillis >= drainMillis;
+    boolean isOverdue = isFreeRunning && (nowMillis - pausedMillis >= drainMillis || nowMillis - heardMillis >= MOST_SILENT_MILLIS);
     boolean isDue =
         switch (newest.present()) {
           case MAY_BE_HELD -> false;
@@ -105,7 +129,10 @@ final class Switching {
     if (!isDue) {
       return Optional.empty();
     }
-    drainMillis *= 2;
+    rollCall = null;
+    if (nowMillis - pausedMillis >= drainMillis) {
+      drainMillis *= 2;
+    }
     restEndMillis = nowMillis + REST_MILLIS;
     return Optional.of(standing.withEach(Phase::calledOff));
   }

@@ -46,6 +46,30 @@ class FreeRunningTest {
   }
 
   @Test
+  void aSlowDrainGetsEverMoreTimeButASilentPartitionDoesNot() {
+    talk.hears(quiet());
+    talk.newestRevision = 2;
+    for (int seconds = 4; seconds <= 256; seconds *= 2) {
+      assertThat(secondsOfNextDrain(busy())).isEqualTo(seconds);
+    }
+    for (int i = 0; i < 3; i++) {
+      assertThat(secondsOfNextDrain(silent())).isEqualTo(32);
+    }
+    assertThat(secondsOfNextDrain(busy())).isEqualTo(512);
+  }
+
+  private int secondsOfNextDrain(Conversation.Said meanwhile) {
+    talk.nowMillis += 1000;
+    talk.hears(busy());
+    assertThat(talk.hears(busy())).endsWith("draining");
+    int seconds = 0;
+    do {
+      talk.nowMillis += 1000;
+    } while (++seconds < 9999 && talk.hears(meanwhile).endsWith("draining"));
+    return seconds;
+  }
+
+  @Test
   void aNewLeaderNeverRepeatsAQuestion() {
     talk.endAwaited = true;
     talk.coordinator.end(talk.standing);
