@@ -19,6 +19,7 @@ An idle partition did not log its clock, so a restart would have taken all the i
 A merged tuple that may lie for long takes 44 bytes more, so fewer fit. An idle partition with bag tuples writes one small entry every 10 s. Speed was not measured.
 
 **Test.** `AddedTimersTest`. Its first version saw timers fire up to 138 ms early. It had measured by the world's time, on which a simulated node's clock gains with each reading.
+`ParkedArrivalsTest` then failed: a dated tuple in a very low row was taken for one that a merge had parked, which reordered its key. Timed bags had that fault already.
 
 **What remains.** A plain tuple's age comes from its row number, which a restore and a change of merge draw anew. Neither carries the age of a tuple without a timer.
 A merged tuple that was stored before its rule was paused or removed, or by an earlier release, is dated when the timer comes.

@@ -22,7 +22,7 @@ public record ParkedArrivals(Store store, Spot spot) {
 
   /** The row after the last of them. */
   long nextRow() {
-    return after(Trees.parked(spot.type()));
+    return after(Trees.parked(spot.type()), END_ROW);
   }
 
   /** Notes that a row has just got a tuple, which came after them all. */
@@ -32,7 +32,7 @@ public record ParkedArrivals(Store store, Spot spot) {
       return;
     }
     long now = nowMillis.getAsLong();
-    long undated = Math.min(end, after(Trees.arrived(spot.type())));
+    long undated = firstUndated(end);
     OptionalLong last = undated == Long.MIN_VALUE ? OptionalLong.empty() : dateOf(undated - 1);
     long millis = last.isPresent() ? Math.max(now, last.getAsLong() + 1) : now;
     var rows = new ArrayList<Long>();
@@ -81,7 +81,7 @@ public record ParkedArrivals(Store store, Spot spot) {
     Row first = store.firstAt(Trees.parked(spot.type()), spot.high(), spot.low(), Long.MIN_VALUE);
     return first == null || first.row() >= END_ROW
         ? Turn.NONE
-        : new Turn(0, 0, true, after(Trees.arrived(spot.type())), Long.MIN_VALUE);
+        : new Turn(0, 0, true, firstUndated(nextRow()), Long.MIN_VALUE);
   }
 
   /**
@@ -110,10 +110,15 @@ public record ParkedArrivals(Store store, Spot spot) {
             || dateOf(row.row()).isPresent());
   }
 
-  /** The row after the last that a tree has among theirs. A store cannot be read backwards. */
-  private long after(int tree) {
+  /** A waiting tuple may be dated too, and a program may give it a row just above theirs. */
+  private long firstUndated(long end) {
+    return after(Trees.arrived(spot.type()), end);
+  }
+
+  /** The row after the last that a tree has below an end. A store cannot be read backwards. */
+  private long after(int tree, long end) {
     long from = Long.MIN_VALUE;
-    long to = END_ROW;
+    long to = end;
     // The first look is at all rows, since most keys have none.
     for (long look = from; from < to; look = from + (to - from) / 2) {
       Row found = store.firstAt(tree, spot.high(), spot.low(), look);
