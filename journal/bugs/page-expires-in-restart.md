@@ -27,5 +27,8 @@ an abandoned version for 70 s more. Without a scan nothing is written. Speed was
 
 **Test.** `LastingScansTest`, and `StoreTest` for the differences. The simulator's comparison of replicas now leaves out the pinned pieces, which are each replica's own.
 
+A test of a checker failed on the way: none of `PlantedBugsTest`'s 200 storms caught its leader that does not confirm its lead. Before these changes 7 of 600 storms did, and only
+seed 191 of the first 200; with them 4 of 600. So any change could fail it. It now searches as many seeds of one fixed plan, in which 8 of 64 caught the bug.
+
 **What remains.** A replica does not save a pin that is younger than a beat, nor one that came just after a checkpoint of a later version was begun. A new replica that is
 filled from the log alone gets no pins. A scan is lost only if that befalls every replica. A full node leaves pins out of its checkpoints.

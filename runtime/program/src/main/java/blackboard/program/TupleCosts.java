@@ -14,7 +14,12 @@ public final class TupleCosts {
   private final boolean[] dated;
 
   public TupleCosts(Schema schema) {
-    int types = schema.types().stream().filter(TupleType::isBag).mapToInt(type -> type.id() + 1).max().orElse(0);
+    int types =
+        schema.types().stream()
+            .filter(TupleType::isBag)
+            .mapToInt(type -> type.id() + 1)
+            .max()
+            .orElse(0);
     taskBytes = new int[types];
     dated = new boolean[types];
     for (TupleType type : schema.types()) {

@@ -1,12 +1,12 @@
 package blackboard.sim;
 
 import blackboard.core.ledger.EntryHeader;
-import blackboard.core.snapshot.PinnedPieces;
 import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Image;
 import blackboard.core.machine.Leadership;
 import blackboard.core.machine.Machine;
+import blackboard.core.snapshot.PinnedPieces;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Input;
 import blackboard.wire.space.Reply;
@@ -150,12 +150,15 @@ final class Auditor {
 
     long stateChecksum() {
       CRC32C checksum = new CRC32C();
-      machine.image().pieces().forEachRemaining(piece -> {
-        // Each replica has its own pins.
-        if (group.equals(Group.CONTROL) || !PinnedPieces.isOne(piece)) {
-          checksum.update(piece);
-        }
-      });
+      machine
+          .image()
+          .pieces()
+          .forEachRemaining(piece -> {
+            // Each replica has its own pins.
+            if (group.equals(Group.CONTROL) || !PinnedPieces.isOne(piece)) {
+              checksum.update(piece);
+            }
+          });
       return checksum.getValue();
     }
 

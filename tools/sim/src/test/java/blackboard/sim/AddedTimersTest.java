@@ -85,7 +85,9 @@ class AddedTimersTest {
     long after = nanos();
     writtenNanos.forEach((id, written) -> {
       if (after < written + waitNanos) {
-        assertThat(left).as("it expired %d ms early", (written + waitNanos - after) / MILLIS).contains(id);
+        assertThat(left)
+            .as("it expired %d ms early", (written + waitNanos - after) / MILLIS)
+            .contains(id);
       } else if (before > written + waitNanos + mostLateNanos) {
         assertThat(left).as("none expires late").doesNotContain(id);
       }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import blackboard.check.Promise;
 import blackboard.check.Verdict;
-import blackboard.check.Workload;
 import blackboard.check.workload.Relay;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
@@ -22,6 +21,7 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -61,10 +61,10 @@ class PlantedBugsTest {
     // why.
     for (long seed = 1; seed <= MAX_SEEDS; seed++) {
       long each = seed;
-      Throwable hang = catchThrowable(() -> run(each, Fault.ISOLATE, bug));
+      Throwable hang = catchThrowable(() -> run(each, drawnWith(Fault.ISOLATE), bug));
       if (hang != null) {
         assertThat(hang).isInstanceOf(Failure.class).hasMessageContaining("no progress");
-        assertThat(run(seed, Fault.ISOLATE, (_, machine) -> machine).passed()).isTrue();
+        assertThat(run(seed, drawnWith(Fault.ISOLATE), (_, machine) -> machine).passed()).isTrue();
         if (hang.getMessage().contains("tuples are on their way between partitions")) return;
       }
     }
@@ -91,11 +91,21 @@ class PlantedBugsTest {
                 }));
   }
 
+  /** Of freely drawn storms, only one in a hundred has a read at just the right moment. */
   @Test
   void aLeaderThatDoesNotConfirmItsLeadGivesAStaleRead() {
     assertCaught(
         Promise.FRESH,
-        Fault.ISOLATE,
+        _ ->
+            new Simulation.Plan(
+                3,
+                3,
+                new Relay(1, 2, true),
+                List.of(Fault.ISOLATE),
+                1000 * MILLIS,
+                8000 * MILLIS,
+                10,
+                false),
         (_, machine) -> leading(machine, "answerConfirmed", PlantedBugsTest::answerNow));
   }
 
@@ -138,21 +148,32 @@ class PlantedBugsTest {
 
   private static void assertCaught(
       Promise promise, Fault fault, BiFunction<World, Machine, Machine> bug) {
+    assertCaught(promise, drawnWith(fault), bug);
+  }
+
+  private static void assertCaught(
+      Promise promise,
+      Function<World, Simulation.Plan> plans,
+      BiFunction<World, Machine, Machine> bug) {
     long seed =
         LongStream.rangeClosed(1, MAX_SEEDS)
-            .filter(each -> !run(each, fault, bug).violations(promise).isEmpty())
+            .filter(each -> !run(each, plans, bug).violations(promise).isEmpty())
             .findFirst()
             .orElseThrow(() -> new AssertionError("no seed showed that " + promise + " broke"));
 
-    Verdict withoutTheBug = run(seed, fault, (_, machine) -> machine);
+    Verdict withoutTheBug = run(seed, plans, (_, machine) -> machine);
     assertThat(withoutTheBug.passed()).as("%s", withoutTheBug).isTrue();
     assertThat(withoutTheBug.checked(promise)).isPositive();
   }
 
-  private static Verdict run(long seed, Fault fault, BiFunction<World, Machine, Machine> bug) {
+  private static Function<World, Simulation.Plan> drawnWith(Fault fault) {
+    return world -> Simulation.Plan.draw(world.dice()).with(new Relay(3, 30, true), List.of(fault));
+  }
+
+  private static Verdict run(
+      long seed, Function<World, Simulation.Plan> plans, BiFunction<World, Machine, Machine> bug) {
     World world = World.of(seed, _ -> {});
-    Workload workload = new Relay(3, 30, true);
-    var plan = Simulation.Plan.draw(world.dice()).with(workload, List.of(fault));
+    Simulation.Plan plan = plans.apply(world);
     UnaryOperator<Machine> tamper = machine -> bug.apply(world, machine);
     return new Simulation(world, plan, tamper).run();
   }

@@ -449,7 +449,9 @@ final class Matcher {
       return MILLIS.decode(noted);
     }
     long millis =
-        role.type().merge() == null ? Ages.arrivedMillis(context, stored.row()) : context.nowMillis();
+        role.type().merge() == null
+            ? Ages.arrivedMillis(context, stored.row())
+            : context.nowMillis();
     store.put(tree, stored.high(), stored.low(), stored.row(), MILLIS.encode(millis));
     return millis;
   }

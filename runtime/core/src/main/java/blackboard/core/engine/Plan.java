@@ -1,10 +1,10 @@
 package blackboard.core.engine;
 
-import java.util.Arrays;
 import blackboard.program.InputDef;
 import blackboard.program.RuleDef;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -81,7 +81,8 @@ final class Plan {
                           || input.kind() == InputDef.Kind.SLOT
                           || input.kind() == InputDef.Kind.EXISTING);
       roles[type.id()] =
-          new Role(type, rules, !triggered.isEmpty(), shared, timed, lingers, fleeting, staysDecoded);
+          new Role(
+              type, rules, !triggered.isEmpty(), shared, timed, lingers, fleeting, staysDecoded);
     }
     narrowedBags =
         schema.types().stream()

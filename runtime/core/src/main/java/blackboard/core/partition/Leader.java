@@ -1,11 +1,11 @@
 package blackboard.core.partition;
 
-import blackboard.core.engine.Ages;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Pace;
 import blackboard.core.channel.Receivers;
 import blackboard.core.channel.Senders;
+import blackboard.core.engine.Ages;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.Foresight;

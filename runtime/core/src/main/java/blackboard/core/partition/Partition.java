@@ -1,7 +1,5 @@
 package blackboard.core.partition;
 
-import blackboard.core.snapshot.PinnedPieces;
-import java.util.List;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.Trees;
@@ -21,6 +19,7 @@ import blackboard.core.room.LeadersRoom;
 import blackboard.core.room.LeadersSurroundings;
 import blackboard.core.room.Surroundings;
 import blackboard.core.snapshot.Exports;
+import blackboard.core.snapshot.PinnedPieces;
 import blackboard.core.snapshot.Reads;
 import blackboard.core.snapshot.Snapshots;
 import blackboard.core.snapshot.Subscriptions;
@@ -42,6 +41,7 @@ import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -42,7 +42,9 @@ final class Switching {
     restEndMillis = nowMillis;
   }
 
-  /** Says whether the partitions must be asked a question before the space can pause, or stay so. */
+  /**
+   * Says whether the partitions must be asked a question before the space can pause, or stay so.
+   */
   boolean wantsAnswers(Standing standing, Report whole, Revision newest, long nowMillis) {
     Phase phase = standing.first();
     if (!newest.follows(phase) || phase.revision() == 0) {
@@ -119,7 +121,10 @@ final class Switching {
   }
 
   private Optional<Standing> callOffIfDue(Standing standing, Revision newest, long nowMillis) {
-    boolean isOverdue = isFreeRunning && (nowMillis - pausedMillis >= drainMillis || nowMillis - heardMillis >= MOST_SILENT_MILLIS);
+    boolean isOverdue =
+        isFreeRunning
+            && (nowMillis - pausedMillis >= drainMillis
+                || nowMillis - heardMillis >= MOST_SILENT_MILLIS);
     boolean isDue =
         switch (newest.present()) {
           case MAY_BE_HELD -> false;

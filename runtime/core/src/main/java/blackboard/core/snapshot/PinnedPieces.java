@@ -91,7 +91,9 @@ public final class PinnedPieces {
     Delta.apply(in, version.state);
     Store base = read.isEmpty() ? state : read.getLast().state;
     long bytes =
-        Math.max(0, version.state.bytesReplacedSince(base) + version.state.sizeBytes() - base.sizeBytes());
+        Math.max(
+            0,
+            version.state.bytesReplacedSince(base) + version.state.sizeBytes() - base.sizeBytes());
     heldBytes -= version.ownBytes;
     isOutOfRoom = heldBytes + bytes > roomBytes.getAsLong();
     if (!isOutOfRoom) {

@@ -1,8 +1,5 @@
 package blackboard.core.snapshot;
 
-import java.util.stream.Collectors;
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Refusal;
 import blackboard.wire.memory.Account;
@@ -13,8 +10,11 @@ import blackboard.wire.space.Timings;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,8 @@ final class Pins {
   /** Pins that hold less are not worth ending. */
   private static final int LITTLE_BYTES = 16 << 10;
 
-  private record Pin(long version, long firstNanos, long endNanos, boolean renewed, boolean isLong) {}
+  private record Pin(
+      long version, long firstNanos, long endNanos, boolean renewed, boolean isLong) {}
 
   private static final class Kept {
     final Snapshot snapshot;
@@ -107,7 +108,12 @@ final class Pins {
     long endNanos = nowNanos + Math.min(millis, Timings.MAX_PIN_MILLIS) * 1_000_000;
     byHolder.put(
         holder,
-        new Pin(snapshot.version, firstNanos, endNanos, nowNanos - firstNanos > REPEAT_NANOS, millis >= Timings.READER_PAUSE_MILLIS));
+        new Pin(
+            snapshot.version,
+            firstNanos,
+            endNanos,
+            nowNanos - firstNanos > REPEAT_NANOS,
+            millis >= Timings.READER_PAUSE_MILLIS));
     settle();
   }
 

@@ -1,6 +1,5 @@
 package blackboard.core.snapshot;
 
-import java.util.Optional;
 import blackboard.core.channel.Chunk;
 import blackboard.core.engine.Handovers;
 import blackboard.core.engine.LentChanges;
@@ -23,6 +22,7 @@ import blackboard.wire.space.Reply;
 import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,16 +1,11 @@
 package blackboard.core.snapshot;
 
-import blackboard.core.room.Surroundings;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.ledger.Past;
 import blackboard.core.ledger.Regrouped;
 import blackboard.core.machine.Caller;
 import blackboard.core.progress.Phase;
+import blackboard.core.room.Surroundings;
 import blackboard.core.room.Turnover;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Refusal;
@@ -18,7 +13,12 @@ import blackboard.wire.memory.Account;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Timings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

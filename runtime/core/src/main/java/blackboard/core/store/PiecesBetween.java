@@ -68,7 +68,8 @@ public final class PiecesBetween implements Iterator<byte[]> {
 
     @Override
     public void removed(Leaf before, int index) {
-      found.add(delta -> delta.remove(tree, before.high(index), before.low(index), before.row(index)));
+      found.add(
+          delta -> delta.remove(tree, before.high(index), before.low(index), before.row(index)));
     }
 
     @Override
