@@ -8,6 +8,8 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
+import blackboard.core.limits.Limits;
+import blackboard.core.machine.Machine;
 import blackboard.sim.GainedTiersTest.Road;
 import blackboard.sim.GainedTiersTest.Visits;
 import blackboard.sim.GainedTiersTest.Walker;
@@ -19,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -150,6 +154,58 @@ class NewLifeTest {
     assertThat(receiptsFrom(0)).isEqualTo(idsFrom(0));
     assertThat(balances()).isEqualTo(withTransfersFrom(0, Map.of()));
     assertLaterTransfersAreExact(balances(), mirror);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWaitingWriteComesAfterARoundThatHeldItsRow(boolean isDecided) {
+    var hasRun = new AtomicBoolean();
+    var loses = new AtomicBoolean();
+    Program counting =
+        rules -> {
+          rules.inRuns();
+          var keys = rules.ranged(3);
+          rules
+              .rule("add", rules.bag(Notice.class, keys, Notice::key))
+              .with(rules.table(Receipt.class, keys, Receipt::key).slot(_ -> 2L))
+              .fire((_, row, _) -> {
+                hasRun.set(true);
+                row.set(new Receipt(2, row.get().transfer + 1));
+              });
+        };
+    // Either the release is lost, or the grant.
+    Predicate<Group> isLost =
+        from -> loses.get() && (isDecided ? hasRun.get() && from.partition() == 1 : from.partition() == 2);
+    script =
+        new Script(
+            3,
+            3,
+            counting,
+            Limits.forHeap(1L << 30),
+            (_, real) ->
+                PlantedBugsTest.replace(
+                    Machine.class,
+                    real,
+                    "receive",
+                    post -> {
+                      if (!isLost.test((Group) post[0])) {
+                        real.receive((Group) post[0], (byte[]) post[1]);
+                      }
+                    }));
+    script.await(script.space.write(new Receipt(2, 0)));
+    script.finish();
+    loses.set(true);
+    script.await(script.space.write(new Notice(1, 0)));
+    script.runFor(SECONDS);
+    assertThat(hasRun.get()).isEqualTo(isDecided);
+    script.await(script.space.write(new Receipt(2, 100)));
+    suspect(script.partition(2));
+    script.runFor(3 * SECONDS);
+    loses.set(false);
+    script.finish();
+
+    assertThat(script.readAll(Receipt.class))
+        .containsExactly(new Receipt(2, isDecided ? 100 : 101));
   }
 
   @ParameterizedTest

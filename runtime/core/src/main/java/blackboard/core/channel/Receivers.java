@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -226,6 +227,19 @@ public final class Receivers {
       }
     }
     return true;
+  }
+
+  /** The letters of a partition's next chunk, if that has come. */
+  public Optional<List<Letter>> nextLetters(int from) {
+    return arrivals.stream()
+        .filter(arrival -> arrival.receiver.from == from)
+        .findFirst()
+        .map(arrival -> arrival.chunk.header.letters());
+  }
+
+  /** Accepts a partition's next chunk, which has come, before any task. */
+  public void acceptFrom(Engine engine, int from) {
+    accept(engine, takeQueued(receiver(from)), true);
   }
 
   private Arrival takeQueued(Receiver receiver) {

@@ -24,6 +24,10 @@ public final class DeadRounds {
     return rows.stream().map(Row::row).toList();
   }
 
+  public static boolean hasGranted(Store store, int partition) {
+    return store.firstAt(Trees.RESERVATIONS, partition, Reservations.GRANTED, Long.MIN_VALUE) != null;
+  }
+
   /**
    * Drops another partition's reservations that still wait here.
    *

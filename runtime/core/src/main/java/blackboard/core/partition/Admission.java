@@ -3,8 +3,10 @@ package blackboard.core.partition;
 import blackboard.core.channel.Chunk;
 import blackboard.core.channel.Receivers;
 import blackboard.core.engine.Context;
+import blackboard.core.engine.DeadRounds;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.Handovers;
+import blackboard.core.engine.Letter;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Trees;
 import blackboard.core.ledger.Ledger;
@@ -12,6 +14,8 @@ import blackboard.core.store.Row;
 import blackboard.core.verbs.Carryover;
 import blackboard.core.verbs.Edit;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +50,10 @@ final class Admission implements Receivers.Doorstep {
     return true;
   }
 
-  void admit(Engine engine, Batch batch) {
+  void admit(Engine engine, Receivers receivers, Batch batch) {
+    if (!acceptOldReleases(engine, receivers, batch)) {
+      return;
+    }
     Row waiting;
     while (!Handovers.holdsRun(context.store) && (waiting = next()) != null) {
       context.store.remove(Trees.INBOX, waiting.high(), waiting.low(), waiting.row());
@@ -56,6 +63,41 @@ final class Admission implements Receivers.Doorstep {
         break;
       }
     }
+  }
+
+  /** Whether it cannot go on until a partition has sent more. */
+  boolean awaitsRelease(Receivers receivers) {
+    return borrowers().anyMatch(from -> receivers.nextLetters(from).isEmpty());
+  }
+
+  /**
+   * A new life's run may begin while a round of the last life holds keys here. If that round was
+   * decided, its release must land first, or it would undo a write. True once none can still come.
+   */
+  private boolean acceptOldReleases(Engine engine, Receivers receivers, Batch batch) {
+    for (int from : borrowers().toArray()) {
+      while (DeadRounds.hasGranted(context.store, from)) {
+        List<Letter> letters = receivers.nextLetters(from).orElse(null);
+        if (letters == null || !batch.hasRoom()) {
+          return false;
+        }
+        // It calls off what was undecided, and new rounds may follow in the same chunk.
+        if (letters.contains(new Letter.Forget())) {
+          break;
+        }
+        receivers.acceptFrom(engine, from);
+        batch.step();
+      }
+    }
+    return true;
+  }
+
+  /** The partitions that hold keys here while something waits to be let in. */
+  private IntStream borrowers() {
+    return context.store.isEmpty(Trees.RESERVATIONS) || next() == null
+        ? IntStream.empty()
+        : IntStream.range(0, context.partitions)
+            .filter(from -> DeadRounds.hasGranted(context.store, from));
   }
 
   boolean isDone() {

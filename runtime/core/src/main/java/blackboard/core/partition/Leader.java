@@ -424,7 +424,7 @@ final class Leader {
       engine.endBatch();
       return;
     }
-    admission.admit(engine, batch);
+    admission.admit(engine, receivers, batch);
     // No task, here or elsewhere, may see this partition with only some of its run's writes.
     if (admission.isDone() && mayRunTasks) {
       opening.pass(phase, engine, batch.mostBytes);
@@ -443,10 +443,15 @@ final class Leader {
     return isInRuns()
         && !tracker.hasNews()
         && !outgoing.hasAnswers()
-        && !Handovers.holdsRun(context.store)
+        && !isRunHeld()
         && (!admission.isDone() || (isOpen() && engine.hasWork()))
         && context.clockMillis - loggedMillis < calls.entryMillis()
         && context.store.putBytes() - log.newest().putBytes() < surroundings.limits().batchBytes();
+  }
+
+  /** Whether the run cannot begin here until a taker or another partition has spoken. */
+  private boolean isRunHeld() {
+    return Handovers.holdsRun(context.store) || admission.awaitsRelease(receivers);
   }
 
   private boolean mayStartTasks() {
@@ -471,7 +476,7 @@ final class Leader {
     if (calls.hasEndingHandovers()) {
       return true;
     }
-    if (Handovers.holdsRun(context.store)) {
+    if (isRunHeld()) {
       return calls.hasArrivals() && mayServe();
     }
     if (cutting.standsStill()) {

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -191,19 +192,25 @@ class GreedyReadersTest {
   @Test
   void aForgottenWatchOfManyPartitionsEndsAndWritesGoOn() {
     String cursor = json(post(url + "/tuples/Doc/watch", "")).path("cursor").asString();
-    for (int round = 1; round <= 40; round++) rewrite(round);
-    // A poll returns with the first partition that has events, before it hears from one that ended.
-    JsonNode reply = json(get(url + "/watches/" + cursor));
     var rounds = new HashMap<Integer, Integer>();
-    while (!reply.path("tuples").isEmpty()) {
-      for (JsonNode doc : reply.path("tuples")) {
-        int round = rounds.merge(doc.path("id").asInt(), 1, Integer::sum);
-        assertThat(doc.path("text").asString())
-            .as("a row's write %d", round)
-            .isEqualTo(text(round));
-      }
-      reply = json(get(url + "/watches/" + reply.path("cursor").asString()));
-    }
+    rewrite(1);
+    JsonNode reply = pollWithoutGaps(cursor, rounds);
+    assertThat(rounds).isNotEmpty();
+    for (int round = 2; round <= 41; round++) rewrite(round);
+    // A poll returns with the first partition that has events, before it hears from one that ended.
+    do {
+      reply = pollWithoutGaps(reply.path("cursor").asString(), rounds);
+    } while (!reply.path("tuples").isEmpty());
     assertThat(reply.path("error").asString()).isEqualTo("expired");
+  }
+
+  /** {@code rounds} counts each row's events so far. */
+  private static JsonNode pollWithoutGaps(String cursor, Map<Integer, Integer> rounds) {
+    JsonNode reply = json(get(url + "/watches/" + cursor));
+    for (JsonNode doc : reply.path("tuples")) {
+      int round = rounds.merge(doc.path("id").asInt(), 1, Integer::sum);
+      assertThat(doc.path("text").asString()).isEqualTo(text(round));
+    }
+    return reply;
   }
 }
