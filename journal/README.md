@@ -139,6 +139,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [What the simulator and the chaos runs found](what-the-simulator-found.md)
 - [Simulating the places where two features meet](where-features-meet.md)
 - [Tests that pass on a fast machine and on a slow one](tests-that-pass-every-time.md)
+- [Tests that excused too much](narrower-excuses.md)
 - [A check from outside](outside-check.md)
 - [The outside check of 0.3.0](outside-check-of-0.3.md)
 - [Trying the product as a new user](as-a-new-user.md)

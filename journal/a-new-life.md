@@ -27,7 +27,7 @@ starts on a damaged folder, in the write that gives up the damage. A partition s
 | A channel | It goes on from the first chunk that is neither trimmed nor accepted. Between healthy partitions that changes nothing. |
 | Balances | Zero, plus what is left in the outboxes. Those chunks count as sent in the first version and as not deferred, so nobody needs to remember which were. |
 | The phase | An open version 65,536 above any that a partition knows, at the newest revision. No earlier one is announced again. In runs it is one joint run, which takes in all that was unfinished or waiting. |
-| A release | It stands if its owner still has the grant, since the keys have then been held all along. Otherwise it could overwrite a later write, or patch another row, so only the tuples that it adds to bags arrive. |
+| A release | It stands if its owner still has the grant, since the keys have then been held all along. Otherwise it could overwrite a later write, or patch another row, so only the tuples that it adds to bags arrive. In runs it [lands before the waiting writes](bugs/new-life-undoes-write.md). |
 | Other reservations | They are forgotten, as after a failover. |
 | Numbers of watches' events | They leap in each life, and a cursor that has passed lost events is expired. |
 | Numbers of rows, rounds and leases | The partition that went back skips 2^40, so that an old name means nothing new. |

@@ -12,4 +12,4 @@ Takers of plain results still cannot put the answer off. The leader also notes t
 
 **Cost.** An `await` needs a moment in which no such take is under way at a partition.
 
-**Tests.** `TuplesAwayTest.anAwaitDoesNotFinishWhileAPausedRulesTriggerIsAway` and `anAwaitDoesNotFinishWhileATasksInputIsAway`. The second pause has no test of its own.
+**Tests.** `TuplesAwayTest.anAwaitDoesNotFinishWhileAPausedRulesTriggerIsAway` and `anAwaitDoesNotFinishWhileATasksInputIsAway`. The second pause has [one of its own](../narrower-excuses.md#other-tests).

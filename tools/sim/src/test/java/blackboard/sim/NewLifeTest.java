@@ -175,7 +175,9 @@ class NewLifeTest {
         };
     // Either the release is lost, or the grant.
     Predicate<Group> isLost =
-        from -> loses.get() && (isDecided ? hasRun.get() && from.partition() == 1 : from.partition() == 2);
+        from ->
+            loses.get()
+                && (isDecided ? hasRun.get() && from.partition() == 1 : from.partition() == 2);
     script =
         new Script(
             3,

@@ -25,7 +25,8 @@ public final class DeadRounds {
   }
 
   public static boolean hasGranted(Store store, int partition) {
-    return store.firstAt(Trees.RESERVATIONS, partition, Reservations.GRANTED, Long.MIN_VALUE) != null;
+    return store.firstAt(Trees.RESERVATIONS, partition, Reservations.GRANTED, Long.MIN_VALUE)
+        != null;
   }
 
   /**

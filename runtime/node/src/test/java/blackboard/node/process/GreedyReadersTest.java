@@ -194,13 +194,17 @@ class GreedyReadersTest {
     String cursor = json(post(url + "/tuples/Doc/watch", "")).path("cursor").asString();
     var rounds = new HashMap<Integer, Integer>();
     rewrite(1);
-    JsonNode reply = pollWithoutGaps(cursor, rounds);
-    assertThat(rounds).isNotEmpty();
+    while (rounds.size() < ROWS) {
+      JsonNode events = pollWithoutGaps(cursor, rounds);
+      assertThat(events.has("error")).as(events.toString()).isFalse();
+      cursor = events.path("cursor").asString();
+    }
     for (int round = 2; round <= 41; round++) rewrite(round);
     // A poll returns with the first partition that has events, before it hears from one that ended.
-    do {
+    JsonNode reply = pollWithoutGaps(cursor, rounds);
+    while (!reply.path("tuples").isEmpty()) {
       reply = pollWithoutGaps(reply.path("cursor").asString(), rounds);
-    } while (!reply.path("tuples").isEmpty());
+    }
     assertThat(reply.path("error").asString()).isEqualTo("expired");
   }
 
