@@ -10,8 +10,8 @@ collection found 204 MiB live. On nodes of 96 MB the deploy gave no answer in tw
 **Fix.** Each replica and leader is charged a measured constant (`PartitionCosts`), out of the room for tuples. Before a space is
 created or restored, the client asks the nodes whether its partitions fit, also with one node down (`NodeRoom`).
 
-**Cost.** Past 4 MiB of them, or about 180 replicas, partitions lower the quota: those nodes of 256 MB now take 68,000 tuples of 1 KB, and not 104,000. A space that takes under 1 MiB on a node is created
-without asking, so very many small spaces are charged but never refused.
+**Cost.** Past 4 MiB of them, or about 180 replicas, partitions lower the quota: those nodes of 256 MB now take 68,000 tuples of 1 KB, and not 104,000. The check's first limit
+[left no room for writes](empty-space-fills-node.md).
 
 **Test.** `ManyPartitionsTest.theyTakeTheirRoomFromTuplesAndAreRefusedWithoutIt`.
 

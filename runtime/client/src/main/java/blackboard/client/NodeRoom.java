@@ -6,6 +6,7 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.DefaultPartitions;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
@@ -18,31 +19,71 @@ import java.util.function.ToLongFunction;
 /** Refuses a change that a node has no memory for. One that does not answer is passed over. */
 @Internal
 public final class NodeRoom {
-  /** A node's reserve covers a space this small, so no node need be asked. */
-  private static final long LITTLE_BYTES = 1 << 20;
-
   private NodeRoom() {}
 
-  /** For a new space. Its leaders must also fit while one node is down. */
-  public static CompletableFuture<?> forPartitions(Client client, int partitions, int replicas) {
+  /**
+   * For a new space. No take frees what partitions take, so they get only what a space's tuples
+   * would, and leave room for writes.
+   *
+   * @param asked how many partitions, or 0 for the default
+   */
+  public static CompletableFuture<?> forPartitions(Client client, int asked, int replicas) {
     return client
         .currentMap()
         .thenCompose(map -> {
           int nodes = Math.max(1, map.staying());
-          long bytes =
-              PartitionCosts.REPLICA_BYTES * partitions * Math.min(replicas, nodes) / nodes
-                  + PartitionCosts.leaderBytes(partitions) * partitions / Math.max(1, nodes - 1);
-          return bytes < LITTLE_BYTES || partitions > ControlRequest.MAX_PARTITIONS
-              ? completedFuture(true)
-              : check(client, map, _ -> bytes, partitions + " partitions", "ask for fewer")
-                  .thenApply(_ -> true);
+          int partitions = asked > 0 ? asked : DefaultPartitions.on(nodes);
+          long allBytes = map.specs().stream()
+              .mapToLong(it -> PartitionCosts.shareOf(it.partitions(), map.replicasOf(it.id()), nodes))
+              .sum();
+          long chargedBytes = Math.max(0, allBytes - PartitionCosts.FREE_BYTES);
+          long addedBytes = allBytes + PartitionCosts.shareOf(partitions, replicas, nodes)
+              - PartitionCosts.FREE_BYTES - chargedBytes;
+          if (addedBytes <= 0 || partitions > ControlRequest.MAX_PARTITIONS) {
+            return completedFuture(true);
+          }
+          return check(
+                  client,
+                  map,
+                  _ -> addedBytes,
+                  node -> freeForPartitions(node, chargedBytes),
+                  partitions + " partitions",
+                  "ask for fewer, drop a space")
+              .thenApply(_ -> true);
         });
   }
 
-  static CompletableFuture<?> check(
+  /** For a new program's tasks, which may take the reserve. */
+  static CompletableFuture<?> forTasks(
+      Client client, ClusterMap map, ToLongFunction<NodeStatus> addedBytes, String remedy) {
+    return check(
+        client,
+        map,
+        addedBytes,
+        node -> Account.withReserve(node.memory().limitBytes()) - tupleBytes(node),
+        "this program's tasks for the stored tuples",
+        remedy);
+  }
+
+  /** All spaces' partitions share one quota, or a series of small spaces would leave nothing. */
+  private static long freeForPartitions(NodeStatus node, long chargedBytes) {
+    long limitBytes = Account.forTuples(node.memory().limitBytes());
+    return Math.min(
+        Account.quotaOf(limitBytes - tupleBytes(node)), Account.quotaOf(limitBytes) - chargedBytes);
+  }
+
+  private static long tupleBytes(NodeStatus node) {
+    return node.memory().held().stream()
+        .filter(held -> held.use().equals(Use.TUPLES.label()))
+        .mapToLong(NodeStatus.Held::bytes)
+        .sum();
+  }
+
+  private static CompletableFuture<?> check(
       Client client,
       ClusterMap map,
       ToLongFunction<NodeStatus> addedBytes,
+      ToLongFunction<NodeStatus> freeBytes,
       String what,
       String remedy) {
     return Futures.all(
@@ -53,25 +94,19 @@ public final class NodeRoom {
                     .node(member.address(), new NodeRequest.GetStatus())
                     .handle((reply, _) -> {
                       if (reply instanceof NodeReply.Status(NodeStatus node)) {
-                        check(node, addedBytes.applyAsLong(node), what, remedy);
+                        check(node, addedBytes.applyAsLong(node), Math.max(0, freeBytes.applyAsLong(node)), what, remedy);
                       }
                       return true;
                     }))
             .toList());
   }
 
-  private static void check(NodeStatus node, long addedBytes, String what, String remedy) {
-    long heldBytes =
-        node.memory().held().stream()
-            .filter(held -> held.use().equals(Use.TUPLES.label()))
-            .mapToLong(NodeStatus.Held::bytes)
-            .sum();
-    long freeBytes = Math.max(0, Account.withReserve(node.memory().limitBytes()) - heldBytes);
+  private static void check(NodeStatus node, long addedBytes, long freeBytes, String what, String remedy) {
     if (addedBytes > freeBytes) {
       throw new Refused(
           Reason.FULL,
           "%s would take %d MiB more on node %d, which has %d MiB free; %s, add a node or raise -Xmx"
-              .formatted(what, addedBytes >> 20, node.node(), freeBytes >> 20, remedy));
+              .formatted(what, Math.ceilDiv(addedBytes, 1 << 20), node.node(), freeBytes >> 20, remedy));
     }
   }
 }

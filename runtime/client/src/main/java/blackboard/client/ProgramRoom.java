@@ -58,7 +58,7 @@ record ProgramRoom(Client client, SpaceSpec spec, Schema present, Schema next) {
 
   private CompletableFuture<?> check(ClusterMap map, List<Long> growths) {
     if (growths.stream().allMatch(bytes -> bytes <= 0)) return completedFuture(true);
-    return NodeRoom.check(
+    return NodeRoom.forTasks(
         client,
         map,
         node ->
@@ -66,7 +66,9 @@ record ProgramRoom(Client client, SpaceSpec spec, Schema present, Schema next) {
                 .filter(replica -> replica.group().space() == spec.id())
                 .mapToLong(replica -> growths.get(replica.group().partition()))
                 .sum(),
-        "this program's tasks for the stored tuples",
-        "take tuples out");
+        // Takes wait for a stalled run.
+        present.inRuns()
+            ? "deploy rules that make fewer tasks, take tuples out unless a run has stopped for room"
+            : "take tuples out");
   }
 }

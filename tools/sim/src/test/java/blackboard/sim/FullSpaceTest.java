@@ -75,6 +75,17 @@ class FullSpaceTest {
   }
 
   @Test
+  void inRunsThatRefusalSaysThatTakesMayHaveToWait() {
+    Script script = new Script(3, 3, new Jobs(true, false), HEAP_BYTES);
+    for (int at = 0; at < 60_000; at += 1000) {
+      script.await(script.space.write(jobs(at)));
+    }
+    script.finish();
+    assertThatThrownBy(() -> deploy(script, new Jobs(true, true)))
+        .hasMessageContainingAll("deploy rules that make fewer", "unless a run has stopped");
+  }
+
+  @Test
   void aSpaceThatTasksGrewPastItsQuotaIsRestoredOnItsOwnCluster() {
     Script script = new Script(3, 2, new Pages(false), HEAP_BYTES);
     script.await(script.clients.pause(script.spec, "render", true));
@@ -150,7 +161,11 @@ class FullSpaceTest {
     script.await(script.space.write(jobs(1000)));
     script.finish();
     for (SimNode node : script.cluster.nodes()) {
-      assertThat(node.memory().heldBytes(Use.TUPLES)).isLessThan(node.memory().limitBytes() / 4);
+      Account memory = node.memory();
+      // Room ran short: each task's keys would take 50 KB, and those that fit fill what there is.
+      assertThat(memory.heldBytes(Use.TASKS)).isGreaterThan(memory.limitBytes() / 4);
+      assertThat(memory.freeWaitBytes()).isBetween(-memory.limitBytes() / 16, memory.limitBytes() / 16);
+      assertThat(memory.heldBytes(Use.TUPLES)).isLessThan(memory.limitBytes() / 4);
     }
   }
 

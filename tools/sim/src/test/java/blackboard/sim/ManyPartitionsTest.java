@@ -10,6 +10,7 @@ import blackboard.core.machine.Caller;
 import blackboard.core.machine.Machine;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.memory.Use;
 import blackboard.wire.space.Request;
@@ -21,6 +22,8 @@ import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a space of many partitions must not pay for each of them. */
 class ManyPartitionsTest {
@@ -159,6 +162,30 @@ class ManyPartitionsTest {
     script.await(NodeRoom.forPartitions(client, 400, 3));
     assertThat(Depot.failureOf(script, NodeRoom.forPartitions(client, 800, 3)))
         .hasMessageContainingAll("800 partitions would take", "ask for fewer");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 200})
+  void asManySpacesAsAreLetInLeaveRoomForWrites(int partitions) {
+    Script script = new Script(3, 3, new FullSpaceTest.Jobs(false, false), 8L << 20);
+    Client client = script.clients.operator();
+    byte[] jar = script.cluster.jarOf(new FullSpaceTest.Jobs(false, false));
+    int spaces = 0;
+    while (script.await(
+        NodeRoom.forPartitions(client, partitions, 3).handle((_, failure) -> failure == null))) {
+      assertThat(++spaces).isLessThan(40);
+      script.await(
+          script.clients.change(
+              new ControlRequest.CreateSpace(
+                  1000 + spaces, "s" + spaces, partitions, false, 0, jar, script.spec.layout(), List.of(), 3)));
+      script.runFor(Timeline.SECONDS);
+    }
+    assertThat(spaces).isPositive();
+    script.runFor(5 * Timeline.SECONDS);
+    script.await(script.space.write(List.of(new FullSpaceTest.Job(1))));
+    for (SimNode node : script.cluster.nodes()) {
+      assertThat(node.memory().freeTupleBytes()).isGreaterThan(node.memory().limitBytes() / 16);
+    }
   }
 
   private static Machine slowToScan(World world, Machine machine) {

@@ -6,6 +6,7 @@ import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlReply.Why;
 import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.DefaultPartitions;
 import blackboard.wire.control.MapDelta;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.Placement;
@@ -99,7 +100,7 @@ public final class Changes {
     if (ring.size() < Math.min(2, map.staying())) {
       throw new Refusal(Why.NOT_YET, "too few nodes are up to place a space; see cluster status");
     }
-    int partitions = create.partitions() > 0 ? create.partitions() : ring.defaultPartitions();
+    int partitions = create.partitions() > 0 ? create.partitions() : DefaultPartitions.on(ring.size());
     var spec =
         new SpaceSpec(
             map.lastSpace() + 1,

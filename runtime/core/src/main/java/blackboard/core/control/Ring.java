@@ -1,6 +1,7 @@
 package blackboard.core.control;
 
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.DefaultPartitions;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.Placement;
 import java.util.ArrayList;
@@ -20,12 +21,6 @@ import java.util.function.IntPredicate;
  * share a quarter of the partitions does it choose a wider {@link Shape}.
  */
 final class Ring {
-  private static final int MIN_DEFAULT_PARTITIONS = 12;
-  private static final int DEFAULT_PARTITIONS_PER_NODE = 4;
-
-  /** Past this many partitions, room to grow costs more in channels than it is worth. */
-  private static final int MANY_PARTITIONS = 256;
-
   /** Where a partition's followers stand, the fewest partners first. */
   private enum Shape {
     /**
@@ -79,18 +74,10 @@ final class Ring {
     return nodes.size();
   }
 
-  /** Enough for the cluster to grow fourfold, and the same number for each node to lead. */
-  int defaultPartitions() {
-    int wanted =
-        Math.clamp(
-            (long) DEFAULT_PARTITIONS_PER_NODE * size(), MIN_DEFAULT_PARTITIONS, MANY_PARTITIONS);
-    return Math.ceilDiv(wanted, size()) * size();
-  }
-
   /** Goes on round the ring from where the spaces before this one left off. */
   List<Placement> place(int partitions) {
     // A small space starts from the shape of a usual one, so that the two share their sets.
-    Shape usual = narrowest(DEFAULT_PARTITIONS_PER_NODE * size(), Shape.TILES);
+    Shape usual = narrowest(DefaultPartitions.PER_NODE * size(), Shape.TILES);
     return place(partitions, narrowest(partitions, usual));
   }
 

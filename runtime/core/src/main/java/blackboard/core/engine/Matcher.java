@@ -448,10 +448,15 @@ final class Matcher {
     if (noted != null) {
       return MILLIS.decode(noted);
     }
-    long millis =
-        role.type().merge() == null
-            ? Ages.arrivedMillis(context, stored.row())
-            : context.nowMillis();
+    long millis;
+    if (role.type().merge() == null) {
+      millis = Ages.arrivedMillis(context, stored.row());
+    } else if (ParkedArrivals.mayBeAt(stored.row())) {
+      var arrivals = new ParkedArrivals(store, stored.spot());
+      millis = arrivals.dateOf(stored.row()).orElseGet(context::nowMillis);
+    } else {
+      millis = context.nowMillis();
+    }
     store.put(tree, stored.high(), stored.low(), stored.row(), MILLIS.encode(millis));
     return millis;
   }

@@ -3,7 +3,6 @@ package blackboard.core.engine;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;
-import java.util.ArrayList;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
@@ -12,7 +11,8 @@ import java.util.function.LongSupplier;
  * The order of a merged bag's tuples at a key where some are parked in rows of their own. Those lie
  * in their order, and are younger than the waiting tuples unless both have been dated. That happens
  * when a tuple starts to wait after them. The dates are times of arrival, which a backup and a
- * cancelled take keep.
+ * cancelled take keep. There may be very many parked at once, so only the last gets the date, and
+ * those before it share that.
  */
 public record ParkedArrivals(Store store, Spot spot) {
   private static final Codec<Long> MILLIS = Codec.of(Long.class);
@@ -35,10 +35,25 @@ public record ParkedArrivals(Store store, Spot spot) {
     long undated = firstUndated(end);
     OptionalLong last = undated == Long.MIN_VALUE ? OptionalLong.empty() : dateOf(undated - 1);
     long millis = last.isPresent() ? Math.max(now, last.getAsLong() + 1) : now;
-    var rows = new ArrayList<Long>();
-    scan(Trees.parked(spot.type()), undated, row -> row.row() < end && rows.add(row.row()));
-    rows.forEach(row -> date(row, millis));
-    date(waitingRow, rows.isEmpty() ? millis : millis + 1);
+    if (undated < end) {
+      date(end - 1, millis);
+    }
+    date(waitingRow, undated < end ? millis + 1 : millis);
+  }
+
+  /** Whether a row could be one of them. */
+  static boolean mayBeAt(long row) {
+    return row < END_ROW;
+  }
+
+  /** Leaves the date of one that is about to go with those that share it. */
+  void passDateOn(long row) {
+    if (hasOwnDate(row) && isParked(row)) {
+      long after = after(Trees.parked(spot.type()), row);
+      if (after != Long.MIN_VALUE && !hasOwnDate(after - 1)) {
+        dateOf(after - 1).ifPresent(millis -> date(after - 1, millis));
+      }
+    }
   }
 
   /**
@@ -131,16 +146,25 @@ public record ParkedArrivals(Store store, Spot spot) {
     return from;
   }
 
-  private OptionalLong dateOf(long row) {
-    byte[] noted = store.get(Trees.arrived(spot.type()), spot.high(), spot.low(), row);
-    return noted == null ? OptionalLong.empty() : OptionalLong.of(MILLIS.decode(noted));
+  /** A row's own date, or the one that it shares. */
+  OptionalLong dateOf(long row) {
+    Row noted = store.firstAt(Trees.arrived(spot.type()), spot.high(), spot.low(), row);
+    return noted != null
+            && (noted.row() == row
+                || (mayBeAt(noted.row()) && isParked(row) && isParked(noted.row())))
+        ? OptionalLong.of(MILLIS.decode(noted.bytes()))
+        : OptionalLong.empty();
+  }
+
+  private boolean hasOwnDate(long row) {
+    return store.contains(Trees.arrived(spot.type()), spot.high(), spot.low(), row);
+  }
+
+  private boolean isParked(long row) {
+    return store.contains(Trees.parked(spot.type()), spot.high(), spot.low(), row);
   }
 
   private void date(long row, long millis) {
     store.put(Trees.arrived(spot.type()), spot.high(), spot.low(), row, MILLIS.encode(millis));
-  }
-
-  private void scan(int tree, long from, Store.Visitor visitor) {
-    store.scanAt(tree, spot.high(), spot.low(), from, visitor);
   }
 }

@@ -208,6 +208,9 @@ public final class Tuples {
 
   /** Removes a tuple and all that is noted about it; returns whether it was there. */
   public static boolean remove(Store store, int type, long high, long low, long row) {
+    if (ParkedArrivals.mayBeAt(row) && !store.isEmpty(Trees.parked(type))) {
+      new ParkedArrivals(store, new Spot(type, high, low)).passDateOn(row);
+    }
     store.remove(Trees.parked(type), high, low, row);
     store.remove(Trees.leased(type), high, low, row);
     store.remove(Trees.leased(type), high, low, ~row);

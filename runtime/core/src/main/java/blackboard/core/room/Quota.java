@@ -32,7 +32,7 @@ public final class Quota {
 
   /** What a space may hold on a node that has no other. */
   public static long ofLoneSpace(Account account) {
-    return account.tuplesLimitBytes() / (TIMES_FREE + 1) * TIMES_FREE;
+    return Account.quotaOf(account.tuplesLimitBytes());
   }
 
   /** For one of the space's replicas that has this size. */

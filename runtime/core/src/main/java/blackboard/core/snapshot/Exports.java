@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,6 +48,7 @@ public final class Exports {
           .thenComparingInt(Content.Cursor::tree);
   private static final Position START =
       new Position(new Key(Long.MIN_VALUE, Long.MIN_VALUE), Long.MIN_VALUE);
+  private static final Content.Cursor END = endOf(new Key(Long.MAX_VALUE, Long.MAX_VALUE));
 
   private final Store state;
   private final boolean live;
@@ -57,6 +57,7 @@ public final class Exports {
   private final long clockMillis;
   private final List<Content> contents = new ArrayList<>();
   private long bytes;
+  private int unchangedCount;
   private Optional<Content.Cursor> next = Optional.empty();
 
   /** With an {@code older} state, the rows that it has too are left out. */
@@ -90,6 +91,10 @@ public final class Exports {
     }
     Snapshot since = snapshots.find(request.since());
     Store older = since == null ? null : since.state(program);
+    return heldPage(committed, older, request);
+  }
+
+  static Reply heldPage(Store committed, @Nullable Store older, Request.ExportHeld request) {
     return new Exports(committed, true, older, request.types()).page(request.after());
   }
 
@@ -105,7 +110,7 @@ public final class Exports {
       scan(Trees.INBOX, after, row -> add(Trees.INBOX, row));
     }
     if (older == null) {
-      addTogether(trees, inTuples);
+      addTogether(trees, inTuples, END);
     } else {
       addChanged(trees, inTuples, older);
     }
@@ -116,22 +121,23 @@ public final class Exports {
    * Goes through all types at once, by key and row. Bags' rows are numbered as they arrive, so a
    * restore can keep the order of the triggers at a key, whatever their types.
    */
-  private void addTogether(List<Integer> trees, Optional<Content.Cursor> after) {
+  private void addTogether(List<Integer> trees, Optional<Content.Cursor> after, Content.Cursor end) {
     var heads = new PriorityQueue<>(CURSOR_ORDER);
     for (int tree : trees) {
       scan(tree, after, row -> !heads.add(cursor(tree, row)));
     }
-    while (next.isEmpty() && !heads.isEmpty()) {
+    heads.add(end);
+    while (next.isEmpty() && !heads.element().equals(end)) {
       int tree = heads.element().tree();
       scanFrom(
           tree,
           heads.remove().position(),
           row -> {
-            if (!heads.isEmpty() && CURSOR_ORDER.compare(cursor(tree, row), heads.element()) > 0) {
+            if (CURSOR_ORDER.compare(cursor(tree, row), heads.element()) > 0) {
               heads.add(cursor(tree, row));
               return false;
             }
-            return add(tree, row);
+            return addUnlessOld(tree, row);
           });
     }
   }
@@ -149,34 +155,55 @@ public final class Exports {
     state.scan(tree, from.key().high(), from.key().low(), from.row(), visitor);
   }
 
-  /** In the same order, since the next page's replica may lack the older state. */
+  /**
+   * In the same order, since the next page's replica may lack the older state. A page ends after so
+   * many keys or unchanged rows, even if it is still empty.
+   */
   private void addChanged(List<Integer> trees, Optional<Content.Cursor> after, Store before) {
+    Key first = after.map(Content.Cursor::position).orElse(START).key();
     var changed = new TreeSet<>(KEY_ORDER);
     for (int tree : trees) {
-      state.differingKeys(tree, before, (high, low) -> changed.add(new Key(high, low)));
+      state.differingKeys(
+          tree,
+          before,
+          (high, low) -> {
+            var key = new Key(high, low);
+            if (KEY_ORDER.compare(key, first) >= 0
+                && (changed.size() < MAX_CONTENTS || KEY_ORDER.compare(key, changed.last()) < 0)
+                && changed.add(key)
+                && changed.size() > MAX_CONTENTS) {
+              changed.removeLast();
+            }
+          });
     }
-    for (Key key : changed.tailSet(after.map(Content.Cursor::position).orElse(START).key())) {
-      var rows = new TreeMap<Content.Cursor, Row>(CURSOR_ORDER);
-      for (int tree : trees) {
-        state.scanAt(
-            tree,
-            key.high(),
-            key.low(),
-            Long.MIN_VALUE,
-            row -> {
-              if (!Arrays.equals(row.bytes(), before.get(tree, row.high(), row.low(), row.row()))) {
-                rows.put(cursor(tree, row), row);
-              }
-              return true;
-            });
-      }
-      for (var row : (after.isEmpty() ? rows : rows.tailMap(after.get(), false)).entrySet()) {
-        if (next.isPresent()) {
-          return;
-        }
-        add(row.getKey().tree(), row.getValue());
+    for (Key key : changed) {
+      if (next.isEmpty()) {
+        addTogether(trees, key.equals(first) ? after : Optional.of(before(key)), endOf(key));
       }
     }
+    if (next.isEmpty() && changed.size() == MAX_CONTENTS) {
+      next = Optional.of(endOf(changed.last()));
+    }
+  }
+
+  private static Content.Cursor before(Key key) {
+    return new Content.Cursor(Integer.MIN_VALUE, new Position(key, Long.MIN_VALUE));
+  }
+
+  private static Content.Cursor endOf(Key key) {
+    return new Content.Cursor(Integer.MAX_VALUE, new Position(key, Long.MAX_VALUE));
+  }
+
+  /** Returns whether the page has room for more. */
+  private boolean addUnlessOld(int tree, Row row) {
+    if (older == null
+        || !Arrays.equals(row.bytes(), older.get(tree, row.high(), row.low(), row.row()))) {
+      return add(tree, row);
+    }
+    if (++unchangedCount >= MAX_CONTENTS) {
+      next = Optional.of(cursor(tree, row));
+    }
+    return next.isEmpty();
   }
 
   private static Content.Cursor cursor(int tree, Row row) {

@@ -127,7 +127,7 @@ final class Branch extends Page {
   private Branch split(int from) {
     var right = new Branch(owner, this, from);
     Arrays.fill(children, from, count, null);
-    count = from;
+    keepKeys(from);
     return right;
   }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Leaf extends Page {
   private static final int MAX_PACKED_BYTES = 128;
   private static final int GROWTH_ENTRIES = 4;
+  private static final int SPARE_BYTES = 32;
   private static final byte[] NO_DATA = {};
 
   /** Row {@code i} ends at {@code ends[i]} in {@link #data}. A large row takes no room there. */
@@ -102,6 +103,9 @@ final class Leaf extends Page {
   int overwrite(int index, byte[] array, int offset, int length) {
     int growth = length - length(index);
     set(index, array, offset, length);
+    if (growth < 0 || (growth > 0 && !packs(length))) {
+      trimData();
+    }
     return growth;
   }
 
@@ -320,6 +324,13 @@ final class Leaf extends Page {
     }
   }
 
+  private void trimData() {
+    int used = start(count);
+    if (data.length > used + used / 4 + SPARE_BYTES) {
+      data = Arrays.copyOf(data, used);
+    }
+  }
+
   private void ownEnds(int entries) {
     if (sharesEnds || entries > ends.length) {
       ends = Arrays.copyOf(ends, room(entries));
@@ -332,7 +343,10 @@ final class Leaf extends Page {
     if (large != null) {
       Arrays.fill(large, from, count, null);
     }
-    count = from;
+    if (keepKeys(from)) {
+      ends = Arrays.copyOf(ends, count);
+    }
+    trimData();
     return right;
   }
 }

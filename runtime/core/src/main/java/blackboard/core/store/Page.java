@@ -53,9 +53,12 @@ abstract sealed class Page extends PageKeys permits Leaf, Branch {
    */
   abstract void append(Page next, Branch parent, int index);
 
-  /** Where an overfull page splits. Rows that arrive in order leave full pages behind them. */
+  /**
+   * Where an overfull page splits. Rows that arrive in order leave nearly full pages behind them.
+   * The newest takes its neighbour along, or each of a falling series would get a page of its own.
+   */
   final int splitIndex(int inserted) {
-    return inserted == count - 1 ? inserted : count / 2;
+    return inserted == count - 1 ? inserted - 1 : count / 2;
   }
 
   /** What one change did to a tree's totals. */

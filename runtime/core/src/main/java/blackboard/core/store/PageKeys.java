@@ -117,6 +117,17 @@ abstract sealed class PageKeys permits Page {
     return highs.length > 2 * count + GROWTH;
   }
 
+  /** Keeps its first keys, and returns whether it gave up the room of the others. */
+  final boolean keepKeys(int kept) {
+    count = kept;
+    if (highs.length <= kept + GROWTH) {
+      return false;
+    }
+    // It may never get another row, and only rows are charged.
+    resize(kept);
+    return true;
+  }
+
   final void removeKey(int index) {
     own(count);
     count--;
@@ -133,9 +144,13 @@ abstract sealed class PageKeys permits Page {
 
   private void own(int entries) {
     if (shared || entries > highs.length) {
-      highs = Arrays.copyOf(highs, room(entries));
-      rests = rests == null ? null : Arrays.copyOf(rests, 2 * highs.length);
-      shared = false;
+      resize(room(entries));
     }
+  }
+
+  private void resize(int length) {
+    highs = Arrays.copyOf(highs, length);
+    rests = rests == null ? null : Arrays.copyOf(rests, 2 * length);
+    shared = false;
   }
 }

@@ -34,10 +34,24 @@ public final class Retained implements Difference.Visitor {
       RowVersion version = before.version(index);
       bytes += before.length(index) + ROW_BYTES + (version == null ? 0 : version.laterPatchBytes());
     }
-    if (before != lastLeaf) {
-      lastLeaf = before;
-      for (int i = 0; i < before.count; i++) {
-        bytes += ROW_BYTES + (Leaf.packs(before.length(i)) ? before.length(i) : 0);
+    weigh(before, ROW_BYTES);
+  }
+
+  /** A leaf that has only gained rows was copied too. One that lies further on may be shared. */
+  @Override
+  public void comparing(Leaf before, Leaf after) {
+    int last = after.count - 1;
+    if (before != after
+        && before.compare(0, after.high(last), after.low(last), after.row(last)) <= 0) {
+      weigh(before, Store.ROW_OVERHEAD_BYTES);
+    }
+  }
+
+  private void weigh(Leaf leaf, int rowBytes) {
+    if (leaf != lastLeaf) {
+      lastLeaf = leaf;
+      for (int i = 0; i < leaf.count; i++) {
+        bytes += rowBytes + (Leaf.packs(leaf.length(i)) ? leaf.length(i) : 0);
       }
     }
   }

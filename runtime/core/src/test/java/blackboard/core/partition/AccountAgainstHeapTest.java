@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.core.store.Retained;
 import blackboard.core.store.Store;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -239,6 +241,38 @@ class AccountAgainstHeapTest {
       }
     }
     assertThat(liveBytes() - idleBytes - NOISE_BYTES).isLessThan(store.sizeBytes() / 4 * 5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "64, 1", "64, -1", "20000, 1", "1, -1", "64, 0x9E3779B97F4A7C1"})
+  void smallRowsThatComeInAnyOrder(int keys, long step) {
+    var store = new Store();
+    // What follows begins just after a full page.
+    for (long row = 0; row < 32; row++) store.put(0, -1, 1, row, new byte[5]);
+    for (long i = 0; i < 600_000; i++) store.put(0, i % keys, 1, i * step, new byte[5]);
+    assertThat(liveBytes() - idleBytes - NOISE_BYTES).isLessThan(store.sizeBytes() / 10 * 11);
+  }
+
+  @Test
+  void rowsThatShrink() {
+    var store = new Store();
+    for (int length : new int[] {100, 5}) {
+      for (long row = 0; row < 300_000; row++) store.put(0, 1, 1, row, new byte[length]);
+    }
+    assertThat(liveBytes() - idleBytes - NOISE_BYTES).isLessThan(store.sizeBytes() / 10 * 11);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPinnedStateWhosePagesAreAllReplaced(boolean byAdding) {
+    var store = new Store();
+    for (long i = 0; i < 600_000; i++) store.put(0, i % 64, 1, 2 * (i / 64), new byte[5]);
+    Store pinned = store.fork();
+    for (long i = 0; i < 600_000; i++) {
+      if (i / 64 % 16 == 0) store.put(0, i % 64, 1, 2 * (i / 64) + (byAdding ? 1 : 0), new byte[6]);
+    }
+    long liveBytes = liveBytes() - idleBytes - NOISE_BYTES;
+    assertThat(liveBytes).isLessThan((store.sizeBytes() + Retained.bytes(pinned, store)) / 10 * 11);
   }
 
   @Test

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.core.engine.Context;
+import blackboard.core.engine.Failure;
 import blackboard.core.engine.Parcel;
+import blackboard.core.engine.ParkedArrivals;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
 import blackboard.core.ledger.Past;
@@ -17,6 +19,7 @@ import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.space.PartitionTable;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +82,36 @@ class RegroupingTest {
   }
 
   /** As after a restore, the store has only ever been led under a program that leaves it out. */
+  @Test
+  void manyParkedArrivalsShareOneDateAndKeepItAsTheLastOnesGo() {
+    int type = merged.type(Hit.class).id();
+    Store store = context.store;
+    add(merged, new Hit(1, 0));
+    var aside = new ArrayList<Parcel>();
+    for (long page = 1; page <= 5000; page++) {
+      var hit = new Hit(1, page);
+      Parcel parcel = Parcel.of(merged.type(type), hit, merged.type(type).codec().encode(hit));
+      parcel = Tuples.parkAside(store, parcel, new Failure("merge Hit", ""), context::newNumber);
+      store.put(Trees.tuples(type), parcel.high(), parcel.low(), parcel.row(), parcel.bytes());
+      aside.add(parcel);
+    }
+    add(merged, new Hit(1, 9999));
+    long before = store.sizeBytes();
+    new ParkedArrivals(store, aside.getFirst().spot()).dateBefore(9999, () -> 7);
+    assertThat(store.sizeBytes() - before).isLessThan(1000);
+
+    for (Parcel gone : List.of(aside.get(4999), aside.get(0), aside.get(4998))) {
+      Tuples.remove(store, type, gone.high(), gone.low(), gone.row());
+    }
+    Regrouping.prepare(context, merged, 1, 1);
+    regroup(plain, 2, 2);
+    var pages = new ArrayList<Long>();
+    store.scan(
+        Trees.tuples(type),
+        row -> pages.add(((Hit) plain.type(type).codec().decode(row.bytes())).page()));
+    assertThat(pages).hasSize(4999).isSorted().startsWith(0L, 2L).endsWith(4998L, 9999L);
+  }
+
   @Test
   void aBagThatComesBackWithoutItsMergeHasNoRowThatAnArrivalCouldOverwrite() {
     add(merged, new Hit(1, 1));

@@ -37,6 +37,11 @@ public final class Account {
     return new Account(heapBytes / 4 * 3);
   }
 
+  /** What a new space may take of so much free room. */
+  public static long quotaOf(long freeBytes) {
+    return freeBytes / (QUOTA_TIMES_FREE + 1) * QUOTA_TIMES_FREE;
+  }
+
   /** Starts a charge of nothing. */
   public Charge open(Use use) {
     return new Charge(this, use);
@@ -48,6 +53,11 @@ public final class Account {
 
   /** The most that tuples may take. The rest is the reserve, which grows less than the heap. */
   public long tuplesLimitBytes() {
+    return forTuples(limitBytes);
+  }
+
+  /** The same in an account with this limit. */
+  public static long forTuples(long limitBytes) {
     return limitBytes - Math.min(limitBytes / 6, (512 << 20) + limitBytes / 32);
   }
 

@@ -1,0 +1,47 @@
+package blackboard.core.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.core.engine.Trees;
+import blackboard.core.store.Store;
+import blackboard.wire.space.Content;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a held space has changed since a snapshot comes in pages of bounded work. */
+class ExportsTest {
+  private static final int ROWS = 240_000;
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "1, 100000", "7, 3", "240000, 1", "240000, 100000"})
+  void eachChangedRowComesOnceAndNoPageLooksAtThemAll(int keys, int oneIn) {
+    var state = new Store();
+    for (int i = 0; i < ROWS; i++) state.put(Trees.tuples(i % 2), i % keys, 0, i, new byte[1]);
+    Store older = state.fork();
+    for (int i = 0; i < ROWS; i++) {
+      if (i % oneIn == 0) {
+        state.put(Trees.tuples(i % 2), i % keys, 0, i, new byte[2]);
+      } else if (keys == ROWS) {
+        state.remove(Trees.tuples(i % 2), i, 0, i);
+      }
+    }
+    var rows = new ArrayList<Long>();
+    Optional<Content.Cursor> after = Optional.empty();
+    int pages = 0;
+    do {
+      var request = new Request.ExportHeld(1, 0, List.of(0, 1), after);
+      var page = (Reply.Exported) Exports.heldPage(state, older, request);
+      page.contents().forEach(content -> rows.add(content.position().row()));
+      after = page.next();
+    } while (++pages < 100 && after.isPresent());
+    assertThat(pages).isBetween(4, 10);
+    assertThat(rows.stream().sorted().toList())
+        .isEqualTo(LongStream.range(0, ROWS).filter(i -> i % oneIn == 0).boxed().toList());
+  }
+}
