@@ -14,6 +14,7 @@ import blackboard.wire.memory.Account;
 import blackboard.wire.memory.PartitionCosts;
 import blackboard.wire.memory.Use;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 
 /** Refuses a change that a node has no memory for. One that does not answer is passed over. */
@@ -33,12 +34,17 @@ public final class NodeRoom {
         .thenCompose(map -> {
           int nodes = Math.max(1, map.staying());
           int partitions = asked > 0 ? asked : DefaultPartitions.on(nodes);
-          long allBytes = map.specs().stream()
-              .mapToLong(it -> PartitionCosts.shareOf(it.partitions(), map.replicasOf(it.id()), nodes))
-              .sum();
+          long allBytes =
+              map.specs().stream()
+                  .mapToLong(
+                      it -> PartitionCosts.shareOf(it.partitions(), map.replicasOf(it.id()), nodes))
+                  .sum();
           long chargedBytes = Math.max(0, allBytes - PartitionCosts.FREE_BYTES);
-          long addedBytes = allBytes + PartitionCosts.shareOf(partitions, replicas, nodes)
-              - PartitionCosts.FREE_BYTES - chargedBytes;
+          long addedBytes =
+              allBytes
+                  + PartitionCosts.shareOf(partitions, replicas, nodes)
+                  - PartitionCosts.FREE_BYTES
+                  - chargedBytes;
           if (addedBytes <= 0 || partitions > ControlRequest.MAX_PARTITIONS) {
             return completedFuture(true);
           }
@@ -63,6 +69,31 @@ public final class NodeRoom {
         node -> Account.withReserve(node.memory().limitBytes()) - tupleBytes(node),
         "this program's tasks for the stored tuples",
         remedy);
+  }
+
+  /** For growth that must leave the reserve. */
+  static CompletableFuture<?> forTuples(
+      Client client,
+      ClusterMap map,
+      ToLongFunction<NodeStatus> addedBytes,
+      String what,
+      String remedy) {
+    return check(
+        client,
+        map,
+        addedBytes,
+        node -> Account.forTuples(node.memory().limitBytes()) - tupleBytes(node),
+        what,
+        remedy);
+  }
+
+  /** Adds up the bytes of a space's partitions that have a replica on a node. */
+  static ToLongFunction<NodeStatus> ofReplicas(int space, IntToLongFunction partitionBytes) {
+    return node ->
+        node.replicas().stream()
+            .filter(replica -> replica.group().space() == space)
+            .mapToLong(replica -> partitionBytes.applyAsLong(replica.group().partition()))
+            .sum();
   }
 
   /** All spaces' partitions share one quota, or a series of small spaces would leave nothing. */
@@ -94,19 +125,26 @@ public final class NodeRoom {
                     .node(member.address(), new NodeRequest.GetStatus())
                     .handle((reply, _) -> {
                       if (reply instanceof NodeReply.Status(NodeStatus node)) {
-                        check(node, addedBytes.applyAsLong(node), Math.max(0, freeBytes.applyAsLong(node)), what, remedy);
+                        check(
+                            node,
+                            addedBytes.applyAsLong(node),
+                            Math.max(0, freeBytes.applyAsLong(node)),
+                            what,
+                            remedy);
                       }
                       return true;
                     }))
             .toList());
   }
 
-  private static void check(NodeStatus node, long addedBytes, long freeBytes, String what, String remedy) {
+  private static void check(
+      NodeStatus node, long addedBytes, long freeBytes, String what, String remedy) {
     if (addedBytes > freeBytes) {
       throw new Refused(
           Reason.FULL,
           "%s would take %d MiB more on node %d, which has %d MiB free; %s, add a node or raise -Xmx"
-              .formatted(what, Math.ceilDiv(addedBytes, 1 << 20), node.node(), freeBytes >> 20, remedy));
+              .formatted(
+                  what, Math.ceilDiv(addedBytes, 1 << 20), node.node(), freeBytes >> 20, remedy));
     }
   }
 }

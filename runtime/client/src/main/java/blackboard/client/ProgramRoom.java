@@ -61,11 +61,7 @@ record ProgramRoom(Client client, SpaceSpec spec, Schema present, Schema next) {
     return NodeRoom.forTasks(
         client,
         map,
-        node ->
-            node.replicas().stream()
-                .filter(replica -> replica.group().space() == spec.id())
-                .mapToLong(replica -> growths.get(replica.group().partition()))
-                .sum(),
+        NodeRoom.ofReplicas(spec.id(), growths::get),
         // Takes wait for a stalled run.
         present.inRuns()
             ? "deploy rules that make fewer tasks, take tuples out unless a run has stopped for room"

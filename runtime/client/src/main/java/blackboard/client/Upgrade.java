@@ -65,6 +65,7 @@ public final class Upgrade {
   private final List<Layout.Type> stored;
   private final List<Integer> doubted;
   private final Map<Integer, Long> regroupedBytes = new ConcurrentHashMap<>();
+  private final MergeRoom mergeRoom = new MergeRoom();
 
   /** The newest revision that this attempt has seen or made. */
   private volatile int revision;
@@ -295,6 +296,7 @@ public final class Upgrade {
     return Export.ofHeld(open, held.revision(), since, doubted(false), this::judge)
         .thenCompose(
             _ -> Export.ofHeld(open, held.revision(), NO_VERSION, doubted(true), this::judge))
+        .thenCompose(_ -> mergeRoom.check(client, old.id()))
         // Only the control group can end a sealed hold, so that must be there just before.
         .thenCompose(_ -> client.currentMap())
         .thenCompose(_ -> client.onLoop(() -> seal(open, held)))
@@ -347,6 +349,9 @@ public final class Upgrade {
       if (content instanceof Content.WaitingRemoval) continue;
       TupleType type = Objects.requireNonNull(next.type(content.type()));
       if (regroups(type.id())) judgeRegrouping(content, type);
+      if (regroups(type.id()) && type.merge() != null && content instanceof Content.Stored tuple) {
+        mergeRoom.add(partition, next, type, tuple);
+      }
       if (becomesSeenWhole(type)
           && type.partitionOf(content.position().key(), old.partitions()) != partition) {
         throw new Refused(

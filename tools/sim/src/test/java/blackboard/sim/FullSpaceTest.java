@@ -26,6 +26,8 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an operator can do with a full space. A node fails the test if it passes its budget. */
 class FullSpaceTest {
@@ -83,6 +85,47 @@ class FullSpaceTest {
     script.finish();
     assertThatThrownBy(() -> deploy(script, new Jobs(true, true)))
         .hasMessageContainingAll("deploy rules that make fewer", "unless a run has stopped");
+  }
+
+  /** Each key has 20,000 jobs, which a merge puts in so many rows, if any. */
+  private static Program merging(long rows, boolean fails) {
+    return rules -> {
+      var jobs = rules.bag(Job.class, rules.hashed(Long.class), job -> job.id / 20_000);
+      if (rows > 0) {
+        jobs.merge(
+            job -> job.id % rows,
+            (waiting, _) -> {
+              if (fails) throw new IllegalStateException("no".repeat(200));
+              return waiting;
+            });
+      }
+    };
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 10_000})
+  void aNewMergeWhoseErrorsWouldNotFitIsRefusedAndTheSpaceGivesTuplesUp(long rows) {
+    Script script = new Script(3, 3, merging(0, false), HEAP_BYTES);
+    for (int at = 0; at < 60_000; at += 1000) {
+      script.await(script.space.write(jobs(at)));
+    }
+    assertThatThrownBy(() -> deploy(script, merging(rows, true)))
+        .hasMessageContainingAll("the new merge failed on", "mend the merge");
+    assertThat(script.await(script.space.take(Match.of(Job.class), 10, Duration.ZERO))).hasSize(10);
+    deploy(script, merging(rows, false));
+    script.finish();
+    assertThat(script.await(script.space.count(Match.of(Job.class)))).isEqualTo(3 * rows);
+  }
+
+  @Test
+  void oneWhoseErrorsFitOnlyIfCutShortParksThemAll() {
+    Script script = new Script(3, 3, merging(0, false), HEAP_BYTES);
+    for (int at = 0; at < 35_000; at += 1000) {
+      script.await(script.space.write(jobs(at)));
+    }
+    deploy(script, merging(1, true));
+    script.runFor(20 * SECONDS);
+    assertThat(script.await(script.space.count(Match.of(Job.class)))).isEqualTo(35_000);
   }
 
   @Test
@@ -164,7 +207,8 @@ class FullSpaceTest {
       Account memory = node.memory();
       // Room ran short: each task's keys would take 50 KB, and those that fit fill what there is.
       assertThat(memory.heldBytes(Use.TASKS)).isGreaterThan(memory.limitBytes() / 4);
-      assertThat(memory.freeWaitBytes()).isBetween(-memory.limitBytes() / 16, memory.limitBytes() / 16);
+      assertThat(memory.freeWaitBytes())
+          .isBetween(-memory.limitBytes() / 16, memory.limitBytes() / 16);
       assertThat(memory.heldBytes(Use.TUPLES)).isLessThan(memory.limitBytes() / 4);
     }
   }

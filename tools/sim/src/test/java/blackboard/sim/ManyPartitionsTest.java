@@ -177,7 +177,15 @@ class ManyPartitionsTest {
       script.await(
           script.clients.change(
               new ControlRequest.CreateSpace(
-                  1000 + spaces, "s" + spaces, partitions, false, 0, jar, script.spec.layout(), List.of(), 3)));
+                  1000 + spaces,
+                  "s" + spaces,
+                  partitions,
+                  false,
+                  0,
+                  jar,
+                  script.spec.layout(),
+                  List.of(),
+                  3)));
       script.runFor(Timeline.SECONDS);
     }
     assertThat(spaces).isPositive();

@@ -100,7 +100,8 @@ public final class Changes {
     if (ring.size() < Math.min(2, map.staying())) {
       throw new Refusal(Why.NOT_YET, "too few nodes are up to place a space; see cluster status");
     }
-    int partitions = create.partitions() > 0 ? create.partitions() : DefaultPartitions.on(ring.size());
+    int partitions =
+        create.partitions() > 0 ? create.partitions() : DefaultPartitions.on(ring.size());
     var spec =
         new SpaceSpec(
             map.lastSpace() + 1,

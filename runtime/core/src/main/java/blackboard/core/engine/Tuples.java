@@ -5,17 +5,16 @@ import blackboard.core.store.Store;
 import blackboard.program.AddedFields;
 import blackboard.program.Budget;
 import blackboard.program.Layout;
+import blackboard.program.Merges;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Away;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
-import java.util.Arrays;
 import java.util.OptionalLong;
 import java.util.function.BinaryOperator;
 import java.util.function.LongSupplier;
-import java.util.function.UnaryOperator;
 
 /**
  * How tuples enter and leave a store, with no thought of the tasks that follow. The leader uses it
@@ -27,9 +26,6 @@ public final class Tuples {
   private static final Codec<Integer> COUNTS = Codec.of(Integer.class);
 
   private static final String MERGE = "merge ";
-  private static final String UNCLEAR =
-      "the merge would drop an added field that only one side has; retry once the waiting tuple is"
-          + " gone, or with a merge that keeps the field";
 
   private Tuples() {}
 
@@ -100,8 +96,10 @@ public final class Tuples {
       LongSupplier numbers) {
     Failure failure;
     try {
-      Parcel arrived = parcel;
-      Parcel folded = Budget.current().run(() -> fold(schema, type, merge, waiting, arrived));
+      byte[] arrived = parcel.bytes();
+      Parcel folded =
+          Budget.current()
+              .run(() -> Merges.fold(schema, type, merge, waiting, arrived, Parcel::of));
       Outputs.checkSize(type, folded.bytes().length);
       if (folded.spot().equals(parcel.spot()) && folded.row() == parcel.row()) {
         failure = null;
@@ -118,62 +116,6 @@ public final class Tuples {
       return parcel;
     }
     return parkAside(store, parcel, failure, numbers);
-  }
-
-  @SuppressWarnings("ReferenceEquality") // An equal record may be a sum, and not the arrival.
-  private static Parcel fold(
-      Schema schema, TupleType type, BinaryOperator<Object> merge, byte[] waiting, Parcel parcel) {
-    Codec<Object> codec = type.codec();
-    byte[] arrived = parcel.bytes();
-    Object stored = codec.decode(waiting);
-    Object arrival = codec.decode(arrived);
-    Object result = merge.apply(stored, arrival);
-    byte[] bytes = codec.encode(result);
-    AddedFields added = schema.addedFields(type.id());
-    if (added == null) {
-      return Parcel.of(type, result, bytes);
-    }
-    UnaryOperator<byte[]> asRead = tuple -> codec.encode(codec.decode(tuple));
-    boolean mayErase = added.mayErase(bytes, waiting, arrived, asRead);
-    if (result == arrival && Arrays.equals(bytes, asRead.apply(arrived))) {
-      boolean inherits = mayErase || (type.wouldLoseData(waiting) && !added.isWhole(arrived));
-      // A merge that chose a winner, even of a tie, must give it nothing of the loser's.
-      if (inherits
-          && !(keepsSecond(codec, merge, arrived, waiting)
-              && type.replacesWith(codec.decode(arrived)))) {
-        throw new IllegalStateException(UNCLEAR);
-      }
-      return Parcel.of(type, result, added.complete(arrived, waiting));
-    }
-    if (mayErase || (result == stored && type.wouldLoseData(arrived))) {
-      throw new IllegalStateException(UNCLEAR);
-    }
-    return Parcel.of(
-        type,
-        result,
-        AddedFields.join(
-            added.trimmed(bytes, waiting, arrived, asRead),
-            unmerged(added, type, waiting, arrived)));
-  }
-
-  /** Tries a merge that kept the arrival with the sides swapped. */
-  @SuppressWarnings("ReferenceEquality") // As in fold.
-  private static boolean keepsSecond(
-      Codec<Object> codec, BinaryOperator<Object> merge, byte[] first, byte[] second) {
-    Object arrival = codec.decode(second);
-    return merge.apply(codec.decode(first), arrival) == arrival;
-  }
-
-  /** The fields that a rolled-back merge does not know, if one choice of them loses nothing. */
-  private static byte[] unmerged(
-      AddedFields added, TupleType type, byte[] waiting, byte[] arrived) {
-    byte[] kept = added.after(type.fields().size(), waiting);
-    byte[] brought = added.after(type.fields().size(), arrived);
-    if (kept.length > 0 && brought.length > 0) {
-      throw new IllegalStateException(
-          "both tuples have fields that this program does not know; retry once it does");
-    }
-    return kept.length > 0 ? kept : brought;
   }
 
   /**

@@ -18,6 +18,9 @@ final class Regrouper {
   /** So much growth needs no room, so that noting its place cannot stop it on a full node. */
   private static final int FREE_GROWTH_BYTES = 64 << 10;
 
+  /** The deploy found room for short errors, so whole ones may take only a little of it. */
+  private static final int SIZES_FOR_WHOLE_ERRORS = 16;
+
   private final Context context;
   private final Ledger ledger;
   private final Surroundings surroundings;
@@ -73,7 +76,8 @@ final class Regrouper {
     Regrouping.advance(
         context,
         code.schema(),
-        room.freeBytes() <= 0,
+        room.freeBytes() <= 0
+            || room.shareOfFreeBytes() < SIZES_FOR_WHOLE_ERRORS * room.sizeBytes(),
         () -> {
           batch.step();
           return batch.hasRoom() && context.store.putBytes() < endBytes;

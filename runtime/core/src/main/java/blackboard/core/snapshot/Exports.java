@@ -121,7 +121,8 @@ public final class Exports {
    * Goes through all types at once, by key and row. Bags' rows are numbered as they arrive, so a
    * restore can keep the order of the triggers at a key, whatever their types.
    */
-  private void addTogether(List<Integer> trees, Optional<Content.Cursor> after, Content.Cursor end) {
+  private void addTogether(
+      List<Integer> trees, Optional<Content.Cursor> after, Content.Cursor end) {
     var heads = new PriorityQueue<>(CURSOR_ORDER);
     for (int tree : trees) {
       scan(tree, after, row -> !heads.add(cursor(tree, row)));

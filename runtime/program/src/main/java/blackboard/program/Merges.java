@@ -1,0 +1,81 @@
+package blackboard.program;
+
+import blackboard.wire.codec.Codec;
+import java.util.Arrays;
+import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
+
+/** Applies a bag's merge to two encoded tuples, with care for the fields that were added. */
+public final class Merges {
+  private static final String UNCLEAR =
+      "the merge would drop an added field that only one side has; retry once the waiting tuple is"
+          + " gone, or with a merge that keeps the field";
+
+  /** Takes the merged tuple, both as a record and encoded. */
+  public interface Outcome<T> {
+    T of(TupleType type, Object tuple, byte[] bytes);
+  }
+
+  private Merges() {}
+
+  /** Runs user code, and throws if the merge fails or would lose a field. */
+  @SuppressWarnings("ReferenceEquality") // An equal record may be a sum, and not the arrival.
+  public static <T> T fold(
+      Schema schema,
+      TupleType type,
+      BinaryOperator<Object> merge,
+      byte[] waiting,
+      byte[] arrived,
+      Outcome<T> outcome) {
+    Codec<Object> codec = type.codec();
+    Object stored = codec.decode(waiting);
+    Object arrival = codec.decode(arrived);
+    Object result = merge.apply(stored, arrival);
+    byte[] bytes = codec.encode(result);
+    AddedFields added = schema.addedFields(type.id());
+    if (added == null) {
+      return outcome.of(type, result, bytes);
+    }
+    UnaryOperator<byte[]> asRead = tuple -> codec.encode(codec.decode(tuple));
+    boolean mayErase = added.mayErase(bytes, waiting, arrived, asRead);
+    if (result == arrival && Arrays.equals(bytes, asRead.apply(arrived))) {
+      boolean inherits = mayErase || (type.wouldLoseData(waiting) && !added.isWhole(arrived));
+      // A merge that chose a winner, even of a tie, must give it nothing of the loser's.
+      if (inherits
+          && !(keepsSecond(codec, merge, arrived, waiting)
+              && type.replacesWith(codec.decode(arrived)))) {
+        throw new IllegalStateException(UNCLEAR);
+      }
+      return outcome.of(type, result, added.complete(arrived, waiting));
+    }
+    if (mayErase || (result == stored && type.wouldLoseData(arrived))) {
+      throw new IllegalStateException(UNCLEAR);
+    }
+    return outcome.of(
+        type,
+        result,
+        AddedFields.join(
+            added.trimmed(bytes, waiting, arrived, asRead),
+            unmerged(added, type, waiting, arrived)));
+  }
+
+  /** Tries a merge that kept the arrival with the sides swapped. */
+  @SuppressWarnings("ReferenceEquality") // As in fold.
+  private static boolean keepsSecond(
+      Codec<Object> codec, BinaryOperator<Object> merge, byte[] first, byte[] second) {
+    Object arrival = codec.decode(second);
+    return merge.apply(codec.decode(first), arrival) == arrival;
+  }
+
+  /** The fields that a rolled-back merge does not know, if one choice of them loses nothing. */
+  private static byte[] unmerged(
+      AddedFields added, TupleType type, byte[] waiting, byte[] arrived) {
+    byte[] kept = added.after(type.fields().size(), waiting);
+    byte[] brought = added.after(type.fields().size(), arrived);
+    if (kept.length > 0 && brought.length > 0) {
+      throw new IllegalStateException(
+          "both tuples have fields that this program does not know; retry once it does");
+    }
+    return kept.length > 0 ? kept : brought;
+  }
+}
