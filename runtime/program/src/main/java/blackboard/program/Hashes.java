@@ -78,7 +78,7 @@ final class Hashes {
     Class<?> owner = hashCode.getDeclaringClass();
     if (owner == Object.class || owner == Enum.class) {
       return _ -> false;
-    } else if (owner.getClassLoader() == null || type.getNestHost() == SteadyMap.class) {
+    } else if (owner.getClassLoader() == null) {
       return Hashes::holdsOnlySteady;
     }
     // The compiler's is final. One that the author wrote may hash anything.

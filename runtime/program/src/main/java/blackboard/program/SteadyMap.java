@@ -1,7 +1,6 @@
 package blackboard.program;
 
 import java.util.AbstractCollection;
-import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,7 +14,6 @@ import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collector;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("serial")
 public class SteadyMap<K, V> extends HashMap<K, V> {
   /** Has all the entries, from the first key that would not keep the order. */
-  private @Nullable LinkedHashMap<K, V> linked;
+  private @Nullable Map<K, V> linked;
+
+  private boolean hasLentEntries;
 
   /** It is kept because it equals only itself. */
   private @Nullable Collection<V> valuesView;
@@ -102,9 +102,13 @@ public class SteadyMap<K, V> extends HashMap<K, V> {
 
   /** Clearing makes iterators fail, as any new key does. */
   private void link() {
-    var all = new LinkedHashMap<K, V>();
-    super.forEach(all::put);
-    linked = all;
+    if (hasLentEntries) {
+      linked = new KeptEntries<>(super.entrySet());
+    } else {
+      var all = new LinkedHashMap<K, V>();
+      super.forEach(all::put);
+      linked = all;
+    }
     super.clear();
   }
 
@@ -244,14 +248,13 @@ public class SteadyMap<K, V> extends HashMap<K, V> {
 
   @Override
   public Set<K> keySet() {
-    return new View<>(() -> linked == null ? super.keySet() : linked.keySet(), key -> key);
+    return new View<>(() -> linked == null ? super.keySet() : linked.keySet());
   }
 
   @Override
   public Set<Map.Entry<K, V>> entrySet() {
-    return new View<>(
-        () -> linked == null ? super.entrySet() : linked.entrySet(),
-        entry -> linked == null ? new EarlyEntry(entry) : entry);
+    hasLentEntries = true;
+    return new View<>(() -> linked == null ? super.entrySet() : linked.entrySet());
   }
 
   @Override
@@ -292,83 +295,17 @@ public class SteadyMap<K, V> extends HashMap<K, V> {
     super.clear();
   }
 
-  /** One that was handed out before the entries moved, and must still read and write the map. */
-  private final class EarlyEntry implements Map.Entry<K, V> {
-    private final Map.Entry<K, V> original;
-
-    EarlyEntry(Map.Entry<K, V> original) {
-      this.original = original;
-    }
-
-    @Override
-    public K getKey() {
-      return original.getKey();
-    }
-
-    @Override
-    public V getValue() {
-      return linked == null
-          ? original.getValue()
-          : linked.getOrDefault(getKey(), original.getValue());
-    }
-
-    @Override
-    public V setValue(V value) {
-      V before = getValue();
-      original.setValue(value);
-      if (linked != null) linked.replace(getKey(), value);
-      return before;
-    }
-
-    private Map.Entry<K, V> now() {
-      return new AbstractMap.SimpleImmutableEntry<>(this);
-    }
-
-    @Override
-    public boolean equals(@Nullable Object other) {
-      return now().equals(other);
-    }
-
-    @Override
-    public int hashCode() {
-      return now().hashCode();
-    }
-
-    @Override
-    public String toString() {
-      return now().toString();
-    }
-  }
-
   /** Follows the entries when they move. */
   private static final class View<E> extends AbstractSet<E> {
     private final Supplier<Set<E>> now;
-    private final UnaryOperator<E> handOut;
 
-    View(Supplier<Set<E>> now, UnaryOperator<E> handOut) {
+    View(Supplier<Set<E>> now) {
       this.now = now;
-      this.handOut = handOut;
     }
 
     @Override
     public Iterator<E> iterator() {
-      Iterator<E> each = now.get().iterator();
-      return new Iterator<>() {
-        @Override
-        public boolean hasNext() {
-          return each.hasNext();
-        }
-
-        @Override
-        public E next() {
-          return handOut.apply(each.next());
-        }
-
-        @Override
-        public void remove() {
-          each.remove();
-        }
-      };
+      return now.get().iterator();
     }
 
     @Override

@@ -131,6 +131,16 @@ class SteadyMapTest {
   }
 
   @Test
+  void anEntryIsOneObjectForAsLongAsItsKeyStays() {
+    var map = new SteadyMap<Object, Integer>(Map.of("a", 1));
+    var entry = map.entrySet().iterator().next();
+    assertThat(map.entrySet().iterator().next()).isSameAs(entry);
+    map.put(Month.MAY, 2);
+    map.put("a", 3);
+    assertThat(map.entrySet().iterator().next()).isSameAs(entry).isEqualTo(Map.entry("a", 3));
+  }
+
+  @Test
   void aSetKeepsItsElementsWhenTheFirstEnumComes() {
     var set = new SteadySet<Object>(List.of(2, 1));
     var before = set.iterator();
