@@ -51,6 +51,7 @@ paths:
       summary: Goes back to the previous program, or to that of a revision.
       parameters:
         - { $ref: "#/components/parameters/revision" }
+        - { $ref: "#/components/parameters/idempotency_key" }
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Space" } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -286,7 +287,7 @@ paths:
       - { $ref: "#/components/parameters/type" }
     get:
       operationId: explain
-      summary: Why the matches have not fired; by default 100 of them.
+      summary: Why the matches have not fired; by default 100 of them, and at most 1,000 from each partition.
       parameters:
         - { $ref: "#/components/parameters/fields" }
         - { $ref: "#/components/parameters/at_key" }
@@ -383,7 +384,7 @@ components:
     fields:
       name: fields
       in: query
-      description: Any field=value. A string or an enum is written bare, and any other value as JSON.
+      description: Any field=value. A string, an enum, a time or a UUID is written bare, and any other value as JSON.
       style: form
       explode: true
       schema: { type: object, additionalProperties: { type: string } }
