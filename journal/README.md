@@ -150,6 +150,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Reading 0.3.0's features against each other](reading-0.3.md)
 - [Where the documents of 0.3.0 disagreed](contradictions.md)
 - [What became of the doubts in 0.3.0's own records](the-earlier-records.md)
+- [What became of the caveats of 0.3.0](caveats.md)
 
 ## The source tree
 
