@@ -11,7 +11,7 @@ a cluster was a list of ports, and a space was a number that starts at 1 in ever
 | A node (`Clients`) | Checks that once, and answers `Stranger` without reading the body. |
 | A client (`Links`) | Takes a stranger for a node that is down, with nothing sent, and tries the next replica. A way round a cut link that ends at a stranger is no way. |
 | A mirror | Refuses its last view while every member is given up and a stranger answers at a known address. |
-| Cursors and ids (`Tokens`) | Hold the id. Another cluster's is expired. Leases, watches and parked tasks' ids of earlier releases still count. Refusing those ids, which have no random part, was tried, and `BusyFixtureTest` rightly failed. |
+| Cursors and ids (`Tokens`) | Hold the id, except [leases](bugs/repeated-lease-renamed-by-upgrade.md), which have a random part. Another cluster's is expired. Leases, watches and parked tasks' ids of earlier releases still count. Refusing those ids, which have no random part, was tried, and `BusyFixtureTest` rightly failed. |
 | A local folder (`LocalFolder`) | Holds the id, which `up` takes from the processes that it started. Calls for the folder name it. |
 
 ## Choices

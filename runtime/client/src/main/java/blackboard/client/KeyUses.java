@@ -6,8 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
-import blackboard.client.KeyedCall.FirstUse;
-import blackboard.wire.codec.Codec;
+import blackboard.wire.space.FirstUse;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -39,7 +38,6 @@ final class KeyUses {
     }
   }
 
-  private static final Codec<Object> USES = Codec.ofTuple(FirstUse.class, false, 1);
   private static final Router.Leader AWAITED = new Router.Leader();
   private static final Router.Leader UNLESS_LOST = new Router.Leader(true);
 
@@ -68,7 +66,7 @@ final class KeyUses {
         .thenCompose(first ->
             first.equals(mine)
                 ? completedFuture(new Seen(mine))
-                : askUnlessLost(anchor, new TreeSet<>())
+                : askAnchor(anchor, first.isAcrossDeployFrom(mine))
                     .thenApply(copy -> new Seen(copy.orElse(first))))
         .exceptionallyCompose(
             failure -> isLost(failure) ? withoutHome(mine, anchor) : failedFuture(failure));
@@ -93,6 +91,14 @@ final class KeyUses {
 
   private boolean hasNoCopy(int anchor) {
     return homeAlone || anchor == home;
+  }
+
+  /**
+   * Across a deploy, the home may hold an attempt that never applied, while the anchor has yet to
+   * tell it of the one that did. Then a lost anchor is waited for.
+   */
+  private CompletableFuture<Optional<FirstUse>> askAnchor(int anchor, boolean acrossDeploy) {
+    return acrossDeploy ? ask(anchor, AWAITED) : askUnlessLost(anchor, new TreeSet<>());
   }
 
   /** The anchor goes first: while this client reaches nobody, all the others would seem lost. */
@@ -134,7 +140,7 @@ final class KeyUses {
 
   private CompletableFuture<FirstUse> remember(
       int partition, Router.Leader target, FirstUse use, int passTo) {
-    return send(partition, target, USES.encode(use), passTo);
+    return send(partition, target, use.encode(), passTo);
   }
 
   private CompletableFuture<FirstUse> send(
@@ -148,7 +154,7 @@ final class KeyUses {
             id -> new Request.Remember(id, value, passTo),
             begunMillis,
             Math.max(1, begunMillis + timeoutMillis - partitions.millis()))
-        .thenApply(first -> (FirstUse) USES.decode(((Reply.Remembered) first).value()))
+        .thenApply(first -> FirstUse.decode(((Reply.Remembered) first).value()))
         .exceptionallyCompose(failure ->
             failedFuture(
                 Futures.cause(failure) instanceof Unknown unknown

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
+import blackboard.wire.space.FirstUse;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -28,13 +29,6 @@ import java.util.function.ToIntFunction;
  */
 record KeyedCall(AsyncSpace space, String key, long begunMillis) {
   /**
-   * What is remembered of a key. Up to 0.3.0 that was only the session.
-   *
-   * @param places a mark of where the call's requests went, which its session does not tell
-   */
-  record FirstUse(Key session, int program, int places) {}
-
-  /**
    * A kind of call.
    *
    * @param anchor a partition that it cannot do without; if none, its session's home is one
@@ -51,13 +45,11 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
     }
   }
 
-  private static final int ANY_PROGRAM = 0;
-
   /** For a call that is the same under every program. */
   <T> CompletableFuture<T> run(
       Replay.Content content, OptionalInt anchor, Function<Replay, CompletableFuture<T>> make) {
     return run(
-        ANY_PROGRAM,
+        FirstUse.ANY_PROGRAM,
         content,
         new Forms<Replay.Content>(it -> it, _ -> anchor, _ -> 0, List.of()),
         (replay, _) -> make.apply(replay));
@@ -77,7 +69,7 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
     Function<FirstUse, CompletableFuture<F>> asFirst =
         first -> {
           boolean isUnchanged = first.session().equals(session) && first.places() == mine.places();
-          if (isOfAnother(first, program) && !isUnchanged) {
+          if (first.isAcrossDeployFrom(mine) && !isUnchanged) {
             return asFirstMade(first, forms, () -> different(key));
           }
           return first.session().equals(session)
@@ -94,10 +86,6 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
             .thenCompose(seen -> begin(seen, forms, asFirst, make)));
   }
 
-  private static boolean isOfAnother(FirstUse first, int program) {
-    return first.program() != ANY_PROGRAM && program != ANY_PROGRAM && first.program() != program;
-  }
-
   /** For a call that the present program refuses, which can only be a repeat. It uses no key up. */
   <F, T> CompletableFuture<T> repeat(
       Refused otherwise, Forms<F> forms, BiFunction<Replay, F, CompletableFuture<T>> make) {
@@ -109,7 +97,7 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
                     new KeyUses.Seen(known.orElseThrow(() -> otherwise)),
                     forms,
                     first ->
-                        first.program() == ANY_PROGRAM
+                        first.program() == FirstUse.ANY_PROGRAM
                             ? failedFuture(otherwise)
                             : asFirstMade(first, forms, () -> otherwise),
                     make)));
@@ -156,7 +144,7 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
    */
   private <F> CompletableFuture<Boolean> refuseIfHidden(
       FirstUse mine, Forms<F> forms, int anchor, Set<Integer> lost) {
-    if (mine.program() == ANY_PROGRAM) return completedFuture(true);
+    if (mine.program() == FirstUse.ANY_PROGRAM) return completedFuture(true);
     Client client = space.open.client;
     return space
         .open

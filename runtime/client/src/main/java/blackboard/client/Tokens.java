@@ -38,10 +38,15 @@ final class Tokens {
 
   private Tokens() {}
 
+  /**
+   * A lease needs no cluster, since it has a random part. It keeps the text that 0.3.0 gave it,
+   * which a repeat under a key must get again.
+   */
   static String write(Token token, Partitions partitions) {
+    Token whole = token instanceof Leasehold ? token : new Issued(partitions.cluster(), token);
     return Base64.getUrlEncoder()
         .withoutPadding()
-        .encodeToString(Codec.of(Token.class).encode(new Issued(partitions.cluster(), token)));
+        .encodeToString(Codec.of(Token.class).encode(whole));
   }
 
   static <T extends Token> T read(String text, Class<T> kind, String what, Partitions partitions) {

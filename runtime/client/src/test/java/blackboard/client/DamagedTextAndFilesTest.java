@@ -46,6 +46,14 @@ class DamagedTextAndFilesTest {
   }
 
   @Test
+  void aLeaseKeepsTheTextThatEarlierReleasesGaveItSinceARepeatMustGetTheSame() {
+    var lease = new Tokens.Leasehold(1, new Lease(2, 0, POSITION, 11));
+
+    assertThat(Base64.getUrlDecoder().decode(Tokens.write(lease, partitions())))
+        .isEqualTo(Codec.of(Tokens.Token.class).encode(lease));
+  }
+
+  @Test
   void aMistypedCursorOrLeaseIsRefusedOrNamesAPartitionOfTheSpace() {
     Partitions partitions = partitions();
     List<Tokens.Token> tokens =

@@ -11,6 +11,7 @@ import blackboard.client.Match;
 import blackboard.wire.Group;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -154,6 +155,75 @@ class KeysWithoutHomeTest {
     assertShippedOnce();
   }
 
+  @Test
+  void aUseThatNeverAppliedGivesWayToTheOneThatDidWithoutTheHome() {
+    applyMovedOrdersWithoutTheirHomes().run();
+    script.rest();
+    deploy(new Shop(false));
+    succeed(orders(lost, there));
+
+    assertShippedOnce();
+  }
+
+  @Test
+  void aUseThatNeverAppliedIsNotTrustedWhileTheLetterAboutItsRepeatIsStuck() {
+    Runnable mendHomes = applyMovedOrdersWithoutTheirHomes();
+    Runnable mendAnchor = isolate(othersThatHold(there));
+    mendHomes.run();
+    script.runFor(5 * SECONDS);
+    List<CompletableFuture<?>> repeats = orders(lost, there);
+    script.runFor(6 * SECONDS);
+    mendAnchor.run();
+    script.rest();
+    repeats.forEach(it -> script.await(it.handle((_, _) -> true)));
+    succeed(orders(lost, there));
+
+    assertShippedOnce();
+  }
+
+  /** The homes hear of first attempts that fail, and miss the repeats. Gives what mends them. */
+  private Runnable applyMovedOrdersWithoutTheirHomes() {
+    List<List<SimNode>> sparing =
+        pairs().stream().filter(pair -> !isLostWith(pair, Group.CONTROL)).toList();
+    List<SimNode> second =
+        sparing.stream().filter(this::chooseOrdersToSurvive).findFirst().orElseThrow();
+    two = sparing.stream().filter(pair -> isLostWith(pair, lost)).findFirst().orElseThrow();
+    Runnable mend = loseTwo();
+    for (CompletableFuture<?> first : orders(lost, there)) {
+      assertThat(Depot.failureOf(script, first).reason()).isEqualTo(Reason.UNAVAILABLE);
+    }
+    mend.run();
+    deployMove();
+    two = second;
+    Runnable mendHomes = isolate(two);
+    script.runFor(3 * SECONDS);
+    succeed(orders(lost, there));
+    return mendHomes;
+  }
+
+  /** Finds two partitions that outlast a pair, of which only one goes with two other nodes. */
+  private boolean chooseOrdersToSurvive(List<SimNode> pair) {
+    two = pair;
+    if (partitions(it -> isLostWith(pair, it)).size() <= 2) return false;
+    for (int to : partitions(it -> !isLostWith(pair, it))) {
+      List<SimNode> others = othersThatHold(to);
+      List<Integer> from = partitions(it -> !isLostWith(pair, it) && !isLostWith(others, it));
+      if (!from.isEmpty() && !isLostWith(others, Group.CONTROL)) {
+        lost = from.getFirst();
+        there = to;
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<SimNode> othersThatHold(int partition) {
+    return pairs().stream()
+        .filter(pair -> Collections.disjoint(pair, two) && isLostWith(pair, partition))
+        .findFirst()
+        .orElseThrow();
+  }
+
   private void assertOthersAreRefused() {
     for (int partition : List.of(here, there)) {
       for (var other : each(n -> space.once("k" + n).write(new Job(partition, -1)))) {
@@ -180,30 +250,43 @@ class KeysWithoutHomeTest {
   }
 
   private void deployMove() {
+    deploy(new Shop(true));
+  }
+
+  private void deploy(Shop program) {
     script.finish();
-    var spec = script.await(script.clients.upgradeJudged(script.spec.id(), new Shop(true)));
+    var spec = script.await(script.clients.upgradeJudged(script.spec.id(), program));
     var other = new SimClients("other", script.world, script.cluster).operator();
     script.await(other.awaitRevision(spec));
     space = script.await(other.space("test")).within(Duration.ofSeconds(8));
   }
 
   private Runnable loseTwo() {
-    List<Runnable> mends = two.stream().map(script::isolate).toList();
+    Runnable mend = isolate(two);
     script.runFor(3 * SECONDS);
     return () -> {
-      mends.forEach(Runnable::run);
+      mend.run();
       script.rest();
     };
   }
 
-  private void chooseTwo(boolean withControlGroup) {
+  private Runnable isolate(List<SimNode> nodes) {
+    List<Runnable> mends = nodes.stream().map(script::isolate).toList();
+    return () -> mends.forEach(Runnable::run);
+  }
+
+  private List<List<SimNode>> pairs() {
     List<List<SimNode>> pairs = new ArrayList<>();
     List<SimNode> nodes = List.copyOf(script.cluster.nodes());
     for (int i = 0; i < nodes.size(); i++) {
       for (int j = 0; j < i; j++) pairs.add(List.of(nodes.get(i), nodes.get(j)));
     }
+    return pairs;
+  }
+
+  private void chooseTwo(boolean withControlGroup) {
     two =
-        pairs.stream()
+        pairs().stream()
             .filter(pair -> isLostWith(pair, Group.CONTROL) == withControlGroup)
             .filter(pair -> partitions(it -> isLostWith(pair, it)).size() > 2)
             .findFirst()

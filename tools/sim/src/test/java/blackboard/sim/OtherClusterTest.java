@@ -27,9 +27,12 @@ class OtherClusterTest {
 
     record Faulty(long id) {}
 
+    record Job(long id) {}
+
     @Override
     public void define(Rules rules) {
       rules.table(Rows.Row.class, rules.hashed(Long.class), Rows.Row::id);
+      rules.bag(Rows.Job.class, rules.hashed(Long.class), Rows.Job::id);
       rules
           .rule("fail", rules.bag(Rows.Faulty.class, rules.hashed(Long.class), Rows.Faulty::id))
           .fire((_, _) -> {
@@ -137,6 +140,24 @@ class OtherClusterTest {
     ours.await(space.write(new Rows.Faulty(1)));
     ours.await(space.await(BRIEF));
     return ours.await(space.parked(1)).tasks().getFirst().id();
+  }
+
+  @Test
+  void aLeaseSettlesNothingThere() {
+    String old = leaseOne(ours.space);
+    ours.cluster.nodes().forEach(SimNode::destroy);
+    AsyncSpace theirs = startTheirs();
+    String own = leaseOne(theirs);
+
+    assertRefused(theirs.renew(old, BRIEF), Reason.EXPIRED);
+    assertRefused(theirs.complete(old, List.of()), Reason.EXPIRED);
+    ours.await(theirs.complete(own, List.of()));
+  }
+
+  private String leaseOne(AsyncSpace space) {
+    ours.await(space.write(new Rows.Job(1)));
+    var lease = space.once("k").lease(Match.of(Rows.Job.class), Duration.ofMinutes(5), BRIEF);
+    return ours.await(lease).orElseThrow().lease();
   }
 
   @Test

@@ -9,6 +9,7 @@ import blackboard.core.store.Store;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.Output;
+import blackboard.wire.space.FirstUse;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -160,15 +161,29 @@ final class Sessions {
     store.remove(Trees.SESSIONS, session.high(), session.low(), row);
   }
 
-  /** Takes over what another partition has remembered for this one, unless its own is older. */
+  /** Takes over what another partition has remembered for this one, unless a rival came first. */
   void learn(Letter.KeyUsed use) {
     var id = new RequestId(use.session(), use.sequence(), 0, 0);
     byte[] reply = Outgoing.REPLIES.encode(new Reply.Remembered(use.value()));
     ReplyLog.Entry own = replyLog.find(id);
     if (own == null
         || context.clockMillis - own.millis() > Timings.KEEP_REPLY_MILLIS
-        || Arrays.equals(own.reply(), reply)) {
+        || Arrays.equals(own.reply(), reply)
+        || mayRepeat(use, own)) {
       record(id, reply);
+    }
+  }
+
+  /**
+   * A repeat under another program is only let in as new if the first attempt left no copy, and so
+   * changed nothing. Later repeats must go where this one went.
+   */
+  private static boolean mayRepeat(Letter.KeyUsed use, ReplyLog.Entry own) {
+    try {
+      return Outgoing.REPLIES.decode(own.reply()) instanceof Reply.Remembered first
+          && FirstUse.decode(first.value()).isAcrossDeployFrom(FirstUse.decode(use.value()));
+    } catch (MalformedException _) {
+      return false;
     }
   }
 
