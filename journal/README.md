@@ -142,6 +142,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Tests that excused too much](narrower-excuses.md)
 - [A check from outside](outside-check.md)
 - [The outside check of 0.3.0](outside-check-of-0.3.md)
+- [What the outside check lacked](outside-check-additions.md)
 - [Trying the product as a new user](as-a-new-user.md)
 - [Reading the code against what it relies on, and feeding it nonsense](reading-against-the-documentation.md)
 - [Reviewing the whole tree, and the changes of 0.2.0](reviewing-the-whole-tree.md)

@@ -17,8 +17,10 @@ from loads.dials import Dials
 from loads.java import Java
 from loads.jobs import Jobs, JobsInRuns
 from loads.monitor import Monitor
+from loads.movers import Movers
 from loads.parcels import Parcels
 from loads.pots import Pots
+from loads.quitters import Quitters
 from loads.relay import Relay
 from loads.releases import Releases
 from loads.restores import Restores
@@ -36,6 +38,7 @@ WORKLOADS = [Bank, Dials, Diners, Jobs, Lookups, Monitor, Parcels, Pots, Relay, 
 WORKLOADS += [Releases, Roads, Rush, Shop, Tellers, Upgrades, Words]
 # These need this release, so they wait for it where an earlier one starts the cluster.
 CURRENT = [Ballots, Cascade, Java, JobsInRuns, Restores, Silent, SilentInRuns, Tickets, Tills]
+CURRENT += [Movers, Quitters]
 WORKLOADS += CURRENT
 
 

@@ -1,9 +1,12 @@
 """The product's two public commands, and the check's own Java programs."""
 
+import json
+import select
 import subprocess
 from pathlib import Path
 
 HOME = Path(__file__).resolve().parents[2]
+ANSWER_SECONDS = 600
 RUN_JAVA = """home=$1; source "$home/scripts/launch.sh"; find_jdk; [[ -z $2 ]] || find_jars
 exec "$JAVA_HOME/bin/java" -Xms64m -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED \\
   --sun-misc-unsafe-memory-access=allow ${2:+-Xmx256m -cp "$lib/blackboard/*"} "${@:3}"
@@ -42,3 +45,22 @@ def java(*words, with_client=False):
     shell = ["bash", "-c", RUN_JAVA, "java", HOME, "yes" if with_client else ""]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}
     return subprocess.Popen(shell + line(*words), **pipes)
+
+
+class JavaClient:
+    """A program in loads/ that uses the Java client, and answers each line with one of JSON."""
+
+    def __init__(self, name, cluster):
+        self.process = java(f"audit/loads/{name}.java", cluster, with_client=True)
+        self.process.stdout.readline()
+
+    def ask(self, *words):
+        print(*words, file=self.process.stdin, flush=True)
+        if not select.select([self.process.stdout], [], [], ANSWER_SECONDS)[0]:
+            raise TimeoutError(f"{words} got no answer in {ANSWER_SECONDS} s")
+        return json.loads(self.process.stdout.readline())
+
+    def close(self):
+        """It closes its connection in order, which returns what it had taken and not kept."""
+        self.process.stdin.close()
+        self.process.wait(ANSWER_SECONDS)

@@ -3,7 +3,8 @@
 sample-record.zip holds the record of `audit/run --minutes 0 --edges 3000 --rate 100
 --rush-edges 10000 --faults kill_majority,kill_one,lose_two,add_and_drain,fill_heap,cut_pairs,
 drained_returns --keep DIR`. The ballots, the silent takers, the probes of cuts and the release
-without a file come from a second such run, with lose_two_of_five and cut_clients too.
+without a file come from a second such run, with lose_two_of_five and cut_clients too. The takes
+that are given up, the moves, outrun_follower, earlier_folder and rebuild come from a third.
 To keep the test quick, it lacks most of the reads that are judged one by one.
 Make it again if the record's form changes.
 """
@@ -20,6 +21,8 @@ from pathlib import Path
 
 import record as records
 import report
+from checks.quitters import left_by
+from checks.tickets import is_in_a_fault
 from checks.verdict import answered, ids, received, scanned, sent
 
 DOCTORS = []
@@ -525,6 +528,77 @@ def a_node_cannot_reach_the_far_side(record):
 @breaks("five-replicas")
 def two_lost_nodes_stop_five_replicas(record):
     record["ballot.scan"].clear()
+
+
+def given_up(record, op):
+    calm = (played for played in record[op] if not is_in_a_fault(record, played))
+    return next(played for played in calm if left_by(played))
+
+
+@breaks("given-up")
+def an_interrupted_take_drops_its_tuple(record):
+    next(played for played in record["quit.errand"] if played["got"])["got"].pop()
+
+
+@breaks("given-up")
+def a_returned_tuple_is_missing_for_a_while(record):
+    given_up(record, "quit.errand")["read"].pop()
+
+
+@breaks("given-up")
+def a_returned_tuple_counts_as_new(record):
+    given_up(record, "quit.errand")["deliveries"][0] = 1
+
+
+@breaks("given-up")
+def a_rule_misses_a_returned_row(record):
+    number = left_by(given_up(record, "quit.tally"))[0]
+    next(row for row in scanned(record["quit.tallies"]) if row["id"] == number)["count"] = 1
+
+
+@breaks("moved")
+def a_scan_has_a_removal_without_its_write(record):
+    record["item.scan"][-1]["tuples"].pop()
+
+
+@breaks("moved")
+def a_backup_has_an_item_at_steps_far_apart(record):
+    items = record["item.backup"][-1]["tuples"]
+    items.append(items[0] | {"step": items[0]["step"] + 3})
+
+
+@breaks("moved")
+def two_scans_show_two_histories(record):
+    last = record["item.scan"][-1]
+    for number in 0, 1:
+        items = [item | {"step": item["step"] + (item["id"] == number)} for item in last["tuples"]]
+        record["item.scan"].append(last | {"tuples": items})
+
+
+@breaks("image")
+def an_image_lacks_a_change_in_place(record):
+    record["outrun"][0]["seen"][0][0][1500] -= 1
+
+
+@breaks("earlier-folder")
+def an_earlier_folder_is_trusted(record):
+    begin = record["earlier.folder"][0]["begin"]
+    answered(record["dial.read"])[0].update(begin=begin + 1, end=begin + 2)
+
+
+@breaks("rebuilt")
+def a_mirror_shows_the_lost_history(record):
+    record["rebuilt"][0]["after"] = record["rebuilt"][0]["before"]
+
+
+@breaks("rebuilt")
+def a_write_goes_to_another_space(record):
+    record["rebuilt"][0]["last"]["audit-trial"][-1] = 4
+
+
+@breaks("rebuilt")
+def a_scan_goes_on_in_the_new_cluster(record):
+    record["rebuilt"][0]["paged"] = 200
 
 
 class Copy(dict):

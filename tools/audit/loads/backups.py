@@ -19,14 +19,19 @@ class Backups:
         if done.returncode == 0:
             self.taken.append((begin, file))
 
+    def restore(self, file):
+        """Restores onto another count of partitions, and gives the copy's path."""
+        name = f"audit-{self.load.name}-copy"
+        self.load.drop(copy := f"/v1/spaces/{name}")
+        where = *self.cluster, "--space", name, "--partitions", 3
+        commands.output("blackboard", "restore", *where, file)
+        self.load.settle("copy.await", copy)
+        return copy
+
     def restore_last(self, scans):
-        """Restores onto another count of partitions, and scans each type under its op."""
-        load, name = self.load, f"audit-{self.load.name}-copy"
+        """Scans each of the copy's types under its op."""
         for begin, file in self.taken[-1:]:
-            load.drop(copy := f"/v1/spaces/{name}")
-            where = *self.cluster, "--space", name, "--partitions", 3
-            commands.output("blackboard", "restore", *where, file)
-            load.settle("copy.await", copy)
+            copy = self.restore(file)
             for op, kind in scans.items():
-                load.scan(op, kind, space=copy)
-            load.recorder.add(f"{load.name}.restored", begin=begin)
+                self.load.scan(op, kind, space=copy)
+            self.load.recorder.add(f"{self.load.name}.restored", begin=begin)

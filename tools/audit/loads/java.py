@@ -1,6 +1,5 @@
 """What only the Java client promises: the order of pipelined writes, and mirrors."""
 
-import json
 import random
 
 import commands
@@ -17,23 +16,16 @@ class Java(SpaceLoad):
 
     def steps(self):
         """It starts only now, since the bank is another workload's to deploy."""
-        self.user = commands.java(
-            "audit/loads/JavaUser.java", self.options.cluster, with_client=True
-        )
-        self.user.stdout.readline()
+        self.user = commands.JavaClient("JavaUser", self.options.cluster)
         return [(self.turn, 0)]
-
-    def ask(self, *words):
-        print(*words, file=self.user.stdin, flush=True)
-        return json.loads(self.user.stdout.readline())
 
     def turn(self):
         last = next(self.ids) * LINKS
-        refused, unknown, links = self.ask("chain", KEYS, last - LINKS + 1, last)
+        refused, unknown, links = self.user.ask("chain", KEYS, last - LINKS + 1, last)
         unsaved = {"refused": refused, "unknown": unknown}
         self.recorder.add("chain", keys=KEYS, last=last, links=links, **unsaved)
         begin, view = now(), random.choice(["fresh", "latest"])
-        rows = [dict(zip(("id", "balance", "step"), row)) for row in self.ask(view, ACCOUNTS)]
+        rows = [dict(zip(("id", "balance", "step"), row)) for row in self.user.ask(view, ACCOUNTS)]
         if rows:
             # The latest view may be of any age.
             begin = begin if view == "fresh" else 0
@@ -41,5 +33,4 @@ class Java(SpaceLoad):
 
     def finish(self):
         self.turn()
-        self.user.kill()
-        self.user.wait()
+        self.user.close()

@@ -15,6 +15,7 @@ class SpaceLoad:
 
     name = None
     program = None
+    partitions = PARTITIONS
 
     def __init__(self, options, recorder):
         self.options = options
@@ -25,7 +26,7 @@ class SpaceLoad:
 
     def prepare(self):
         self.drop(self.space)
-        path = f"{self.space}?partitions={PARTITIONS}&source={(HOME / self.program).name}"
+        path = f"{self.space}?partitions={self.partitions}&source={(HOME / self.program).name}"
         self.caller.call("deploy", "PUT", path, self.source(), timeout=120)
 
     def source(self):

@@ -52,17 +52,28 @@ class Cluster:
         return self.folder / slot / "data"
 
     def create(self):
+        self.found()
+        for name in SERVICES:
+            self.serve(name)
+
+    def found(self):
         self.start(self.members[0], "--create")
         for slot in self.members[1:]:
             self.start(slot)
         self.await_healthy()
-        for name in SERVICES:
-            self.serve(name)
 
-    def start(self, slot, how=None):
+    def recreate(self):
+        """A new cluster takes this one's addresses, without the services."""
+        self.kill(*self.running)
+        for slot in self.members:
+            self.forget_memory(slot)
+            self.wipe(slot)
+        self.found()
+
+    def start(self, slot, how=None, data=None):
         others = ",".join(self.advertised[other] for other in self.members if other != slot)
         where = "--listen", self.listen[slot], "--advertise", self.advertised[slot]
-        where += "--http", self.http[slot], "--data", self.data(slot), "--host", slot
+        where += "--http", self.http[slot], "--data", data or self.data(slot), "--host", slot
         self.launch(slot, self.release / "blackboard", "node", *where, how or f"--join={others}")
 
     def serve(self, name):
@@ -148,12 +159,13 @@ class Cluster:
         ids = {node["address"]: node["id"] for node in self.await_healthy()["nodes"]}
         return {slot: ids[self.advertised[slot]] for slot in self.members}
 
-    def caller(self):
-        return Caller([f"http://{self.http[slot]}" for slot in self.members], self.recorder)
+    def caller(self, slots=None):
+        servers = [f"http://{self.http[slot]}" for slot in slots or self.members]
+        return Caller(servers, self.recorder)
 
-    def groups(self):
+    def groups(self, caller=None):
         """The replicas of each space's partitions."""
-        spaces = self.caller().call("map", "GET", "/v1/cluster")["got"]["spaces"]
+        spaces = (caller or self.caller()).call("map", "GET", "/v1/cluster")["got"]["spaces"]
         return {space["name"]: [p["replicas"] for p in space["partitions"]] for space in spaces}
 
     def operate(self, verb, *words):

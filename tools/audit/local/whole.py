@@ -15,7 +15,7 @@ from pathlib import Path
 import commands
 import report
 from checks.replies import SLIP
-from local import faults, partial
+from local import faults, partial, pasts, rebuild
 from local.cluster import PORTS, SERVICES, SPACES, Cluster, heap_mb
 from local.disk import Disk
 from local.proxy import LOOPBACK
@@ -25,7 +25,8 @@ CALM_SECONDS = 30
 
 
 def run(options):
-    known = faults.NAMES + partial.NAMES + (faults.DISK_NAMES if options.power else [])
+    known = faults.NAMES + partial.NAMES + pasts.NAMES + [rebuild.NAME]
+    known += faults.DISK_NAMES if options.power else []
     known += faults.SMALL_HEAP_NAMES if heap_mb(options) <= faults.SMALL_HEAP_MB else []
     options.faults = options.faults or known
     if unknown := set(options.faults) - set(known):
@@ -66,6 +67,8 @@ def exercise(options, folder, cleanup):
     say("Reading the final state")
     clients.send_signal(signal.SIGUSR1)
     clients.wait()
+    if rebuild.NAME in options.faults:
+        deal(rebuild.NAME, lambda: rebuild.run(cluster, recorder), cluster, recorder, clients)
     for log in folder.glob("*.log"):
         for line in log.read_text(errors="replace").splitlines():
             if SLIP.search(line):
@@ -99,30 +102,36 @@ def inject(options, cluster, recorder, clients):
     end, dealer = now() + options.minutes * 60, random.Random(options.seed)
     calm = min(CALM_SECONDS, 5 + options.minutes * 5)
     time.sleep(calm)
-    begin, injector = now(), partial.Faults(cluster, recorder, options.seed)
+    begin, injector = now(), pasts.Faults(cluster, recorder, options.seed)
     # Copying the disks for later has paused each node in turn.
     recorder.add("disturbance", begin=begin, end=now())
-    names = options.faults
+    names = [name for name in options.faults if name != rebuild.NAME]
     deck = dealer.sample(names, len(names))
     deck += ["new_release"] if options.release != commands.HOME else []
-    while deck or now() < end:
-        name, begin, trouble = deck.pop() if deck else dealer.choice(names), now(), None
-        try:
-            getattr(injector, name)()
-            undone = now()
-            cluster.await_healthy()
-            cluster.await_http()
-            await_mark(clients, cluster.folder / "record" / "all-started")
-            say(f"{name}: {undone - begin:.0f} s, and healthy {now() - undone:.0f} s later")
-        except (OSError, RuntimeError, subprocess.TimeoutExpired) as error:
-            trouble = repr(error)
-        recorder.add("fault", name=name, begin=begin, end=now(), trouble=trouble)
-        if trouble:
-            say(f"{name}: {trouble}")
+    while deck or names and now() < end:
+        name = deck.pop() if deck else dealer.choice(names)
+        if not deal(name, getattr(injector, name), cluster, recorder, clients):
             return
         # The next fault should meet the whole rate, not the end of this one's backlog.
         time.sleep(dealer.uniform(2, 5))
-    time.sleep(calm)
+    time.sleep(max(calm, end - now()))
+
+
+def deal(name, fault, cluster, recorder, clients):
+    """Causes and records one fault, and says whether the cluster recovered."""
+    begin, trouble = now(), None
+    try:
+        fault()
+        undone = now()
+        cluster.await_healthy()
+        cluster.await_http()
+        await_mark(clients, cluster.folder / "record" / "all-started")
+        say(f"{name}: {undone - begin:.0f} s, and healthy {now() - undone:.0f} s later")
+    except (OSError, RuntimeError, subprocess.TimeoutExpired) as error:
+        trouble = repr(error)
+        say(f"{name}: {trouble}")
+    recorder.add("fault", name=name, begin=begin, end=now(), trouble=trouble)
+    return not trouble
 
 
 def free_ports():

@@ -1,0 +1,12 @@
+# What the outside check lacked
+
+[The outside check](outside-check.md) passed 0.3.0, which had over a hundred bugs. It never made the requests or the faults that found them.
+Five were added, each from the script that first showed a bug.
+
+| Verdict | What was missing | The bug |
+|---|---|---|
+| `given-up` | Its takers hung up only while they waited, never at the moment of the reply. | [A cancelled take lost a row](bugs/cancelled-take-loses-row.md) |
+| `moved` | Only tasks ordered changes on two partitions, never a client. | [A scan showed a state that never was](bugs/scan-shows-state-that-never-was.md) |
+| `image` | No follower that still ran fell so far behind. | [An image after patches ended the node](bugs/image-after-patches-kills-node.md) |
+| `earlier-folder` | Old files were put back in place, where the witness notices them. | [An earlier folder was trusted](bugs/old-folder-trusted.md) |
+| `rebuilt` | Backups were restored only into the living cluster. | [Calls went to another space](bugs/client-writes-into-another-cluster.md) |

@@ -1,0 +1,98 @@
+"""Faults that confront the cluster with its past: a follower far behind, and an earlier folder."""
+
+import shutil
+import time
+from itertools import combinations
+
+from commands import HOME
+from loads.space import until
+from local import partial
+from local.faults import LONG_SECONDS, MOVE_SECONDS, SHORT_SECONDS
+from record import now
+
+NAMES = ["outrun_follower", "earlier_folder"]
+BINS_SPACE = "/v1/spaces/audit-bins"
+BINS, WIDTH, SAMPLES, BATCHES = 3000, 100, 50, 40
+BLOBS, BLOB_BYTES = 8, 500_000
+
+
+class Faults(partial.Faults):
+    def outrun_follower(self):
+        """A row is changed in place, and a replica then sleeps until no log reaches back to it."""
+        cluster, caller = self.cluster, self.cluster.caller()
+        source = (HOME / "audit/programs/Bins.java").read_text()
+        path = f"{BINS_SPACE}?source=Bins.java&partitions=1"
+        caller.call("deploy", "PUT", path, source, timeout=60)
+        due = [0] * BINS
+        self.write(caller, "Histogram", [{"id": 0, "counts": due}])
+        self.sample(caller, due, BATCHES)
+        slots = {number: slot for slot, number in cluster.numbers().items()}
+        (group,) = cluster.groups()["audit-bins"]
+        sleeper, *others = self.random.sample(group, len(group))
+        cluster.pause(slots[sleeper])
+        awake = cluster.caller([slot for slot in cluster.members if slot != slots[sleeper]])
+        self.sample(awake, due, 1)
+        trimmed = self.fill_logs(awake, [slots[number] for number in others])
+        stayed = sleeper in cluster.groups(awake)["audit-bins"][0]
+        cluster.resume(slots[sleeper])
+        cluster.await_healthy()
+        self.sample(caller, due, 1)
+        seen = [
+            cluster.caller([slot]).call("bin.read", "GET", f"{BINS_SPACE}/tuples/Histogram")
+            for slot in cluster.members
+        ]
+        seen = [[row["counts"] for row in read["got"]["tuples"]] for read in seen]
+        self.recorder.add("outrun", needed_image=trimmed and stayed, due=due, seen=seen)
+        caller.call("drop", "DELETE", BINS_SPACE, answers=(200, 404), timeout=60)
+
+    def write(self, caller, kind, tuples):
+        caller.keyed("bin.write", "POST", f"{BINS_SPACE}/tuples/{kind}", tuples, timeout=10)
+
+    def sample(self, caller, due, batches):
+        """Changes the row many times, with a snapshot after each batch."""
+        for _ in range(batches):
+            starts = [self.random.randrange(BINS - WIDTH) for _ in range(SAMPLES)]
+            self.write(caller, "Sample", [{"id": 0, "from": n, "to": n + WIDTH} for n in starts])
+            for start in starts:
+                due[start : start + WIDTH] = [n + 1 for n in due[start : start + WIDTH]]
+            path = f"{BINS_SPACE}/await?wait_ms=1000"
+            until(lambda: caller.call("bin.await", "POST", path)["got"]["finished"], "the counts")
+
+    def fill_logs(self, caller, slots):
+        """Writes until these nodes have deleted every segment that they have now."""
+        segments = [file for slot in slots for file in self.cluster.data(slot).glob("log-*")]
+        end = now() + MOVE_SECONDS
+        while (left := any(file.exists() for file in segments)) and now() < end:
+            text = self.random.randbytes(BLOB_BYTES // 2).hex()
+            blobs = [{"id": number, "text": text} for number in range(BLOBS)]
+            caller.send(caller.pick(None), "POST", f"{BINS_SPACE}/tuples/Blob", blobs, None, 10)
+        return not left
+
+    def earlier_folder(self):
+        """A node runs on a copy of its folder, and goes back to the first, which is untouched."""
+        cluster = self.cluster
+        behind, mover, *others = self.sharers_first()
+        cluster.stop(mover)
+        copy = cluster.data(mover).with_name("copy")
+        shutil.copytree(cluster.data(mover), copy)
+        cluster.start(mover, data=copy)
+        cluster.await_healthy()
+        cluster.kill(behind)
+        time.sleep(SHORT_SECONDS)
+        cluster.kill(mover, *others)
+        cluster.forget_memory(mover)
+        shutil.rmtree(copy)
+        self.start([behind, mover])
+        with self.window("earlier.folder"):
+            self.hold("outage", 2 * LONG_SECONDS)
+        self.start(others)
+
+    def sharers_first(self):
+        """The nodes, beginning with the two that share the most partitions."""
+        numbers, groups = self.cluster.numbers(), self.groups_of_three()
+
+        def shared(pair):
+            return sum({numbers[slot] for slot in pair} <= set(group) for group in groups)
+
+        pair = max(combinations(self.shuffled(), 2), key=shared)
+        return [*pair, *(slot for slot in numbers if slot not in pair)]
