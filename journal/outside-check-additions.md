@@ -10,3 +10,8 @@ Five were added, each from the script that first showed a bug.
 | `image` | No follower that still ran fell so far behind. | [An image after patches ended the node](bugs/image-after-patches-kills-node.md) |
 | `earlier-folder` | Old files were put back in place, where the witness notices them. | [An earlier folder was trusted](bugs/old-folder-trusted.md) |
 | `rebuilt` | Backups were restored only into the living cluster. | [Calls went to another space](bugs/client-writes-into-another-cluster.md) |
+
+Each of the five breaks on 0.3.0. There `earlier_folder` ended a node, whose committed entry a leader contradicted.
+
+The first `outrun_follower` passed on 0.3.0, though its follower needed an image. It changed the row fifty times in each write, and took no snapshots
+around the pause. With one change in each write, and counts on both sides, the follower exits as it did in the bug's script.

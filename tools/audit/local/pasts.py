@@ -12,7 +12,7 @@ from record import now
 
 NAMES = ["outrun_follower", "earlier_folder"]
 BINS_SPACE = "/v1/spaces/audit-bins"
-BINS, WIDTH, SAMPLES, BATCHES = 3000, 100, 50, 40
+BINS, WIDTH, SAMPLES, ADD = 3000, 200, 100, 0x0001_0101_0101_0101
 BLOBS, BLOB_BYTES = 8, 500_000
 
 
@@ -25,16 +25,18 @@ class Faults(partial.Faults):
         caller.call("deploy", "PUT", path, source, timeout=60)
         due = [0] * BINS
         self.write(caller, "Histogram", [{"id": 0, "counts": due}])
-        self.sample(caller, due, BATCHES)
+        self.sample(caller, due, SAMPLES)
         slots = {number: slot for slot, number in cluster.numbers().items()}
-        (group,) = cluster.groups()["audit-bins"]
-        sleeper, *others = self.random.sample(group, len(group))
+        spaces = caller.call("map", "GET", "/v1/cluster")["got"]["spaces"]
+        (group,) = next(space["partitions"] for space in spaces if space["name"] == "audit-bins")
+        sleeper, *others = sorted(group["replicas"], key=lambda node: node == group["leader"])
+        self.take_snapshots(caller, 5)
         cluster.pause(slots[sleeper])
         awake = cluster.caller([slot for slot in cluster.members if slot != slots[sleeper]])
-        self.sample(awake, due, 1)
         trimmed = self.fill_logs(awake, [slots[number] for number in others])
         stayed = sleeper in cluster.groups(awake)["audit-bins"][0]
         cluster.resume(slots[sleeper])
+        self.take_snapshots(awake, 25)
         cluster.await_healthy()
         self.sample(caller, due, 1)
         seen = [
@@ -48,15 +50,22 @@ class Faults(partial.Faults):
     def write(self, caller, kind, tuples):
         caller.keyed("bin.write", "POST", f"{BINS_SPACE}/tuples/{kind}", tuples, timeout=10)
 
-    def sample(self, caller, due, batches):
-        """Changes the row many times, with a snapshot after each batch."""
-        for _ in range(batches):
-            starts = [self.random.randrange(BINS - WIDTH) for _ in range(SAMPLES)]
-            self.write(caller, "Sample", [{"id": 0, "from": n, "to": n + WIDTH} for n in starts])
-            for start in starts:
-                due[start : start + WIDTH] = [n + 1 for n in due[start : start + WIDTH]]
-            path = f"{BINS_SPACE}/await?wait_ms=1000"
-            until(lambda: caller.call("bin.await", "POST", path)["got"]["finished"], "the counts")
+    def sample(self, caller, due, count):
+        """One at a time, since a row that changes much in one commit is logged whole."""
+        for _ in range(count):
+            start = self.random.randrange(BINS - WIDTH)
+            self.write(
+                caller, "Sample", [{"id": 0, "from": start, "to": start + WIDTH, "add": ADD}]
+            )
+            due[start : start + WIDTH] = [n + ADD for n in due[start : start + WIDTH]]
+        path = f"{BINS_SPACE}/await?wait_ms=1000"
+        until(lambda: caller.call("bin.await", "POST", path)["got"]["finished"], "the counts")
+
+    def take_snapshots(self, caller, count):
+        """A follower keeps them, so it has some from both sides of its image."""
+        for _ in range(count):
+            caller.call("bin.count", "GET", f"{BINS_SPACE}/tuples/Histogram/count")
+            time.sleep(0.2)
 
     def fill_logs(self, caller, slots):
         """Writes until these nodes have deleted every segment that they have now."""

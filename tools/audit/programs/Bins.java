@@ -5,7 +5,7 @@ import blackboard.api.Rules;
 public class Bins implements Program {
   record Histogram(long id, long[] counts) {}
 
-  record Sample(long id, int from, int to) {}
+  record Sample(long id, int from, int to, long add) {}
 
   record Blob(long id, String text) {}
 
@@ -20,7 +20,7 @@ public class Bins implements Program {
         .fire((sample, histogram, _) -> {
           var counts = histogram.inPlace().longs(Histogram::counts);
           for (int bin = sample.from(); bin < sample.to(); bin++) {
-            counts.set(bin, counts.get(bin) + 1);
+            counts.set(bin, counts.get(bin) + sample.add());
           }
         });
   }
