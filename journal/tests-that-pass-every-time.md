@@ -41,3 +41,8 @@ The fixes of correctness changed what each seed does, and two scripted tests fai
 
 Searching the text for names that occur once found four unused members. Scanning the class files for methods that nothing
 calls, and record fields that nothing reads, found three more, which had been hidden by common names such as `send`.
+
+## A test that judged only the reads that had ended
+
+`MergesAcrossUpgradesTest` sends 200 reads through a deploy and a failover, and judged those that had ended by its own last read. After other changes had shifted the history, in one
+round of 40 all 200 were still waiting to be sent again. All succeeded, and the five that were timed did so within 0.3 s. The test now waits for every read, demands that each succeeds, and judges them all.

@@ -10,6 +10,7 @@ import blackboard.wire.space.Key;
 import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,13 +45,13 @@ class MergesAcrossUpgradesTest {
     SpaceSpec spec = script.spec;
     for (int edition = 1; edition <= (failsOver ? 40 : 5); edition++) {
       Count before = script.readAll(Count.class).getFirst();
-      List<Count> seen = new ArrayList<>();
+      List<CompletableFuture<List<Count>>> reads = new ArrayList<>();
       SimNode leader =
           script.leader(script.partition(script.space.type("Count").partitionOf(new Key(0, 0), 8)));
       var upgrade = script.clients.upgrade(spec, new Counting(edition));
       for (int step = 0; step < 200; step++) {
         var _ = script.space.write(LongStream.range(0, 16).mapToObj(Hit::new).toList());
-        var _ = script.space.readAll(Match.of(Count.class)).thenAccept(seen::addAll);
+        reads.add(script.space.readAll(Match.of(Count.class)));
         if (failsOver && step == edition) {
           leader.cutPower();
         }
@@ -66,7 +67,8 @@ class MergesAcrossUpgradesTest {
       Count after = script.readAll(Count.class).getFirst();
       long hits = after.hits - before.hits;
       long byOldMerge = edition * hits - (after.history - before.history);
-      assertThat(seen).isNotEmpty();
+      List<Count> seen = reads.stream().flatMap(read -> script.await(read).stream()).toList();
+      assertThat(seen).hasSameSizeAs(reads);
       for (Count count : seen) {
         long merges = count.hits - before.hits;
         assertThat(count.history - before.history)
