@@ -3,6 +3,7 @@ package blackboard.client;
 import blackboard.program.Budget;
 import blackboard.program.Merges;
 import blackboard.program.Schema;
+import blackboard.program.TupleCosts;
 import blackboard.program.TupleType;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.Key;
@@ -33,6 +34,7 @@ final class MergeTrial {
 
   private final Schema schema;
   private final TupleType type;
+  private final int arrivalBytes;
 
   /** The present key's tuples by their new rows, as far as they fit. */
   private final Map<Long, byte[]> waiting = new HashMap<>();
@@ -49,6 +51,7 @@ final class MergeTrial {
   MergeTrial(Schema schema, TupleType type) {
     this.schema = schema;
     this.type = type;
+    arrivalBytes = new TupleCosts(schema).ofArrival(type.id());
   }
 
   /** Takes the tuples in the order of their keys and rows. */
@@ -68,7 +71,7 @@ final class MergeTrial {
     if (earlier != null) {
       merge(earlier, tuple.bytes(), place.get());
     } else {
-      grownBytes += keyHasParked ? DATES_BYTES : 0;
+      grownBytes += keyHasParked ? DATES_BYTES : arrivalBytes;
       if (keptBytes < MOST_KEPT_BYTES) {
         waiting.put(place.get().row(), tuple.bytes());
         keptBytes += tuple.bytes().length + 2 * ROW_BYTES;

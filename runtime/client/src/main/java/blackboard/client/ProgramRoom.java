@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.program.Schema;
 import blackboard.program.TupleCosts;
+import blackboard.program.TupleType;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -51,9 +52,18 @@ record ProgramRoom(Client client, SpaceSpec spec, Schema present, Schema next) {
         .mapToLong(count ->
             present.types().stream()
                 .filter(type -> type.name().equals(count.type()))
-                .mapToLong(type -> count.tuples() * (after.of(type.id()) - before.of(type.id())))
+                .mapToLong(type -> count.tuples() * growth(type, before, after))
                 .sum())
         .sum();
+  }
+
+  /** Only the tuples that a new merge leaves are dated, and {@link MergeTrial} counts those. */
+  private long growth(TupleType type, TupleCosts before, TupleCosts after) {
+    int id = type.id();
+    boolean gainsMerge =
+        type.merge() == null
+            && next.types().stream().anyMatch(it -> it.id() == id && it.merge() != null);
+    return (long) (gainsMerge ? after.ofTasks(id) : after.of(id)) - before.of(id);
   }
 
   private CompletableFuture<?> check(ClusterMap map, List<Long> growths) {

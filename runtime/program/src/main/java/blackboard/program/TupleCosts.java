@@ -46,7 +46,11 @@ public final class TupleCosts {
 
   /** Its tasks, and the note of its arrival if it gets one. */
   public int of(int type) {
-    return isKnown(type) ? taskBytes[type] + (dated[type] ? ARRIVAL_BYTES : 0) : 0;
+    return ofTasks(type) + ofArrival(type);
+  }
+
+  public int ofArrival(int type) {
+    return isKnown(type) && dated[type] ? ARRIVAL_BYTES : 0;
   }
 
   private boolean isKnown(int type) {

@@ -118,6 +118,19 @@ class FullSpaceTest {
   }
 
   @Test
+  void aNewMergeIsChargedForTheTuplesThatItLeaves() {
+    Script script = new Script(3, 3, merging(0, false), HEAP_BYTES);
+    for (int at = 0; at < 80_000; at += 1000) {
+      script.await(script.space.write(jobs(at)));
+    }
+    assertThatThrownBy(() -> deploy(script, merging(20_000, false)))
+        .hasMessageContaining("take tuples out");
+    deploy(script, merging(1, false));
+    script.finish();
+    assertThat(script.await(script.space.count(Match.of(Job.class)))).isEqualTo(4);
+  }
+
+  @Test
   void oneWhoseErrorsFitOnlyIfCutShortParksThemAll() {
     Script script = new Script(3, 3, merging(0, false), HEAP_BYTES);
     for (int at = 0; at < 35_000; at += 1000) {
