@@ -228,6 +228,26 @@ class HandoversTest {
     assertThat(read(Count.class, 1)).contains(new Count(1, 101));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewRevisionThatWaitsForASlowHolderStopsNoOtherRule(boolean isCounted) {
+    var held = holdARow();
+    held.prolong();
+    if (isCounted) {
+      var _ = script.space.within(MINUTE).count(Match.of(Count.class));
+    }
+    var spec = script.await(script.clients.pause(script.spec, "ring", true));
+    for (long key = 2; key < 22; key++) {
+      script.await(script.space.write(new Event(key, key)));
+      script.runFor(SECONDS);
+      assertThat(read(Count.class, key)).contains(new Count(key, 1));
+    }
+    held.keep(0);
+
+    script.await(script.clients.operator().awaitRevision(spec));
+    assertThat(read(Count.class, 1)).contains(new Count(1, 100));
+  }
+
   @Test
   void aHolderThatNeverDecidesDoesNotStopTheSpaceForGood() {
     var _ = holdARow();

@@ -528,7 +528,7 @@ final class Leader {
             ? Crossing.NONE
             : ledger.crossing(tiering.wantsJoint(context.tier, phase, current)),
         cutting.report(current != null && receivers.isOverfed(current)),
-        loaded.map(it -> it.spec().revision()).orElse(0),
+        tracker.readyFor(loaded.map(it -> it.spec().revision()).orElse(0)),
         waitsFor);
   }
 

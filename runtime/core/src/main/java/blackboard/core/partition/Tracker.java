@@ -3,6 +3,7 @@ package blackboard.core.partition;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.Context;
+import blackboard.core.engine.Handovers;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.machine.Caller;
 import blackboard.core.progress.Coordinator;
@@ -58,6 +59,12 @@ final class Tracker {
 
   private @Nullable Ask lastAsk;
   private long askedAt;
+
+  /** One try at draining for a revision. */
+  private record Attempt(int revision, int callOffs) {}
+
+  private @Nullable Attempt lastAttempt;
+  private long attemptedAt;
 
   private Standing lastStanding;
   private Reporter.@Nullable Heard lastOwn;
@@ -166,6 +173,24 @@ final class Tracker {
   long askedAt() {
     noteAsk();
     return askedAt;
+  }
+
+  /**
+   * The revision that this partition reports as loaded. It keeps a new one back while an earlier
+   * take is undecided, as a drain would stop all tasks and wait for that take. Later takes count
+   * only from the next attempt, since busy takers would never let one begin.
+   */
+  int readyFor(int loaded) {
+    Phase phase = ledger.phase();
+    if (phase.paused() || loaded <= phase.revision()) {
+      return loaded;
+    }
+    var attempt = new Attempt(loaded, phase.callOffs());
+    if (!attempt.equals(lastAttempt)) {
+      lastAttempt = attempt;
+      attemptedAt = context.nextNumber;
+    }
+    return Handovers.anyBeforeNumber(context.store, attemptedAt) ? phase.revision() : loaded;
   }
 
   /** For every batch, so that one pause is not taken for the one before. */

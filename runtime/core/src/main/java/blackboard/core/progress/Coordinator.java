@@ -189,7 +189,8 @@ public final class Coordinator {
   public String waitsFor(Standing standing, List<Report> reports, Revision newest) {
     Report whole = Report.sum(reports);
     if (newest.follows(standing.first()) && whole.current() && whole.loaded() < newest.number) {
-      return "a node has yet to load revision %d of the program; see cluster status"
+      return ("a node has yet to load revision %d of the program; see cluster status."
+              + " Or a taker has yet to say whether it keeps its tuples")
           .formatted(newest.number);
     }
     int tier = standing.tiers() - 1;

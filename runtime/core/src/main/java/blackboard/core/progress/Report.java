@@ -18,7 +18,8 @@ import java.util.List;
  * @param parked their failed tasks
  * @param parkedBefore their failed tasks when they left the version before
  * @param crossing their chunks to and from other tiers
- * @param loaded the newest revision that all their leaders' nodes have loaded
+ * @param loaded the newest revision that all their leaders' nodes have loaded, and whose drain no
+ *     earlier take would hold up
  * @param waitsFor why they are not current or not quiet, in words for a user
  */
 public record Report(
