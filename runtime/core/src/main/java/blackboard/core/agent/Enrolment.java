@@ -36,7 +36,7 @@ public final class Enrolment {
   private static final int PATIENT_REFUSALS = 2;
 
   /** A file of this name says that the folder has gone on beside its own cluster. */
-  static final String FORKED = "forked";
+  private static final String FORKED = "forked";
 
   private final NodeConfig config;
   private final NodeParts parts;

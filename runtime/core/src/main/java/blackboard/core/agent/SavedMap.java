@@ -1,7 +1,6 @@
 package blackboard.core.agent;
 
 import blackboard.core.control.StoredMap;
-import blackboard.core.log.Disk;
 import blackboard.core.log.Identity;
 import blackboard.core.log.Recovery;
 import blackboard.core.log.Storage;
@@ -25,25 +24,6 @@ public final class SavedMap {
 
   static Optional<ClusterMap> read(Storage storage) {
     return storage.readBlob(NAME).map(SavedMap::decode);
-  }
-
-  /**
-   * Reads the map and the other small files, so that one that cannot be read is found while it can
-   * still be repaired. The mark of a fork counts by its name alone, and nothing may remove it.
-   */
-  public static void checkReadable(Recovery folder) {
-    folder.blobNames().stream()
-        .filter(name -> !name.equals(Enrolment.FORKED))
-        .forEach(folder::readBlob);
-  }
-
-  /** Of a folder that cannot be read whole. */
-  public static Optional<ClusterMap> salvage(Disk disk) {
-    try {
-      return Recovery.readBlob(disk, NAME).map(SavedMap::decode);
-    } catch (Disk.UnreadableException _) {
-      return Optional.empty();
-    }
   }
 
   private static ClusterMap decode(byte[] bytes) {

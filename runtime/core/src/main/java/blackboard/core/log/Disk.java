@@ -1,14 +1,13 @@
 package blackboard.core.log;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
  * A node's data folder, as a flat set of files. Any thread may use it. A power cut may lose any
  * part of a file's writes since its last {@link File#sync}, and any change of names since the last
- * {@link #syncNames}. Failures are {@link UncheckedIOException}s, except {@link FullException}.
+ * {@link #syncNames}. Failures are {@link java.io.UncheckedIOException}s, except {@link
+ * FullException}.
  */
 public interface Disk {
   /** The files' names, sorted. */
@@ -52,28 +51,6 @@ public interface Disk {
 
     @Override
     void close();
-  }
-
-  /** A read has failed, for good or for now. */
-  final class UnreadableException extends UncheckedIOException {
-    private final String name;
-    private final String reason;
-
-    public UnreadableException(String name, IOException cause) {
-      super(cause);
-      this.name = name;
-      reason = String.valueOf(cause.getMessage());
-    }
-
-    /** The file's name in the folder. */
-    public String name() {
-      return name;
-    }
-
-    /** In words for a user. */
-    public String reason() {
-      return reason;
-    }
   }
 
   /** There was no room to create, rename or write. Part of a write may have happened. */

@@ -103,34 +103,7 @@ public final class Recovery {
 
   /** As {@link Storage#readBlob}. */
   public Optional<byte[]> readBlob(String name) {
-    return readBlob(disk, name);
-  }
-
-  public List<String> blobNames() {
-    return Blobs.namesIn(names);
-  }
-
-  /** As {@link #readBlob(String)}, of a folder that cannot be read whole. */
-  public static Optional<byte[]> readBlob(Disk disk, String name) {
-    return disk.list().contains(Blobs.fileName(name)) ? Blobs.read(disk, name) : Optional.empty();
-  }
-
-  /** Whose folder it is, by the last segment that can be read. */
-  public static Optional<Identity> identityOf(Disk disk) {
-    for (String name : disk.list().reversed()) {
-      if (Segment.numberIn(name).isPresent()) {
-        try (Disk.File file = disk.open(name)) {
-          long salt = Frames.salt(name, file).orElse(0);
-          var frames = new FrameReader(file, salt, Frames.PROLOGUE_BYTES, file.size(), 0);
-          if (decode(frames.next()) instanceof LogRecord.Opening opening) {
-            return opening.identity();
-          }
-        } catch (Disk.UnreadableException _) {
-          // An earlier segment says the same.
-        }
-      }
-    }
-    return Optional.empty();
+    return names.contains(Blobs.fileName(name)) ? Blobs.read(disk, name) : Optional.empty();
   }
 
   /** Changes each group's saved state, in the write that gives up what the folder has lost. */

@@ -199,11 +199,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
   }
 
   private static UncheckedIOException failure(String verb, Path path, IOException e) {
-    return new UncheckedIOException(explain(verb, path, e));
-  }
-
-  private static IOException explain(String verb, Path path, IOException e) {
-    return new IOException("cannot " + verb + " " + path + ": " + e, e);
+    return new UncheckedIOException(new IOException("cannot " + verb + " " + path + ": " + e, e));
   }
 
   private final class OpenFile implements File {
@@ -236,7 +232,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
           into.position(into.position() + count);
         }
       } catch (IOException e) {
-        throw new UnreadableException(path.getFileName().toString(), explain("read", path, e));
+        throw failure("read", path, e);
       }
     }
 

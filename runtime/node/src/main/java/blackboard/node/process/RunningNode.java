@@ -7,7 +7,6 @@ import blackboard.core.agent.NodeParts;
 import blackboard.core.agent.SavedMap;
 import blackboard.core.limits.Limits;
 import blackboard.core.limits.Tuning;
-import blackboard.core.log.Identity;
 import blackboard.core.log.Recovery;
 import blackboard.core.log.Storage;
 import blackboard.net.Address;
@@ -19,7 +18,6 @@ import blackboard.program.Budget;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.control.ClusterMap;
-import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.memory.Account;
 import java.io.IOException;
@@ -80,7 +78,6 @@ public final class RunningNode implements AutoCloseable {
   private static final int CORES_TO_POLL = 4;
 
   private static final long CHECK_MILLIS = 1000;
-  private static final Duration REREAD_PAUSE = Duration.ofSeconds(1);
 
   /** Below either of these, a node keeps a short log in small segments. */
   private static final long LARGE_HEAP_BYTES = 768L << 20;
@@ -255,7 +252,7 @@ public final class RunningNode implements AutoCloseable {
 
   /** With peers, a damaged folder is repaired. With none, going on would hide the loss. */
   private Recovery recover() {
-    Recovery found = UnreadableFiles.recover(disk, this::othersHoldAll, REREAD_PAUSE, log);
+    Recovery found = new Recovery(disk);
     Address own = settings.advertise().orElse(settings.listen());
     boolean hasSeeds = !settings.join().stream().allMatch(own::equals);
     Optional<String> loss = SavedMap.noteFinalLoss(found, hasSeeds);
@@ -272,20 +269,6 @@ public final class RunningNode implements AutoCloseable {
       found.identity().ifPresent(disk::voidOthers);
     }
     return found;
-  }
-
-  private boolean othersHoldAll() {
-    Optional<ClusterMap> map = SavedMap.salvage(disk);
-    List<String> seeds =
-        Stream.concat(
-                settings.join().stream().map(Address::toString),
-                map.stream().flatMap(it -> it.members().stream()).map(Member::address))
-            .distinct()
-            .toList();
-    return map.map(ClusterMap::cluster)
-        .or(() -> Recovery.identityOf(disk).map(Identity::cluster))
-        .filter(cluster -> OtherNodes.holdAll(cluster, seeds, settings.credentials()))
-        .isPresent();
   }
 
   private Listener bind() {

@@ -113,18 +113,6 @@ class DamageTest {
   }
 
   @Test
-  void unreadableCheckpoints() throws IOException {
-    assertThat(restartAfter(toCheckpoints(UnreadableFilesTest::spoil)))
-        .contains("cannot read", UNSURE, "is missing");
-  }
-
-  @Test
-  void anUnreadableSegment() throws IOException {
-    assertThat(restartAfter(data -> UnreadableFilesTest.spoil(files(data, "log-").getLast())))
-        .contains("cannot read", UNSURE);
-  }
-
-  @Test
   void anOldCopyOfTheFolder() throws IOException {
     Map<Path, byte[]> old = new HashMap<>();
     restartAfter(data -> {
