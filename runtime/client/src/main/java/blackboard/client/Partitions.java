@@ -164,10 +164,8 @@ final class Partitions {
       int partition, Router.Target target, Request request, long waitMillis, long timeoutMillis) {
     byte[] body = REQUESTS.encode(request);
     var group = new Group(space, partition);
-    boolean isPaged = request instanceof Request.Scan || request instanceof Request.Export;
-    Function<Reply, Optional<Router.Setback>> judge = isPaged ? this::judgePage : this::judgeRead;
     return router.send(
-        new Router.Errand<>(group, target, _ -> body, REPLIES, judge, false, waitMillis),
+        new Router.Errand<>(group, target, _ -> body, REPLIES, this::judgeRead, false, waitMillis),
         timeoutMillis);
   }
 
@@ -352,15 +350,6 @@ final class Partitions {
             true,
             0),
         patience(timeoutMillis));
-  }
-
-  /** A pin reaches most replicas, so it has not ended just because one that was away lacks it. */
-  private Optional<Router.Setback> judgePage(Reply reply) {
-    return judgeRead(reply)
-        .map(it ->
-            it.remedy() == Router.Remedy.ELSEWHERE
-                ? new Router.Setback(it.reason(), it.message(), Router.Remedy.ELSEWHERE_OR_LATER)
-                : it);
   }
 
   private Optional<Router.Setback> judgeRead(Reply reply) {

@@ -60,9 +60,7 @@ final class Router {
     /** Send it again at once. */
     AGAIN,
     /** Ask the other replicas, once each. */
-    ELSEWHERE,
-    /** Ask the other replicas, until most have said the same. */
-    ELSEWHERE_OR_LATER
+    ELSEWHERE
   }
 
   record Setback(Reason reason, String message, Remedy remedy) {}
@@ -171,7 +169,6 @@ final class Router {
     private String advice = "";
     private String lastLoss = "no node was tried";
     private @Nullable Setback lacking;
-    private List<Integer> lackers = List.of();
 
     Trip(Errand<R> errand, long timeoutMillis) {
       this.errand = errand;
@@ -193,7 +190,7 @@ final class Router {
         return;
       }
       List<Integer> holders = placement.get().holders();
-      if (lacking != null && pursuit.haveAllFailed(holders) && isFinal(lacking, holders)) {
+      if (lacking != null && pursuit.haveAllFailed(holders)) {
         fail(lacking.reason(), lacking.message());
         return;
       }
@@ -217,11 +214,6 @@ final class Router {
       } else {
         send(node, member.get().address(), now);
       }
-    }
-
-    private boolean isFinal(Setback setback, List<Integer> holders) {
-      return setback.remedy() == Remedy.ELSEWHERE
-          || 2 * holders.stream().filter(lackers::contains).count() > holders.size();
     }
 
     private void send(int node, String address, long now) {
@@ -384,11 +376,7 @@ final class Router {
           pursuit.fail(node);
           attemptAfter(pursuit.pauseMillis());
         }
-        case ELSEWHERE, ELSEWHERE_OR_LATER -> {
-          if (setback.remedy() == Remedy.ELSEWHERE_OR_LATER) {
-            note(Reason.UNAVAILABLE, "the replicas that may keep this snapshot do not answer");
-            lackers = Stream.concat(lackers.stream(), Stream.of(node)).distinct().toList();
-          }
+        case ELSEWHERE -> {
           lacking = setback;
           pursuit.fail(node);
           if (errand.target() instanceof ReplicaAt) {

@@ -150,15 +150,7 @@ final class Auditor {
 
     long stateChecksum() {
       CRC32C checksum = new CRC32C();
-      machine
-          .image()
-          .pieces()
-          .forEachRemaining(piece -> {
-            // Each replica has its own pins.
-            if (group.equals(Group.CONTROL) || !PinnedPieces.isOne(piece)) {
-              checksum.update(piece);
-            }
-          });
+      machine.image().pieces().forEachRemaining(checksum::update);
       return checksum.getValue();
     }
 

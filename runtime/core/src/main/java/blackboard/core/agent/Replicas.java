@@ -65,7 +65,6 @@ final class Replicas {
   private final LoadMeter meter;
   private final MapFeed feed;
   private final LoneVoters loneVoters;
-  private final SavedPins savedPins;
   private final TreeMap<Group, Replica> open = new TreeMap<>();
   private final TreeMap<Integer, LocalSpace> spaces = new TreeMap<>();
 
@@ -100,7 +99,6 @@ final class Replicas {
     this.meter = meter;
     this.feed = feed;
     loneVoters = new LoneVoters(self, cluster, config, parts.network(), host, feed);
-    savedPins = new SavedPins(parts.storage());
     strays = new TreeSet<>(host.stored());
   }
 
@@ -183,7 +181,6 @@ final class Replicas {
                 new LocalSpace(
                     spec, config, parts, jars, turnover, () -> groupsOf(id).forEach(host::wake)));
     var partition = new Partition(group, spec, space);
-    partition.pinAgain(savedPins.take(group));
     meter.add(group, partition, space);
     return partition;
   }
@@ -315,16 +312,6 @@ final class Replicas {
     jars.deleteUnwanted(running);
   }
 
-  private void savePins() {
-    TreeMap<Group, List<Long>> pinned = new TreeMap<>();
-    open.forEach((group, replica) -> {
-      if (replica.machine instanceof Partition partition) {
-        pinned.put(group, partition.pinnedVersions());
-      }
-    });
-    savedPins.save(pinned);
-  }
-
   void beat() {
     loneVoters.beat();
     spaces.values().forEach(LocalSpace::beat);
@@ -334,7 +321,6 @@ final class Replicas {
     reportElsewhere();
     if (matched != null) {
       deleteSpareJars();
-      savePins();
     }
     if ((++beats > MOST_BEATS_REPLAYING || !isReplaying()) && host.isFitToLead()) {
       askForLeads();

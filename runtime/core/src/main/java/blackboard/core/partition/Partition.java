@@ -128,16 +128,6 @@ public final class Partition implements Machine {
     return footprint.allowance();
   }
 
-  /** The versions that readers should still find after a restart. Any thread may ask. */
-  public List<Long> pinnedVersions() {
-    return snapshots.longPinned();
-  }
-
-  /** Pins those again, as the log is replayed. */
-  public void pinAgain(List<Long> versions) {
-    snapshots.expect(versions);
-  }
-
   /** Gives back all that the replica has charged. Any thread may call this. */
   public void close() {
     footprint.close();
@@ -418,14 +408,10 @@ public final class Partition implements Machine {
   public Image image() {
     Store frozen = committed.store().fork();
     int pieceBytes = surroundings.limits().imagePieceBytes();
-    // A full node needs its checkpoints small.
-    List<PinnedPieces.Version> pinned =
-        surroundings.full().isPresent() ? List.of() : snapshots.forImage(surroundings.program());
     return new Image() {
       @Override
       public Iterator<byte[]> pieces() {
-        var own = new Pieces(frozen, pieceBytes, EntryHeader::writeFormat);
-        return PinnedPieces.after(own, frozen, pinned, pieceBytes);
+        return new Pieces(frozen, pieceBytes, EntryHeader::writeFormat);
       }
 
       @Override
@@ -449,19 +435,13 @@ public final class Partition implements Machine {
     snapshots.replacing();
     footprint.setTasks(0, 0);
     footprint.setRest(0, 0, 0);
-    var pinned = new PinnedPieces(snapshots::pinsRoomBytes);
     return new Restore() {
       @Override
       public void add(byte[] piece) {
-        if (PinnedPieces.isOne(piece)) {
-          pinned.add(piece, restored);
-          footprint.setRest(pinned.heldBytes(), 0, 0);
-        } else {
-          var in = new Input(piece);
-          EntryHeader.readFormat(in);
-          Delta.apply(in, restored);
-          footprint.setSize(heapBytes(restored));
-        }
+        var in = new Input(piece);
+        EntryHeader.readFormat(in);
+        Delta.apply(in, restored);
+        footprint.setSize(heapBytes(restored));
         // Pins give way to the pieces.
         snapshots.trim(0);
       }
@@ -471,7 +451,6 @@ public final class Partition implements Machine {
         committed.replace(restored);
         Phase phase = Meta.of(restored, spec.firstVersion()).phase();
         position = new EntryHeader(phase);
-        snapshots.inherit(pinned.versions());
         snapshots.restored(restored.fork(), phase, spec.firstVersion());
         askForRunningRevision();
       }

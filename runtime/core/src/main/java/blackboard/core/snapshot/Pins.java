@@ -30,8 +30,7 @@ final class Pins {
   /** Pins that hold less are not worth ending. */
   private static final int LITTLE_BYTES = 16 << 10;
 
-  private record Pin(
-      long version, long firstNanos, long endNanos, boolean renewed, boolean isLong) {}
+  private record Pin(long version, long firstNanos, long endNanos, boolean renewed) {}
 
   private static final class Kept {
     final Snapshot snapshot;
@@ -69,34 +68,10 @@ final class Pins {
     return kept == null ? null : kept.snapshot;
   }
 
-  /** The versions whose readers may pause for long. Only those are worth saving. */
-  NavigableSet<Long> longPinned() {
-    return byHolder.values().stream()
-        .filter(Pin::isLong)
-        .map(Pin::version)
-        .collect(Collectors.toCollection(TreeSet::new));
-  }
-
-  /** Keeps a version that was pinned in another process, until its readers have pinned it here. */
-  void inherit(Snapshot snapshot, long nowNanos) {
-    if (!isOverShare(7, 8)) {
-      long holder = Long.MIN_VALUE + snapshot.version;
-      place(snapshot, holder, Timings.READER_PAUSE_MILLIS + Timings.REPIN_MILLIS, nowNanos);
-    }
-  }
-
-  long roomBytes() {
-    return memory.readersRoomBytes() / 2 - memory.heldBytes(Use.PINS);
-  }
-
   void pin(Snapshot snapshot, long holder, long millis, long nowNanos) {
     if (!byHolder.containsKey(holder) && isOverShare(7, 8)) {
       throw new Refusal(Reply.Why.BUSY, "too many snapshots are being read; try again");
     }
-    place(snapshot, holder, millis, nowNanos);
-  }
-
-  private void place(Snapshot snapshot, long holder, long millis, long nowNanos) {
     Kept kept = byVersion.computeIfAbsent(snapshot.version, _ -> new Kept(snapshot));
     if (kept.pinCount++ == 0) {
       estimate(byVersion.lowerEntry(snapshot.version));
@@ -108,12 +83,7 @@ final class Pins {
     long endNanos = nowNanos + Math.min(millis, Timings.MAX_PIN_MILLIS) * 1_000_000;
     byHolder.put(
         holder,
-        new Pin(
-            snapshot.version,
-            firstNanos,
-            endNanos,
-            nowNanos - firstNanos > REPEAT_NANOS,
-            millis >= Timings.READER_PAUSE_MILLIS));
+        new Pin(snapshot.version, firstNanos, endNanos, nowNanos - firstNanos > REPEAT_NANOS));
     settle();
   }
 

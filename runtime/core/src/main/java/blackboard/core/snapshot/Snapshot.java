@@ -43,10 +43,6 @@ final class Snapshot {
   private final int lateRevision;
 
   private final long lateBytes;
-
-  /** What it holds that comparing the counts of two stores does not show. */
-  private long hiddenBytes;
-
   private volatile Store state;
   private @Nullable Store late;
   private long nextRow = FIRST_LATE_ROW;
@@ -65,12 +61,6 @@ final class Snapshot {
     revision = Meta.of(left, 0).phase().revision();
   }
 
-  /** One that an image has brought. It was made from a later state, so it seems to be the later. */
-  Snapshot(PinnedPieces.Version carried) {
-    this(carried.number(), carried.state(), null);
-    hiddenBytes = 2 * carried.ownBytes();
-  }
-
   /** The rest of that state would be a second version's worth of memory. */
   private static Store chunksOf(Store late) {
     Store chunks = late.fork();
@@ -84,7 +74,7 @@ final class Snapshot {
 
   /** Roughly the heap that this holds beyond a later state. It does not wait for a reader. */
   long bytesNotIn(Store later) {
-    return later.bytesReplacedSince(state) + lateBytes + hiddenBytes;
+    return later.bytesReplacedSince(state) + lateBytes;
   }
 
   long bytesNotIn(Snapshot later) {
@@ -98,15 +88,6 @@ final class Snapshot {
 
   long sizeBytes() {
     return state.sizeBytes() + lateBytes;
-  }
-
-  /** Its state, unless that needs a program which is not at hand. */
-  synchronized Optional<Store> stateIfKnown(Optional<Surroundings.Loaded> program) {
-    try {
-      return late == null ? Optional.of(state) : program.map(this::state);
-    } catch (Refusal _) {
-      return Optional.empty();
-    }
   }
 
   synchronized Store state(Surroundings.Loaded program) {

@@ -36,9 +36,6 @@ public final class Snapshots {
   private final TreeMap<Long, Recent> recent = new TreeMap<>();
   private final Pins pins;
 
-  /** The versions that were pinned before a restart, and that the replay has yet to reach. */
-  private final TreeSet<Long> expected = new TreeSet<>();
-
   /** How many runs it may have left that later tiers have not, and that nobody has read yet. */
   private volatile int ahead;
 
@@ -100,7 +97,6 @@ public final class Snapshots {
   private void reach(long closed) {
     if (closed > newestClosed) {
       newestClosed = closed;
-      expected.headSet(closed, true).clear();
       early.reach(closed);
     }
   }
@@ -149,48 +145,6 @@ public final class Snapshots {
     } else {
       pins.pin(get(version), holder, millis, nanos.getAsLong());
     }
-  }
-
-  /** Notes what {@link #longPinned} said before a restart. */
-  public synchronized void expect(List<Long> versions) {
-    expected.addAll(versions);
-  }
-
-  /** The versions that should outlast a restart, in their order. */
-  public synchronized List<Long> longPinned() {
-    NavigableSet<Long> versions = pins.longPinned();
-    versions.addAll(expected);
-    return List.copyOf(versions);
-  }
-
-  /** Those of them that an image can carry, newest first. */
-  public List<PinnedPieces.Version> forImage(Optional<Surroundings.Loaded> program) {
-    var versions = new ArrayList<PinnedPieces.Version>();
-    for (long number : longPinned().reversed()) {
-      Optional.ofNullable(find(number))
-          .flatMap(snapshot -> snapshot.stateIfKnown(program))
-          .ifPresent(state -> versions.add(new PinnedPieces.Version(number, state, 0)));
-    }
-    return versions;
-  }
-
-  /** Pins the versions that an image has brought, newest first. */
-  public synchronized void inherit(List<PinnedPieces.Version> versions) {
-    long now = nanos.getAsLong();
-    for (PinnedPieces.Version version : versions) {
-      var snapshot = new Snapshot(version);
-      if (recent.isEmpty()) {
-        // So it is charged against the live state, and later versions against it.
-        recent.put(snapshot.version, new Recent(snapshot, now, turnover.advance(0)));
-        pins.passed(snapshot, 0);
-      }
-      pins.inherit(snapshot, now);
-    }
-  }
-
-  /** How much more the pins may hold before any is ended. */
-  public long pinsRoomBytes() {
-    return pins.roomBytes();
   }
 
   /** Gives back what the pins have charged. */
@@ -282,9 +236,6 @@ public final class Snapshots {
     pins.passed(snapshot, replacedBytes);
     recent.putIfAbsent(
         version, new Recent(snapshot, nanos.getAsLong(), turnover.advance(replacedBytes)));
-    if (expected.remove(version)) {
-      pins.inherit(snapshot, nanos.getAsLong());
-    }
     trim(USUALLY_KEPT);
   }
 }

@@ -53,54 +53,18 @@ final class Difference {
       if (older.leaf == null && newer.leaf == null && !align(older, newer, visitor)) {
         return;
       }
-      advance(older, newer, visitor);
-    }
-  }
-
-  /** The same as {@link #between}, for a reader that must be able to stop. */
-  static final class Steps {
-    private final Walk older;
-    private final Walk newer;
-
-    Steps(@Nullable Page olderRoot, @Nullable Page newerRoot) {
-      older = new Walk(olderRoot);
-      newer = new Walk(newerRoot);
-    }
-
-    /** Visits at most the rows of two leaves; false if none were left. */
-    boolean next(Visitor visitor) {
-      Page before = older.pages.peek();
-      Page after = newer.pages.peek();
-      if (older.leaf != null || newer.leaf != null) {
-        advance(older, newer, visitor);
-      } else if (before == null && after == null) {
-        return false;
-      } else if (before == after) {
-        older.pages.pop();
-        newer.pages.pop();
-      } else if (before == null || after == null || before.height + after.height == 0) {
-        advance(older, newer, visitor);
-      } else if (before.height >= after.height) {
-        older.open();
-      } else {
-        newer.open();
+      Leaf before = older.enterLeaf();
+      Leaf after = newer.enterLeaf();
+      if (before != null && after != null) {
+        compareLeaves(before, older, after, newer, visitor);
+      } else if (before != null) {
+        visitor.removed(before, older.index++);
+      } else if (after != null) {
+        visitor.added(after, newer.index++);
       }
-      return true;
+      older.leaveSpentLeaf();
+      newer.leaveSpentLeaf();
     }
-  }
-
-  private static void advance(Walk older, Walk newer, Visitor visitor) {
-    Leaf before = older.enterLeaf();
-    Leaf after = newer.enterLeaf();
-    if (before != null && after != null) {
-      compareLeaves(before, older, after, newer, visitor);
-    } else if (before != null) {
-      visitor.removed(before, older.index++);
-    } else if (after != null) {
-      visitor.added(after, newer.index++);
-    }
-    older.leaveSpentLeaf();
-    newer.leaveSpentLeaf();
   }
 
   /** Drops shared pages until the two walks part; false if both have ended. */

@@ -403,7 +403,7 @@ public final class Store {
     }
   }
 
-  @Nullable Page root(int tree) {
+  private @Nullable Page root(int tree) {
     return tree < roots.length ? roots[tree] : null;
   }
 

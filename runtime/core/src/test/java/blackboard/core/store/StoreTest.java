@@ -42,10 +42,6 @@ class StoreTest {
         }
         Delta.apply(new Input(delta(before, leader)), follower);
         assertThat(rows(before)).isEqualTo(modelBefore);
-        Store undone = follower.fork();
-        new PiecesBetween((batch % 2 == 0 ? leader : follower).fork(), before, 500, _ -> {})
-            .forEachRemaining(piece -> Delta.apply(new Input(piece), undone));
-        assertThat(rows(undone)).isEqualTo(modelBefore);
         assertThat(rows(leader)).isEqualTo(rows(model)).isEqualTo(rows(follower));
         assertThat(leader.rowCount(0) + leader.rowCount(1)).isEqualTo(model.size());
         assertThat(follower.sizeBytes()).isEqualTo(leader.sizeBytes());
