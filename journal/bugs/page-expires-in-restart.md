@@ -14,7 +14,7 @@
 | Log pins and the rows that they hold | Every scan would write, and tasks would pay for it. |
 | **Put pinned versions into images** | Chosen. A replica needs nobody else, and a new one gets them with its state. |
 
-**Fix.**
+**The fix that was tried, and undone.**
 
 - An image ends with the versions that readers have pinned for a minute or more, each as its difference from the next newer state (`PinnedPieces`). So checkpoints have them,
   and so has a follower that is sent an image. Read back, they share the pages that did not differ. Those for which the pins' room does not suffice are left out.
@@ -30,5 +30,14 @@ an abandoned version for 70 s more. Without a scan nothing is written. Speed was
 A test of a checker failed on the way: none of `PlantedBugsTest`'s 200 storms caught its leader that does not confirm its lead. Before these changes 7 of 600 storms did, and only
 seed 191 of the first 200; with them 4 of 600. So any change could fail it. It now searches as many seeds of one fixed plan, in which 8 of 64 caught the bug.
 
-**What remains.** A replica does not save a pin that is younger than a beat, nor one that came just after a checkpoint of a later version was begun. A new replica that is
+**What it left.** A replica does not save a pin that is younger than a beat, nor one that came just after a checkpoint of a later version was begun. A new replica that is
 filled from the log alone gets no pins. A scan is lost only if that befalls every replica. A full node leaves pins out of its checkpoints.
+
+**Why it was undone.** A model that had not written it found three faults on real processes, two runs each.
+
+- Memory shares a large row that changes in place between versions, but each pinned version wrote it whole, and outside the image's counted size. With 16 MB of tuples and two first pages a second,
+  disks of 400 MB filled within 50 s and refused writes. That is worse than the expired cursor.
+- After a deploy, a rolling restart still expired every cursor: a pinned version needs its own program, which a restarted node has not loaded.
+- Pins were restored newest first, so abandoned scans crowded out the one that was being read.
+
+The bug is open. Another try needs patches in the pieces, a bound on their bytes, and the earlier program. `git show a46b99bc` has the code and its tests.

@@ -6,7 +6,7 @@
 
 **Cause.** A start took a wrong checksum for damage, but any error for the end.
 
-**Fix.** Taking the error for damage would be wrong: shared storage can fail for all nodes at once, and each would empty a good replica.
+**The fix that was tried, and undone.** Taking the error for damage would be wrong: shared storage can fail for all nodes at once, and each would empty a good replica.
 So the node reads three times, and then asks the cluster. Only if every group has a current majority without it does it delete the file, which the usual repair then finds missing.
 Otherwise it tries 30 times, keeps the file, and stops with what to do. This covers segments, checkpoints, `synced`, the map and programs.
 
@@ -14,3 +14,10 @@ Otherwise it tries 30 times, keeps the file, and stops with what to do. This cov
 If the peers need this node for a majority, as after a power cut of all, an operator must move the file away.
 
 **Tests.** `DamageTest.unreadableCheckpoints` and `anUnreadableSegment`, on real processes; `UnreadableFilesTest` for the files that must be kept.
+
+**Why it was undone.** A model that had not written it found two faults on real processes, two runs each, with 5 s of read errors.
+
+- A node that had been removed with `--accept-data-loss` came back, found that the others had majorities, and deleted the only copy of 29 rows. It never asked whether it was still a member.
+- A member that was restarted without `--join` deleted its only segment, and with it its identity.
+
+A node that does not start loses nothing, and an operator can empty its folder. The bug is open. Another try should move the file aside, not delete it, and only after enrolment. `git show 6ac2c92b` has the code.

@@ -6,7 +6,6 @@ import blackboard.core.machine.Caller;
 import blackboard.core.machine.Image;
 import blackboard.core.machine.Leadership;
 import blackboard.core.machine.Machine;
-import blackboard.core.snapshot.PinnedPieces;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Input;
 import blackboard.wire.space.Reply;
