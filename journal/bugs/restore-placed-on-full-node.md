@@ -9,6 +9,6 @@
 **Fix.** The ring leaves out full nodes, if the others are enough for the replicas. A node reports within a second that it has become full or ceased to be.
 A report that counts a space which has since been dropped is not believed, or a restore straight after a drop would be squeezed onto too few nodes.
 
-**Cost.** If the full node was its zone's only one, two replicas share a zone until it has had room for ten minutes.
+**Cost.** If the full node was its zone's only one, two replicas shared a zone. That was [a bug of its own](new-space-skips-a-zone.md).
 
 **Test.** `RoomTest.aNewSpaceKeepsOffAFullNodeUnlessWhatFilledItHasBeenDropped`.

@@ -37,15 +37,21 @@ final class Ring {
 
   private final ClusterMap map;
   private final List<Member> nodes;
+  private final List<Member> leftOut;
   private final int replicas;
 
-  /** Leaves out the nodes that are full, if the others are enough. */
+  /**
+   * Leaves out the nodes that are full, if the others are enough. A partition still takes one where
+   * that keeps its replicas further apart.
+   */
   Ring(ClusterMap map, int replicasWanted, IntPredicate isFull) {
     this.map = map;
     List<Member> takers = map.members().stream().filter(Spread::canTake).toList();
     List<Member> roomy = takers.stream().filter(member -> !isFull.test(member.id())).toList();
+    boolean enough = roomy.size() >= replicasWanted;
+    leftOut = takers.stream().filter(member -> enough && isFull.test(member.id())).toList();
     var zones = new TreeMap<String, TreeMap<String, List<Member>>>();
-    for (Member member : roomy.size() >= replicasWanted ? roomy : takers) {
+    for (Member member : enough ? roomy : takers) {
       zones
           .computeIfAbsent(member.profile().zone(), _ -> new TreeMap<>())
           .computeIfAbsent(member.profile().host(), _ -> new ArrayList<>())
@@ -142,6 +148,13 @@ final class Ring {
         int overlap = 2 * Spread.overlap(set, candidate) + (skipsSecond && i == 2 ? 1 : 0);
         if (overlap < least && !set.contains(candidate)) {
           least = overlap;
+          best = candidate;
+        }
+      }
+      for (int i = 0; i < leftOut.size(); i++) {
+        Member candidate = leftOut.get((position + i) % leftOut.size());
+        if (Spread.overlap(set, candidate) < Spread.overlap(set, best)
+            && !set.contains(candidate)) {
           best = candidate;
         }
       }

@@ -212,6 +212,25 @@ class RoomTest {
   }
 
   @Test
+  void aNewSpaceTakesAFullNodeOnlyToKeepItsReplicasApart() {
+    for (var cluster :
+        List.of(
+            new PaperCluster(6, n -> "h" + n, n -> "z" + "abcabb".charAt(n - 1)),
+            new PaperCluster(6, n -> "h" + "abcabb".charAt(n - 1), _ -> ""))) {
+      cluster.create("s", 10);
+      cluster.megabytes = _ -> 100;
+      cluster.movesFinish = false;
+      cluster.isFull = node -> node == 3 || node == 6;
+      cluster.pass(6);
+      cluster.ask(cluster.creation("t", 10));
+      assertThat(cluster.map().space("t").orElseThrow().partitions())
+          .hasSize(10)
+          .allMatch(it -> it.holds(3) && it.holds(1) != it.holds(4) && it.holds(2) != it.holds(5))
+          .noneMatch(it -> it.holds(6));
+    }
+  }
+
+  @Test
   void aDrainedNodeStaysAMemberUntilItKnowsOrIsDown() {
     var cluster = new PaperCluster(5);
     cluster.create("s", 12);
