@@ -28,9 +28,11 @@ import meridian.graph.Origin;
 import meridian.graph.StoredParts;
 import meridian.rules.Catalog;
 import meridian.rules.Meridian;
+import meridian.rules.Names;
 import meridian.rules.Releasing;
 import meridian.rules.Roster;
 import meridian.rules.Shape;
+import meridian.rules.Steer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -160,6 +162,28 @@ class RivalReleasesTest {
     assertThat(time()).isEqualTo(2 * 99);
     assertThat(space.count(Match.of(Shape.class))).isEqualTo(2 * cells);
     assertThat(space.readAll(Match.of(Roster.class))).noneMatch(part -> part.map() == 1);
+  }
+
+  @Test
+  void aReleaseThatIsRunAgainAsTheNumbersGoRoundStays() {
+    Catalog first = space.read(Match.of(Catalog.class).at(Catalog.KEY)).orElseThrow();
+    int numbers = Names.number(first.root()) + 1;
+    long cells = space.count(Match.of(Shape.class));
+    space.write(new Steer(new Steer.Begin(1, 1, Names.MAX_CELLS - numbers)));
+    loader(_ -> {}).load(road(2), List.of(), true);
+    node.advance(Duration.ofMinutes(12));
+    Runnable kill =
+        () -> {
+          throw new Killed();
+        };
+    assertThatThrownBy(() -> loader(onceAt("carrying", kill)).load(road(3), List.of(), true))
+        .isInstanceOf(Killed.class);
+    loader(_ -> {}).load(road(4), List.of(), true);
+
+    node.advance(Duration.ofSeconds(181));
+
+    assertThat(space.count(Match.of(Shape.class))).isEqualTo(2 * cells);
+    assertThat(time()).isEqualTo(4 * 99);
   }
 
   @Test

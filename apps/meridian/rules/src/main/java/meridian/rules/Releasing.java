@@ -229,13 +229,14 @@ public final class Releasing {
     if (begin.map() != state.lastMap() + 1 || state.hasOvertaken(turn, out.run())) {
       return state;
     }
-    state
-        .next()
-        .ifPresent(rival -> {
-          // Its loader writes on for a moment, and may then die before it has cleared up.
-          abandon(rival.map(), true, state, served, out);
-          out.emit(timers, new Later(new Steer.Lapse(rival.map(), Steer.Lapse.OVERTAKEN)));
-        });
+    if (served.exists() && goesRound(begin, state, served.get())) {
+      endAbandonedMaps(state, served, out);
+    } else if (state.next().isPresent()) {
+      long rival = state.next().get().map();
+      // Its loader writes on for a moment, and may then die before it has cleared up.
+      abandon(rival, true, state, served, out);
+      out.emit(timers, new Later(new Steer.Lapse(rival, Steer.Lapse.OVERTAKEN)));
+    }
     var begun =
         new Releases(
             state.key(),
@@ -246,6 +247,21 @@ public final class Releasing {
             state.originChanges(),
             turn);
     return heardFrom(new Releases.Next(begin.map(), begin.loader(), 0, 0), 0, begun, out);
+  }
+
+  private static boolean goesRound(Steer.Begin begin, Releases state, Catalog served) {
+    return begin.nextCell() <= Math.max(state.nextCell(), Names.number(served.root()) + 1);
+  }
+
+  /** Their cell numbers are free from now on, so no roster may stay for a second deletion. */
+  private void endAbandonedMaps(Releases state, Slot<Catalog> served, Out out) {
+    for (long map = 1; map <= state.lastMap(); map++) {
+      if (state.building(map).isPresent()) {
+        abandon(map, false, state, served, out);
+      } else if (map != served.get().map() && state.retirement(map).isEmpty()) {
+        out.emit(sweeps, Sweep.deleting(map, false, Sweep.NO_GIVER));
+      }
+    }
   }
 
   private Releases heardFrom(Releases.Next next, long earliestRun, Releases state, Out out) {
