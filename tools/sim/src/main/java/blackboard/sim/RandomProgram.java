@@ -138,10 +138,9 @@ record RandomProgram(
 
   /** Whether this program can fail that very task in that way. */
   boolean explains(Parked.Task task) {
-    boolean ignoresTiers = precedesGain() && task.rule().endsWith(" of revision " + revision);
+    boolean ignoresTiers = precedesGain() && task.rule().endsWith(ruleSuffix());
     return task.error().contains(plantedFailure((Cell) task.trigger()))
-        || (ignoresTiers
-            && (task.error().contains(" tier") || task.error().startsWith("NeedsJointRun")));
+        || (ignoresTiers && task.error().contains(" tier"));
   }
 
   private boolean isHashed() {
@@ -150,6 +149,15 @@ record RandomProgram(
 
   private boolean precedesGain() {
     return gain != null && revision < gain.revision();
+  }
+
+  /** Whether a rollback may bring this rule, which emits anywhere, into runs that are apart. */
+  boolean maySurprise(String rule) {
+    return gain != null && !gain.staysJoint() && precedesGain() && rule.endsWith(ruleSuffix());
+  }
+
+  private String ruleSuffix() {
+    return " of revision " + revision;
   }
 
   /** A key for a task's template: one of its trigger's tier. */
@@ -265,7 +273,7 @@ record RandomProgram(
 
     void declareRules() {
       for (int i = dice.nextInt(2, 9); i > 0; i--) {
-        declareRule("rule " + i + " of revision " + revision);
+        declareRule("rule " + i + ruleSuffix());
       }
       if (timed && dice.chance(0.3)) {
         bag(0).expireAfter(Duration.ofMillis(LONGEST_TIMER_MILLIS));

@@ -219,7 +219,8 @@ final class RandomWorkload implements Workload {
           for (Parked.Task task : parked.tasks()) {
             session.verdict.check(
                 Promise.SERIAL,
-                !task.error().contains("this run is not joint"),
+                !task.error().contains("this run is not joint")
+                    || programs.stream().anyMatch(it -> it.maySurprise(task.rule())),
                 () -> "a run came apart too soon: " + task);
           }
           return parked.tasks();
@@ -228,14 +229,7 @@ final class RandomWorkload implements Workload {
 
   @Override
   public CompletableFuture<?> conclude(Session session, List<Record> tuples) {
-    return noteRunsApart(session)
-        .thenCompose(_ -> parked(session))
-        .thenAccept(tasks ->
-            session.verdict.check(
-                Promise.SERIAL,
-                tasks.stream().noneMatch(task -> task.error().startsWith("NeedsJointRun")),
-                () -> "no joint run has retried one of " + tasks))
-        .thenCompose(_ -> discardParked(session));
+    return noteRunsApart(session).thenCompose(_ -> discardParked(session));
   }
 
   private CompletableFuture<Boolean> noteRunsApart(Session session) {

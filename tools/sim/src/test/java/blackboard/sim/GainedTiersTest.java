@@ -12,7 +12,6 @@ import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.space.SpaceSpec;
 import blackboard.wire.space.TraceEvent;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A space without tiers gains them by a deploy, while tuples walk along its range of keys. */
@@ -40,11 +38,6 @@ class GainedTiersTest {
   record Survey(long key) {}
 
   record Unsorted(long key) {}
-
-  /** Becomes a letter at key 0, unless its number is negative. */
-  record Relayed(long key, int number) {}
-
-  record Letter(long key, int number) {}
 
   record Road(int... shares) implements Program {
     @Override
@@ -69,14 +62,6 @@ class GainedTiersTest {
           .rule("survey", rules.bag(Survey.class, keys, Survey::key))
           .with(visits.slot(survey -> KEYS - 1 - survey.key))
           .fire((_, _, _) -> {});
-      var letters = rules.bag(Letter.class, keys, Letter::key);
-      rules
-          .rule("relay", rules.bag(Relayed.class, keys, Relayed::key).inOrder())
-          .fire((it, out) -> {
-            if (it.number >= 0) {
-              out.emit(letters, new Letter(0, it.number));
-            }
-          });
       if (shares.length > 0) {
         rules.inTiersInPlace(unsorted, shares);
       }
@@ -147,93 +132,24 @@ class GainedTiersTest {
   }
 
   /** The earlier tiers have ended such a run, so it cannot become a joint one. */
-  @ParameterizedTest
-  @MethodSource("partitions")
-  void aRollbackIntoARunThatIsApartParksNothingAndShowsOnlyWholeRuns(int loser) {
-    script = new Script(3, PARTITIONS, new Road(2, 1, 1));
-    holdUpARunInTheLastTier();
-    walk(6, true);
-    script.await(script.clients.upgradeJudged(script.spec.id(), new Road()));
-    var resumed = script.clients.pause(script.spec, "walk", false);
-    walk(5 * loser, true);
-    SimNode victim = script.leader(script.partition(loser));
-    victim.kill();
-    walk(20, true);
-    victim.start();
-    script.await(resumed);
-    assertExact();
-  }
-
-  static IntStream partitions() {
-    return IntStream.range(0, PARTITIONS);
-  }
-
   @Test
-  void tasksThatKeepOrderGoBackwardsInTheirOrder() {
+  void aRollbackIntoARunThatIsApartParksBackwardWorkUntilItIsRetried() {
     script = new Script(3, PARTITIONS, new Road(2, 1, 1));
-    script.await(script.clients.pause(script.spec, "relay", true));
-    script.runFor(SECONDS);
-    for (int i = 0; i < 5; i++) {
-      script.await(script.space.write(new Relayed(KEYS - 1, i)));
-    }
-    script.runFor(SECONDS);
-    script.await(script.clients.upgradeJudged(script.spec.id(), new Road()));
-    script.await(script.clients.pause(script.spec, "relay", false));
-    script.finish();
-    assertThat(script.await(script.space.parked(1)).tasks()).isEmpty();
-    assertThat(script.readAll(Letter.class)).map(Letter::number).containsExactly(0, 1, 2, 3, 4);
-  }
-
-  enum Then {
-    NOTHING,
-    A_RUN_IS_APART,
-    THE_TIERS_RETURN
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void afterARollbackALeasesOutputsMayGoToAnEarlierTier(Then then) {
-    script = new Script(3, PARTITIONS, new Road(2, 1, 1));
-    script.await(script.space.write(new Letter(KEYS - 1, 1)));
-    String lease =
-        script
-            .await(
-                script.space.lease(
-                    Match.of(Letter.class), Duration.ofHours(1), Duration.ofSeconds(9)))
-            .orElseThrow()
-            .lease();
-    List<Letter> outputs = List.of(new Letter(0, 2), new Letter(KEYS - 1, 3));
-    assertThatThrownBy(() -> script.await(script.space.complete(lease, outputs)))
-        .hasMessageContaining("or a later one");
-    if (then != Then.NOTHING) {
-      script.await(script.clients.pause(script.spec, "relay", true));
-      script.runFor(SECONDS);
-      script.await(script.space.write(new Relayed(KEYS - 1, -1)));
-      script.runFor(SECONDS);
-      walk(6, false);
-      script.runFor(SECONDS);
-    }
-    script.await(script.clients.upgradeJudged(script.spec.id(), new Road()));
-    script.runFor(SECONDS);
-    var space = script.await(script.clients.operator().space("test"));
-    script.await(space.complete(lease, outputs));
-    var page = space.page(Match.of(Letter.class), KEYS, Optional.empty());
-    if (then == Then.THE_TIERS_RETURN) {
-      script.await(script.clients.upgradeJudged(script.spec.id(), new Road(2, 1, 1)));
-    }
-    script.await(script.clients.pause(script.spec, "relay", false));
-    assertThat(script.await(page).tuples()).containsExactlyElementsOf(outputs);
-  }
-
-  private void holdUpARunInTheLastTier() {
     script.await(script.clients.pause(script.spec, "walk", true));
     script.runFor(SECONDS);
-    writes.add(
-        script
-            .space
-            .write(new Walker(KEYS - 1, -5, HOPS))
-            .thenAccept(saved -> stamps.add(saved.version())));
+    script.await(script.space.write(new Walker(KEYS - 1, -5, HOPS)));
     script.runFor(SECONDS);
+    script.await(script.clients.upgradeJudged(script.spec.id(), new Road()));
+    script.await(script.clients.pause(script.spec, "walk", false));
+    script.finish();
+    assertThat(script.await(script.space.parked(2)).tasks())
+        .singleElement()
+        .satisfies(task -> assertThat(task.error()).contains("this run is not joint"));
+
+    script.await(script.space.unpark(Optional.empty(), false));
+    script.finish();
+    assertThat(script.await(script.space.parked(1)).tasks()).isEmpty();
+    assertThat(script.readAll(Visits.class)).hasSize(HOPS).allMatch(it -> it.count == 1);
   }
 
   @Test

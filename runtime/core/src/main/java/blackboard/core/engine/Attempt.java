@@ -31,21 +31,11 @@ final class Attempt implements Out {
     }
   }
 
-  /** Ends a task of a program without tiers that emits backwards in a run which began with them. */
-  static final class NeedsJointRun extends RuntimeException {
-    NeedsJointRun() {
-      super("its run began under a program with tiers; the next joint run retries it");
-    }
-  }
-
   Task task;
   int triggerLength;
 
   /** Set as well, since the body may catch what is thrown. */
   boolean heldBack;
-
-  /** Likewise. */
-  @Nullable NeedsJointRun needsJointRun;
 
   final Needs needs;
   final Outputs outputs;
@@ -95,7 +85,6 @@ final class Attempt implements Out {
     tableCount = 0;
     triggerLength = input.remaining();
     heldBack = false;
-    needsJointRun = null;
     if (!taken.isEmpty()) {
       taken.clear();
     }
@@ -193,10 +182,6 @@ final class Attempt implements Out {
     }
     int partition = type.partitionOf(parcel.high, context.partitions);
     if (context.isInEarlierTier(partition) && !context.joint) {
-      if (plan.schema.leavesTiersOut()) {
-        needsJointRun = new NeedsJointRun();
-        throw needsJointRun;
-      }
       throw new IllegalStateException(
           "a task of tier %d emitted %s at key %s, in an earlier tier, and this run is not joint"
               .formatted(context.tier, type.name(), type.rawKeyOf(tuple)));

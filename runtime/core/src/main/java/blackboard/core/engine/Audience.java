@@ -13,8 +13,5 @@ public interface Audience {
   /** Tuples at a key may no longer be held back by a parked one. */
   default void freed(Spot spot) {}
 
-  /** A task has been parked only because its run is not joint, and must be retried in one. */
-  default void needsJointRun(Spot spot, long row) {}
-
   default void keyUsed(Letter.KeyUsed use) {}
 }

@@ -173,16 +173,6 @@ public final class Engine {
     matcher.returned(spot.type(), spot.high(), spot.low(), row);
   }
 
-  /** Gives a parked tuple its tasks again, where it lies. */
-  public void retry(Spot spot, long row) {
-    context.store.remove(Trees.parked(spot.type()), spot.high(), spot.low(), row);
-    returned(spot, row);
-    byte[] bytes = context.store.get(Trees.tuples(spot.type()), spot.high(), spot.low(), row);
-    if (bytes != null) {
-      audience.returned(new Parcel(spot.type(), spot.high(), spot.low(), row, bytes));
-    }
-  }
-
   /** Tells the engine that a task at a key is no longer parked, which may free those behind it. */
   public void unparked(Spot spot) {
     Plan.Role role = plan.role(spot.type());

@@ -243,10 +243,6 @@ final class Matcher {
     changed(task.type(), task.high, task.low);
   }
 
-  void retryInJointRun(Task parked) {
-    audience.needsJointRun(new Spot(parked.type(), parked.high, parked.low), parked.row);
-  }
-
   /** Gives tasks again to a tuple that is no longer set aside. */
   void returned(int type, long high, long low, long row) {
     Role role = plan.role(type);

@@ -113,12 +113,9 @@ final class Runner {
     attempt.budget.beginRepeatable();
     try {
       step = tryTask(attempt, round);
-      if (attempt.needsJointRun != null) {
-        throw attempt.needsJointRun;
-      }
     } catch (Throwable thrown) {
       if (!attempt.heldBack && attempt.misses.isEmpty()) {
-        failure = attempt.needsJointRun == null ? thrown : attempt.needsJointRun;
+        failure = thrown;
         return Outcome.SETTLED;
       }
       step = Step.FIRED;
@@ -145,9 +142,6 @@ final class Runner {
     Supplier<Outcome> park =
         () -> {
           matcher.park(task, Failure.of(task.rule.name(), thrown));
-          if (thrown instanceof Attempt.NeedsJointRun) {
-            matcher.retryInJointRun(task);
-          }
           return Outcome.SETTLED;
         };
     if (retrial == null) {

@@ -65,9 +65,6 @@ public final class Trees {
   /** (0, 0, number): writes that wait for a run. */
   public static final int INBOX = 4;
 
-  /** Also in {@link #INBOX}, at (0, this, number): work that waits for a joint run. */
-  public static final long INBOX_CARRYOVER = 1;
-
   /** (session, sequence): the replies to clients' changes. */
   public static final int SESSIONS = 5;
 

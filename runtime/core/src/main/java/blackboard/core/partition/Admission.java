@@ -11,7 +11,6 @@ import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Trees;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.store.Row;
-import blackboard.core.verbs.Carryover;
 import blackboard.core.verbs.Edit;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,9 +18,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets what waits in the inbox into its run: any {@link Carryover}, clients' writes, then the
- * chunks that earlier tiers sent in that run. Until then the tuples stay just as the last run left
- * them.
+ * Lets what waits in the inbox into its run: first clients' writes, then the chunks that earlier
+ * tiers sent in that run. Until then the tuples stay just as the last run left them.
  */
 final class Admission implements Receivers.Doorstep {
   private final Context context;
@@ -107,10 +105,6 @@ final class Admission implements Receivers.Doorstep {
   private @Nullable Row next() {
     if (context.store.isEmpty(Trees.INBOX)) {
       return null;
-    }
-    Row carried = context.joint ? Carryover.first(context.store) : null;
-    if (carried != null) {
-      return carried;
     }
     Row write = context.store.firstAt(Trees.INBOX, 0, 0, 0);
     if (write != null && write.row() < ledger.admitBelow()) {

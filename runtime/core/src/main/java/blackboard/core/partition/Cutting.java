@@ -7,7 +7,6 @@ import blackboard.core.progress.Cuts;
 import blackboard.core.progress.Cuts.Waiting;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Signal;
-import blackboard.core.verbs.Carryover;
 import blackboard.program.Schema;
 import blackboard.wire.codec.Codec;
 import java.util.Optional;
@@ -105,24 +104,10 @@ final class Cutting {
     if (waits()
         && context.clockMillis >= madeMillis + patienceMillis
         && (workWaits || outgoing.hasAnswersToKeep())) {
-      tear(closed + 1);
+      torn = closed + 1;
+      context.store.put(Trees.META, Trees.META_TORN, 0, 0, VERSIONS.encode(torn));
+      outgoing.keepAnswers(false);
     }
-  }
-
-  /** A run that leaves some of its work to a joint one is not whole. */
-  void tearIfWorkIsCarried(Phase phase) {
-    if (!context.joint
-        && phase.isAdmitted()
-        && torn < phase.version()
-        && Carryover.waits(context.store)) {
-      tear(phase.version());
-    }
-  }
-
-  private void tear(long version) {
-    torn = version;
-    context.store.put(Trees.META, Trees.META_TORN, 0, 0, VERSIONS.encode(torn));
-    outgoing.keepAnswers(false);
   }
 
   long dueMillis() {

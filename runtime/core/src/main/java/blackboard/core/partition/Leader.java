@@ -253,7 +253,6 @@ final class Leader {
             Math.min(dueMillis, isOpen() ? receivers.nextIntakeMillis() : opening.claim(phase));
       }
     }
-    cutting.tearIfWorkIsCarried(phase);
     cutting.tearIfOverdue(current != null && cutting.standsStill() && isHeldUp(current));
     calls.giveBackTime();
     if (current != null) {
@@ -524,9 +523,7 @@ final class Leader {
         wantsRun,
         parked,
         ledger.parkedBefore(),
-        context.table.tiers() == 1
-            ? Crossing.NONE
-            : ledger.crossing(tiering.wantsJoint(context.tier, phase, current)),
+        context.table.tiers() == 1 ? Crossing.NONE : crossing(current),
         cutting.report(current != null && receivers.isOverfed(current)),
         tracker.readyFor(loaded.map(it -> it.spec().revision()).orElse(0)),
         waitsFor);
@@ -537,6 +534,15 @@ final class Leader {
     return Handovers.anyBeforeVersion(context.store, ledger.version())
         ? ledger.late().plus(Balance.ofChunk(context.partition, context.partition, 0))
         : ledger.late();
+  }
+
+  private Crossing crossing(@Nullable Engine current) {
+    boolean wantsJoint =
+        current != null
+            && current.schema().joiners().stream()
+                .anyMatch(type -> !context.store.isEmpty(Trees.tuples(type.id())));
+    boolean hasTiers = current == null || !current.schema().joiners().isEmpty();
+    return ledger.crossing(wantsJoint || tiering.needsJoint(ledger.phase(), hasTiers));
   }
 
   /** What keeps this partition from being quiet, or nothing. */

@@ -1,14 +1,11 @@
 package blackboard.core.partition;
 
-import blackboard.core.engine.Engine;
 import blackboard.core.engine.Trees;
 import blackboard.core.ledger.Meta;
 import blackboard.core.progress.Phase;
 import blackboard.core.room.Surroundings.Loaded;
 import blackboard.core.store.Store;
-import blackboard.core.verbs.Carryover;
 import blackboard.program.Layout;
-import blackboard.program.Schema;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.SpaceSpec;
@@ -90,18 +87,9 @@ final class Tiering {
     return declared.inPlace();
   }
 
-  /** Whether this partition asks that the next run be joint. */
-  boolean wantsJoint(int tier, Phase phase, @Nullable Engine engine) {
-    if (tier > 0) {
-      return Carryover.waits(store);
-    }
-    return (gained != null && phase.nextRun() <= gained.lastJointRun())
-        || (engine != null && wantsJoint(engine.schema()));
-  }
-
-  private boolean wantsJoint(Schema schema) {
-    return (gained != null && schema.joiners().isEmpty())
-        || schema.joiners().stream().anyMatch(type -> !store.isEmpty(Trees.tuples(type.id())));
+  /** Whether the next run must be joint, whatever the program's tables hold. */
+  boolean needsJoint(Phase phase, boolean programHasTiers) {
+    return gained != null && (!programHasTiers || phase.nextRun() <= gained.lastJointRun());
   }
 
   private void save(Gained now) {

@@ -18,10 +18,6 @@ final class InRuns implements Protocol {
   private final Spacing spacing;
   private final Openings openings;
   private long wantedRun;
-
-  /** Remembered, since a later tier's report is seldom current when the first could cut. */
-  private boolean laterTierWantsJoint;
-
   private long dueMillis = Long.MAX_VALUE;
 
   /** The first run needs no asking, so that a new space has a version to read. */
@@ -65,12 +61,10 @@ final class InRuns implements Protocol {
       return standing;
     }
     if (standing.first().joint()) {
-      laterTierWantsJoint = false;
       return nextTogether(standing, Report.sum(reports));
     }
     Standing next = standing;
     for (int tier = 0; tier < standing.tiers(); tier++) {
-      laterTierWantsJoint |= tier > 0 && reports.get(tier).crossing().wantsJoint();
       next = advance(next, tier, reports.get(tier));
       Phase phase = next.phases().get(tier);
       // All its partitions reported the last run, so none need have reported its end.
@@ -90,7 +84,7 @@ final class InRuns implements Protocol {
     if (!mayCut) {
       return next;
     }
-    if (next.tiers() > 1 && (laterTierWantsJoint || reports.getFirst().crossing().wantsJoint())) {
+    if (next.tiers() > 1 && reports.getFirst().crossing().wantsJoint()) {
       return next.equals(standing) ? join(standing, reports) : next;
     }
     return cut(next, nowMillis);

@@ -257,7 +257,6 @@ public final class Exports {
           case Edit.Complete done -> done.outputs().stream().map(it -> written(it.parcel()));
           case Edit.GiveBack back -> back.parcels().stream().map(Exports::returned);
           case Edit.PutBack back -> back.parcels().stream().map(Exports::returned);
-          case Edit.Retry _ -> Stream.empty();
           case Edit.Remove(Spot spot, long row) ->
               Stream.of(
                   new Content.WaitingRemoval(

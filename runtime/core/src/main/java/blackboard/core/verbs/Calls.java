@@ -242,11 +242,6 @@ public final class Calls implements Audience {
   }
 
   @Override
-  public void needsJointRun(Spot spot, long row) {
-    Carryover.add(context, new Edit.Retry(spot, row));
-  }
-
-  @Override
   public void returned(Parcel parcel) {
     peeks.arrived(parcel);
     if (!searching.isEmpty()) {

@@ -405,7 +405,7 @@ record Changes(
     TupleType type = Search.type(engine.schema(), tuple.type());
     Parcel parcel = parcel(engine, tuple);
     int partition = partitionOf(engine, parcel);
-    type.whyNoOutput(context.isInEarlierTier(partition) && !engine.schema().leavesTiersOut())
+    type.whyNoOutput(context.isInEarlierTier(partition))
         .ifPresent(why -> {
           throw Refusal.invalid(why);
         });
@@ -476,7 +476,8 @@ record Changes(
             ? row
             : UserCode.orElse(() -> type.rowOf(type.codec().decode(bytes)), _ -> row);
     if (home == row) {
-      engine.retry(spot, row);
+      context.store.remove(Trees.parked(type.id()), spot.high(), spot.low(), row);
+      returned(engine, spot, row);
     } else {
       // Its merge failed, so it must arrive again.
       var arrival = new Parcel(type.id(), spot.high(), spot.low(), home, bytes);

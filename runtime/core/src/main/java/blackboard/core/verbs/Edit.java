@@ -7,7 +7,6 @@ import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
-import blackboard.core.store.Row;
 import blackboard.program.Layout;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
@@ -15,7 +14,6 @@ import blackboard.wire.space.Away;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
-import java.util.ArrayList;
 import java.util.List;
 
 /** A client's checked change of tuples: made at once, or kept in the inbox until its run. */
@@ -53,17 +51,9 @@ public sealed interface Edit {
     @Override
     public void make(Context context, Engine engine) {
       consumed.forEach(tuple -> tuple.make(context, engine));
-      var backward = new ArrayList<Output>();
       for (Output output : outputs) {
-        if (context.isInEarlierTier(output.partition) && !context.joint) {
-          backward.add(output);
-        } else {
-          context.trace(time -> new TraceEvent.Wrote(time, output.parcel.tuple()));
-          engine.emit(output.parcel, output.partition);
-        }
-      }
-      if (!backward.isEmpty()) {
-        Carryover.add(context, new Complete(List.of(), backward));
+        context.trace(time -> new TraceEvent.Wrote(time, output.parcel.tuple()));
+        engine.emit(output.parcel, output.partition);
       }
     }
   }
@@ -142,24 +132,6 @@ public sealed interface Edit {
       }
       context.store.put(
           Trees.tuples(parcel.type()), parcel.high(), parcel.low(), row, parcel.bytes());
-    }
-  }
-
-  /** A task that was parked for want of a joint run. Those that were parked behind it follow. */
-  record Retry(Spot spot, long row) implements Edit {
-    @Override
-    public void make(Context context, Engine engine) {
-      int parked = Trees.parked(spot.type());
-      TupleType type = engine.schema().type(spot.type());
-      if (type == null || !context.store.contains(parked, spot.high(), spot.low(), row)) {
-        return;
-      }
-      engine.retry(spot, row);
-      engine.unparked(spot);
-      Row behind = context.store.firstAt(parked, spot.high(), spot.low(), row);
-      if (behind != null && type.keepsOrder()) {
-        Carryover.add(context, new Retry(spot, behind.row()));
-      }
     }
   }
 }

@@ -326,7 +326,7 @@ public final class Regrouping {
               done.outputs().stream()
                   .map(output -> new Edit.Output(atHome(output.parcel()), output.partition()))
                   .toList());
-      case Edit.Remove _, Edit.Retry _ -> edit;
+      case Edit.Remove remove -> remove;
     };
   }
 
