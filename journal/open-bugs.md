@@ -1,59 +1,65 @@
 # Open bugs and untried leads
 
 The README's [known issues](../README.md#known-issues) say what a user sees. This has what it takes to mend them. All were found by models that had not
-written the code. Nobody has tried to mend them, except where it says so.
+written the code, or by a fix's author in what it left. [The caveats](caveats.md) and [the stalls around faults](stalls-around-faults.md) have their own lists.
 
-## Brought by fixes since 0.3.0
-
-| Script | Cause, and an idea |
-|---|---|
-| `keyed-leases-stop-full-queue` | `RoomCheck.isLittle` counts stored replies with the leases. Replies stay ten minutes, so a long drain reaches the ceiling. |
-| `overflow-locks-out-inputs` | Overflowed tasks wait for blocked ones, those for a row, and its write for the overflowed tasks (`Fences`). In runs, `Engine.hasNoRoomForTasks` keeps the run open. Refuse the triggers, not the rows. |
-| `keyed-write-needs-lost-partition` | [A keyed call asks the partition that remembers its key](bugs/known-W2.md). That mends a wrong answer, but breaks the promise that healthy partitions go on. Both must hold. |
-| `takeany-pages-crawl` | `Misses` ends an attempt at the first partly lent key. After a few rounds it should ask for all of the task's partial keys. |
-| `retry-all-leaves-key-jammed` | `ParkedPage` skips an arrival that parks between two pages. The last page should take in those that are parked only for standing behind another. |
-| `streams-five-times-slower` | `Stoppable.checked` puts a `peek` behind every `range`, and `Checks.mayAllocate` a check before nearly every call into the JDK. |
-
-## Also in 0.3.0
+## With a script
 
 | Script | Cause, and an idea |
 |---|---|
-| `query-hot-key` | `Reads.fetch` gives a whole key. It should page inside one, and the query be charged for each page. |
-| `new-merge-kills-nodes` | `Regrouping` copies a whole bag in one step, uncharged. |
-| `takes-wedge-full-disk` | A keyed take stores its reply, so it frees nothing, yet it may use the disk's reserve. |
-| `take-waits-on-stale-hint` | `Hints` hands out a cached hint of any age. [The take now stays with it](bugs/waiting-take-gives-up-early.md) for its whole wait, where 0.3.0 failed after its timeout. |
-| `unloadable-program-stops-http` | Only a deploy with a hold is tried on the nodes, and a node's HTTP side loads the newest revision, not the running one. |
-| `full-space-in-runs` | Takes wait for the stalled run, and must. The error should name a way out that works. |
-| `rollback-from-tiers`, `lease-refused-after-tiers` | A program without tiers should enter only once no run is open that began apart. `Changes.output` could then allow any tier. |
-| `page-expires-in-restart` | Pins are not saved. A replica would have to keep the checkpoint before a pinned version. |
-| `new-timer-counts-from-deploy` | Only timed bags note arrivals. Sparse marks of row number and clock would do. |
-| `overflow-breaks-class` | [Mended in part](bugs/overflow-breaks-class.md). Two readings found no safe fix for the rest. |
+| `added-detour-opens-zone` | [A car's phase is kept only within its area](phases-by-area.md). An exact fix needs copies for every other network; it was reasoned out and not built. |
+| `regrouping-waits-for-room` | A deploy checks the room for a new merge's errors, but reserves none. |
+| `full-follower-stops-writes` | A leader obeys its smallest follower's allowance. The follower would have to refuse entries, and count as behind. Not tried. |
+| `unreadable-file-stops-start` | [A fix was undone](bugs/unreadable-file-stops-start.md), since it could delete a last copy. |
+| `repeat-after-ten-deploys` | [Mended in part](bugs/repeat-after-ten-deploys.md). The control group keeps ten programs, whatever their age. |
+| `overflow-breaks-class` | [Mended in part](bugs/overflow-breaks-class.md). A probe of the stack works, but is too slow. |
+| `rollback-from-tiers`, `lease-refused-after-tiers` | [A fix was undone](bugs/carried-task-loses-its-place.md), since a task that was carried to a joint run lost its place at its key. |
+| `watch-ends-below-48-mib` | `PartitionLimits.watchBytes` is a 32nd of the heap, whatever room the readers have. Not tried. |
+| `page-expires-in-restart` | [A fix was undone](bugs/page-expires-in-restart.md), since it filled disks. |
+| `parked-list-ends-at-1000` | `Inspection.MAX_LISTED`, and no cursor. Not tried. |
+
+## Without one
+
+| Bug | Cause, and an idea |
+|---|---|
+| A late return brings back a removed row | [The partition must guess](handing-over.md) whether a silent taker has its tuple. That does not show that a removal made meanwhile must be undone. |
+| A keyed write applies twice | A first attempt's copy may land after the repeat has looked for it. And a use that 0.3.0 stored names no program, so [no letter replaces it](bugs/repeat-twice-home-keeps-void-use.md). |
+| A slow HTTP taker holds up snapshots | It was seen for 80 s. [The fix's entry](bugs/slow-reply-returns-late.md) names a way that was not built. Slow takes that keep overlapping may also still meet [doubling drains](bugs/slow-reader-and-deploy-stop-rules.md). |
+| Partition 0 is lost in a drain | [The others cannot know whether it has switched](bugs/call-offs-double.md). |
+
+## Where the manual promises less than 0.3.0's, with no proof that it must
+
+- A trigger that waits for several keys may be passed on a node without room to index them.
+- A take gives up after 50,000 matches that its record refuses.
+- A deploy that adds a rule is refused if its tasks would not fit, even if the rule would consume the tuples.
+- A timer that a deploy adds may be late by a fiftieth of the tuple's age. A restore resets that age.
+- In runs, a keyed call waits for its key's home.
+- Above 80 nodes, a detour takes up to 20 s.
+- Meridian refuses origins and added edges by an estimate of up to five times their size.
 
 ## Leads, from reading
 
 | Part | Suspicion |
 |---|---|
-| Takes | A handover's 3 s include its own commit. A take that is younger than a deploy's pause holds the old program's keys. In runs, a second take passes an `inOrder()` tuple that goes back. A tuple over an eighth of a small heap can be taken but not returned. A record that refuses over 50,000 tuples gets `INVALID`. |
-| Repeats | After a stricter constructor, repeats of `complete` and of `write --once` from standard input are refused. A keyed take whose reply was lost may be forgotten early. |
-| After an accepted loss | Placement epochs do not leap. A returning node with a higher control epoch may refuse the new map. `scale` deletes the folder of a listed node that the map lacks. |
-| Deploys | Losing partition 0 in a drain stops tasks. Call-offs double without bound. A failed load of the running revision is never retried. `ControlMachine.restore` discards jars before the new image is whole. |
-| Engine | A take whose test refuses over 40 MiB of a remote bag is parked. `Batch.step` can run 64 long tasks without reading the clock. Mass expiry of leases is one batch. Beside slow tasks, a count took 14 to 26 s against 10. |
-| Memory | Sparse pages and 3,000 partitions are hardly charged. One space's waiting tasks may overflow another's rule. Long JDK calls such as `modPow` cannot be stopped. A query that runs again is charged twice. |
-| Programs | `HashOrders` misses `new HashMap<>(enumKeyedMap)`. The order of initializers misses anonymous classes. Rules of earlier releases that emit half a surrogate pair park. |
-| Meridian | Of two overlapping releases without a file, the later may be refused. A service's late deploy may undo `--tiers`. Two services can count on the same room. `GrowthBudget.judge` may always refuse a slow request. A trip from a zone's mouth crosses the zone. Two stray quotes can hide a CSV line with malformed ids. |
-| Clients | `Watches.longPoll` would spin on a refusal that came at once. |
+| Takes | Of 838 takes whose client closed TLS just after asking, 6 lost their tuple; the reply was probably on its way. |
+| Repeats | A repeated `complete` says `EXPIRED` if a constructor changed its outputs. A keyed removal's repeat may get 400 after a change of its key function. |
+| Runs | A partition that cannot hear partition 0 for 1 s may let tasks see a write without an earlier one. |
+| Members | After an accepted loss, a last replica may wait for nodes that `cluster remove` cannot name. An old copy of a lone node without `--join` may lead if its peers' dials hang. A repair from a dead source may overfill its target by stale sizes. `full` is often answered as `outcome_unknown`. |
+| Memory | Restores, followers' images and failovers near the quota were not tried after the pages' charges changed. Very many tiny spaces. Long JDK calls such as `modPow` cannot be stopped. |
+| Engine | "Retry all" lasts as long as a feed outruns its pages. Dozing tasks were not tried with stages or tiers. A large key's `View` cannot be read after its query returns. |
+| Programs | An enum's own `hashCode` behind `Object` escapes `deploy`. A merge that tests for null may keep a loser's added field in a tie. A command cannot name text that holds U+FFFD. |
+| Meridian | Two services can count on the same room. A release can pass its 90% on small heaps. A loader that is frozen through a later release may still set the replicas, or leave four batches. A CSV line with no valid id passes as part of a note. `stale=ok` waits for rows whose version no live replica has. A part made only of one-way roads and zones may cut off trips. |
 
-## Tests that a second reader found weaker
+## Tests
 
-| Test | What it lost |
+| Test | What a second reader found loose |
 |---|---|
-| `GreedyReadersTest` | It does not check the events that come before an expiry. |
-| `Snapshots.agreed` | It blanks the revision of every page. |
-| `BusyFixtureTest` | Nothing asserts that its backup met the churn. |
-| `Overwrites` | It drops the check of freshness for a value that returned late. |
-| `RoomTest` | It lacks the repeat with doors, and `EdgeBudgetTest`'s flood of drafts. |
-| `LeasesTest` | It covers a completion that waits through a hold, and no longer a plain drain. |
 | `OverloadTest` | [Slightly, with reason](tests-that-pass-every-time.md#two-tests-that-leaned-on-one-history). |
+| `LostMachineTest` | Its seeds all have quick links. Its bound over a calm run should also meet slow ones. |
+| `MergesAcrossUpgradesTest` | Nothing asserts that some read saw the middle of a deploy. |
+| The simulator's excuses | Any error with " tier" in it, `Supplied.mayPark`, and an `EXPIRED` that comes too soon. |
 
-Not yet read by anyone else: `LateReturns`, and the changes to `AcceptedLossTest`, `OldBytesTest`, `ProgramsTest`, `CsvTest` and `ControlMachineTest`.
-Nor has anyone but their authors tried the fixes from 9b8e76f7 on.
+Not yet read by anyone else: `AcceptedLossTest.remove`, the audit's `checks/quitters.py`, `Raft.fence` and `Raft.isOutlivedBy`.
+
+Nobody but their authors has tried these on real processes: the fixes of bridges, of moves that an accepted loss forgot, of the ballast, of Meridian's waiting lookups, CSV and nested zones, of pages' charges and trial merges,
+of keys' letters and leases' ids, of drains behind slow takes, and those of cell numbers and of zones in a new space.

@@ -13,3 +13,6 @@
 |---|--:|--:|--:|--:|
 | 100 MB | none within the simulator's patience | 14 and 16 | | 13 and 8 |
 | 1,000 MB | 50 and 36 | 5 and 2 | 15 and 18 | 5 and 4 |
+
+**The control.** With 76 nodes it gave three 503s in its first run after the fix, soon after a load average of 100, and passed in a second on a calmer machine. The first was not traced.
+The fix allows more dials beside a known cut in small clusters too, so it may be the cause.

@@ -40,7 +40,7 @@ def test(folder):
             c.write("s", "Box", [{"id": at + i, "text": "x" * 10_000} for i in range(100)])
         time.sleep(6)
         c.kill(2)
-        bad = max(glob.glob(c.work + "/n2/data/checkpoint-1-*"), key=os.path.getsize)
+        bad = max(glob.glob(c.work + "/n2/checkpoint-1-*"), key=os.path.getsize)
         if CONTROL:
             with open(bad, "r+b") as file:
                 file.seek(8192)
