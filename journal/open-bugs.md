@@ -48,7 +48,7 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | Memory | Restores, followers' images and failovers near the quota were not tried after the pages' charges changed. Very many tiny spaces. Long JDK calls such as `modPow` cannot be stopped. |
 | Engine | "Retry all" lasts as long as a feed outruns its pages. Dozing tasks were not tried with stages or tiers. A large key's `View` cannot be read after its query returns. |
 | Programs | An enum's own `hashCode` behind `Object` escapes `deploy`. A merge that tests for null may keep a loser's added field in a tie. A command cannot name text that holds U+FFFD. |
-| Meridian | Two services can count on the same room. A release can pass its 90% on small heaps. A loader that is frozen through a later release may still set the replicas, or leave four batches. A CSV line with no valid id passes as part of a note. `stale=ok` waits for rows whose version no live replica has. A part made only of one-way roads and zones may cut off trips. |
+| Meridian | As cell numbers [go round](bugs/rerun-release-deleted-at-wrap.md), an overtaken loader that still runs may write into the winner's cells or delete them: deletion does not check whose a cell is. That would be a loss, so try it first. Two services can count on the same room. A release can pass its 90% on small heaps. A loader that is frozen through a later release may still set the replicas, or leave four batches. A CSV line with no valid id passes as part of a note. `stale=ok` waits for rows whose version no live replica has. A part made only of one-way roads and zones may cut off trips. |
 
 ## Tests
 
