@@ -25,6 +25,7 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | A late return brings back a removed row | [The partition must guess](handing-over.md) whether a silent taker has its tuple. That does not show that a removal made meanwhile must be undone. |
 | A keyed write applies twice | A first attempt's copy may land after the repeat has looked for it. And a use that 0.3.0 stored names no program, so [no letter replaces it](bugs/repeat-twice-home-keeps-void-use.md). |
 | A slow HTTP taker holds up snapshots | It was seen for 80 s. [The fix's entry](bugs/slow-reply-returns-late.md) names a way that was not built. Slow takes that keep overlapping may also still meet [doubling drains](bugs/slow-reader-and-deploy-stop-rules.md). |
+| Writes are `full` just after a crowd of readers | Seen once, in `GreedyReadersTest`: the case after the crowd had its first write refused, with 118 MiB held of 112. It was not shown again. By reading, `HeapBudget` counted the crowd's replies, and its verdict stands for 30 times a collection's length. Each case now ends by demanding a write within 30 s, so the test no longer shows this. Once it is mended, demand that write at once. |
 | Partition 0 is lost in a drain | [The others cannot know whether it has switched](bugs/call-offs-double.md). |
 
 ## Where the manual promises less than 0.3.0's, with no proof that it must

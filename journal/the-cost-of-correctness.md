@@ -20,3 +20,14 @@ That is inside 0.3.0's own range, so three runs bound the cost and do not settle
 
 Not in these runs: the later fixes of handovers, HTTP takes, merges and CSV. A CSV row took about 330 ns in place of 220, in one rough measurement.
 Relay and the other tiny tasks were not timed.
+
+## A later build, on a smaller graph
+
+The same machine and rates, with `EDGES=10000000`, `--seconds 30 --warm-up 12 --checks 6`. All six runs passed, and no checked answer was wrong.
+
+| Build | Freshness p50 | p99 | Acknowledgements p50 | p99 | Pair lookups p99 | Cores |
+|---|---|---|---|---|---|---|
+| e32cf230 | 52, 50, 53 | 131, 96, 92 | 8.1, 8.3, 8.7 | 29, 28, 28 | 5.2, 6.0, 6.1 | 9.7, 9.4, 9.4 |
+| a252e4cc | 59, 56, 60 | 101, 107, 100 | 9.8, 9.7, 10.5 | 29, 29, 30 | 5.3, 5.3, 5.4 | 10.1, 9.6, 9.9 |
+
+In every pair the median update took 5 to 8 ms longer to show and 1.4 to 1.8 ms longer to be acknowledged, on 0.2 to 0.5 more cores.

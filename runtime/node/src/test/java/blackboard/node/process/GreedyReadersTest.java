@@ -97,9 +97,17 @@ class GreedyReadersTest {
   }
 
   @AfterEach
-  void theNodeStillServes() {
+  void theNodeStillServes() throws InterruptedException {
     assertThat(cluster.pid(cluster.nodes().getFirst())).isEqualTo(pid);
     assertThat(json(get(url + "/tuples/Doc?id=5")).path("tuples")).hasSize(1);
+    // A collection that met a crowd may have found the heap full, which holds until the next.
+    HttpRequest write = post(url + "/tuples/Doc", "[{\"id\":5,\"text\":\"" + text(0) + "\"}]");
+    JsonNode reply = json(write);
+    for (int i = 0; i < 300 && reply.path("error").asString("").equals("full"); i++) {
+      Thread.sleep(100);
+      reply = json(write);
+    }
+    assertThat(reply.path("saved").asInt(0)).as(reply.toString()).isOne();
   }
 
   private static String text(int round) {
