@@ -13,8 +13,7 @@ if the errors and results would pass a node's room for tuples (`MergeRoom`). The
 **Cost.** The merge runs once more while the space is held. The trial keeps 512 KiB of a key's rows, and takes the key's other tuples to fail as often as those.
 Errors are cut short sooner; a retry gives them whole.
 
-**Still open.** The room is checked and not reserved. If it goes before the regrouping ends, as to a second such deploy at the same moment, the partition waits and serves nobody as before.
-`tools/known-issues/regrouping-waits-for-room.py` shows that.
+The room was at first only checked; it is [now reserved](regrouping-waits-for-room.md).
 
 **Test.** `FullSpaceTest.aNewMergeWhoseErrorsWouldNotFitIsRefusedAndTheSpaceGivesTuplesUp` and `oneWhoseErrorsFitOnlyIfCutShortParksThemAll`.
 

@@ -1,5 +1,7 @@
 package blackboard.client;
 
+import static blackboard.program.TupleCosts.ROW_BYTES;
+
 import blackboard.program.Budget;
 import blackboard.program.Merges;
 import blackboard.program.Schema;
@@ -21,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * serves nobody until all have arrived again, so it must not run out of room on the way.
  */
 final class MergeTrial {
-  /** What a store charges for a row, beside its bytes. */
-  private static final int ROW_BYTES = 40;
-
   /** A row with an error that is cut short, beside its type's name. */
   private static final int ERROR_BYTES = ROW_BYTES + 44;
 

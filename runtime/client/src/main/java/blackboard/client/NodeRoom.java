@@ -14,6 +14,7 @@ import blackboard.wire.memory.Account;
 import blackboard.wire.memory.PartitionCosts;
 import blackboard.wire.memory.Use;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 
@@ -71,20 +72,18 @@ public final class NodeRoom {
         remedy);
   }
 
-  /** For growth that must leave the reserve. */
-  static CompletableFuture<?> forTuples(
-      Client client,
-      ClusterMap map,
-      ToLongFunction<NodeStatus> addedBytes,
-      String what,
-      String remedy) {
-    return check(
+  /** Has every node set aside the room for growth that must leave the reserve. */
+  static CompletableFuture<?> reserve(
+      Client client, ClusterMap map, NodeRequest.Reserve request, String what, String remedy) {
+    return askAll(
         client,
         map,
-        addedBytes,
-        node -> Account.forTuples(node.memory().limitBytes()) - tupleBytes(node),
-        what,
-        remedy);
+        request,
+        (node, reply) -> {
+          if (reply instanceof NodeReply.NoRoom(long wantedBytes, long freeBytes)) {
+            throw refusal(node, wantedBytes, freeBytes, what, remedy);
+          }
+        });
   }
 
   /** Adds up the bytes of a space's partitions that have a replica on a node. */
@@ -117,34 +116,39 @@ public final class NodeRoom {
       ToLongFunction<NodeStatus> freeBytes,
       String what,
       String remedy) {
+    return askAll(
+        client,
+        map,
+        new NodeRequest.GetStatus(),
+        (node, reply) -> {
+          if (reply instanceof NodeReply.Status(NodeStatus status)) {
+            long wantedBytes = addedBytes.applyAsLong(status);
+            long leftBytes = Math.max(0, freeBytes.applyAsLong(status));
+            if (wantedBytes > leftBytes) throw refusal(node, wantedBytes, leftBytes, what, remedy);
+          }
+        });
+  }
+
+  private static CompletableFuture<?> askAll(
+      Client client, ClusterMap map, NodeRequest request, BiConsumer<Integer, NodeReply> judge) {
     return Futures.all(
         map.members().stream()
             .filter(member -> map.isUp(member.id()))
             .map(member ->
                 client
-                    .node(member.address(), new NodeRequest.GetStatus())
+                    .node(member.address(), request)
                     .handle((reply, _) -> {
-                      if (reply instanceof NodeReply.Status(NodeStatus node)) {
-                        check(
-                            node,
-                            addedBytes.applyAsLong(node),
-                            Math.max(0, freeBytes.applyAsLong(node)),
-                            what,
-                            remedy);
-                      }
+                      if (reply != null) judge.accept(member.id(), reply);
                       return true;
                     }))
             .toList());
   }
 
-  private static void check(
-      NodeStatus node, long addedBytes, long freeBytes, String what, String remedy) {
-    if (addedBytes > freeBytes) {
-      throw new Refused(
-          Reason.FULL,
-          "%s would take %d MiB more on node %d, which has %d MiB free; %s, add a node or raise -Xmx"
-              .formatted(
-                  what, Math.ceilDiv(addedBytes, 1 << 20), node.node(), freeBytes >> 20, remedy));
-    }
+  private static Refused refusal(
+      int node, long addedBytes, long freeBytes, String what, String remedy) {
+    return new Refused(
+        Reason.FULL,
+        "%s would take %d MiB more on node %d, which has %d MiB free; %s, add a node or raise -Xmx"
+            .formatted(what, Math.ceilDiv(addedBytes, 1 << 20), node, freeBytes >> 20, remedy));
   }
 }

@@ -9,6 +9,7 @@ import blackboard.wire.control.ClusterMap;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -22,18 +23,22 @@ record ProgramRoom(Client client, SpaceSpec spec, Schema present, Schema next) {
   private static final long PATIENCE_MILLIS = 5000;
 
   CompletableFuture<?> check() {
-    var before = new TupleCosts(present);
-    var after = new TupleCosts(next);
-    if (present.types().stream().noneMatch(type -> after.of(type.id()) > before.of(type.id()))) {
-      return completedFuture(true);
-    }
-    return client
-        .currentMap()
-        .thenCompose(
-            map -> client.onLoop(() -> growths(before, after)).thenCompose(it -> check(map, it)));
+    return growths()
+        .thenCompose(growths ->
+            growths.stream().allMatch(bytes -> bytes <= 0)
+                ? completedFuture(true)
+                : client.currentMap().thenCompose(map -> check(map, growths)).thenApply(_ -> true));
   }
 
   /** For each partition, what its replicas would grow by. */
+  CompletableFuture<List<Long>> growths() {
+    var before = new TupleCosts(present);
+    var after = new TupleCosts(next);
+    return present.types().stream().noneMatch(type -> after.of(type.id()) > before.of(type.id()))
+        ? completedFuture(Collections.nCopies(spec.partitions(), 0L))
+        : client.currentMap().thenCompose(_ -> client.onLoop(() -> growths(before, after)));
+  }
+
   private CompletableFuture<List<Long>> growths(TupleCosts before, TupleCosts after) {
     Partitions partitions = client.open(spec).partitions;
     long millis = Math.min(PATIENCE_MILLIS, client.settings.timeoutMillis());
@@ -67,7 +72,6 @@ record ProgramRoom(Client client, SpaceSpec spec, Schema present, Schema next) {
   }
 
   private CompletableFuture<?> check(ClusterMap map, List<Long> growths) {
-    if (growths.stream().allMatch(bytes -> bytes <= 0)) return completedFuture(true);
     return NodeRoom.forTasks(
         client,
         map,

@@ -133,6 +133,10 @@ public final class Upgrade {
         : new ProgramRoom(client, old, present, next).check();
   }
 
+  private CompletableFuture<List<Long>> taskGrowths() {
+    return new ProgramRoom(client, old, present == null ? next : present, next).growths();
+  }
+
   private CompletableFuture<SpaceSpec> attempt(int attemptsLeft) {
     return run()
         .exceptionallyCompose(failure -> {
@@ -296,7 +300,7 @@ public final class Upgrade {
     return Export.ofHeld(open, held.revision(), since, doubted(false), this::judge)
         .thenCompose(
             _ -> Export.ofHeld(open, held.revision(), NO_VERSION, doubted(true), this::judge))
-        .thenCompose(_ -> mergeRoom.check(client, old.id()))
+        .thenCompose(_ -> mergeRoom.reserve(client, held, this::taskGrowths))
         // Only the control group can end a sealed hold, so that must be there just before.
         .thenCompose(_ -> client.currentMap())
         .thenCompose(_ -> client.onLoop(() -> seal(open, held)))

@@ -2,13 +2,16 @@ package blackboard.program;
 
 /** What a program makes each stored tuple cost in memory beside its row, by type. */
 public final class TupleCosts {
+  /** What a store charges for a row, beside its bytes. */
+  public static final int ROW_BYTES = 40;
+
   public static final int TASK_BYTES = 80;
 
   /** What the indexes of waiting tasks add to one that lacks an input. */
   public static final int BLOCKED_BYTES = 350;
 
   /** The row that says when a tuple arrived. */
-  private static final int ARRIVAL_BYTES = 44;
+  private static final int ARRIVAL_BYTES = ROW_BYTES + 4;
 
   private final int[] taskBytes;
   private final boolean[] dated;

@@ -22,9 +22,12 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -142,6 +145,57 @@ class FullSpaceTest {
   }
 
   @Test
+  void ofTwoNewMergesThatFitOnlyAloneOneIsRefusedAndBothSpacesGiveTuplesUp() {
+    Script script = new Script(3, 3, merging(0, false), HEAP_BYTES);
+    SpaceSpec second = script.await(script.clients.create("second", merging(0, false), 3, false));
+    var spaces = List.of(script.space, script.await(script.clients.operator().space("second")));
+    for (int at = 0; at < 25_000; at += 1000) {
+      for (var space : spaces) script.await(space.write(jobs(at)));
+    }
+    var deploys =
+        Stream.of(script.spec, second)
+            .map(it -> startDeploy(script, it, merging(1, true)).handle((_, failure) -> failure))
+            .toList();
+    var failures = deploys.stream().map(script::await).filter(Objects::nonNull).toList();
+    script.runFor(10 * SECONDS);
+    for (var space : spaces) {
+      assertThat(script.await(space.take(Match.of(Job.class), 1, Duration.ZERO))).hasSize(1);
+    }
+    assertThat(failures).isNotEmpty().allMatch(it -> it.getMessage().contains("mend the merge"));
+
+    // What was reserved has been used or given back.
+    for (SimNode node : script.cluster.nodes()) {
+      long rowBytes = (2 + 2 * (2 - failures.size())) * 25_000L * 47;
+      assertThat(node.memory().heldBytes(Use.TUPLES)).isLessThan(rowBytes + (256 << 10));
+    }
+  }
+
+  record MergeAndRule(boolean hasThem) implements Program {
+    @Override
+    public void define(Rules rules) {
+      merging(hasThem ? 1 : 0, true).define(rules);
+      var pages = rules.bag(Page.class, rules.hashed(Long.class), Page::id);
+      if (hasThem) rules.rule("pair", pages).with(pages.take(it -> ~it.id)).fire((_, _, _) -> {});
+    }
+  }
+
+  @Test
+  void aNewMergesErrorsMustFitBesideTheTasksOfANewRule() {
+    Script script = new Script(3, 3, new MergeAndRule(false), HEAP_BYTES);
+    for (int at = 0; at < 15_000; at += 1000) {
+      script.await(script.space.write(jobs(at)));
+    }
+    for (int at = 0; at < 10_000; at += 1000) {
+      var pages = jobs(at).stream().map(job -> new Page(job.id, new byte[0])).toList();
+      script.await(script.space.write(pages));
+    }
+    Throwable failure = catchThrowable(() -> deploy(script, new MergeAndRule(true)));
+    script.runFor(10 * SECONDS);
+    assertThat(script.await(script.space.take(Match.of(Job.class), 1, Duration.ZERO))).hasSize(1);
+    assertThat(failure).hasMessageContaining("mend the merge");
+  }
+
+  @Test
   void aSpaceThatTasksGrewPastItsQuotaIsRestoredOnItsOwnCluster() {
     Script script = new Script(3, 2, new Pages(false), HEAP_BYTES);
     script.await(script.clients.pause(script.spec, "render", true));
@@ -227,9 +281,13 @@ class FullSpaceTest {
   }
 
   private static SpaceSpec deploy(Script script, Program program) {
-    Schema next = Schema.of(program, Layout.decode(script.spec.layout()));
-    byte[] jar = script.cluster.jarOf(program);
-    return script.await(Upgrade.to(script.clients.operator(), script.spec, jar, next));
+    return script.await(startDeploy(script, script.spec, program));
+  }
+
+  private static CompletableFuture<SpaceSpec> startDeploy(
+      Script script, SpaceSpec from, Program program) {
+    Schema next = Schema.of(program, Layout.decode(from.layout()));
+    return Upgrade.to(script.clients.operator(), from, script.cluster.jarOf(program), next);
   }
 
   private static void drop(Script script) {

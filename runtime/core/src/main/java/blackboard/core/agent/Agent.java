@@ -462,6 +462,7 @@ public final class Agent implements Owner {
                       caller,
                       new NodeReply.Refused(
                           "node " + self + NodeRequest.TryProgram.FAILURE + why)));
+      case NodeRequest.Reserve room -> answer(caller, meter.overload.reserve(room, host::wake));
       case NodeRequest.Follow follow -> follow(caller, follow);
       case NodeRequest.Introduce question -> answer(caller, verdict(question, incarnation, map()));
       case NodeRequest.WantLead(int node, List<Group> groups) -> {

@@ -5,19 +5,26 @@ import blackboard.core.room.Quota;
 import blackboard.core.room.Remedy;
 import blackboard.wire.Group;
 import blackboard.wire.control.NodeLoad;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Says what a node has no room for, in its status and, as it begins and ends, in its log. */
 final class Overload {
+  /** More than any node has, and no sum of such overflows. */
+  private static final long MOST_GROWTH_BYTES = 1L << 44;
+
   private record Replica(Partition partition, LocalSpace space) {}
 
   private final NodeParts parts;
@@ -58,6 +65,30 @@ final class Overload {
     return fullSpaces.isEmpty() || parts.full().isPresent()
         ? NodeLoad.Spare.NONE
         : new NodeLoad.Spare(Math.max(0, Math.min(bytes, diskBytes)), List.copyOf(fullSpaces));
+  }
+
+  /** It checks and charges in one step, so two deploys cannot count on the same room. */
+  NodeReply reserve(NodeRequest.Reserve request, Consumer<Group> wake) {
+    Account account = parts.memory();
+    var growths = new LinkedHashMap<Group, Long>();
+    long freeBytes = account.tuplesLimitBytes() - account.heldBytes(Use.TUPLES);
+    for (int partition = 0; partition < request.growthBytes().size(); partition++) {
+      var group = new Group(request.space(), partition);
+      Replica replica = replicas.get(group);
+      if (replica != null) {
+        growths.put(group, Math.clamp(request.growthBytes().get(partition), 0, MOST_GROWTH_BYTES));
+        freeBytes += replica.partition.reservedBytes();
+      }
+    }
+    long wantedBytes = growths.values().stream().mapToLong(Long::longValue).sum();
+    if (wantedBytes > Math.max(0, freeBytes)) {
+      return new NodeReply.NoRoom(wantedBytes, Math.max(0, freeBytes));
+    }
+    growths.forEach((group, bytes) -> {
+      Objects.requireNonNull(replicas.get(group)).partition.reserve(request.heldRevision(), bytes);
+      wake.accept(group);
+    });
+    return new NodeReply.Noted();
   }
 
   List<String> problems() {

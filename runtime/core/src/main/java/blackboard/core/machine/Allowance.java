@@ -32,6 +32,17 @@ public record Allowance(
         diskIsShort || other.diskIsShort);
   }
 
+  /** With room for a size that was reserved, whatever else has filled the node since. */
+  public Allowance withRoomFor(long sizeBytes) {
+    return new Allowance(
+        quotaBytes,
+        spareBytes,
+        Math.max(mostBytes, sizeBytes),
+        Math.max(lastBytes, sizeBytes),
+        node,
+        diskIsShort);
+  }
+
   public Allowance at(int follower) {
     return new Allowance(quotaBytes, spareBytes, mostBytes, lastBytes, follower, diskIsShort);
   }

@@ -126,6 +126,18 @@ public final class Partition implements Machine {
     return footprint.allowance();
   }
 
+  /**
+   * Sets room aside for the revision after a hold. Any thread may call this; a step must follow.
+   */
+  public void reserve(int heldRevision, long growthBytes) {
+    footprint.reserve(heldRevision, growthBytes);
+  }
+
+  /** What is left of that. Any thread may ask. */
+  public long reservedBytes() {
+    return footprint.reservedBytes();
+  }
+
   /** Gives back all that the replica has charged. Any thread may call this. */
   public void close() {
     footprint.close();
@@ -253,6 +265,9 @@ public final class Partition implements Machine {
       // The node may fill up while this replica is idle, and nothing else would then wake it.
       mayTrimLater = snapshots.holdsMoreThan(fewest);
     }
+    if (footprint.hasReservation()) {
+      reviewReservation();
+    }
     charge();
     load =
         term == null || leader == null
@@ -263,9 +278,17 @@ public final class Partition implements Machine {
                 Tuples.parkedCount(term.log.newest()),
                 footprint.sizeBytes(),
                 leader.stall());
-    return mayTrimLater || committed.isBehind() || isBehindItsNode()
+    return mayTrimLater || committed.isBehind() || isBehindItsNode() || footprint.hasReservation()
         ? Math.min(dueMillis, TRIM_MILLIS)
         : dueMillis;
+  }
+
+  /** Every hold ends in a revision, whether its deploy is saved, refused or given up. */
+  private void reviewReservation() {
+    Store store = committed.store();
+    if (!Regrouped.isUnderWay(store)) {
+      Revisions.running(store).ifPresent(it -> footprint.reached(it.revision()));
+    }
   }
 
   /**

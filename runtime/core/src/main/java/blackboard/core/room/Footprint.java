@@ -3,15 +3,24 @@ package blackboard.core.room;
 import blackboard.core.machine.Allowance;
 import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;
+import org.jspecify.annotations.Nullable;
 
 /** What one replica has charged to its node's account and to its space's quota. */
 public final class Footprint {
+  /** Room to grow by so much, up to this size, for the revision after a hold. */
+  private record Reservation(int heldRevision, long growthBytes, long sizeBytes) {}
+
   final Quota quota;
   private final Charge tuples;
   private final Charge tasks;
   private final Charge versions;
   private final Charge entries;
   private final Charge watches;
+
+  /** The part of a reservation that its size has yet to take. */
+  private final Charge reserved;
+
+  private volatile @Nullable Reservation reservation;
   private volatile long sizeBytes;
   private volatile long unbuiltBytes;
   private long comingBytes;
@@ -22,6 +31,7 @@ public final class Footprint {
     this.quota = quota;
     quota.replicaCount.incrementAndGet();
     tuples = quota.account.open(Use.TUPLES);
+    reserved = quota.account.open(Use.TUPLES);
     tasks = quota.account.open(Use.TASKS);
     versions = quota.account.open(Use.VERSIONS);
     watches = quota.account.open(Use.WATCHES);
@@ -38,7 +48,44 @@ public final class Footprint {
   }
 
   public synchronized Allowance allowance() {
-    return quota.allowance(sizeBytes);
+    Allowance allowance = quota.allowance(sizeBytes);
+    Reservation made = reservation;
+    return made == null ? allowance : allowance.withRoomFor(made.sizeBytes);
+  }
+
+  /** Charges for growth in advance, in place of what an earlier hold has reserved. */
+  public synchronized void reserve(int heldRevision, long growthBytes) {
+    Reservation made = reservation;
+    if (!closed && (made == null || made.heldRevision <= heldRevision)) {
+      reservation = new Reservation(heldRevision, growthBytes, sizeBytes + growthBytes);
+      chargeReservation();
+    }
+  }
+
+  public boolean hasReservation() {
+    return reservation != null;
+  }
+
+  public long reservedBytes() {
+    return reserved.bytes();
+  }
+
+  /** Gives back what was reserved for a revision that the replica has now taken up. */
+  public synchronized void reached(int revision) {
+    Reservation made = reservation;
+    if (made != null && made.heldRevision < revision) {
+      reservation = null;
+      chargeReservation();
+    }
+  }
+
+  private void chargeReservation() {
+    Reservation made = reservation;
+    long bytes = made == null ? 0 : Math.clamp(made.sizeBytes - sizeBytes, 0, made.growthBytes);
+    if (bytes != reserved.bytes()) {
+      quota.heldBytes.addAndGet(bytes - reserved.bytes());
+      reserved.set(bytes);
+    }
   }
 
   public synchronized void setSize(long bytes) {
@@ -46,6 +93,7 @@ public final class Footprint {
       tuples.set(Math.max(0, bytes - watches.bytes()));
       quota.heldBytes.addAndGet(bytes - sizeBytes);
       sizeBytes = bytes;
+      chargeReservation();
     }
   }
 
@@ -96,6 +144,8 @@ public final class Footprint {
 
   /** Gives everything back for good, though the replica's thread may still be at work. */
   public synchronized void close() {
+    reservation = null;
+    chargeReservation();
     setOwn(0);
     setEvents(0);
     setSize(0);

@@ -1,5 +1,6 @@
 package blackboard.core.store;
 
+import blackboard.program.TupleCosts;
 import blackboard.wire.codec.Input;
 import blackboard.wire.space.Patch;
 import java.util.Arrays;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Store {
   /** Roughly what a row costs besides its bytes. */
-  public static final int ROW_OVERHEAD_BYTES = 40;
+  public static final int ROW_OVERHEAD_BYTES = TupleCosts.ROW_BYTES;
 
   /** Roughly what a copy of a page costs, which is from 0.3 to 5 KB. */
   private static final int PAGE_BYTES = 2048;

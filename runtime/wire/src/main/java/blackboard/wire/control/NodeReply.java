@@ -45,6 +45,9 @@ public sealed interface NodeReply {
     }
   }
 
+  /** Nothing was reserved. */
+  record NoRoom(long wantedBytes, long freeBytes) implements NodeReply {}
+
   /** The caller's map after this reply, if the reply makes it newer. */
   default Optional<ClusterMap> advance(Optional<ClusterMap> had) {
     long version = had.map(ClusterMap::version).orElse(0L);

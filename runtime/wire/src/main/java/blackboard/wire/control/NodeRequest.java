@@ -71,4 +71,12 @@ public sealed interface NodeRequest {
     /** Tells the refusal of a node that has tried from that of one which is still starting. */
     public static final String FAILURE = " cannot load it: ";
   }
+
+  /**
+   * Sets memory aside for this node's replicas of a space, until they have taken up the revision
+   * after a hold. Gets {@link NodeReply.Noted} or {@link NodeReply.NoRoom}.
+   *
+   * @param growthBytes by partition
+   */
+  record Reserve(int space, int heldRevision, List<Long> growthBytes) implements NodeRequest {}
 }
