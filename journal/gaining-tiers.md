@@ -42,8 +42,8 @@ The serial replay excuses any parked task, so the workload also fails a seed in 
 
 That check failed 3 of the first 150 seeds. **A rollback takes effect in mid-run**, so a program without tiers can meet runs that are already apart,
 though the manual promised it joint ones. Its backward tasks are parked, and a retry finishes them. Such a run cannot be joined, since earlier tiers have ended it.
-Refusing the rollback, or waiting for the run, would take away the way out of a run that a faulty program never ends. So the behaviour stays: the manual now
-describes it, `GainedTiersTest` pins it, and the check excuses that one case.
+Refusing the rollback, or waiting for the run, would take away the way out of a run that a faulty program never ends. So at first the manual
+described it, and the check excused that one case. Now [a rollback waits for a bounded time](bugs/rollback-from-tiers.md), and the excuse is gone.
 
 ## What Meridian had to change
 

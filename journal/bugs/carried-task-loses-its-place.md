@@ -9,6 +9,6 @@ The odd ones also saw a client's later write. `await` said finished, with nothin
 
 **Fix.** That commit is reverted. Holding the key until the joint run was not tried.
 
-**Cost.** The two bugs that it mended are open again: [such tasks are parked](rollback-from-tiers.md), and [a lease's backward outputs are refused](lease-refused-after-tiers.md). Both tell the user.
+**Cost.** The two bugs that it mended were open again for a while. [The one](rollback-from-tiers.md) and [the other](lease-refused-after-tiers.md) have since been mended without carrying anything.
 
 **Test.** `GainedTiersTest` again requires that such a task stays parked until it is retried.

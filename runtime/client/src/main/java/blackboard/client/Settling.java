@@ -67,7 +67,9 @@ final class Settling {
   /** A partition would refuse all its completions for one output, while the others' counted. */
   private static void check(Types types, Tuple output, String lease, int from) {
     PartitionTable table = types.table;
-    boolean toEarlierTier = table.tierOf(types.partitionOf(output)) < table.tierOf(from);
+    boolean toEarlierTier =
+        table.tierOf(types.partitionOf(output)) < table.tierOf(from)
+            && !types.schema.leavesTiersOut();
     Optional<String> why = types.bind(output.type()).type().whyNoOutput(toEarlierTier);
     if (why.isPresent()) {
       throw new Refused(

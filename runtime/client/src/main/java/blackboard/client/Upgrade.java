@@ -196,7 +196,7 @@ public final class Upgrade {
     if (doubted.isEmpty() && !gainsTiers()) {
       return nameOf(jar).equals(old.program())
           ? commit(old)
-          : tryOnNodes().thenCompose(_ -> commit(old));
+          : tryOnNodes().thenCompose(_ -> joinRuns()).thenCompose(_ -> commit(old));
     }
     // A hold is a revision of the present program, and so needs that to load.
     return Revisions.loadFailures(client, old)
@@ -284,8 +284,15 @@ public final class Upgrade {
                 : failedFuture(failure));
   }
 
+  private CompletableFuture<Boolean> joinRuns() {
+    return next.leavesTiersOut() && present != null && !present.joiners().isEmpty()
+        ? JointRuns.await(client, old)
+        : completedFuture(true);
+  }
+
   private CompletableFuture<SpaceSpec> judgeHeld(OpenSpace open, long since) {
-    return hold(true)
+    return joinRuns()
+        .thenCompose(_ -> hold(true))
         .thenCompose(held ->
             attending(open, held, () -> judgeAndCommit(open, held, since))
                 .exceptionallyCompose(failure ->

@@ -84,6 +84,11 @@ public final class Schema {
     return joiners;
   }
 
+  /** Whether the space has gained tiers that this program does not declare. */
+  public boolean leavesTiersOut() {
+    return joiners.isEmpty() && !layout.sharesInPlace().isEmpty();
+  }
+
   /** A quick test of a type's encoded tuples that passes at least those that match a filter. */
   public Predicate<byte[]> sieve(TupleType type, Filter filter) {
     return Sieve.of(type.recordClass(), layout.types().get(type.id()).fixedWidth(), filter);

@@ -138,9 +138,9 @@ record RandomProgram(
 
   /** Whether this program can fail that very task in that way. */
   boolean explains(Parked.Task task) {
-    boolean ignoresTiers = precedesGain() && task.rule().endsWith(ruleSuffix());
+    boolean ignoresTiers = namesAnywhere() && task.rule().endsWith(ruleSuffix());
     return task.error().contains(plantedFailure((Cell) task.trigger()))
-        || (ignoresTiers && task.error().contains(" tier"));
+        || (ignoresTiers && task.error().contains("which is in another tier"));
   }
 
   private boolean isHashed() {
@@ -151,9 +151,9 @@ record RandomProgram(
     return gain != null && revision < gain.revision();
   }
 
-  /** Whether a rollback may bring this rule, which emits anywhere, into runs that are apart. */
-  boolean maySurprise(String rule) {
-    return gain != null && !gain.staysJoint() && precedesGain() && rule.endsWith(ruleSuffix());
+  /** Some leave dealings across the tiers to come. After a rollback such tasks are parked. */
+  private boolean namesAnywhere() {
+    return precedesGain() && mix(seed, 1) % 2 == 0;
   }
 
   private String ruleSuffix() {
@@ -163,9 +163,7 @@ record RandomProgram(
   /** A key for a task's template: one of its trigger's tier. */
   private long beside(long triggersKey, long choice) {
     int own = tierOf(triggersKey);
-    // Some leave dealings across the tiers to come. After a rollback such tasks are parked.
-    boolean anywhere = precedesGain() && mix(seed, 1) % 2 == 0;
-    return keyIn(tier -> anywhere || tier == own, choice);
+    return keyIn(tier -> namesAnywhere() || tier == own, choice);
   }
 
   /** A key for a task's output: one of its trigger's tier or a later one, unless runs are joint. */

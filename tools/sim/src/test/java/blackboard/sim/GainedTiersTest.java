@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.space.SpaceSpec;
 import blackboard.wire.space.TraceEvent;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A space without tiers gains them by a deploy, while tuples walk along its range of keys. */
 class GainedTiersTest {
@@ -38,6 +41,11 @@ class GainedTiersTest {
   record Survey(long key) {}
 
   record Unsorted(long key) {}
+
+  /** Keeps a run open in the last tier. Under the tiers a negative count never runs out. */
+  record Ball(long key, int bounces) {}
+
+  record Letter(long key, int number) {}
 
   record Road(int... shares) implements Program {
     @Override
@@ -62,7 +70,19 @@ class GainedTiersTest {
           .rule("survey", rules.bag(Survey.class, keys, Survey::key))
           .with(visits.slot(survey -> KEYS - 1 - survey.key))
           .fire((_, _, _) -> {});
-      if (shares.length > 0) {
+      var balls = rules.bag(Ball.class, keys, Ball::key);
+      var letters = rules.bag(Letter.class, keys, Letter::key);
+      boolean hasTiers = shares.length > 0;
+      rules
+          .rule("bounce", balls)
+          .fire((ball, out) -> {
+            if (ball.bounces > 0 || (hasTiers && ball.bounces < 0)) {
+              out.emit(balls, new Ball(2 * KEYS - 5 - ball.key, ball.bounces - 1));
+            } else if (ball.bounces == 0) {
+              out.emit(letters, new Letter(hasTiers ? KEYS - 1 : 0, 0));
+            }
+          });
+      if (hasTiers) {
         rules.inTiersInPlace(unsorted, shares);
       }
     }
@@ -131,9 +151,114 @@ class GainedTiersTest {
         .hasMessageContaining("tiers cannot change");
   }
 
+  private void holdUpARunInTheLastTier(int bounces) {
+    script = new Script(3, PARTITIONS, new Road(2, 1, 1));
+    script.finish();
+    script.await(script.space.write(new Ball(KEYS - 1, bounces)));
+    script.runFor(200 * MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 7})
+  void aRollbackLetsRunsThatAreApartEndFirst(int loser) {
+    holdUpARunInTheLastTier(500);
+    walk(10, false);
+    var back = script.clients.upgradeJudged(script.spec.id(), new Road());
+    walk(200, false);
+    SimNode victim = script.leader(script.partition(loser));
+    victim.kill();
+    walk(20, false);
+    victim.start();
+    while (!back.isDone()) {
+      walk(1, false);
+      script.runFor(20 * MILLIS);
+    }
+    script.await(script.clients.operator().awaitRevision(script.await(back)));
+    walk(20, true);
+
+    assertExact();
+    assertThat(script.readAll(Letter.class)).hasSize(1);
+  }
+
+  @Test
+  void anOutageDoesNotUseUpARollbacksPatience() {
+    holdUpARunInTheLastTier(500);
+    var back = script.clients.upgradeJudged(script.spec.id(), new Road());
+    script.runFor(SECONDS);
+    script.cluster.nodes().forEach(SimNode::kill);
+    script.runFor(40 * SECONDS);
+    script.cluster.nodes().forEach(SimNode::start);
+    script.await(back);
+    script.finish();
+
+    assertThat(script.readAll(Letter.class)).hasSize(1);
+  }
+
+  @Test
+  void aRollbackStillEndsARunThatTheTieredProgramNeverWould() {
+    holdUpARunInTheLastTier(-1);
+    script.await(script.clients.upgradeJudged(script.spec.id(), new Road()));
+    script.finish();
+
+    assertThat(script.readAll(Ball.class)).isEmpty();
+  }
+
+  private String leaseALetter() {
+    script = new Script(3, PARTITIONS, new Road(2, 1, 1));
+    script.await(script.space.write(new Letter(KEYS - 1, 1)));
+    var leased =
+        script.space.lease(Match.of(Letter.class), Duration.ofHours(1), Duration.ofSeconds(9));
+    return script.await(leased).orElseThrow().lease();
+  }
+
+  private AsyncSpace deploy(Road road) {
+    SpaceSpec spec = script.await(script.clients.upgradeJudged(script.spec.id(), road));
+    script.await(script.clients.operator().awaitRevision(spec));
+    return script.await(script.clients.operator().space("test"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterARollbackALeasesOutputsMayGoToAnEarlierTier(boolean tiersReturn) {
+    String lease = leaseALetter();
+    List<Letter> outputs = List.of(new Letter(0, 2), new Letter(KEYS - 1, 3));
+    assertThatThrownBy(() -> script.await(script.space.complete(lease, outputs)))
+        .hasMessageContaining("or a later one");
+    AsyncSpace space = deploy(new Road());
+    script.await(space.write(new Ball(KEYS - 1, 300)));
+    script.runFor(200 * MILLIS);
+    script.await(space.complete(lease, outputs));
+    if (tiersReturn) {
+      deploy(new Road(2, 1, 1));
+    }
+    script.await(space.write(new Walker(0, 0, 1)));
+
+    assertThat(script.readAll(Letter.class)).containsAll(outputs).hasSize(3);
+    assertThat(script.readAll(Visits.class)).singleElement().matches(Visits::joint);
+    walk(1, false);
+    script.await(writes.getLast());
+    assertThat(script.readAll(Visits.class)).allMatch(it -> it.joint != tiersReturn);
+  }
+
+  @Test
+  void aLeasesBackwardOutputsWaitForRunsThatAreStillApart() {
+    String lease = leaseALetter();
+    script.await(script.clients.pause(script.spec, "walk", true));
+    script.runFor(SECONDS);
+    script.await(script.space.write(new Walker(KEYS - 1, 0, 1)));
+    script.runFor(SECONDS);
+    var completed = deploy(new Road()).complete(lease, List.of(new Letter(0, 2)));
+    script.runFor(2 * SECONDS);
+    assertThat(completed).isNotDone();
+
+    script.await(script.clients.pause(script.spec, "walk", false));
+    script.await(completed);
+    assertThat(script.readAll(Letter.class)).containsExactly(new Letter(0, 2));
+  }
+
   /** The earlier tiers have ended such a run, so it cannot become a joint one. */
   @Test
-  void aRollbackIntoARunThatIsApartParksBackwardWorkUntilItIsRetried() {
+  void aRollbackIntoARunThatDoesNotEndParksBackwardWorkUntilItIsRetried() {
     script = new Script(3, PARTITIONS, new Road(2, 1, 1));
     script.await(script.clients.pause(script.spec, "walk", true));
     script.runFor(SECONDS);

@@ -23,6 +23,9 @@ public final class Context {
   /** Whether all tiers work through the present run together. */
   public boolean joint;
 
+  /** Whether the next run is sure to be joint too, since the program leaves the tiers out. */
+  public boolean staysJoint;
+
   /** The next of the numbers that name bag rows, rounds, leases and waiting writes. */
   public long nextNumber;
 

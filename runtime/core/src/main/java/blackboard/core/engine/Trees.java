@@ -17,6 +17,9 @@ public final class Trees {
   /** Also in {@link #META}, at (this, 0, 0): the tiers that it has taken up in place. */
   public static final long META_TIERS = 5;
 
+  /** Also in {@link #META}, at (this, 0, 0): a deploy's wish for joint runs. */
+  public static final long META_JOINING = 35;
+
   /** Also in {@link #META}, at (this, 0, 0): the newest version that it has torn. */
   public static final long META_TORN = 9;
 

@@ -72,6 +72,7 @@ final class Leader {
   private final long term;
   private final Log log;
   private final Tiering tiering;
+  private final Joining joining;
   private final Context context;
   private final Ledger ledger;
   private final Ages ages;
@@ -111,6 +112,7 @@ final class Leader {
     tiering = new Tiering(store, spec);
     context = new Context(store, group.partition(), tiering.table(), spec.traced());
     ledger = new Ledger(context, spec.firstVersion());
+    joining = new Joining(context);
     ages = new Ages(context);
     zeroNanos = surroundings.nanos() - context.clockMillis * 1_000_000;
     context.runningClock = () -> millisAt(surroundings.nanos());
@@ -192,6 +194,8 @@ final class Leader {
       case Request.GetKeysAge() -> outgoing.answerIfLeading(caller, revisions.keysAge());
       case Request.Forgo forgo ->
           outgoing.answer(caller, revisions.forgo(forgo, tracker.heard().first()));
+      case Request.JoinRuns join ->
+          outgoing.answer(caller, joining.join(join, tracker.heard().first()));
       case Request.Read _, Request.ExportHeld _, Request.Follow _ ->
           throw Refusal.invalid("a snapshot is read at a replica");
     }
@@ -231,6 +235,9 @@ final class Leader {
     cutting.hear(tracker.passed());
     calls.giveBackTime();
     if (current != null) {
+      joining.review(phase, current.schema(), loaded);
+      tiering.review(phase, current.schema(), engineRevision == phase.revision());
+      context.staysJoint = tiering.staysJoint();
       // The other partitions wait for the coordinator's entry, so its own tasks go in the next.
       boolean decides =
           phaseMustBeLogged && isInRuns() && context.partition == 0 && context.partitions > 1;
@@ -506,6 +513,7 @@ final class Leader {
         inRuns
             && (!context.store.isEmpty(Trees.INBOX)
                 || calls.wantsRun()
+                || (current != null && tiering.awaitsJointRun(current.schema()))
                 || nextTimerMillis() <= context.clockMillis
                 || (!phase.isAdmitted()
                     && (nextStage != Report.NO_STAGE
@@ -537,12 +545,8 @@ final class Leader {
   }
 
   private Crossing crossing(@Nullable Engine current) {
-    boolean wantsJoint =
-        current != null
-            && current.schema().joiners().stream()
-                .anyMatch(type -> !context.store.isEmpty(Trees.tuples(type.id())));
-    boolean hasTiers = current == null || !current.schema().joiners().isEmpty();
-    return ledger.crossing(wantsJoint || tiering.needsJoint(ledger.phase(), hasTiers));
+    Optional<Schema> schema = Optional.ofNullable(current).map(Engine::schema);
+    return ledger.crossing(joining.isWished() || tiering.wantsJoint(ledger.phase(), schema));
   }
 
   /** What keeps this partition from being quiet, or nothing. */

@@ -6,6 +6,7 @@ import blackboard.core.progress.Phase;
 import blackboard.core.room.Surroundings.Loaded;
 import blackboard.core.store.Store;
 import blackboard.program.Layout;
+import blackboard.program.Schema;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.SpaceSpec;
@@ -23,9 +24,12 @@ final class Tiering {
   /**
    * Stored once the tiers are taken up, since a later leader's node may have an older map.
    *
-   * @param lastJointRun the last run with work that was accepted before there were tiers
+   * @param lastJointRun the last run with work that was accepted without regard to tiers, or {@link
+   *     #NO_END} once a joint run has been seen under a program that leaves them out
    */
   record Gained(List<Integer> shares, long lastJointRun) {}
+
+  private static final long NO_END = Long.MAX_VALUE;
 
   private static final Codec<Gained> CODEC = Codec.of(Gained.class);
 
@@ -87,9 +91,46 @@ final class Tiering {
     return declared.inPlace();
   }
 
-  /** Whether the next run must be joint, whatever the program's tables hold. */
-  boolean needsJoint(Phase phase, boolean programHasTiers) {
-    return gained != null && (!programHasTiers || phase.nextRun() <= gained.lastJointRun());
+  /**
+   * Notes the program of a batch. One that leaves the tiers out has only joint runs from its first
+   * on, so leases may then be completed to any tier. The run that takes in the last of those
+   * completions is joint too, though the tiers may be back by then.
+   *
+   * @param isPresent whether it is the program that the phase names, and not a newer one
+   */
+  void review(Phase phase, Schema schema, boolean isPresent) {
+    if (gained == null) {
+      return;
+    }
+    long last = gained.lastJointRun();
+    if (isPresent && schema.leavesTiersOut()) {
+      last = phase.joint() ? NO_END : last;
+    } else if (staysJoint() || (!isPresent && phase.joint())) {
+      last = phase.nextRun();
+    }
+    if (last != gained.lastJointRun()) {
+      save(new Gained(gained.shares(), last));
+    }
+  }
+
+  boolean staysJoint() {
+    return gained != null && gained.lastJointRun() == NO_END;
+  }
+
+  /** Whether it cannot know that all runs are joint until it has seen one. */
+  boolean awaitsJointRun(Schema schema) {
+    return table.tiers() > 1 && schema.leavesTiersOut() && !staysJoint();
+  }
+
+  /** Whether the next run must be joint, as far as this partition knows. */
+  boolean wantsJoint(Phase phase, Optional<Schema> schema) {
+    return (gained != null && phase.nextRun() <= gained.lastJointRun())
+        || schema.filter(this::wantsJoint).isPresent();
+  }
+
+  private boolean wantsJoint(Schema schema) {
+    return (gained != null && schema.joiners().isEmpty())
+        || schema.joiners().stream().anyMatch(type -> !store.isEmpty(Trees.tuples(type.id())));
   }
 
   private void save(Gained now) {

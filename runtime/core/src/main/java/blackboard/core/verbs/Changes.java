@@ -388,6 +388,13 @@ record Changes(
     for (int index : standing.values()) {
       complete.completions().get(index).outputs().forEach(it -> outputs.add(output(engine, it)));
     }
+    if (!context.staysJoint
+        && outputs.stream().anyMatch(it -> context.isInEarlierTier(it.partition()))) {
+      standing.keySet().forEach(leases::keepForNow);
+      throw new Refusal(
+          Reply.Why.BUSY,
+          "an output lies in an earlier tier, and must wait for the first joint run; try again");
+    }
     var consumed = new ArrayList<Edit.Remove>();
     for (Leases.Held held : standing.keySet()) {
       consumed.add(new Edit.Remove(held.spot(), held.row()));
@@ -405,7 +412,7 @@ record Changes(
     TupleType type = Search.type(engine.schema(), tuple.type());
     Parcel parcel = parcel(engine, tuple);
     int partition = partitionOf(engine, parcel);
-    type.whyNoOutput(context.isInEarlierTier(partition))
+    type.whyNoOutput(context.isInEarlierTier(partition) && !engine.schema().leavesTiersOut())
         .ifPresent(why -> {
           throw Refusal.invalid(why);
         });

@@ -327,4 +327,11 @@ public sealed interface Request {
    * belongs. Gets {@link Reply.Counted}.
    */
   record GetKeysAge() implements Request {}
+
+  /**
+   * To partition 0's leader, from a deploy that is about to follow this revision with a program
+   * without tiers: new runs must be joint. Gets {@link Reply.Saved}, with a version after which no
+   * run is apart, or -1 if none that is open is.
+   */
+  record JoinRuns(int revision) implements Request {}
 }
