@@ -64,8 +64,8 @@ A lease that reached nobody no longer counts as a delivery.
 A partition cannot tell a taker that got its tuple and died from one that never got it, and so must guess in the end. It guesses "kept", after 3 s of silence. So:
 
 - A taker that dies with the reply on its way loses the tuple, as before. That is no longer so for one that merely gives up, closes, or is stopped by a signal that it can catch.
-- A taker that is cut off or stopped for longer still returns the tuple, with its place, age and count. But reads may have missed it. A table's row that was written meanwhile stays, and one
-  that was removed meanwhile comes back. A longer time only moves this limit, and lengthens the next cost.
+- A taker that is cut off or stopped for longer still returns the tuple, with its place, age and count. But reads may have missed it. A table's row that was written or
+  [removed](bugs/late-return-undoes-removal.md) meanwhile stays so. A longer time only moves this limit, and lengthens the next cost; that entry proves it.
 
 ## Cost
 

@@ -44,7 +44,8 @@ public sealed interface Step {
     return Stream.ofNullable(
         switch (event) {
           case TraceEvent.Wrote it -> new Wrote(it.time(), named(it.tuple(), layout));
-          case TraceEvent.Returned it -> new Wrote(it.time(), named(it.tuple(), layout));
+          case TraceEvent.Returned it ->
+              it.isVoid() ? null : new Wrote(it.time(), named(it.tuple(), layout));
           case TraceEvent.Removed it -> new Removed(it.time(), named(it.tuple(), layout));
           case TraceEvent.Merged it -> new Merged(it.time(), named(it.tuple(), layout));
           case TraceEvent.Fired it ->

@@ -28,9 +28,6 @@ final class Overwrites {
 
   private static final Step AMBIGUOUS = new Step(-1, -1);
 
-  /** A taker that was cut off for longer than its handover lasts writes these again, in effect. */
-  private final Map<Value, Step> returnedLate = new HashMap<>();
-
   private final History history;
   private final Ending ending;
   private final Verdict verdict;
@@ -101,12 +98,7 @@ final class Overwrites {
     switch (event) {
       case TraceEvent.Wrote it -> wrote.merge(Value.of(it.tuple()), step, (_, _) -> AMBIGUOUS);
       case TraceEvent.Removed it -> removed.merge(Value.of(it.tuple()), step, (_, _) -> AMBIGUOUS);
-      case TraceEvent.Returned it -> {
-        removed.put(Value.of(it.tuple()), AMBIGUOUS);
-        if (it.isLate()) {
-          returnedLate.put(Value.of(it.tuple()), step);
-        }
-      }
+      case TraceEvent.Returned it -> removed.put(Value.of(it.tuple()), AMBIGUOUS);
       case TraceEvent.Merged _, TraceEvent.Fired _, TraceEvent.Waited _, TraceEvent.InRun _ -> {}
     }
   }
@@ -121,24 +113,14 @@ final class Overwrites {
     if (origin != null && written.count(value) == 1) {
       verdict.check(
           FRESH,
-          changesAfter(origin, tuple, look).noneMatch(change -> change.precedes(look)),
+          changesAfter(origin, tuple).noneMatch(change -> change.precedes(look)),
           () -> "the call " + look + " got " + tuple + ", which had been replaced or removed");
     }
   }
 
-  /** Once a row may have gone back late, only the writes that came after that replace it. */
-  private Stream<Span> changesAfter(Span origin, Record tuple, Span look) {
+  private Stream<Span> changesAfter(Span origin, Record tuple) {
     Row row = rowOf(tuple).orElseThrow();
-    Step back = returnedLate.get(valueOf(tuple));
-    String type = typeOf(tuple).name();
-    if (back == null
-        || history.givenUp.stream()
-            .noneMatch(take -> take.type().equals(type) && !look.precedes(take.span()))) {
-      return changes.getOrDefault(row, List.of()).stream().filter(origin::precedes);
-    }
-    return saved.getOrDefault(row, List.of()).stream()
-        .filter(write -> wrote.getOrDefault(valueOf(write.tuple()), AMBIGUOUS).index > back.index)
-        .map(Write::span);
+    return changes.getOrDefault(row, List.of()).stream().filter(origin::precedes);
   }
 
   /** By the trace, which also knows the tuples that rules and merges made. */

@@ -163,7 +163,7 @@ final class SerialReplay {
         Value value = Value.of(returned.tuple());
         yield verdict.check(
             ATOMIC,
-            space.putBack(value) || returned.isLate(),
+            returned.isVoid() ? returned.isLate() : (space.putBack(value) || returned.isLate()),
             () -> at(event) + show(List.of(value)) + " went back, but its row had been replaced");
       }
       case TraceEvent.Waited waited -> {

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** A row is written, removed by a take that is given up, goes back late, and is then replaced. */
+/** A row is written, taken by a take that is given up, removed, and goes back late. */
 class OverwritesTest {
   record Rate(long key, long cents) {}
 
@@ -29,8 +29,9 @@ class OverwritesTest {
   private final Schema schema = Schema.of(new Rates(), null);
 
   @Test
-  void aRowThatWentBackLateMayBeSeenOnlyUntilItIsReplaced() {
-    assertThat(maySeeOldRowAt(50)).isTrue();
+  void aRowThatWentBackLateMayBeSeenOnlyUntilItIsRemoved() {
+    assertThat(maySeeOldRowAt(25)).isTrue();
+    assertThat(maySeeOldRowAt(50)).isFalse();
     assertThat(maySeeOldRowAt(70)).isFalse();
   }
 

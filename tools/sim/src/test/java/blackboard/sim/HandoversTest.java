@@ -42,6 +42,8 @@ class HandoversTest {
 
   record Mail(long box, long number) {}
 
+  record Erase(long id, long key) {}
+
   record Office(boolean inRuns) implements Program {
     @Override
     public void define(Rules rules) {
@@ -68,6 +70,10 @@ class HandoversTest {
           .with(gates.existing(Job::key))
           .fire(
               (job, gate, _) -> gate.set(new Gate(job.key(), gate.get().passed() + job.number())));
+      rules
+          .rule("erase", rules.bag(Erase.class, keys, Erase::id))
+          .with(counts.slot(Erase::key))
+          .fire((_, count, _) -> count.remove());
       rules
           .rule("ring", rules.bag(Alarm.class, keys, Alarm::key))
           .after(Duration.ofSeconds(20))
@@ -316,6 +322,53 @@ class HandoversTest {
     script.runFor(20 * SECONDS);
 
     assertThat(script.readAll(Mail.class)).containsExactly(new Mail(1, 1), new Mail(1, 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateReturnUndoesNoRemovalAndNoWrite(boolean inRuns) {
+    begin(inRuns);
+    script.await(
+        script.space.write(LongStream.range(0, 20).mapToObj(key -> new Count(key, 100)).toList()));
+    var held = new ArrayList<Handover<Count>>();
+    for (long key = 0; key < 20; key++) {
+      var take = taker.takeFor(at(Count.class, key), 1, Optional.empty(), Duration.ZERO);
+      held.add(script.await(take));
+      if (inRuns) held.getLast().stopProlonging();
+    }
+    Runnable unmute = muteTaker();
+    held.forEach(it -> it.keep(0));
+    script.await(script.space.remove(at(Count.class, 2), 0));
+    script.await(script.space.write(new Count(1, 7), new Count(3, 7), new Count(4, 7)));
+    assertThat(script.await(script.space.take(at(Count.class, 3)))).contains(new Count(3, 7));
+    script.await(script.space.remove(at(Count.class, 4), 0));
+    // Some of these tasks run at the row's partition, and the others borrow its key.
+    script.await(
+        script.space.write(LongStream.range(5, 20).mapToObj(key -> new Erase(0, key)).toList()));
+    script.finish();
+    unmute.run();
+    script.runFor(20 * SECONDS);
+
+    assertThat(script.readAll(Count.class))
+        .containsExactlyInAnyOrder(new Count(0, 100), new Count(1, 7));
+  }
+
+  @Test
+  void ofTwoLateReturnsOfARowTheLaterTakesCounts() {
+    var first = holdARow();
+    Runnable unmute = muteTaker();
+    first.keep(0);
+    script.await(script.space.write(new Count(1, 7)));
+    var second =
+        script.await(script.space.takeFor(at(Count.class, 1), 1, Optional.empty(), Duration.ZERO));
+    second.stopProlonging();
+    script.runFor(10 * SECONDS);
+    unmute.run();
+    script.runFor(20 * SECONDS);
+    second.keep(0);
+    script.runFor(SECONDS);
+
+    assertThat(script.readAll(Count.class)).containsExactly(new Count(1, 7));
   }
 
   private Runnable muteTaker() {

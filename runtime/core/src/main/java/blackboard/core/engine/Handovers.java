@@ -5,6 +5,7 @@ import blackboard.core.store.Store;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Key;
+import blackboard.wire.space.Position;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.Timings;
 import java.util.ArrayDeque;
@@ -32,8 +33,13 @@ import org.jspecify.annotations.Nullable;
  * <p>They are stored beside the reservations, and a new leader gives each its full time again.
  */
 public final class Handovers {
-  /** A stored handover, with the version, type and id of its take and the keys that it holds. */
-  public record Stored(long version, int type, List<Spot> spots, Key session, long sequence) {}
+  /**
+   * A stored handover, with the version, type and id of its take and the keys that it holds.
+   *
+   * @param rows where its tuples lay, if they are a table's
+   */
+  public record Stored(
+      long version, int type, List<Spot> spots, List<Position> rows, Key session, long sequence) {}
 
   private static final class Open {
     final Stored stored;
@@ -157,11 +163,12 @@ public final class Handovers {
   }
 
   /** Returns its number. The keys must be free, or held by the take itself. */
-  public long begin(long version, int type, Collection<Spot> spots, RequestId take) {
+  public long begin(
+      long version, int type, Collection<Spot> spots, List<Position> rows, RequestId take) {
     long number = context.newNumber();
     long kind = inRuns ? BEFORE_RUN : FREE_RUNNING;
     List<Spot> held = inRuns ? List.of() : List.copyOf(spots);
-    var stored = new Stored(version, type, held, take.session(), take.sequence());
+    var stored = new Stored(version, type, held, rows, take.session(), take.sequence());
     context.store.put(Trees.RESERVATIONS, TAKERS, kind, number, STORED.encode(stored));
     index(number, kind, stored);
     return number;
@@ -250,6 +257,7 @@ public final class Handovers {
         startTurn(turn.handover);
       } else if (it != null) {
         onLapse.accept(turn.handover, it.stored);
+        it.stored.rows.forEach(at -> Vacancies.note(context, it.stored.type, at, turn.handover));
         end(turn.handover);
       }
     }

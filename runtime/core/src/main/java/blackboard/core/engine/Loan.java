@@ -128,14 +128,15 @@ final class Loan {
         tuple.length);
   }
 
-  /** Removes a table's row, and returns whether it was there. */
+  /**
+   * Removes a table's row, and returns whether it was there. The owner hears of it either way, for
+   * its {@link Vacancies}.
+   */
   boolean remove(Spot spot, long row) {
-    if (!rows.remove(Trees.tuples(spot.type()), spot.high(), spot.low(), row)) {
-      return false;
-    }
+    boolean wasThere = rows.remove(Trees.tuples(spot.type()), spot.high(), spot.low(), row);
     changes.remove(Trees.tuples(spot.type()), spot.high(), spot.low(), row);
     sendIfLarge();
-    return true;
+    return wasThere;
   }
 
   /** Takes a tuple from a bag. Only the owner knows the row of one that this round added. */

@@ -220,6 +220,10 @@ final class Matcher {
   /** Removes a tuple or a row, if it is there. */
   void remove(int type, long high, long low, long row) {
     blocked.drop(type, high, low, row);
+    Role role = plan.role(type);
+    if (role == null || !role.type().isBag()) {
+      Vacancies.forget(store, type, high, low, row);
+    }
     if (Tuples.remove(store, type, high, low, row)) {
       changed(type, high, low);
     }

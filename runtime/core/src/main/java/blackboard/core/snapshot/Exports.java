@@ -256,7 +256,7 @@ public final class Exports {
           case Edit.Arrive sent -> sent.parcels().stream().map(Exports::written);
           case Edit.Complete done -> done.outputs().stream().map(it -> written(it.parcel()));
           case Edit.GiveBack back -> back.parcels().stream().map(Exports::returned);
-          case Edit.PutBack back -> back.parcels().stream().map(Exports::returned);
+          case Edit.PutBack back -> back.parcelsDueIn(state).stream().map(Exports::returned);
           case Edit.Remove(Spot spot, long row) ->
               Stream.of(
                   new Content.WaitingRemoval(

@@ -10,6 +10,7 @@ import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
 import blackboard.core.engine.UserCode;
+import blackboard.core.engine.Vacancies;
 import blackboard.core.engine.Weights;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.room.Surroundings;
@@ -33,6 +34,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -270,7 +272,8 @@ record Changes(
         spots.add(spot);
       }
     }
-    long handover = engine.handovers().begin(ledger.version(), type.id(), spots, take);
+    List<Position> places = type.isBag() ? List.of() : tuples.stream().map(Away::position).toList();
+    long handover = engine.handovers().begin(ledger.version(), type.id(), spots, places, take);
     return new Reply.Handed(handover, tuples);
   }
 
@@ -295,16 +298,24 @@ record Changes(
     if (open.isEmpty()) {
       refuseIfHeld();
     }
-    List<Away> tuples =
-        whole(end, engine.schema()).stream()
-            .map(it -> placed(engine.schema(), end.type(), it))
-            .toList();
-    var back = new Edit.PutBack(end.type(), tuples, open.isEmpty());
+    List<Away> taken = whole(end, engine.schema());
+    List<Away> tuples = taken.stream().map(it -> placed(engine.schema(), end.type(), it)).toList();
+    boolean isTable = !Search.storedType(engine.schema(), end.type()).kind().isBag();
+    OptionalLong lapsed =
+        open.isEmpty() && isTable ? OptionalLong.of(end.handover()) : OptionalLong.empty();
+    var back = new Edit.PutBack(end.type(), tuples, open.isEmpty(), lapsed);
     if (engine.schema().type(end.type()) != null) {
       Set<Spot> held = Set.copyOf(open.map(Handovers.Stored::spots).orElse(List.of()));
       needKeys(back.parcels().stream().filter(it -> !held.contains(it.spot())).toList(), turn);
     }
     if (open.isEmpty()) {
+      // A program that was deployed since may place a row elsewhere.
+      for (int i = 0; i < taken.size(); i++) {
+        if (Vacancies.isLeftBy(
+            context.store, end.type(), taken.get(i).position(), end.handover())) {
+          Vacancies.note(context, end.type(), tuples.get(i).position(), end.handover());
+        }
+      }
       var _ = edit(back, engine);
       return;
     }

@@ -7,6 +7,8 @@ import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
+import blackboard.core.engine.Vacancies;
+import blackboard.core.store.Store;
 import blackboard.program.Layout;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
@@ -15,6 +17,7 @@ import blackboard.wire.space.Position;
 import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** A client's checked change of tuples: made at once, or kept in the inbox until its run. */
 public sealed interface Edit {
@@ -42,6 +45,8 @@ public sealed interface Edit {
       if (bytes != null) {
         context.trace(time -> new TraceEvent.Removed(time, new Tuple(spot.type(), bytes)));
         engine.remove(spot, row);
+      } else {
+        Vacancies.forget(context.store, spot.type(), spot.high(), spot.low(), row);
       }
     }
   }
@@ -67,7 +72,7 @@ public sealed interface Edit {
     public void make(Context context, Engine engine) {
       for (Parcel it : parcels) {
         var tuple = new Away(new Position(it.key(), it.row()), it.bytes());
-        new PutBack(it.type(), List.of(tuple), true).make(context, engine);
+        new PutBack(it.type(), List.of(tuple), true, OptionalLong.empty()).make(context, engine);
       }
     }
   }
@@ -84,14 +89,19 @@ public sealed interface Edit {
    * Taken tuples that reached nobody.
    *
    * @param isLate whether their handover had run out
+   * @param lapsed that handover, if they are a table's rows
    */
-  record PutBack(int type, List<Away> tuples, boolean isLate) implements Edit {
+  record PutBack(int type, List<Away> tuples, boolean isLate, OptionalLong lapsed) implements Edit {
     @Override
     public void make(Context context, Engine engine) {
       Layout.Kind kind = engine.schema().layout().types().get(type).kind();
       for (Away tuple : tuples) {
         Parcel parcel = parcel(tuple);
-        context.trace(time -> new TraceEvent.Returned(time, parcel.tuple(), isLate));
+        boolean isVoid = isVoid(tuple, context.store);
+        context.trace(time -> new TraceEvent.Returned(time, parcel.tuple(), isLate, isVoid));
+        if (isVoid) {
+          continue;
+        }
         if (kind.isBag() && isUnwanted(parcel, engine)) {
           park(parcel, kind, context);
         } else {
@@ -102,6 +112,16 @@ public sealed interface Edit {
 
     public List<Parcel> parcels() {
       return tuples.stream().map(this::parcel).toList();
+    }
+
+    /** Without the rows that have been removed since the take. */
+    public List<Parcel> parcelsDueIn(Store store) {
+      return tuples.stream().filter(it -> !isVoid(it, store)).map(this::parcel).toList();
+    }
+
+    private boolean isVoid(Away tuple, Store store) {
+      return lapsed.isPresent()
+          && !Vacancies.isLeftBy(store, type, tuple.position(), lapsed.getAsLong());
     }
 
     private Parcel parcel(Away tuple) {

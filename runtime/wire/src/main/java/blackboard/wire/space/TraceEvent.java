@@ -47,6 +47,11 @@ public sealed interface TraceEvent {
    * then is newer: a table's row stays, and a merged bag's tuple is folded in after it.
    *
    * @param isLate whether its handover had run out, so that others may have acted on its absence
+   * @param isVoid whether it is a table's row that was removed meanwhile, and so stays away
    */
-  record Returned(long time, Tuple tuple, boolean isLate) implements TraceEvent {}
+  record Returned(long time, Tuple tuple, boolean isLate, boolean isVoid) implements TraceEvent {
+    public Returned(long time, Tuple tuple, boolean isLate) {
+      this(time, tuple, isLate, false);
+    }
+  }
 }
