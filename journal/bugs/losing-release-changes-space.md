@@ -16,6 +16,6 @@ the retry may need them.
 - A loader that was held up just after its switch could say that it had changed nothing. It now knows its map among the retired.
 
 **Cost.** A loader that dies just after the switch leaves the replicas and tiers as they were. Fewer replicas no longer make room for the release that asks for them.
-The change of replicas is a step of its own after the deploy, so a loader that stands still between the two, for a whole later release, still has the last word.
+A loader that stood still between its deploy and its change of replicas had the last word, until [a fence ended that](frozen-loader-deletes-winner.md).
 
 **Test.** `RivalReleasesTest`.

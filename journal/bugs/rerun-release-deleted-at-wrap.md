@@ -11,6 +11,6 @@ Giving the next release other numbers would not do: beside a very large map ther
 
 **Cost.** One sweep, mostly empty, for each earlier map when the numbers go round. What an overtaken loader writes late at that moment is not cleared if it then dies.
 
-**Not mended.** An overtaken loader that still lives at that moment can write into the winner's numbers, or delete them with its own `Abandon`, as before.
+**Since.** An overtaken loader that still lived could write into the winner's numbers, or delete them. [Its fix](frozen-loader-deletes-winner.md) replaced this one.
 
 **Test.** `RivalReleasesTest.aReleaseThatIsRunAgainAsTheNumbersGoRoundStays`.

@@ -206,12 +206,19 @@ public final class Blackboard implements AutoCloseable {
 
   /** As {@link #deploy}, but refused if the space has had another revision since it was seen. */
   @Internal
-  public SpaceInfo deployIfUnchanged(SpaceInfo seen, byte[] jar, OptionalInt replicas) {
+  public SpaceInfo deployIfUnchanged(SpaceInfo seen, byte[] jar) {
     SpaceSpec now = Client.specIn(currentMap(), seen.name());
     if (now.id() != seen.id() || now.revision() != seen.revision()) {
       throw Upgrade.changed(seen.name());
     }
-    return upgradeAndReplicate(now, jar, replicas);
+    return upgrade(now, jar, OptionalLong.empty());
+  }
+
+  /** Refused if the space has had another revision since it was seen. */
+  @Internal
+  public void replicateIfUnchanged(SpaceInfo seen, int replicas) {
+    Futures.await(
+        client.change(token -> new ControlRequest.Replicate(token, seen.id(), replicas, seen.revision())));
   }
 
   private SpaceInfo upgradeAndReplicate(SpaceSpec old, byte[] jar, OptionalInt wanted) {

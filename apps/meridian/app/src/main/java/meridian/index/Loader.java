@@ -160,7 +160,7 @@ public final class Loader {
       }
       Settings settings = settings(space, job);
       var plan = new Assembly.Plan(overview, sizes, settings.table(), job.share());
-      Release.run(space, settings, plan, job, turn.run(), progress);
+      Release.run(cluster, space, settings, plan, job, turn.run(), progress);
     }
     return overview.edgeCount();
   }
@@ -246,7 +246,9 @@ public final class Loader {
                     .allMatch(wish -> wish == MeridianSpace.hasTiers(space.spec())));
     if (begun.isPresent()) {
       progress.accept("going on with an unfinished load");
-      MeridianSpace.deployRules(cluster, begun.get().spec(), deployment.replicas());
+      SpaceInfo spec = begun.get().spec();
+      MeridianSpace.deploy(cluster, spec, MeridianSpace::rules);
+      deployment.replicas().ifPresent(count -> MeridianSpace.replicate(cluster, spec, count, () -> loadedSpace(false)));
       return begun.get();
     }
     Optional<SpaceInfo> unfinished = cluster.find(name);

@@ -11,8 +11,9 @@ import blackboard.program.ProgramJar;
 import blackboard.wire.Digests;
 import blackboard.wire.space.PartitionTable;
 import java.util.HexFormat;
-import java.util.OptionalInt;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import meridian.graph.BadInputException;
 import meridian.rules.Catalog;
@@ -44,7 +45,7 @@ public final class MeridianSpace {
           "the space " + spec.name() + " runs another program; choose another with --space");
     }
     if (layout.type(Releasing.Clearing.class.getSimpleName()).isEmpty()) {
-      deployRules(cluster, spec, OptionalInt.empty());
+      deploy(cluster, spec, MeridianSpace::rules);
     }
     return cluster.space(spec.name(), rules(spec));
   }
@@ -73,37 +74,50 @@ public final class MeridianSpace {
   }
 
   /**
-   * Deploys this build's rules unless they run already, since nodes compile new ones afresh.
-   *
-   * @param replicas empty to leave them as they are
+   * Deploys the rules that suit the space as it is, unless they run already, since nodes compile new
+   * ones afresh. It chooses again if another changes the space first: rules that were chosen earlier
+   * could take its new tiers away.
    */
-  static void deployRules(Blackboard cluster, SpaceInfo spec, OptionalInt replicas) {
-    deploy(cluster, spec, MeridianSpace::rules, replicas);
+  static void deploy(Blackboard cluster, SpaceInfo spec, Function<SpaceInfo, Program> choice) {
+    change(
+        cluster,
+        () -> now(cluster, spec),
+        seen -> {
+          byte[] jar = ProgramJar.of(choice.apply(seen).getClass());
+          if (!HexFormat.of().formatHex(Digests.sha256().digest(jar)).equals(seen.program())) {
+            cluster.deployIfUnchanged(seen, jar);
+          }
+        });
   }
 
   /**
-   * Deploys the rules that suit the space as it is, and chooses again if another changes it first.
-   * Rules that were chosen earlier could take its new tiers away.
+   * Sets the replicas behind a fence, so that an earlier loader cannot set them afterwards.
+   *
+   * @param check throws if a later loader has had its say
    */
-  static void deploy(
-      Blackboard cluster,
-      SpaceInfo spec,
-      Function<SpaceInfo, Program> choice,
-      OptionalInt replicas) {
+  static void replicate(Blackboard cluster, SpaceInfo spec, int replicas, Runnable check) {
+    change(
+        cluster,
+        () -> {
+          check.run();
+          return cluster.fence(spec);
+        },
+        seen -> {
+          check.run();
+          cluster.replicateIfUnchanged(seen, replicas);
+        });
+  }
+
+  /** Looks again if the change is refused for a revision that came after the look. */
+  private static void change(
+      Blackboard cluster, Supplier<SpaceInfo> look, Consumer<SpaceInfo> change) {
     for (int attempt = 1; ; attempt++) {
-      SpaceInfo seen = now(cluster, spec);
-      byte[] jar = ProgramJar.of(choice.apply(seen).getClass());
-      if (replicas.isEmpty()
-          && HexFormat.of().formatHex(Digests.sha256().digest(jar)).equals(seen.program())) {
-        return;
-      }
+      SpaceInfo seen = look.get();
       try {
-        cluster.deployIfUnchanged(seen, jar, replicas);
+        change.accept(seen);
         return;
       } catch (Refused refused) {
-        if (attempt == MOST_DEPLOYS
-            || refused.reason() != Reason.UNAVAILABLE
-            || now(cluster, spec).revision() == seen.revision()) {
+        if (attempt == MOST_DEPLOYS || (refused.reason() != Reason.UNAVAILABLE && refused.reason() != Reason.BUSY) || now(cluster, seen).revision() == seen.revision()) {
           throw refused;
         }
       }

@@ -65,7 +65,7 @@ final class OriginCarrier {
   }
 
   /** Writes what has changed, and returns whether the next map's origins were right already. */
-  boolean catchUp(Register next) {
+  boolean catchUp(Register next, Permit permit) {
     List<Standing> all = space.readAll(Match.of(Standing.class));
     served = of(oldMap, all);
     Map<String, Standing> built = new HashMap<>(of(next.map(), all));
@@ -77,7 +77,7 @@ final class OriginCarrier {
       }
     }
     built.keySet().forEach(name -> changes.add(RoadIndex.removal(name, next.map())));
-    space.write(changes);
+    permit.save(changes);
     return changes.isEmpty();
   }
 

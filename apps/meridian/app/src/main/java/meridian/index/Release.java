@@ -1,5 +1,6 @@
 package meridian.index;
 
+import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
@@ -35,13 +36,19 @@ import meridian.rules.Roster;
 import meridian.rules.Steer;
 import meridian.rules.Successors;
 import meridian.rules.Switch;
+import meridian.rules.Unreported;
 
 /**
  * Builds a graph's index beside the one that a space serves, carries traffic and origins over, and
  * switches. It does not care where the graph came from. Only the last step changes any answer, and
  * the rules take that one whole, so this may die at any point.
+ *
+ * <p>Cell numbers go round, so two loaders may have the same. The later one therefore shuts out all
+ * earlier ones, and deletes what they left, before it writes a cell. The rules judge a {@link Steer}
+ * that starts or keeps up a map, and a {@link Switch}. All else goes through the {@link Permit}.
  */
 final class Release {
+  static final String SHUTTING_OUT = "shutting out an earlier release";
   private static final String MATCHING = "matching the served map's vertices";
   private static final long CACHE_BYTES = 64 << 20;
   private static final Duration WAIT = Duration.ofMinutes(2);
@@ -59,7 +66,7 @@ final class Release {
 
   private static final long LONGEST_WARMING_SECONDS = 60;
 
-  /** Far less than the time for which the rules keep the roster of a map that was overtaken. */
+  /** How soon a loader that the rules have given up stops its upload. */
   private static final long OWNING_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The graph was read back from a map that is no longer served. */
@@ -73,7 +80,9 @@ final class Release {
 
   record State(long run, Catalog served, Releases releases) {}
 
+  private final Blackboard cluster;
   private final Space space;
+  private final Permit permit;
   private final Mirror mirror;
   private final Settings settings;
   private final Headroom headroom;
@@ -85,12 +94,11 @@ final class Release {
   private final int firstCell;
   private final Catalog old;
 
-  /** The parts of the next map's roster that have been written. */
-  private final List<Record> roster = new ArrayList<>();
-
+  private int rosterParts;
   private long ownedNanos = System.nanoTime();
 
   private Release(
+      Blackboard cluster,
       Space space,
       Mirror mirror,
       Settings settings,
@@ -98,7 +106,9 @@ final class Release {
       Loader.Job job,
       long turn,
       Consumer<String> progress) {
+    this.cluster = cluster;
     this.space = space;
+    permit = new Permit(cluster, space, this::requireLast);
     this.mirror = mirror;
     this.settings = settings;
     headroom = settings.headroom();
@@ -135,6 +145,7 @@ final class Release {
    * @param turn the run at which the loader started; one that started later wins
    */
   static void run(
+      Blackboard cluster,
       Space space,
       Settings settings,
       Assembly.Plan plan,
@@ -142,7 +153,7 @@ final class Release {
       long turn,
       Consumer<String> progress) {
     try (Mirror mirror = space.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
-      new Release(space, mirror, settings, plan, job, turn, progress).run(job.leftovers());
+      new Release(cluster, space, mirror, settings, plan, job, turn, progress).run(job.leftovers());
     }
   }
 
@@ -159,6 +170,7 @@ final class Release {
             TimeUnit.SECONDS);
     OriginCarrier origins;
     try {
+      shutOutEarlierLoaders();
       Settlement.makeUp(space, mirror, leftovers, progress);
       retryFailures();
       Succession succession = match();
@@ -190,14 +202,30 @@ final class Release {
     }
   }
 
+  /** None is left if the last one has switched and settled, since it shut out all before it. */
+  private void shutOutEarlierLoaders() {
+    if (map == old.map() + 1 && space.count(Match.of(Unreported.class)) == 0) {
+      return;
+    }
+    progress.accept(SHUTTING_OUT);
+    own();
+    permit.fence();
+    permit.renew();
+    for (long given = old.map() + 1; given < map; given++) {
+      if (space.read(Match.of(Roster.class).at(given)).isPresent()) {
+        permit.save(List.of(new Steer(new Steer.Abandon(given))));
+      }
+    }
+    own();
+  }
+
   /**
    * What a failed task holds can be carried over only if it is applied first. That may take this
    * build's rules, and until then the space answers no lookup.
    */
   private void retryFailures() {
     if (!space.parked(1).tasks().isEmpty()) {
-      own();
-      settings.deployRules();
+      settings.deployRules(this::own);
     }
     space.retryAll();
   }
@@ -248,12 +276,12 @@ final class Release {
 
   /** Adds to the next map's roster, which must know of a tuple before that is written. */
   private synchronized void list(Register next, long[] cells) {
-    long[] keys = roster.isEmpty() ? next.keys() : new long[0];
-    List<Record> parts = roster(next.map(), roster.size(), cells, keys);
+    long[] keys = rosterParts == 0 ? next.keys() : new long[0];
+    List<Record> parts = roster(next.map(), rosterParts, cells, keys);
     if (!parts.isEmpty()) {
       ownLately();
-      roster.addAll(parts);
-      space.write(parts);
+      rosterParts += parts.size();
+      permit.save(parts);
     }
   }
 
@@ -271,8 +299,8 @@ final class Release {
   private void listOldMap(Succession succession) {
     if (old.map() == 0) {
       long[] keys = Register.keys(0, old.firstIds().length);
-      space.write(roster(0, 0, succession.oldCells(), keys));
-      space.write(old.at(Catalog.spareKey(0)));
+      permit.save(roster(0, 0, succession.oldCells(), keys));
+      permit.save(List.of(old.at(Catalog.spareKey(0))));
     }
   }
 
@@ -282,7 +310,7 @@ final class Release {
             tuples -> {
               headroom.check();
               ownLately();
-              return space.async().write(tuples);
+              return permit.write(tuples);
             },
             BATCHES_IN_FLIGHT);
     try {
@@ -311,7 +339,7 @@ final class Release {
     }
     // The carried rows take other channels, so these must be in a finished run before them.
     own();
-    space.write(catalog.at(Catalog.spareKey(next.map())));
+    permit.save(List.of(catalog.at(Catalog.spareKey(next.map()))));
     return catalog;
   }
 
@@ -324,7 +352,7 @@ final class Release {
     progress.accept("carrying traffic over");
     long[] cells = succession.oldCells();
     for (int first = 0; first < cells.length; first += CELLS_PER_RUN) {
-      space.write(
+      permit.save(
           LongStream.of(cells)
               .skip(first)
               .limit(CELLS_PER_RUN)
@@ -338,50 +366,58 @@ final class Release {
   }
 
   private void switchTo(Catalog catalog, Register next, OriginCarrier origins) {
-    origins.catchUp(next);
+    origins.catchUp(next, permit);
     space.write(new Steer(new Steer.Notice(map)));
     progress.accept("switching");
-    for (int attempts = 0; attempts < MOST_SWITCHES; ) {
-      State state = own();
-      if (state.run() + 1 < state.releases().building(map).orElseThrow().earliestRun()) {
+    long run = 0;
+    int attempts = 0;
+    for (State state = state(); !hasSwitched(state); state = state()) {
+      Releases.Next building = state.releases().building(map).orElseThrow(Release::superseded);
+      if (state.run() + 1 < building.earliestRun()) {
         space.write(Steer.NOTHING);
-        continue;
-      }
-      attempts++;
-      if (origins.catchUp(next)) {
+      } else if (++attempts > MOST_SWITCHES) {
+        throw new BadInputException(
+            "origins kept changing, so the old map is still served; load again when they rest");
+      } else if (origins.catchUp(next, permit)) {
         refuseIfFailed(catalog);
         boolean inTiers = plan.partitions().shares().size() > 1;
-        long run =
-            space.write(new Switch(catalog, state.releases().originChanges(), inTiers)).version();
-        State after = state();
-        if (after.served().map() == map || after.releases().retirement(map).isPresent()) {
-          progress.accept("the new map is served from run " + run);
-          return;
-        }
+        run = space.write(new Switch(catalog, state.releases().originChanges(), inTiers)).version();
       }
     }
-    throw new BadInputException(
-        "origins kept changing, so the old map is still served; load again when they rest");
+    progress.accept("the new map is served from run " + run);
   }
 
-  /** The state now, in which this load must still be the one that builds. */
-  private State own() {
-    State state = state();
-    if (!isBuilding(state.releases())) {
+  /** A later release may have retired the new map already. */
+  private boolean hasSwitched(State state) {
+    return state.served().map() == map || state.releases().retirement(map).isPresent();
+  }
+
+  /** Throws unless this load is still the one that builds. */
+  private void own() {
+    if (!isBuilding(state().releases())) {
       throw superseded();
     }
-    return state;
   }
 
-  /** Not through the mirror, which wakes its callers in the pool that is building the cells. */
   private synchronized void ownLately() {
     long now = System.nanoTime();
     if (now - ownedNanos > OWNING_NANOS) {
-      if (space.read(Match.of(Releases.class).at(Catalog.KEY)).filter(this::isBuilding).isEmpty()) {
+      if (!isBuilding(releases(space))) {
         throw superseded();
       }
       ownedNanos = now;
     }
+  }
+
+  private void requireLast() {
+    if (releases(space).lastMap() != map) {
+      throw superseded();
+    }
+  }
+
+  /** Not through the mirror, which wakes its callers in the pool that is building the cells. */
+  private static Releases releases(Space space) {
+    return space.read(Match.of(Releases.class).at(Catalog.KEY)).orElse(Releases.NONE);
   }
 
   private boolean isBuilding(Releases releases) {
@@ -435,7 +471,8 @@ final class Release {
     for (; ; space.freshVersion()) {
       List<Parked.Task> tasks =
           space.parked(Settlement.MOST_PARKED).tasks().stream().filter(this::isOwn).toList();
-      if (tasks.isEmpty()) {
+      // A later map may have the same numbers, so this look comes after the tasks.
+      if (tasks.isEmpty() || releases(space).lastMap() != map) {
         return;
       }
       tasks.forEach(task -> space.discard(task.id()));
@@ -455,16 +492,19 @@ final class Release {
     };
   }
 
-  /** The roster goes again because the rules may have deleted it while tuples were still coming. */
+  /** A loader that has been overtaken leaves this to the later one. */
   private void abandon(RuntimeException cause) {
     try {
       Space brief = space.within(Duration.ofSeconds(10));
-      brief.write(roster);
-      brief.write(new Steer(new Steer.Abandon(map)));
+      var parting = new Permit(cluster, brief, this::requireLast);
+      if (releases(brief).lastMap() != map) {
+        return;
+      }
+      parting.save(List.of(new Steer(new Steer.Abandon(map))));
       if (brief.freshVersion().parked() > 0 && state().served().map() == old.map()) {
         discardOwnFailures();
       }
-    } catch (BlackboardException e) {
+    } catch (BlackboardException | BadInputException e) {
       // The rules notice the silence and do the same.
       cause.addSuppressed(e);
     }

@@ -59,8 +59,14 @@ final class Settings {
     return new Headroom(cluster.client(), spec, replicas);
   }
 
-  void deployRules() {
-    MeridianSpace.deployRules(cluster, spec, OptionalInt.empty());
+  void deployRules(Runnable check) {
+    MeridianSpace.deploy(
+        cluster,
+        spec,
+        now -> {
+          check.run();
+          return MeridianSpace.rules(now);
+        });
   }
 
   /**
@@ -75,13 +81,13 @@ final class Settings {
         cluster,
         spec,
         now -> {
-          if (addsTiers || replicas.isPresent()) {
+          if (addsTiers) {
             check.run();
           }
           return addsTiers && !MeridianSpace.hasTiers(now)
               ? new MeridianInPlace()
               : MeridianSpace.rules(now);
-        },
-        replicas);
+        });
+    replicas.ifPresent(count -> MeridianSpace.replicate(cluster, spec, count, check));
   }
 }

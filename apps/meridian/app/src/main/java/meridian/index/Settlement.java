@@ -181,11 +181,13 @@ final class Settlement {
     boolean last =
         state.releases().next().isEmpty()
             && state.releases().retired().stream().noneMatch(one -> one.map() > old.map());
+    // Once a map is forgotten, a later one may have its cells' numbers.
+    boolean kept = state.releases().retirement(old.map()).isPresent();
     return tasks.stream()
         .filter(task ->
             switch (task.trigger()) {
               case Change change ->
-                  old.has(change.cell()) || (last && !state.served().has(change.cell()));
+                  (kept && old.has(change.cell())) || (last && !state.served().has(change.cell()));
               case Define define -> isRetired(define.origin());
               default -> false;
             })

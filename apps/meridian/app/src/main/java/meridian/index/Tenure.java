@@ -1,8 +1,6 @@
 package meridian.index;
 
 import blackboard.client.Blackboard;
-import blackboard.client.BlackboardException;
-import blackboard.client.BlackboardException.Reason;
 import blackboard.client.Match;
 import blackboard.client.Saved;
 import blackboard.client.Space;
@@ -11,7 +9,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import meridian.graph.BadInputException;
 import meridian.rules.Catalog;
 import meridian.rules.IdPage;
@@ -22,9 +19,7 @@ import meridian.rules.IdPage;
  * first share takes over from any earlier one, and it closes the load to the other shares before it
  * changes a weight.
  *
- * <p>Each such change of the label is followed by a fence, which is a new revision of the space. A
- * loader writes only up to a revision at which it has seen the label allow it. So however long it
- * is held up, the partitions refuse what it sends too late.
+ * <p>Each such change of the label is followed by a fence; see {@link Permit}.
  */
 final class Tenure {
   /** A page of no map, which says what is being loaded for as long as that takes. */
@@ -43,24 +38,22 @@ final class Tenure {
     }
   }
 
-  private final Blackboard cluster;
   private final Space space;
   private final Share share;
   private final long[] fingerprint;
   private final long loader = UUID.randomUUID().getLeastSignificantBits();
-  private volatile int permittedRevision;
+  private final Permit permit;
 
   Tenure(Blackboard cluster, Space space, Share share, long[] fingerprint) {
-    this.cluster = cluster;
     this.space = space;
     this.share = share;
     this.fingerprint = fingerprint;
+    permit = new Permit(cluster, space, this::check);
     if (share.isFirst()) {
-      permittedRevision = revision();
       Label label = unfinishedLabel();
       relabel(new Label(fingerprint, loader, label.closed));
     } else {
-      renew();
+      check();
     }
   }
 
@@ -69,13 +62,15 @@ final class Tenure {
    * found another loader's space, so this leaves any label or graph alone.
    */
   static void label(Blackboard cluster, Space space, long[] fingerprint) {
-    int revision = revision(cluster, space);
+    var permit =
+        new Permit(
+            cluster,
+            space,
+            () -> {
+              throw lost();
+            });
     if (Label.of(space).isEmpty() && !isServed(space)) {
-      try {
-        space.async().writeUpTo(revision, List.of(new Label(fingerprint, 0, false).row())).join();
-      } catch (CompletionException e) {
-        throw mayBeFenced(e) ? lost() : e.getCause() instanceof RuntimeException cause ? cause : e;
-      }
+      permit.save(List.of(new Label(fingerprint, 0, false).row()));
       space.freshVersion();
     }
   }
@@ -91,16 +86,7 @@ final class Tenure {
 
   /** Saves tuples, which may be sent twice, unless this loader has lost its right. */
   CompletableFuture<Saved> write(List<Record> tuples) {
-    int revision = permittedRevision;
-    return space
-        .async()
-        .writeUpTo(revision, tuples)
-        .exceptionallyComposeAsync(
-            error ->
-                mayBeFenced(error) && renewedAfter(revision)
-                    ? write(tuples)
-                    : CompletableFuture.failedFuture(error),
-            Thread::startVirtualThread);
+    return permit.write(tuples);
   }
 
   /** Returns once no other loader can write. */
@@ -109,56 +95,15 @@ final class Tenure {
   }
 
   void finish(Catalog catalog) {
-    save(catalog);
+    permit.save(List.of(catalog));
     space.remove(Match.of(IdPage.class).at(LABEL_KEY));
-    fence();
+    permit.fence();
   }
 
   private void relabel(Label label) {
-    save(label.row());
-    fence();
-    renew();
-  }
-
-  private void save(Record tuple) {
-    new Upload(this::write).all(List.of(tuple));
-  }
-
-  private void fence() {
-    cluster.fence(space.spec());
-    space.freshVersion();
-  }
-
-  private static boolean mayBeFenced(Throwable error) {
-    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
-    return cause instanceof BlackboardException failure && failure.reason() == Reason.INVALID;
-  }
-
-  /** The fence may be one that spares this loader, or an operator's pause of a rule. */
-  private synchronized boolean renewedAfter(int revision) {
-    if (permittedRevision == revision) {
-      renew();
-    }
-    return permittedRevision > revision;
-  }
-
-  /** The revision is read first, so a label that changes after this look fences it. */
-  private synchronized void renew() {
-    int revision = revision();
-    check();
-    permittedRevision = revision;
-  }
-
-  private int revision() {
-    return revision(cluster, space);
-  }
-
-  private static int revision(Blackboard cluster, Space space) {
-    return cluster
-        .find(space.spec().name())
-        .filter(now -> now.id() == space.spec().id())
-        .orElseThrow(Tenure::lost)
-        .revision();
+    permit.save(List.of(label.row()));
+    permit.fence();
+    permit.renew();
   }
 
   private Label ownLabel() {
@@ -179,7 +124,7 @@ final class Tenure {
     return space.read(Match.of(Catalog.class).at(Catalog.KEY)).isPresent();
   }
 
-  private static BadInputException lost() {
+  static BadInputException lost() {
     return new BadInputException("this loader stops, because another has taken its work over");
   }
 }

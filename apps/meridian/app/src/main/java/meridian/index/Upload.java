@@ -61,6 +61,14 @@ final class Upload {
     lot.finish();
   }
 
+  /** Saves tuples as one batch. */
+  void whole(List<Record> tuples) {
+    if (!tuples.isEmpty()) {
+      send(tuples).join();
+      throwIfFailed();
+    }
+  }
+
   /** Returns once no batch is on its way, and sends no more. */
   void stop() {
     failure.completeExceptionally(new IllegalStateException("the upload has stopped"));

@@ -10,9 +10,9 @@ import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
 import blackboard.node.Embedded;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
@@ -29,10 +29,12 @@ import meridian.graph.StoredParts;
 import meridian.rules.Catalog;
 import meridian.rules.Meridian;
 import meridian.rules.Names;
+import meridian.rules.Releases;
 import meridian.rules.Releasing;
 import meridian.rules.Roster;
 import meridian.rules.Shape;
 import meridian.rules.Steer;
+import meridian.rules.Switch;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,7 +78,8 @@ class RivalReleasesTest {
 
     assertThatThrownBy(() -> loser.load(inTiers(road(3)))).hasMessageContaining("changed nothing");
 
-    assertThat(spec().revision()).isEqualTo(revision);
+    int rivalsFences = step.isEmpty() ? 0 : 1;
+    assertThat(spec().revision()).isEqualTo(revision + rivalsFences);
     assertThat(time()).isEqualTo(2 * 99);
   }
 
@@ -107,8 +110,47 @@ class RivalReleasesTest {
             () -> loaderOfThreeReplicas(onceAt("the new map", rival)).load(inTiers(road(3))))
         .hasMessageContaining("leaves the replicas and tiers alone");
 
-    assertThat(spec().revision()).isEqualTo(revision);
+    int rivalsFences = 1;
+    assertThat(spec().revision()).isEqualTo(revision + rivalsFences);
     assertThat(time()).isEqualTo(2 * 99);
+  }
+
+  @Test
+  void aLoaderThatIsHeldUpBetweenItsSwitchAndItsNextLookKnowsThatItWasServed() {
+    Runnable switchedAndReplaced =
+        () -> {
+          for (int run = 0; run < Releases.NOTICE_RUNS; run++) {
+            space.write(Steer.NOTHING);
+            space.freshVersion();
+          }
+          Catalog built = space.read(Match.of(Catalog.class).at(Catalog.spareKey(1))).orElseThrow();
+          space.write(new Switch(built, 0, false));
+          assertThat(time()).isEqualTo(3 * 99);
+          loader(_ -> {}).load(road(2), List.of(), true);
+        };
+    List<String> said = new ArrayList<>();
+
+    loader(onceAt("switching", switchedAndReplaced).andThen(said::add))
+        .load(road(3), List.of(), true);
+
+    assertThat(said).anyMatch(line -> line.startsWith("the new map is served"));
+    assertThat(time()).isEqualTo(2 * 99);
+  }
+
+  @Test
+  void aLoaderThatIsHeldUpAfterItsLastLookDoesNotSetTheReplicas() {
+    var looks = new AtomicLong();
+    Runnable check =
+        () -> {
+          switch ((int) looks.incrementAndGet()) {
+            case 1 -> {}
+            case 2 -> loaderOfThreeReplicas(_ -> {}).load(road(2), List.of(), true);
+            default -> throw new IllegalStateException("replaced");
+          }
+        };
+
+    assertThatThrownBy(() -> MeridianSpace.replicate(node.client(), spec(), 3, check))
+        .hasMessage("replaced");
   }
 
   @Test
@@ -117,7 +159,7 @@ class RivalReleasesTest {
     loader(_ -> {}).load(inTiers(road(2)));
     String tiered = spec().program();
 
-    MeridianSpace.deployRules(node.client(), before, OptionalInt.of(3));
+    MeridianSpace.deploy(node.client(), before, MeridianSpace::rules);
 
     assertThat(spec().program()).isEqualTo(tiered);
   }
@@ -148,16 +190,14 @@ class RivalReleasesTest {
           List<Shape> late =
               space.scan(Match.of(Shape.class)).filter(row -> !first.has(row.cell())).toList();
           assertThat(late).isNotEmpty();
-          loader(_ -> {}).load(road(2), List.of(), true);
-          space.write(late);
+          // The last moment at which its writes can apply.
+          loader(onceAt(Release.SHUTTING_OUT, () -> space.write(late))).load(road(2), List.of(), true);
           throw new Killed();
         };
     long cells = space.count(Match.of(Shape.class));
     assertThatThrownBy(
             () -> loader(onceAt("carrying", overtakenAndKilled)).load(road(1), List.of(), true))
         .isInstanceOf(Killed.class);
-
-    node.advance(Duration.ofSeconds(181));
 
     assertThat(time()).isEqualTo(2 * 99);
     assertThat(space.count(Match.of(Shape.class))).isEqualTo(2 * cells);
@@ -166,12 +206,8 @@ class RivalReleasesTest {
 
   @Test
   void aReleaseThatIsRunAgainAsTheNumbersGoRoundStays() {
-    Catalog first = space.read(Match.of(Catalog.class).at(Catalog.KEY)).orElseThrow();
-    int numbers = Names.number(first.root()) + 1;
     long cells = space.count(Match.of(Shape.class));
-    space.write(new Steer(new Steer.Begin(1, 1, Names.MAX_CELLS - numbers)));
-    loader(_ -> {}).load(road(2), List.of(), true);
-    node.advance(Duration.ofMinutes(12));
+    serveTheLastNumbers();
     Runnable kill =
         () -> {
           throw new Killed();
@@ -184,6 +220,47 @@ class RivalReleasesTest {
 
     assertThat(space.count(Match.of(Shape.class))).isEqualTo(2 * cells);
     assertThat(time()).isEqualTo(4 * 99);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"matching", Assembly.BUILDING, "carrying", "switching"})
+  void aLoaderThatWakesLeavesTheWinnerOfItsCellNumbersAlone(String step) {
+    serveTheLastNumbers();
+    var cells = new AtomicLong();
+    Runnable rival =
+        () -> {
+          loader(_ -> {}).load(road(4), List.of(), true);
+          cells.set(space.count(Match.of(Shape.class)));
+        };
+
+    assertThatThrownBy(() -> loader(onceAt(step, rival)).load(road(3), List.of(), true))
+        .hasMessageContaining("changed nothing");
+    node.advance(Duration.ofSeconds(181));
+
+    assertThat(space.count(Match.of(Shape.class))).isEqualTo(cells.get());
+    assertThat(time()).isEqualTo(4 * 99);
+  }
+
+  @Test
+  void whatASilentLoaderWritesAsItWakesGoesWithTheNextRelease() {
+    Catalog first = space.read(Match.of(Catalog.class).at(Catalog.KEY)).orElseThrow();
+    long cells = space.count(Match.of(Shape.class));
+    Runnable silentAndKilled =
+        () -> {
+          List<Shape> late =
+              space.scan(Match.of(Shape.class)).filter(row -> !first.has(row.cell())).toList();
+          assertThat(late).isNotEmpty();
+          node.advance(Duration.ofSeconds(181));
+          space.write(late);
+          throw new Killed();
+        };
+    assertThatThrownBy(
+            () -> loader(onceAt("carrying", silentAndKilled)).load(road(1), List.of(), true))
+        .isInstanceOf(Killed.class);
+
+    loader(_ -> {}).load(road(2), List.of(), true);
+
+    assertThat(space.count(Match.of(Shape.class))).isEqualTo(2 * cells);
   }
 
   @Test
@@ -224,6 +301,15 @@ class RivalReleasesTest {
     loader(onceAt("switching", count)).load(road(2), List.of(), true);
 
     assertThat(counted).hasValue(1);
+  }
+
+  /** Every release after this starts at the first number again. */
+  private void serveTheLastNumbers() {
+    Catalog first = space.read(Match.of(Catalog.class).at(Catalog.KEY)).orElseThrow();
+    int numbers = Names.number(first.root()) + 1;
+    space.write(new Steer(new Steer.Begin(1, 1, Names.MAX_CELLS - numbers)));
+    loader(_ -> {}).load(road(2), List.of(), true);
+    node.advance(Duration.ofMinutes(12));
   }
 
   private SpaceInfo spec() {

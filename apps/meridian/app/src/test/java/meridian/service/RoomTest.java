@@ -195,8 +195,10 @@ class RoomTest {
 
     assertThat(time("from=1&to=" + VERTICES)).isEqualTo(loaded);
     assertThat(space.count(Match.of(Places.class))).isEqualTo(served);
-    assertThat(space.count(Match.of(Roster.class))).isZero();
     accepted(post("traffic", "1,2,5"));
+    // What the next release sends, once the silent loader can write no more.
+    space.write(new Steer(new Steer.Abandon(1)));
+    assertThat(space.count(Match.of(Roster.class))).isZero();
   }
 
   @Test

@@ -211,9 +211,8 @@ public final class Releasing {
               .orElse(state);
       case Steer.Abandon(long map) -> abandon(map, false, state, served, out);
       case Steer.Lapse(long map, long beats) ->
-          beats == Steer.Lapse.OVERTAKEN
-                  || state.building(map).filter(next -> next.beats() == beats).isPresent()
-              ? abandon(map, false, state, served, out)
+          state.building(map).filter(next -> next.beats() == beats).isPresent()
+              ? abandon(map, true, state, served, out)
               : state;
       case Steer.Forget(long map) -> {
         out.emit(sweeps, Sweep.deleting(map, false, Sweep.NO_GIVER));
@@ -229,14 +228,7 @@ public final class Releasing {
     if (begin.map() != state.lastMap() + 1 || state.hasOvertaken(turn, out.run())) {
       return state;
     }
-    if (served.exists() && goesRound(begin, state, served.get())) {
-      endAbandonedMaps(state, served, out);
-    } else if (state.next().isPresent()) {
-      long rival = state.next().get().map();
-      // Its loader writes on for a moment, and may then die before it has cleared up.
-      abandon(rival, true, state, served, out);
-      out.emit(timers, new Later(new Steer.Lapse(rival, Steer.Lapse.OVERTAKEN)));
-    }
+    state.next().ifPresent(rival -> abandon(rival.map(), true, state, served, out));
     var begun =
         new Releases(
             state.key(),
@@ -249,21 +241,6 @@ public final class Releasing {
     return heardFrom(new Releases.Next(begin.map(), begin.loader(), 0, 0), 0, begun, out);
   }
 
-  private static boolean goesRound(Steer.Begin begin, Releases state, Catalog served) {
-    return begin.nextCell() <= Math.max(state.nextCell(), Names.number(served.root()) + 1);
-  }
-
-  /** Their cell numbers are free from now on, so no roster may stay for a second deletion. */
-  private void endAbandonedMaps(Releases state, Slot<Catalog> served, Out out) {
-    for (long map = 1; map <= state.lastMap(); map++) {
-      if (state.building(map).isPresent()) {
-        abandon(map, false, state, served, out);
-      } else if (map != served.get().map() && state.retirement(map).isEmpty()) {
-        out.emit(sweeps, Sweep.deleting(map, false, Sweep.NO_GIVER));
-      }
-    }
-  }
-
   private Releases heardFrom(Releases.Next next, long earliestRun, Releases state, Out out) {
     long beats = next.beats() + 1;
     out.emit(timers, new Later(new Steer.Lapse(next.map(), beats)));
@@ -271,6 +248,10 @@ public final class Releasing {
         Optional.of(new Releases.Next(next.map(), next.loader(), beats, earliestRun)));
   }
 
+  /**
+   * @param keepsRoster whether its loader may still write. The next release shuts that out, and
+   *     then abandons the map again
+   */
   private Releases abandon(
       long map, boolean keepsRoster, Releases state, Slot<Catalog> served, Out out) {
     if (!served.exists() || served.get().map() == map || state.retirement(map).isPresent()) {

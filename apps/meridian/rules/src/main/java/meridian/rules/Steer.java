@@ -25,14 +25,11 @@ public record Steer(Step step, long turn) {
   /** The switch may come {@link Releases#NOTICE_RUNS} runs from now. */
   public record Notice(long map) implements Step {}
 
-  /** Deletes a map, unless it has been switched to. */
+  /** Deletes a map whose loader can write no more, unless it has been switched to. */
   public record Abandon(long map) implements Step {}
 
   /** Abandons a map whose loader has not been heard from since this beat. */
-  public record Lapse(long map, long beats) implements Step {
-    /** In place of a beat, for a map whose loader must have noticed by now that it has lost. */
-    static final long OVERTAKEN = -1;
-  }
+  public record Lapse(long map, long beats) implements Step {}
 
   /** Deletes a retired map. */
   public record Forget(long map) implements Step {}

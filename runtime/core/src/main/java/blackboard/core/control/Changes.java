@@ -49,8 +49,11 @@ public final class Changes {
         draft.edit(new MapDelta.DropSpace(drop.space()));
         yield done(draft);
       }
-      case ControlRequest.Replicate(long _, int space, int replicas) -> {
-        spec(draft.map(), space);
+      case ControlRequest.Replicate(long _, int space, int replicas, int lastRevision) -> {
+        SpaceSpec spec = spec(draft.map(), space);
+        if (spec.revision() > lastRevision) {
+          throw new Refusal(Why.CONFLICT, "someone else has changed " + spec.name() + " meanwhile");
+        }
         checkReplicas(replicas, draft.map());
         draft.edit(new MapDelta.Replicate(new ClusterMap.Replication(space, replicas)));
         yield done(draft);

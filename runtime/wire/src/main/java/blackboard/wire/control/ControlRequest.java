@@ -85,8 +85,14 @@ public sealed interface ControlRequest {
   /**
    * Has a space grow or shrink to so many replicas of each partition. Gets {@link
    * ControlReply.Done}.
+   *
+   * @param lastRevision it is refused if the space has passed this
    */
-  record Replicate(long token, int space, int replicas) implements Change {}
+  record Replicate(long token, int space, int replicas, int lastRevision) implements Change {
+    public Replicate(long token, int space, int replicas) {
+      this(token, space, replicas, Integer.MAX_VALUE);
+    }
+  }
 
   /** Pauses or resumes a rule, in a new revision. Gets {@link ControlReply.Deployed}. */
   record PauseRule(long token, int space, String rule, boolean paused) implements Change {}
