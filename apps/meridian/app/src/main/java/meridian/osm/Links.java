@@ -1,6 +1,7 @@
 package meridian.osm;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.IntHashSet;
 import com.carrotsearch.hppc.IntStack;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -56,6 +57,17 @@ record Links(int[] first, int[] heads) {
   BitSet reach(IntPredicate start) {
     var seen = new BitSet();
     IntStream.range(0, size()).filter(start).forEach(vertex -> flood(vertex, seen, _ -> {}, this));
+    return seen;
+  }
+
+  /** All that can be reached from one vertex, in a time that does not grow with the rest. */
+  IntHashSet reachFrom(int start) {
+    IntHashSet seen = IntHashSet.from(start);
+    IntStack waiting = IntStack.from(start);
+    while (!waiting.isEmpty()) {
+      int vertex = waiting.pop();
+      IntStream.range(first[vertex], first[vertex + 1]).map(i -> heads[i]).filter(seen::add).forEach(waiting::push);
+    }
     return seen;
   }
 

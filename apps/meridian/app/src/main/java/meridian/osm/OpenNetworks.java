@@ -1,5 +1,7 @@
 package meridian.osm;
 
+import com.carrotsearch.hppc.IntHashSet;
+import com.carrotsearch.hppc.procedures.IntProcedure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -77,22 +79,45 @@ final class OpenNetworks {
     areas = level == 0 ? new int[network.graph().vertexCount()] : pieces();
     Links open = links.keeping(move -> isInside(move) && !isLocal(move));
     int[] parts = open.strongParts();
+    var oneWay = new BitSet();
     if (level < 2) {
       BitSet zoned = areasWithZones();
       addLargest(parts, part -> zoned.get(area(part)));
       // A part of nothing but one-way streets has no such states, so there direction is ignored.
+      oneWay.or(core);
       addLargest(open.weakParts(), part -> zoned.get(area(part)));
+      oneWay.xor(core);
     } else {
       addLargest(parts, worthGuarding(parts));
     }
     toNetwork = open.reversed().reach(core::get);
     fromNetwork = open.reach(core::get);
+    BitSet needy = nodesThatNeedZones(oneWay, links.keeping(this::isInside), open);
+    fromNetwork.andNot(where(state -> needy.get(states.nodes.get(state))));
     fromNetwork.stream().forEach(state -> nodesFromNetwork.set(states.nodes.get(state)));
     IntPredicate inward = move -> isInside(move) && !isDeadEnd(tails[move]);
     served = links.keeping(inward).reach(core::get);
     moves()
         .filter(move -> served.get(tails[move]) && inward.test(move))
         .forEach(move -> servedSegments.set(states.segments.get(move)));
+  }
+
+  /**
+   * In a network of one-way streets, the nodes that only a zone leads to from one of its own. They
+   * count as lying behind the zone.
+   */
+  private BitSet nodesThatNeedZones(BitSet oneWay, Links any, Links open) {
+    var nodes = new BitSet();
+    moves()
+        .filter(move -> oneWay.get(tails[move]) && isLocal(move))
+        .map(move -> tails[move])
+        .distinct()
+        .forEach(mouth -> {
+          IntHashSet needy = any.reachFrom(mouth);
+          needy.removeAll(open.reachFrom(mouth));
+          needy.forEach((IntProcedure) state -> nodes.set(states.nodes.get(state)));
+        });
+    return nodes;
   }
 
   private IntStream moves() {

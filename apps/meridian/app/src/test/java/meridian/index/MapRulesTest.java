@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import meridian.graph.TrafficRow;
 import meridian.osm.MapText;
 import org.junit.jupiter.api.Test;
@@ -230,6 +231,18 @@ class MapRulesTest {
     RoadIndex index = loadShortcut("");
     add(index, 101, 1);
     assertThat(index.route(101, 6, true).path()).containsExactly(101, 1, 3, 4, 5, 6);
+  }
+
+  @Test
+  void aOneWayRoadKeepsToItselfButItsZonesLeadBack() {
+    IntStream.rangeClosed(21, 28).forEach(node -> map.node(node, node, 10 + node % 2 * 9, ""));
+    map.way(20, "highway=road,oneway=yes", 21, 22, 23, 24, 25, 26, 27, 28);
+    map.way(21, "highway=road,access=destination", 22, 24);
+    map.way(22, "highway=road,access=destination", 26, 28);
+    RoadIndex index = load("", "");
+    assertThat(index.route(21, 28, true).path()).containsExactly(21, 22, 23, 24, 25, 26, 27, 28);
+    assertThat(index.route(25, 28, true).path()).containsExactly(25, 26, 27, 28);
+    assertThat(index.route(23, 22, true).path()).containsExactly(23, 24, 22);
   }
 
   @Test

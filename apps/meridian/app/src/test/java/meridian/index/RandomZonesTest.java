@@ -39,6 +39,22 @@ class RandomZonesTest {
     }
   }
 
+  @Test
+  void nothingIsCutOffWhereNoOpenRoadLeadsBack() {
+    for (int seed = 0; seed < 200; seed++) {
+      var town = new Town(seed, COUNT);
+      town.onlyDownhill = true;
+      town.addGrid(0, SIDE, seed % 4 < 2 ? 0 : 0.1);
+      if (seed % 2 == 0) {
+        // A mainland, which makes the town a separate part.
+        town.text.node(town.nextNode, 50, 50, "");
+        town.addRoad(town.nextNode++, 40);
+      }
+      town.load();
+      town.check();
+    }
+  }
+
   /**
    * The first four districts lie one behind another. The fifth is an island with the sixth behind
    * it, and the last is another island. Each has a grid with bollards, and a long open road that
@@ -101,6 +117,9 @@ class RandomZonesTest {
     /** Nodes from {@code count} on are on dead ends, which no search looks at. */
     int nextNode;
 
+    /** Whether all open roads are one-way, towards the lower number. */
+    boolean onlyDownhill;
+
     Town(int seed, int count) {
       this.seed = seed;
       this.count = count;
@@ -149,7 +168,7 @@ class RandomZonesTest {
     }
 
     void addWay(int one, int other, boolean local) {
-      int kind = random.nextInt(8);
+      int kind = onlyDownhill && !local ? 0 : random.nextInt(8);
       String oneWay = kind == 0 ? "yes" : kind == 1 ? "-1" : "no";
       text.way(
           (long) one * count + other,
