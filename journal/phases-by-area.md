@@ -51,3 +51,17 @@ At a node of island B, a car that came from island A's network must keep out of 
 may need that zone to reach A. So B needs copies for every other network of the map, since the load cannot know which of them
 traffic will join to it. One copy for all visitors keeps the zone shut but leaves the trip from C without a route, which is worse.
 An exact fix would make copies as segments are added, and the index cannot gain vertices.
+
+### What was tried, and why no exact fix can be fast
+
+A car that an added segment brings into an area was made to count as having been on that area's network. That needs no copies, and shuts the zone.
+`RandomZonesTest` then failed at its first seed: a trip from an island that needs the zone had no route.
+
+Copies for every other network would not do either. A car may have driven on any set of the k networks, and each set shuts other zones, so a node needs 2^k copies.
+
+Nor can a search at lookup time be both exact and fast. Take k islands, each with an open road x–y–w and a zone z–w, and let traffic close y–w.
+A trip that has driven x to y may not drive z to w later, and either alone is allowed. Added segments can join these pieces into any acyclic graph.
+Whether a trip has a route is then whether a path avoids k forbidden pairs, which is NP-complete (Gabow, Maheshwari and Osterweil, 1976).
+
+So one of two promises must give for such trips: that no zone opens, or that none is cut off. Another rule could narrow the case, and was not built:
+take a zone after an added segment only if there is no other route. It would mend the script, but not the same map with its open road closed, and every time in the index would need a second part.

@@ -218,7 +218,8 @@ public final class Blackboard implements AutoCloseable {
   @Internal
   public void replicateIfUnchanged(SpaceInfo seen, int replicas) {
     Futures.await(
-        client.change(token -> new ControlRequest.Replicate(token, seen.id(), replicas, seen.revision())));
+        client.change(
+            token -> new ControlRequest.Replicate(token, seen.id(), replicas, seen.revision())));
   }
 
   private SpaceInfo upgradeAndReplicate(SpaceSpec old, byte[] jar, OptionalInt wanted) {

@@ -248,7 +248,10 @@ public final class Loader {
       progress.accept("going on with an unfinished load");
       SpaceInfo spec = begun.get().spec();
       MeridianSpace.deploy(cluster, spec, MeridianSpace::rules);
-      deployment.replicas().ifPresent(count -> MeridianSpace.replicate(cluster, spec, count, () -> loadedSpace(false)));
+      deployment
+          .replicas()
+          .ifPresent(
+              count -> MeridianSpace.replicate(cluster, spec, count, () -> loadedSpace(false)));
       return begun.get();
     }
     Optional<SpaceInfo> unfinished = cluster.find(name);

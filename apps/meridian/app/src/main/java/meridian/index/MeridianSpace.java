@@ -74,9 +74,9 @@ public final class MeridianSpace {
   }
 
   /**
-   * Deploys the rules that suit the space as it is, unless they run already, since nodes compile new
-   * ones afresh. It chooses again if another changes the space first: rules that were chosen earlier
-   * could take its new tiers away.
+   * Deploys the rules that suit the space as it is, unless they run already, since nodes compile
+   * new ones afresh. It chooses again if another changes the space first: rules that were chosen
+   * earlier could take its new tiers away.
    */
   static void deploy(Blackboard cluster, SpaceInfo spec, Function<SpaceInfo, Program> choice) {
     change(
@@ -117,7 +117,9 @@ public final class MeridianSpace {
         change.accept(seen);
         return;
       } catch (Refused refused) {
-        if (attempt == MOST_DEPLOYS || (refused.reason() != Reason.UNAVAILABLE && refused.reason() != Reason.BUSY) || now(cluster, seen).revision() == seen.revision()) {
+        if (attempt == MOST_DEPLOYS
+            || (refused.reason() != Reason.UNAVAILABLE && refused.reason() != Reason.BUSY)
+            || now(cluster, seen).revision() == seen.revision()) {
           throw refused;
         }
       }

@@ -11,8 +11,8 @@ import java.util.concurrent.CompletionException;
 
 /**
  * Lets a loader write only up to a revision of the space at which it has seen that it may. Whoever
- * takes its right away then makes a fence, which is a new revision. So however long a loader is held
- * up, the partitions refuse what it sends too late.
+ * takes its right away then makes a fence, which is a new revision. So however long a loader is
+ * held up, the partitions refuse what it sends too late.
  */
 final class Permit {
   private final Blackboard cluster;

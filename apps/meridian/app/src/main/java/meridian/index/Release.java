@@ -44,8 +44,9 @@ import meridian.rules.Unreported;
  * the rules take that one whole, so this may die at any point.
  *
  * <p>Cell numbers go round, so two loaders may have the same. The later one therefore shuts out all
- * earlier ones, and deletes what they left, before it writes a cell. The rules judge a {@link Steer}
- * that starts or keeps up a map, and a {@link Switch}. All else goes through the {@link Permit}.
+ * earlier ones, and deletes what they left, before it writes a cell. The rules judge a {@link
+ * Steer} that starts or keeps up a map, and a {@link Switch}. All else goes through the {@link
+ * Permit}.
  */
 final class Release {
   static final String SHUTTING_OUT = "shutting out an earlier release";

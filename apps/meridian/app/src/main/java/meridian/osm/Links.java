@@ -66,7 +66,10 @@ record Links(int[] first, int[] heads) {
     IntStack waiting = IntStack.from(start);
     while (!waiting.isEmpty()) {
       int vertex = waiting.pop();
-      IntStream.range(first[vertex], first[vertex + 1]).map(i -> heads[i]).filter(seen::add).forEach(waiting::push);
+      IntStream.range(first[vertex], first[vertex + 1])
+          .map(i -> heads[i])
+          .filter(seen::add)
+          .forEach(waiting::push);
     }
     return seen;
   }

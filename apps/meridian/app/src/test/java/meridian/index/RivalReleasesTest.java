@@ -191,7 +191,8 @@ class RivalReleasesTest {
               space.scan(Match.of(Shape.class)).filter(row -> !first.has(row.cell())).toList();
           assertThat(late).isNotEmpty();
           // The last moment at which its writes can apply.
-          loader(onceAt(Release.SHUTTING_OUT, () -> space.write(late))).load(road(2), List.of(), true);
+          loader(onceAt(Release.SHUTTING_OUT, () -> space.write(late)))
+              .load(road(2), List.of(), true);
           throw new Killed();
         };
     long cells = space.count(Match.of(Shape.class));
