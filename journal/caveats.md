@@ -27,7 +27,7 @@ Where a row has several verdicts, the first is its worst. Names in brackets are 
 | K20 | Two billion edges missed two limits | **Only speed.** Not run again. |
 | K21 | Silent deaths, releases under load, grids, size limits | **Only speed and size.** A silent node takes time to tell from a slow one. The release's 20 s are [probably speed, but not profiled](stalls-around-faults.md). A cut of over 32 MiB still fails to load; a `Shape` in several rows would lift that. |
 | K22 | An update recomputes whole cells | **Only speed.** It is one task for each level, and never the whole graph. |
-| K23 | Watches and scans expire early; timers run late | **Bug:** below a heap of 1.5 GiB, a watch ends a 32nd of the heap behind and not 48 MiB, though the readers have room. Let the account alone decide. The rest follows from bounded memory, and gives no wrong data. Scans now [outlive restarts](bugs/page-expires-in-restart.md). |
+| K23 | Watches and scans expire early; timers run late | **Fixed:** below a heap of 1.5 GiB, a watch [ended a 32nd of the heap behind](bugs/watch-ends-below-48-mib.md), though the readers had room. The rest follows from bounded memory, and gives no wrong data. Scans now [outlive restarts](bugs/page-expires-in-restart.md). |
 | K24 | Half a surrogate pair; JavaScript's numbers; default fields | **Mended:** the half is [refused](bugs/known-L3.md), except in [a program not yet deployed again](bugs/old-rule-parks-on-half-a-pair.md). The JSON is exact, and the parser rounds. A new tuple of an older rule has no value to keep. |
 | K25 | A backup lacks leases, watches, revisions and the replica count | **Narrowed.** [Replicas come back, and lost tiers are named](bugs/restore-lowers-replicas.md). Leases and watches belong to the lost cluster's clients. |
 | K26 | `traffic -` applies rows before a bad one; a direct `Change`; a release drops traffic | **Narrowed.** What fits no edge is [saved by default](one-reading-of-an-edge.md). A live feed cannot know its later lines. A direct `Change` can still overtake; the doors' program could refuse one. |

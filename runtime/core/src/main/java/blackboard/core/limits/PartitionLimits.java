@@ -80,8 +80,8 @@ public record PartitionLimits(long queueBytes) {
     return Math.min(queueBytes, 2 << 20);
   }
 
-  /** A watch's unread events. All of them could come in one entry, beside the largest task. */
-  public int watchBytes() {
+  /** The events that one batch may add for watches. They share an entry with the largest task. */
+  public int batchEventBytes() {
     return Math.clamp(8 * queueBytes, 1 << 20, 48 << 20);
   }
 }

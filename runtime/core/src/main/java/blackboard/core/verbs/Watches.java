@@ -19,6 +19,7 @@ import blackboard.wire.space.Request;
 import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,9 @@ final class Watches {
   /** Beside a watch whose key came from one of its template's fields, with that field's index. */
   private static final long KEY_FIELD_ROW = 1;
 
+  /** The unread events of all a partition's watches, if its node has room for them. */
+  private static final long MOST_BYTES = 48 << 20;
+
   private static final int MAX_WATCHES = 1000;
   private static final int MAX_POLLS = 10 * MAX_WATCHES;
 
@@ -64,7 +68,7 @@ final class Watches {
   private final Context context;
   private final Store store;
   private final Outgoing outgoing;
-  private final long mostBytes;
+  private final long mostAddedBytes;
   private final long batchBytes;
 
   /** No event that arrives in this life has a lower number. */
@@ -72,6 +76,9 @@ final class Watches {
 
   /** The size of the events as the last batch left it, and so as the account has it. */
   private long chargedBytes;
+
+  /** What this batch has added to them. */
+  private long addedBytes;
 
   private final Map<Long, Watch> watches = new TreeMap<>();
   private final List<Poll> polls = new ArrayList<>();
@@ -90,6 +97,9 @@ final class Watches {
 
     /** Of its events, or -1 if they must be counted again. That is seldom asked. */
     long bytes = -1;
+
+    /** Its part of {@link Watches#addedBytes}. */
+    long addedBytes;
 
     /** When this leader last saw a poll of it. Unlike {@link #polledMillis} it is not stored. */
     long attendedMillis;
@@ -113,7 +123,7 @@ final class Watches {
     this.context = context;
     this.store = context.store;
     this.outgoing = outgoing;
-    mostBytes = limits.watchBytes();
+    mostAddedBytes = limits.batchEventBytes();
     batchBytes = limits.batchBytes();
     // A space of one partition can forget a life's number, but not its group's era.
     Life life = Life.of(store);
@@ -175,6 +185,7 @@ final class Watches {
   void stop(long id) {
     Watch watch = watches.remove(id);
     if (watch != null) {
+      addedBytes -= watch.addedBytes;
       dropBelow(watch, watch.next);
       store.remove(Trees.WATCHES, id, 0, 0);
       store.remove(Trees.WATCHES, id, 0, KEY_FIELD_ROW);
@@ -195,11 +206,16 @@ final class Watches {
         store.put(Trees.EVENTS, watch.id, 0, watch.next++, parcel.bytes());
         watch.bytes += watch.bytes < 0 ? 0 : parcel.bytes().length + EVENT_OVERHEAD_BYTES;
         watch.changed = true;
+        watch.addedBytes += parcel.bytes().length + Store.ROW_OVERHEAD_BYTES;
+        addedBytes += parcel.bytes().length + Store.ROW_OVERHEAD_BYTES;
       }
     }
     // One task or chunk can bring any number of tuples, so this cannot wait for the batch's end.
+    while (addedBytes > mostAddedBytes) {
+      stop(Collections.max(watches.values(), Comparator.comparingLong(it -> it.addedBytes)).id);
+    }
     long roomBytes = Math.max(memory.freeBytes(), batchBytes + parcel.bytes().length);
-    keepWithin(Math.min(mostBytes, chargedBytes + roomBytes));
+    keepWithin(Math.min(MOST_BYTES, chargedBytes + roomBytes));
   }
 
   private void keepWithin(long bytes) {
@@ -247,7 +263,9 @@ final class Watches {
     if (watches.isEmpty() && polls.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    keepWithin(mostBytes);
+    addedBytes = 0;
+    watches.values().forEach(watch -> watch.addedBytes = 0);
+    keepWithin(MOST_BYTES);
     makeRoom();
     for (Watch watch : List.copyOf(watches.values())) {
       if (context.clockMillis >= watch.idleEndMillis()

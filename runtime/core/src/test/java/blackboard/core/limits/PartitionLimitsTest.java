@@ -23,7 +23,7 @@ class PartitionLimitsTest {
           .isSorted();
       assertThat(limits.unappliedBytes()).isLessThan(limits.batchBytes());
       assertThat(limits.gatheredCallBytes()).isLessThan(limits.queueBytes());
-      assertThat(limits.batchBytes()).isLessThan(limits.watchBytes());
+      assertThat(limits.batchBytes()).isLessThan(limits.batchEventBytes());
     }
   }
 
