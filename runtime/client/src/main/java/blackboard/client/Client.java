@@ -329,7 +329,7 @@ public final class Client implements AutoCloseable {
       return outcome.thenApply(ended ->
           switch (ended) {
             case Links.Answered(byte[] answer) -> Codec.of(NodeReply.class).decode(answer);
-            case Links.Redirected(int _, String reason) -> new NodeReply.Refused(reason);
+            case Links.Redirected(int _, String reason, boolean _) -> new NodeReply.Refused(reason);
             case Links.Unread(boolean _, String reason) -> new NodeReply.Refused(reason);
             case Links.Lost(boolean _, String reason) ->
                 throw new Refused(Reason.UNAVAILABLE, address + ": " + reason);

@@ -140,7 +140,7 @@ final class Directory {
           Optional<String> failure =
               switch (outcome) {
                 case Links.Answered(byte[] answer) -> absorb(answer);
-                case Links.Redirected(int _, String reason) -> Optional.of(reason);
+                case Links.Redirected(int _, String reason, boolean _) -> Optional.of(reason);
                 case Links.Unread(boolean _, String reason) -> Optional.of(reason);
                 case Links.Lost(boolean _, String reason) -> Optional.of(reason);
               };

@@ -35,7 +35,7 @@ final class Links {
 
   record Answered(byte[] body) implements Outcome {}
 
-  record Redirected(int leader, String reason) implements Outcome {}
+  record Redirected(int leader, String reason, boolean wasAdmitted) implements Outcome {}
 
   record Unread(boolean forGood, String reason) implements Outcome {}
 
@@ -359,8 +359,8 @@ final class Links {
           displaced |= members.stream().allMatch(Links.this::isGivenUp);
         }
         case Envelope.Answer(long call, byte[] body) -> end(call, new Answered(body));
-        case Envelope.Redirect(long call, int leader, String reason) ->
-            end(call, new Redirected(leader, reason));
+        case Envelope.Redirect(long call, int leader, String reason, boolean wasAdmitted) ->
+            end(call, new Redirected(leader, reason, wasAdmitted));
         case Envelope.Unread(long call, boolean forGood, String reason) ->
             end(call, new Unread(forGood, reason));
         case Envelope.Pushed(long listener, byte[] body) ->

@@ -164,6 +164,7 @@ final class Router {
     private final Set<Integer> doubted = new HashSet<>();
 
     private boolean mayHaveApplied;
+    private boolean wasRedirected;
     private Reason reason = Reason.UNAVAILABLE;
     private String advice = "";
     private String lastLoss = "no node was tried";
@@ -184,6 +185,8 @@ final class Router {
       }
       long now = network.nanos();
       if (pursuit.tries() > 0 && now - deadlineNanos >= 0) {
+        // It may be a repeat under a key, and no leader need have looked for the first use.
+        mayHaveApplied |= wasRedirected;
         String why = advice.isEmpty() ? lastLoss : advice;
         fail(reason, map.describe(errand.group()) + " is not available: " + why);
         return;
@@ -311,8 +314,9 @@ final class Router {
       asked = 0;
       switch (outcome) {
         case Links.Answered(byte[] body) -> answered(node, body);
-        case Links.Redirected(int leader, String why) -> {
-          mayHaveApplied = true;
+        case Links.Redirected(int leader, String why, boolean wasAdmitted) -> {
+          mayHaveApplied |= wasAdmitted;
+          wasRedirected = true;
           lastLoss = "node " + node + " knows of no leader that this client can reach";
           if (!why.isEmpty()) note(Reason.UNAVAILABLE, why);
           leaders.remove(errand.group(), node);

@@ -113,10 +113,10 @@ class RouterTest {
                 ask.call(),
                 Codec.of(ControlReply.class)
                     .encode(control.apply(Codec.of(ControlRequest.class).decode(ask.body()))))
-            : new Envelope.Redirect(ask.call(), leader, "");
+            : new Envelope.Redirect(ask.call(), leader, "", false);
       }
       if (call instanceof Envelope.WhoSucceeds ask) {
-        return new Envelope.Redirect(ask.call(), leader == ask.node() ? 0 : leader, "");
+        return new Envelope.Redirect(ask.call(), leader == ask.node() ? 0 : leader, "", false);
       }
       if (garbled) return new Envelope.Answer(((Envelope.ToNode) call).call(), new byte[] {99});
       return new Envelope.Answer(

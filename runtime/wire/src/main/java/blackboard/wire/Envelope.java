@@ -39,12 +39,13 @@ public sealed interface Envelope {
   record Answer(long call, byte[] body) implements Envelope {}
 
   /**
-   * This node cannot answer the call, or no longer can. A write may still take effect.
+   * This node cannot answer the call, or no longer can.
    *
    * @param leader the node to try, or 0 if none is known
    * @param reason what the group waits for, in words for a user; empty if it has a leader
+   * @param wasAdmitted whether the replica had the call, so that a write may still take effect
    */
-  record Redirect(long call, int leader, String reason) implements Envelope {}
+  record Redirect(long call, int leader, String reason, boolean wasAdmitted) implements Envelope {}
 
   /**
    * The node had no room to read the call, which changed nothing.

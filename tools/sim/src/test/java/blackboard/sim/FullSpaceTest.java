@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -193,6 +194,25 @@ class FullSpaceTest {
     script.runFor(10 * SECONDS);
     assertThat(script.await(script.space.take(Match.of(Job.class), 1, Duration.ZERO))).hasSize(1);
     assertThat(failure).hasMessageContaining("mend the merge");
+  }
+
+  @Test
+  void aWriteThatIsSentOnToAFullLeaderIsRefusedAndNotUnknown() {
+    Script script = new Script(3, 1, new Pages(false), HEAP_BYTES);
+    Supplier<Throwable> write =
+        () -> script.await(script.space.write(new Page(0, new byte[200_000])).handle((_, e) -> e));
+    assertThat(Stream.generate(write).limit(100).anyMatch(Objects::nonNull)).isTrue();
+
+    SimNode first = script.leader(script.partition(0));
+    Runnable heal = script.isolate(first);
+    script.runFor(3 * SECONDS);
+    heal.run();
+    assertThat(write.get()).hasMessageContaining("no room");
+    assertThat(script.leader(script.partition(0))).isNotSameAs(first);
+    // The lead goes back, and the client does not hear of that.
+    script.runFor(60 * SECONDS);
+    assertThat(script.leader(script.partition(0))).isSameAs(first);
+    assertThat(write.get()).hasMessageContainingAll("Refused", "no room");
   }
 
   @Test

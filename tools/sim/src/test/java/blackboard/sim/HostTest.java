@@ -146,6 +146,20 @@ class HostTest {
   }
 
   @Test
+  void aRedirectSaysWhetherTheCallMayStillTakeEffect() {
+    byte[] write =
+        Codec.of(Envelope.class).encode(new Envelope.ToLeader(1, 7, group, ListMachine.encode(99)));
+    assertThat(knock(cluster.node(2), write))
+        .containsExactly(new Envelope.Redirect(1, 1, "", false));
+
+    cluster.node(2).kill();
+    cluster.node(3).kill();
+    List<Object> heard = knock(cluster.node(1), write);
+    timeline.runFor(10 * SECONDS);
+    assertThat(heard).singleElement().hasFieldOrPropertyWithValue("wasAdmitted", true);
+  }
+
+  @Test
   void aGroupOfOneSurvivesAPowerCut() {
     Group alone = cluster.found(List.of(4));
     assertThat(cluster.call(4, alone, 7, 1000)).isInstanceOf(Answered.class);

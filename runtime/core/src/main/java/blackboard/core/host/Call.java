@@ -63,7 +63,7 @@ final class Call implements Caller {
     this.id = id;
   }
 
-  /** Keeps this call in a set until it has had its reply. */
+  /** Admits this call, and keeps it in a set until it has had its reply. */
   void joinUntilAnswered(Set<Call> calls) {
     unanswered = calls;
     calls.add(this);
@@ -118,7 +118,7 @@ final class Call implements Caller {
 
   void redirect(int leader, String reason) {
     if (claim()) {
-      origin.reply(new Redirect(id, leader, reason));
+      origin.reply(new Redirect(id, leader, reason, unanswered != null));
     }
   }
 

@@ -154,7 +154,10 @@ final class Clients {
           CODEC.encode(
               swamped
                   ? new Redirect(
-                      ((Answer) envelope).call(), 0, "this client has left too many answers unread")
+                      ((Answer) envelope).call(),
+                      0,
+                      "this client has left too many answers unread",
+                      true)
                   : envelope));
     }
 

@@ -128,7 +128,7 @@ final class NodeCalls {
 
     @Override
     public void malformed(long call, String reason) {
-      reply(new Redirect(call, 0, "the request was not understood: " + reason));
+      reply(new Redirect(call, 0, "the request was not understood: " + reason, true));
     }
   }
 
