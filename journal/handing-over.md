@@ -39,7 +39,7 @@ older one is away, as beside a lease. A merged bag's arrivals do not queue for k
 The 3 s of a handover are counted as three turns of a second, each from the end of the last, and afresh by a new leader. With one deadline, a leader that was
 itself stopped would end handovers whose answers lay in its socket. For a like reason those answers pass the queue of other calls,
 and the time [starts afresh after a cut](bugs/cut-outlasts-handover.md) that has held up clients. It runs only [once the take has committed](bugs/commit-outlasts-handover.md),
-and a taker that cannot tell yet [prolongs it](bugs/slow-reply-returns-late.md).
+and a taker that cannot tell yet [prolongs it](bugs/slow-reply-returns-late.md). An HTTP node does so for 2 s, and then [sets the tuples down](bugs/slow-reader-holds-snapshots.md).
 
 ## The taker's side
 

@@ -7,7 +7,7 @@
   Every take does so for up to 30 s, which covers slow decoding and a slow return. An HTTP node does so until the reply is sent or broken off. `blackboard take` stops after
   its first second, since it keeps the line that it has begun.
 - **Cost.** Snapshots, runs, deploys and the tuples' keys wait for as long as such a reply is being sent. Beside a reply of 8 MB that was read at 500 kB/s, a count over HTTP got 503.
-  So a client that reads nothing for 10 s is hung up on. One that reads slowly is not, or it could never take a large tuple. Replies that fit the socket's buffer cost nothing.
+  So a client that reads nothing for 10 s is hung up on. One that reads slowly is not, or it could never take a large tuple. Replies that fit the socket's buffer cost nothing. [A later fix](slow-reader-holds-snapshots.md) bounds the wait.
 - **Tests.** `TakersThatLeaveTest.noReadMissesTheTuplesOfAReplyThatBreaksOffLate`, `HandoversTest.aHolder…` and `DeliveryTest.onlyAClientThatReadsNothingIsHungUpOn`.
   `tuplesThatAreNotInAReplyDoNotWaitForItsReader` had demanded the wrong answer, a scan without the tuple that then went back. It now takes the other tuple.
 - **Weighed, and not built.** Shorter replies would shorten the wait, but a reply that the socket has accepted counts as sent, so more hang-ups would lose their tuples.

@@ -10,7 +10,7 @@ refused, and none of the 40 good tuples behind the bad one was delivered.
 **Fix.** The call goes on with a `Fit`: the record's count of fields, and what it has refused. Its peeks, takes and snapshots all pass over the same
 tuples, so it waits like any take, and is refused only if a fresh snapshot has no other match. See [the design](../handing-over.md#the-takers-side).
 
-**Cost.** A call that meets a refused tuple takes two more commits and a peek, and does so for each thousand. Past 50,000 it is refused, since a call's lists
-are bounded.
+**Cost.** A call that meets a refused tuple takes two more commits and a peek, and does so for each thousand. A call's lists are bounded, so past 50,000
+it [goes on another way](take-gives-up-at-50000.md).
 
 **Test.** `HandoversTest.takesAndLeasesPassOver…` and `aTakeThatRefusesARowEnds…`.

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.wire.space.Away;
+import blackboard.wire.space.Found;
 import blackboard.wire.space.Lease;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -14,6 +15,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a take or a lease got, on its way to whoever asked. Its holder says how many tuples have
@@ -22,8 +25,21 @@ import java.util.concurrent.CompletableFuture;
  */
 @Internal
 public final class Handover<T> {
+  /** What follows a return. */
+  private enum Then {
+    GO_ON,
+    EARMARK,
+    END
+  }
+
+  /** Takes those of some tuples that still lie where they were, unchanged. */
+  interface Retake {
+    CompletableFuture<Handover<?>> of(List<Found> tuples);
+  }
+
   private final OpenSpace space;
   private final int type;
+  private final Retake retake;
   private final Taking.Outcome outcome;
   private final boolean keyed;
   private final List<Leased<T>> tuples = new ArrayList<>();
@@ -40,13 +56,22 @@ public final class Handover<T> {
 
   private CompletableFuture<Boolean> goingBack = completedFuture(true);
 
+  /** What was on offer when it was set down. */
+  private List<Found> setDown = List.of();
+
+  private boolean isPickedUp;
+
+  /** The take that has those again. */
+  private @Nullable Handover<?> successor;
+
   /** Completes if the client is being closed before the holder has decided. */
   final CompletableFuture<Boolean> hurried = new CompletableFuture<>();
 
   /** Completes once the partition knows what was kept, or need not. */
   final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
-  Handover(OpenSpace space, int type, Taking.Outcome outcome, boolean keyed) {
+  Handover(OpenSpace space, int type, Taking.Outcome outcome, boolean keyed, Retake retake) {
+    this.retake = retake;
     this.space = space;
     this.type = type;
     this.outcome = outcome;
@@ -114,8 +139,46 @@ public final class Handover<T> {
     BitSet rest = allBut(count);
     if (!decided && !rest.isEmpty()) {
       wentBack.or(rest);
-      goingBack = inTurn(rest, false);
+      goingBack = inTurn(rest, Then.GO_ON);
     }
+  }
+
+  /**
+   * For a holder whose reader is slow: all that is on offer goes back, so that it holds nothing up.
+   * Other takes pass over it, and it can be kept only after {@link #pickUp}.
+   */
+  public synchronized void setDown() {
+    BitSet rest = allBut(0);
+    if (!decided && !isPickedUp && holdsOthersUp() && !rest.isEmpty()) {
+      setDown = rest.stream().mapToObj(outcome.found()::get).toList();
+      wentBack.or(rest);
+      goingBack = inTurn(rest, Then.EARMARK);
+    }
+  }
+
+  /**
+   * Takes again what was set down, if anything, and sets nothing down from now on. False if any of
+   * it has changed or gone.
+   */
+  public synchronized CompletableFuture<Boolean> pickUp() {
+    isPickedUp = true;
+    List<Found> wanted = setDown;
+    return wanted.isEmpty()
+        ? completedFuture(true)
+        : goingBack
+            .thenCompose(_ -> retake.of(wanted))
+            .thenApply(this::adopt)
+            .exceptionally(_ -> false);
+  }
+
+  private synchronized boolean adopt(Handover<?> again) {
+    if (decided || again.takenCount < setDown.size()) {
+      again.keep(0);
+      return false;
+    }
+    IntStream.range(0, again.takenCount).forEach(again.indexes::add);
+    successor = again;
+    return true;
   }
 
   /** Keeps the first so many tuples. Only the first call counts, and one must come soon. */
@@ -123,7 +186,8 @@ public final class Handover<T> {
     if (!decided) {
       decided = true;
       prolonging.goOnFor(Timings.CALL_MILLIS);
-      Futures.pipe(inTurn(allBut(count), true), ended);
+      if (successor != null) successor.keep(count);
+      Futures.pipe(inTurn(allBut(count), Then.END), ended);
     }
   }
 
@@ -136,10 +200,10 @@ public final class Handover<T> {
   }
 
   /** A return that came after the handover's end would be late. */
-  private CompletableFuture<Boolean> inTurn(BitSet returned, boolean isWhole) {
+  private CompletableFuture<Boolean> inTurn(BitSet returned, Then then) {
     CompletableFuture<Boolean> earlier = goingBack;
     return Futures.ended(List.of(earlier))
-        .thenCompose(_ -> giveBack(returned, isWhole))
+        .thenCompose(_ -> giveBack(returned, then))
         .exceptionally(failure -> {
           throw new Unknown(
               Reason.UNAVAILABLE,
@@ -148,17 +212,17 @@ public final class Handover<T> {
         .thenCompose(_ -> earlier);
   }
 
-  private CompletableFuture<Reply> giveBack(BitSet returned, boolean isWhole) {
+  private CompletableFuture<Reply> giveBack(BitSet returned, Then then) {
     if (outcome.reply() instanceof Reply.Handed handed && takenCount > 0) {
       List<Away> back = returned.stream().mapToObj(handed.tuples()::get).toList();
       if (outcome.kept().isEmpty() || back.isEmpty()) {
-        return sendEnd(handed, back, isWhole, OptionalLong.empty());
+        return sendEnd(handed, back, then, OptionalLong.empty());
       }
       List<Away> bare = back.stream().map(it -> it.withBytes(new byte[0])).toList();
-      return sendEnd(handed, bare, isWhole, OptionalLong.of(outcome.kept().get().sequence()))
+      return sendEnd(handed, bare, then, OptionalLong.of(outcome.kept().get().sequence()))
           .exceptionallyCompose(failure ->
               Futures.isRefusal(failure, Reason.EXPIRED)
-                  ? sendEnd(handed, back, isWhole, OptionalLong.empty())
+                  ? sendEnd(handed, back, then, OptionalLong.empty())
                   : CompletableFuture.failedFuture(failure));
     }
     if (outcome.reply() instanceof Reply.Delivered it && !keyed && !returned.isEmpty()) {
@@ -174,12 +238,20 @@ public final class Handover<T> {
   }
 
   private CompletableFuture<Reply> sendEnd(
-      Reply.Handed handed, List<Away> back, boolean isWhole, OptionalLong take) {
+      Reply.Handed handed, List<Away> back, Then then, OptionalLong take) {
     return space.client.onLoop(() ->
         space.partitions.changeUntilAnswered(
             outcome.partition(),
             (id, isOld) ->
-                new Request.EndHandover(id, handed.handover(), type, back, isWhole, take, isOld)));
+                new Request.EndHandover(
+                    id,
+                    handed.handover(),
+                    type,
+                    back,
+                    then == Then.END,
+                    take,
+                    isOld,
+                    then == Then.EARMARK)));
   }
 
   private Leased<T> leased(T tuple, int index) {

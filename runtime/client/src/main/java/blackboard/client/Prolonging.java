@@ -35,7 +35,7 @@ final class Prolonging {
                   partition,
                   id ->
                       new Request.EndHandover(
-                          id, handover, type, List.of(), false, OptionalLong.empty(), false),
+                          id, handover, type, List.of(), false, OptionalLong.empty(), false, false),
                   Reply.class,
                   Timings.HANDOVER_MILLIS);
           prolongLater(partitions, partition, type, handover);

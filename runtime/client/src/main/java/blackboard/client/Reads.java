@@ -208,6 +208,13 @@ final class Reads {
                 .run());
   }
 
+  /** A page of the takeable matches at one partition, in a version that the caller holds. */
+  CompletableFuture<Slice> takeable(
+      Search search, long version, Optional<Tokens.ScanCursor> from, int most, long timeoutMillis) {
+    Tokens.ScanCursor cursor = from.orElseGet(() -> start(search, version));
+    return new Scan(search, true, cursor, most, timeoutMillis, ReplyRoom.UNBOUNDED).run();
+  }
+
   CompletableFuture<Slice> firstPage(Search search, int most, long timeoutMillis, ReplyRoom room) {
     Supplier<CompletableFuture<Slice>> fromSnapshot =
         () ->

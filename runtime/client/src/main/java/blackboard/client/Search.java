@@ -31,6 +31,10 @@ record Search(Filter filter, int first, int end, boolean atLeader, Optional<Fit>
     return new Search(filter, first, end, atLeader, Optional.of(record));
   }
 
+  Search at(int partition) {
+    return new Search(filter, partition, partition + 1, atLeader, fit);
+  }
+
   boolean inOnePartition() {
     return end - first == 1;
   }

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * A take or a lease from end to end: {@link Taking} gets the tuples, they are decoded, and {@link
@@ -28,8 +29,11 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
   /** How many tuples are tried on the record at once, after it has refused one. */
   private static final int SCREENED = 1000;
 
-  /** A call names each tuple that it passes over, and must stay within a call's limits. */
+  /** A call names each tuple that it passes over. Past so many it goes on by {@link Sifting}. */
   private static final int MAX_REFUSED = 50_000;
+
+  /** No partition can tell such a call that a match fits, so while it waits it looks again. */
+  private static final long SIFT_AGAIN_MILLIS = 1000;
 
   /** A server may not shorten the reply to a keyed take, so it leaves room for its text. */
   private static final int KEYED_PAGE_SHARE = 8;
@@ -124,16 +128,54 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
 
     CompletableFuture<Boolean> take(Taking.Order order) {
       return begin(order)
-          .thenCompose(outcome -> {
-            var handover =
-                new Handover<T>(space.open, order.search().filter().type(), outcome, keyed);
-            var decoded = decode(order, outcome.tuples());
-            return Futures.ended(List.of(decoded))
-                .thenCompose(well ->
-                    well
-                        ? handOver(handover, decoded.resultNow(), order, outcome)
-                        : fail(handover, decoded.exceptionNow()));
-          });
+          .thenCompose(outcome ->
+              receive(
+                  order,
+                  outcome,
+                  why ->
+                      passOver(order.without(outcome.found(), why, 0), outcome.partition(), why)));
+    }
+
+    /** The function goes on with the call if the record has refused all that was taken. */
+    private CompletableFuture<Boolean> receive(
+        Taking.Order order,
+        Taking.Outcome outcome,
+        Function<String, CompletableFuture<Boolean>> goOn) {
+      Handover<T> handover = handover(order, outcome);
+      var decoded = decode(order, outcome.tuples());
+      return Futures.ended(List.of(decoded))
+          .thenCompose(well ->
+              well
+                  ? handOver(handover, decoded.resultNow(), goOn)
+                  : fail(handover, decoded.exceptionNow()));
+    }
+
+    private Handover<T> handover(Taking.Order order, Taking.Outcome outcome) {
+      return new Handover<>(
+          space.open,
+          order.search().filter().type(),
+          outcome,
+          keyed,
+          tuples -> takeAgain(order.only(outcome.partition(), tuples, Integer.MAX_VALUE)));
+    }
+
+    /** It charges no room, since the reply that has these tuples is charged. */
+    private CompletableFuture<Handover<?>> takeAgain(Taking.Order order) {
+      var result = new CompletableFuture<Handover<?>>();
+      OpenSpace open = space.open;
+      open.client.takes.start(
+          result,
+          () ->
+              open.client
+                  .onLoop(() ->
+                      new Taking(open, order, Optional.empty(), ReplyRoom.UNBOUNDED, result)
+                          .run(CompletableFuture::completedFuture))
+                  .thenCompose(outcome -> {
+                    Handover<T> again = handover(order, outcome);
+                    if (!result.complete(again)) again.keep(0);
+                    return again.ended;
+                  }));
+      return result;
     }
 
     private CompletableFuture<Taking.Outcome> begin(Taking.Order order) {
@@ -179,8 +221,7 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
     private CompletableFuture<Boolean> handOver(
         Handover<T> handover,
         Decoding.Decoded<T> decoded,
-        Taking.Order order,
-        Taking.Outcome outcome) {
+        Function<String, CompletableFuture<Boolean>> goOn) {
       if (keyed && !decoded.refused().isEmpty()) {
         throw new Unknown(
             Reason.INVALID,
@@ -189,8 +230,7 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
       if (decoded.tuples().isEmpty() && !decoded.refused().isEmpty()) {
         handover.keep(0);
         String why = decoded.error() + "; it stays in the space";
-        return handover.ended.thenCompose(
-            _ -> passOver(order.without(outcome.found(), why, 0), outcome.partition(), why));
+        return handover.ended.thenCompose(_ -> goOn.apply(why));
       }
       handover.fill(decoded);
       give.accept(handover);
@@ -211,8 +251,7 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
      */
     private CompletableFuture<Boolean> passOver(Taking.Order order, int partition, String why) {
       if (order.fit().refusedCount() > MAX_REFUSED) {
-        throw new Refused(
-            Reason.INVALID, "%s, like %d others before it".formatted(why, MAX_REFUSED));
+        return new Picking(order, why).look();
       }
       OpenSpace open = space.open;
       return open.client
@@ -225,6 +264,74 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
           })
           .thenCompose(refused ->
               take(order.without(refused, why, open.partitions.millis() - orderedMillis)));
+    }
+
+    /** The rest of a call that finds what fits by itself, and takes just that. */
+    private final class Picking {
+      private final Partitions partitions = space.open.partitions;
+      private final CompletableFuture<Boolean> result = new CompletableFuture<>();
+      private final Taking.Order order;
+      private final String why;
+      private final long waitEndMillis;
+      private long retryEndMillis = Long.MAX_VALUE;
+
+      Picking(Taking.Order order, String why) {
+        this.order = order;
+        this.why = why;
+        waitEndMillis = orderedMillis + order.waitMillis();
+      }
+
+      CompletableFuture<Boolean> look() {
+        var sifting = new Sifting(space.open, order, caller, found -> fitting(order, found));
+        Futures.then(space.open.client.onLoop(sifting::run), result, this::follow);
+        return result;
+      }
+
+      private void follow(Sifting.Finds finds) {
+        long leftMillis = Math.max(0, waitEndMillis - partitions.millis());
+        if (caller.isDone()) {
+          result.complete(true);
+        } else if (!finds.fitting().isEmpty()) {
+          Taking.Order only = order.only(finds.partition(), finds.fitting(), order.mostBytes());
+          Futures.then(begin(only), result, outcome -> settle(only, outcome));
+        } else if (!finds.anyRefused()) {
+          Futures.pipe(take(order.afresh(leftMillis)), result);
+        } else if (leftMillis > 0) {
+          lookIn(Math.min(leftMillis, SIFT_AGAIN_MILLIS));
+        } else {
+          throw new Refused(Reason.INVALID, why);
+        }
+      }
+
+      private void settle(Taking.Order only, Taking.Outcome outcome) {
+        long now = partitions.millis();
+        retryEndMillis =
+            Math.min(retryEndMillis, Math.max(now, waitEndMillis) + order.timeoutMillis());
+        if (!outcome.tuples().isEmpty()) {
+          Futures.pipe(receive(only, outcome, _ -> look()), result);
+        } else if (now <= retryEndMillis) {
+          lookIn(0);
+        } else {
+          throw Taking.outrun();
+        }
+      }
+
+      private void lookIn(long millis) {
+        Runnable look =
+            () -> {
+              var _ = look();
+            };
+        partitions.network.execute(() -> partitions.network.schedule(millis, look));
+      }
+    }
+
+    private CompletableFuture<List<Found>> fitting(Taking.Order order, List<Found> found) {
+      return decode(order, found.stream().map(Found::bytes).toList())
+          .thenApply(decoded ->
+              IntStream.range(0, found.size())
+                  .filter(i -> !decoded.refused().contains(i))
+                  .mapToObj(found::get)
+                  .toList());
     }
   }
 

@@ -84,6 +84,35 @@ final class Taking {
           timeoutMillis);
     }
 
+    /** One attempt at some tuples that a partition has shown. It gets those that are unchanged. */
+    Order only(int partition, List<Found> tuples, int bytes) {
+      return anew(search.whole().at(partition), Fit.only(fit.fields(), tuples), bytes, 0);
+    }
+
+    /** The rest of the call, as if it had passed over nothing. */
+    Order afresh(long leftMillis) {
+      return anew(search.whole(), new Fit(fit.fields()), mostBytes, leftMillis);
+    }
+
+    private Order anew(Search where, Fit what, int bytes, long millis) {
+      return new Order(
+          revision,
+          where,
+          most,
+          bytes,
+          leaseMillis,
+          what,
+          Optional.empty(),
+          inRuns,
+          needsSnapshot,
+          millis,
+          timeoutMillis);
+    }
+
+    boolean namesItsTuples() {
+      return !fit.only().isEmpty();
+    }
+
     /** The same call under another program, whose keys may differ. */
     Order under(Types types, Match<?> match) {
       Search whole = types.search(match);
@@ -254,9 +283,7 @@ final class Taking {
           result,
           hint -> hint.ifPresentOrElse(this::propose, this::waitOrGiveUp));
     } else if (misses >= EAGER_MISSES && partitions.millis() > retryEndMillis) {
-      result.completeExceptionally(
-          new Refused(
-              Reason.BUSY, "matches keep appearing, but others take each first; try again"));
+      result.completeExceptionally(outrun());
     } else if (order.refusal().isEmpty()) {
       sample(NONE);
     } else {
@@ -266,6 +293,12 @@ final class Taking {
           result,
           any -> sample(any.found().isEmpty() ? NONE : UNFIT));
     }
+  }
+
+  static Refused outrun() {
+    return new Refused(
+        Reason.BUSY,
+        "there are matches, but others take each first or are being sent it; try again");
   }
 
   private void sample(int otherwise) {
@@ -449,7 +482,9 @@ final class Taking {
 
   private void afterMiss() {
     misses++;
-    if (misses < EAGER_MISSES && !order.search().inOnePartition()) {
+    if (order.namesItsTuples()) {
+      result.complete(NOTHING);
+    } else if (misses < EAGER_MISSES && !order.search().inOnePartition()) {
       look();
     } else if (misses < EAGER_MISSES) {
       waitOrGiveUp();

@@ -15,9 +15,12 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import jdk.net.ExtendedSocketOptions;
+import org.jspecify.annotations.Nullable;
 
 /** One request, with its whole body. Accessors throw {@link HttpError} for a malformed value. */
 public final class Call {
@@ -32,6 +35,7 @@ public final class Call {
    * The connection that a request came on, and the request's charge.
    *
    * @param pausedNanos for how long the process may have stood still since the request arrived
+   * @param lastWord if it is set, it is asked whether the reply's end may be sent
    * @param catchUp on the connection's thread, finds a hang-up that a write would not show
    */
   record Caller(
@@ -40,6 +44,7 @@ public final class Call {
       Executor thread,
       CompletableFuture<Void> abandoned,
       CompletableFuture<Boolean> sent,
+      AtomicReference<@Nullable Supplier<CompletableFuture<Boolean>>> lastWord,
       Capacity capacity,
       Charge charge,
       LongSupplier pausedNanos,
@@ -191,13 +196,23 @@ public final class Call {
         caller.thread());
   }
 
+  /**
+   * Has a {@link #deliver} ask once, on the connection's thread, when only a little of its reply is
+   * left to send. Without a yes it is broken off, and its client has no whole reply.
+   */
+  public void askBeforeEnd(Supplier<CompletableFuture<Boolean>> mayEnd) {
+    caller.lastWord().set(mayEnd);
+  }
+
+  /** Runs an action on the connection's thread, unless a {@link #deliver} has ended by then. */
+  public void unlessSentIn(Duration time, Runnable action) {
+    var timer = caller.channel().eventLoop().schedule(action, time.toNanos(), TimeUnit.NANOSECONDS);
+    var _ = caller.sent().thenRun(() -> timer.cancel(false));
+  }
+
   /** Breaks a {@link #deliver} off, which then says that the reply was not sent. */
   public void hangUpUnlessSentIn(Duration time) {
-    Runnable hangUp =
-        () -> {
-          if (!caller.sent().isDone()) Sockets.closeNow(caller.channel());
-        };
-    var _ = caller.channel().eventLoop().schedule(hangUp, time.toNanos(), TimeUnit.NANOSECONDS);
+    unlessSentIn(time, () -> Sockets.closeNow(caller.channel()));
   }
 
   /** The same, but only once the client has accepted not a byte for so long. */

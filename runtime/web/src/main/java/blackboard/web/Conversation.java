@@ -30,6 +30,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -126,6 +127,9 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private boolean catchingUp;
   private boolean moving;
 
+  /** Whether a reply is under way whose end may be held back, so that none can follow yet. */
+  private boolean ending;
+
   Conversation(
       Routes routes,
       WebServer.Options options,
@@ -197,7 +201,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   /** It is a reply like any other, so it waits for those before it. */
   private void sayContinue(ChannelHandlerContext context) {
-    if (owesContinue && exchanges.isEmpty()) {
+    if (owesContinue && exchanges.isEmpty() && !ending) {
       owesContinue = false;
       var _ =
           context.writeAndFlush(
@@ -243,6 +247,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
         context.executor(),
         new CompletableFuture<>(),
         new CompletableFuture<>(),
+        new AtomicReference<>(),
         capacity,
         capacity.memory.open(Use.REPLIES),
         pausedNanos,
@@ -337,6 +342,10 @@ final class Conversation extends ChannelInboundHandlerAdapter {
           exchange.reply.whenCompleteAsync(
               (_, _) -> {
                 awaited--;
+                // Other connections' work may have come between a delivery's last look and this.
+                if (exchange.caller.sent().getNumberOfDependents() > 0) {
+                  var _ = Sockets.readNow(context.channel());
+                }
                 settle(exchange);
                 writeReady(context);
                 flush(context);
@@ -370,7 +379,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   }
 
   private void writeReady(ChannelHandlerContext context) {
-    while (!exchanges.isEmpty() && exchanges.getFirst().reply.isDone()) {
+    while (!ending && !exchanges.isEmpty() && exchanges.getFirst().reply.isDone()) {
       write(context, dequeue());
     }
     noteIfIdle();
@@ -393,16 +402,34 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       return;
     }
     unsent++;
+    var mayEnd = exchange.caller.lastWord().get();
+    ending = mayEnd != null;
     var _ =
-        context
-            .write(response)
+        (mayEnd == null
+                ? context.write(response)
+                : Ending.write(context, response, mayEnd, exchange.caller.catchUp()))
             .addListener(written -> {
               sent.complete(written.isSuccess());
               charge.close();
               unsent--;
               noteIfIdle();
               if (!exchange.keepAlive) closeInStages(context);
+              if (mayEnd != null) goOnAfterEnding(context);
             });
+  }
+
+  private void goOnAfterEnding(ChannelHandlerContext context) {
+    ending = false;
+    if (!exchanges.isEmpty() || owesContinue) {
+      awaited++;
+      context
+          .executor()
+          .execute(() -> {
+            awaited--;
+            writeReady(context);
+            flush(context);
+          });
+    }
   }
 
   /**

@@ -25,6 +25,11 @@ final class Sockets {
    */
   static long writeNow(Channel channel) {
     if (channel.unsafe() instanceof AbstractNioChannel.NioUnsafe socket) socket.forceFlush();
+    return unsentBytes(channel);
+  }
+
+  /** On the channel's thread: what has been written, and the socket has not yet accepted. */
+  static long unsentBytes(Channel channel) {
     ChannelOutboundBuffer unsent = channel.unsafe().outboundBuffer();
     return unsent == null ? 0 : unsent.totalPendingWriteBytes() - unsent.currentProgress();
   }

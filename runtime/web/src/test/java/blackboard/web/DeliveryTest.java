@@ -1,6 +1,8 @@
 package blackboard.web;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.net.Authority;
@@ -13,9 +15,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -119,6 +123,75 @@ class DeliveryTest {
       match.complete(null);
 
       assertThat(wasSent.get()).isEqualTo(!hangsUp);
+    }
+  }
+
+  @Test
+  void aHangUpWhileTheThreadIsBusyWithOthersIsSeenBeforeTheWrite() throws Exception {
+    var isBusy = new CompletableFuture<Boolean>();
+    var hasHungUp = new CompletableFuture<Boolean>();
+    var wasSent = new CompletableFuture<Boolean>();
+    Routes routes =
+        new Routes()
+            .post(
+                "/take",
+                call -> {
+                  var reply = call.deliver(Response.json("the tuple"), wasSent::complete);
+                  call.executor()
+                      .execute(() -> {
+                        isBusy.complete(true);
+                        hasHungUp.join();
+                      });
+                  return reply;
+                });
+    var options = new WebServer.Options("127.0.0.1", 0, 1, 1000, Optional.empty());
+    try (var server = WebServer.start(options, routes);
+        var client = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      client
+          .getOutputStream()
+          .write("POST /take HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".getBytes(US_ASCII));
+      isBusy.get();
+      client.shutdownOutput();
+      Thread.sleep(300);
+      hasHungUp.complete(true);
+
+      assertThat(wasSent.get()).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, false", "10, true", "100000, false", "100000, true"})
+  void aReplysEndAndTheNextReplyWaitForTheLastWord(int length, boolean mayEnd) throws Exception {
+    var asked = new CompletableFuture<Boolean>();
+    var answer = new CompletableFuture<Boolean>();
+    var wasSent = new CompletableFuture<Boolean>();
+    Routes routes =
+        new Routes()
+            .get("/next", _ -> Response.json("next").now())
+            .post(
+                "/take",
+                call -> {
+                  call.askBeforeEnd(() -> {
+                    asked.complete(true);
+                    return answer;
+                  });
+                  return call.deliver(Response.json("x".repeat(length) + "!"), wasSent::complete);
+                });
+    var options = new WebServer.Options("127.0.0.1", 0, 1, 1000, Optional.empty());
+    try (var server = WebServer.start(options, routes);
+        var client = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      String take = "POST /take HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n";
+      String next = "GET /next HTTP/1.1\r\nHost: 127.0.0.1\r\nConnection: close\r\n\r\n";
+      client.getOutputStream().write((take + next).getBytes(US_ASCII));
+      var _ = asked.thenRunAsync(() -> answer.complete(mayEnd), delayedExecutor(200, MILLISECONDS));
+      String replies = new String(client.getInputStream().readAllBytes(), US_ASCII);
+
+      assertThat(wasSent.get()).isEqualTo(mayEnd);
+      if (mayEnd) {
+        assertThat(replies).containsSubsequence("x!\"", "HTTP/1.1 200", "\"next\"");
+      } else {
+        assertThat(replies).contains("xxx").doesNotContain("!", "next");
+      }
     }
   }
 

@@ -448,6 +448,87 @@ class HandoversTest {
     assertThat(leaseAndRelease(at(Mail.class, 0))).as("deliveries that reached somebody").isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTakePassesOverMoreTuplesThanACallCanName(boolean inRuns) {
+    begin(inRuns);
+    script.await(
+        script.space.write(LongStream.range(-53_000, 1).mapToObj(n -> new Mail(1, n)).toList()));
+    Match<Picky.Mail> any = Match.of(Picky.Mail.class);
+    assertThat(script.await(taker.take(any))).contains(new Picky.Mail(1, 0));
+
+    if (inRuns) {
+      assertThat(Depot.failureOf(script, taker.take(any)))
+          .hasMessageContaining("a negative number");
+    } else {
+      var waiting = taker.lease(any, MINUTE, MINUTE);
+      script.runFor(5 * SECONDS);
+      script.await(script.space.write(new Mail(2, 1)));
+      assertThat(script.await(waiting).orElseThrow().tuple()).isEqualTo(new Picky.Mail(2, 1));
+    }
+    assertThat(script.await(script.space.count(at(Mail.class, 1)))).isEqualTo(53_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTupleThatIsSetDownHoldsUpOnlyItsRivals(boolean inRuns) {
+    begin(inRuns);
+    script.await(script.space.write(new Mail(1, 1), new Mail(1, 2)));
+    var held = script.await(taker.takeFor(at(Mail.class, 1), 1, Optional.empty(), Duration.ZERO));
+    held.prolong();
+    held.setDown();
+    script.runFor(10 * SECONDS);
+
+    assertThat(script.await(script.space.count(Match.of(Mail.class)))).isEqualTo(2);
+    var spec = script.await(script.clients.pause(script.spec, "ring", true));
+    script.await(script.clients.operator().awaitRevision(spec));
+    assertThat(script.await(script.space.take(at(Mail.class, 1)))).contains(new Mail(1, 2));
+    var rival = script.space.take(at(Mail.class, 1));
+    script.runFor(5 * SECONDS);
+    assertThat(rival).isNotDone();
+
+    assertThat(script.await(held.pickUp())).isTrue();
+    held.keep(1);
+    assertThat(script.await(rival)).isEmpty();
+    assertThat(script.readAll(Mail.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatIsSetDownIsNotPickedUpIfAnyOfItHasChanged(boolean inRuns) {
+    begin(inRuns);
+    var rows = LongStream.range(0, 60).mapToObj(key -> new Count(key, 100)).toList();
+    script.await(script.space.write(rows));
+    var held =
+        script.await(taker.takeFor(Match.of(Count.class), 12, Optional.empty(), Duration.ZERO));
+    assertThat(held.tuples()).hasSizeGreaterThan(1);
+    held.setDown();
+    script.await(script.space.write(new Event(1, held.tuples().getLast().key())));
+    script.finish();
+
+    assertThat(script.await(held.pickUp())).isFalse();
+    held.keep(0);
+    assertThat(script.readAll(Count.class).stream().mapToLong(Count::events).sum()).isEqualTo(6001);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatIsSetDownGoesToARivalOnceItsHolderLeaves(boolean dies) {
+    var held = holdARow();
+    held.setDown();
+    var rival = script.space.take(at(Count.class, 1), MINUTE);
+    script.runFor(2 * SECONDS);
+    assertThat(rival).isNotDone();
+    if (dies) {
+      var _ = muteTaker();
+    } else {
+      held.keep(0);
+    }
+    script.runFor(dies ? 10 * SECONDS : SECONDS);
+
+    assertThat(rival).isCompletedWithValue(Optional.of(new Count(1, 100)));
+  }
+
   @Test
   void aNullKeyIsNotEveryKey() {
     assertThatNullPointerException().isThrownBy(() -> Match.of(Mail.class).at(noKey()));

@@ -59,6 +59,7 @@ public final class Calls implements Audience {
   private final Leases leases;
   private final Watches watches;
   private final Peeks peeks = new Peeks();
+  private final Earmarks earmarks;
   private final Gathering gathering = new Gathering();
   private final HoldingBack holdingBack = new HoldingBack();
   private final LeadersRoom room;
@@ -165,6 +166,7 @@ public final class Calls implements Audience {
     room = surroundings.room();
     roomCheck = new RoomCheck(context, room, leases);
     inbox = new Inbox(context.store, limits, room);
+    earmarks = new Earmarks(context, this::freed);
     changes =
         new Changes(
             context,
@@ -173,6 +175,7 @@ public final class Calls implements Audience {
             roomCheck,
             inbox,
             leases,
+            earmarks,
             watches,
             this::returned,
             isBacklogged);
@@ -620,6 +623,7 @@ public final class Calls implements Audience {
   private void peek(Call call, Request.Peek peek, Turn turn) {
     var search = new Search(turn.engine().schema(), peek.filter(), peek.takeable());
     peek.fit().ifPresent(search::narrowTo);
+    earmarks.hideFrom(search);
     List<Row> rows = turn.matches(search, context.store, peek.most());
     // One that was overtaken must not wait; its empty answer makes the client ask again.
     if (rows.isEmpty() && !call.overtaken && context.clockMillis < call.deadlineMillis) {

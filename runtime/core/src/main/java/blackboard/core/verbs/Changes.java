@@ -51,6 +51,7 @@ record Changes(
     RoomCheck room,
     Inbox inbox,
     Leases leases,
+    Earmarks earmarks,
     Watches watches,
     Consumer<Parcel> onReturn,
     BooleanSupplier isBacklogged) {
@@ -220,7 +221,10 @@ record Changes(
       refuseIfHeld();
     }
     search.narrowTo(take.taker().fit());
-    search.limitTo((int) Math.min(take.taker().mostBytes(), replyAllowance(0)));
+    earmarks.hideFrom(search);
+    // What is taken again has fitted one reply before, and is of no use in part.
+    long allowance = search.namesItsTuples() ? Search.MAX_BYTES : replyAllowance(0);
+    search.limitTo((int) Math.min(take.taker().mostBytes(), allowance));
     List<Row> rows = turn.matches(search, context.store, take.most());
     if (take.taker().hasNoMore()
         && rows.stream().mapToLong(row -> row.bytes().length).sum() > take.taker().mostBytes()) {
@@ -283,10 +287,19 @@ record Changes(
       putBack(end, turn);
     }
     returns.note(end);
+    Handovers handovers = turn.engine().handovers();
     if (end.isWhole()) {
-      turn.engine().handovers().end(end.handover());
+      handovers.end(end.handover());
+      earmarks.end(end.handover());
+    } else if (end.earmarks()) {
+      handovers.end(end.handover());
+      TupleType type = turn.engine().schema().type(end.type());
+      if (type != null) {
+        earmarks.add(end.handover(), type, end.returned());
+      }
     } else {
-      turn.engine().handovers().prolong(end.handover());
+      handovers.prolong(end.handover());
+      earmarks.prolong(end.handover());
     }
     return saved();
   }

@@ -1,6 +1,7 @@
 package blackboard.core.verbs;
 
 import blackboard.core.engine.Parcel;
+import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
 import blackboard.core.engine.UserCode;
@@ -19,11 +20,13 @@ import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A client's template, ready to be run against the live store or a snapshot. */
@@ -56,6 +59,8 @@ public final class Search {
   private String unreadable = "";
 
   private BiPredicate<Object, Row> fitsTaker = (_, _) -> true;
+  private Predicate<Row> isEarmarked = _ -> false;
+  private List<Fit.Seen> only = List.of();
   private boolean anyTooWide;
   private int mostBytes = MAX_BYTES;
 
@@ -131,7 +136,7 @@ public final class Search {
   }
 
   public boolean matches(Store store, Row row) {
-    if (takeable && Tuples.isWithheld(store, type, row)) {
+    if (takeable && (Tuples.isWithheld(store, type, row) || isEarmarked.test(row))) {
       return false;
     }
     return fields.test(row.bytes()) && (!takeable || isReadable(row));
@@ -174,6 +179,7 @@ public final class Search {
           .ifPresent(value -> defaults.add(type.equal(field, value)));
     }
     Predicate<Object> narrow = type.matcher(new Filter(type.id(), key, defaults));
+    only = fit.only();
     Set<Long> refused = new HashSet<>(fit.refused());
     Set<Position> places = new HashSet<>(fit.places());
     // A constructor may fill in a field of which nothing is stored.
@@ -184,6 +190,24 @@ public final class Search {
                 && !type.wouldLoseData(row.bytes())
                 && (places.isEmpty() || !places.contains(position(row)))
                 && (refused.isEmpty() || !refused.contains(Fit.fingerprint(row.bytes())));
+  }
+
+  /** One that names its tuples is for their taker, and still finds them. */
+  void passOver(Predicate<Row> earmarked) {
+    if (only.isEmpty()) {
+      isEarmarked = earmarked;
+    }
+  }
+
+  /** The keys of the tuples that it names, if it does. */
+  Set<Spot> namedSpots() {
+    return only.stream()
+        .map(it -> new Spot(type.id(), it.position().key().high(), it.position().key().low()))
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  boolean namesItsTuples() {
+    return !only.isEmpty();
   }
 
   /** From now on it finds no further match once it has so many bytes of them. */
@@ -197,6 +221,10 @@ public final class Search {
 
   /** Visits the tuples that could match, from just after a position on. */
   public void candidates(Store store, Optional<Position> after, Store.Visitor visitor) {
+    if (namesItsTuples()) {
+      visitNamed(store, visitor);
+      return;
+    }
     Key first = key.orElse(new Key(Long.MIN_VALUE, Long.MIN_VALUE));
     Position from = after.orElse(new Position(first, Long.MIN_VALUE));
     store.scan(
@@ -210,6 +238,20 @@ public final class Search {
           }
           return (after.isPresent() && isAt(row, from)) || visitor.visit(row);
         });
+  }
+
+  private void visitNamed(Store store, Store.Visitor visitor) {
+    var visited = new HashSet<Position>();
+    for (Fit.Seen seen : only) {
+      Position at = seen.position();
+      byte[] bytes = store.get(Trees.tuples(type.id()), at.key().high(), at.key().low(), at.row());
+      if (bytes != null
+          && visited.add(at)
+          && Fit.fingerprint(bytes) == seen.fingerprint()
+          && !visitor.visit(new Row(at.key().high(), at.key().low(), at.row(), bytes))) {
+        return;
+      }
+    }
   }
 
   /** The first matches that also pass a test, within the limits of one reply. */

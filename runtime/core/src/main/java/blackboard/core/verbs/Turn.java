@@ -73,13 +73,16 @@ record Turn(Engine engine, Set<Spot> held, Search.Stretch stretch, boolean hasFo
   List<Row> matches(Search search, Store store, int most) {
     int type = search.type.id();
     search.key.ifPresent(key -> need(Set.of(new Spot(type, key.high(), key.low()))));
+    if (search.namesItsTuples()) {
+      need(search.namedSpots());
+    }
     var blocked = new ArrayList<Spot>();
     // A table's key is read as one state, and the reader takes the answer to be complete.
     boolean whole = search.key.isPresent() && !search.type.isBag();
     Search.Finds finds =
         search.first(
             store,
-            whole ? Search.Stretch.WHOLE : stretch,
+            whole || search.namesItsTuples() ? Search.Stretch.WHOLE : stretch,
             most,
             row -> {
               var spot = new Spot(type, row.high(), row.low());

@@ -27,7 +27,10 @@ record TakeReply(
   /** Of the 5 s that a stopping node waits, the rest is for the tuples to go back. */
   private static final Duration LAST_CHANCE = Duration.ofMillis(1500);
 
-  /** Others wait for the reply to be sent, so its client may read nothing for only so long. */
+  /** Snapshots, runs and keys wait so long for a reply. A deploy's first drain outlasts this. */
+  private static final Duration MAX_HOLD = Duration.ofSeconds(2);
+
+  /** Other takes wait for the reply to be sent, so its client may read nothing for only so long. */
   private static final Duration MAX_STALL = Duration.ofSeconds(10);
 
   CompletableFuture<Response> send() {
@@ -50,6 +53,8 @@ record TakeReply(
     if (taken.holdsOthersUp()) {
       taken.prolong();
       to.call().hangUpIfStalledFor(MAX_STALL);
+      to.call().unlessSentIn(MAX_HOLD, taken::setDown);
+      to.call().askBeforeEnd(taken::pickUp);
     }
     return to.call().deliver(reply, sent -> taken.keep(sent ? count : 0));
   }

@@ -238,6 +238,23 @@ class TakersThatLeaveTest extends OnCluster {
   }
 
   @Test
+  void aSlowReaderHoldsUpNoCountAndStillGetsItsTuple() throws Exception {
+    space.write(hugeAndSmall());
+    try (Socket reader = takeUnread(1)) {
+      var reply = reader.getInputStream();
+      CompletableFuture<Long> counted = space.async().count(Match.of(Flags.class));
+      while (!counted.isDone()) {
+        reply.skipNBytes(10_000);
+        Thread.sleep(100);
+      }
+      assertThat(counted.get()).isEqualTo(2);
+
+      assertThat(new String(reply.readAllBytes(), UTF_8).strip()).endsWith("true}]}]}");
+    }
+    assertThat(space.count(Match.of(Flags.class))).isOne();
+  }
+
+  @Test
   void aNodeThatIsStoppedGivesBackWhatItsReaderIsTooSlowFor() throws Exception {
     space.write(hugeAndSmall());
     try (Socket _ = takeUnread(2)) {
@@ -264,7 +281,7 @@ class TakersThatLeaveTest extends OnCluster {
     socket.setReceiveBufferSize(4096);
     socket.connect(new InetSocketAddress(server.getHost(), server.getPort()));
     String request =
-        "POST /v1/spaces/%s/tuples/Flags/take?box=1&max_tuples=2 HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n"
+        "POST /v1/spaces/%s/tuples/Flags/take?box=1&max_tuples=2 HTTP/1.1\r\nHost: 127.0.0.1\r\nConnection: close\r\n\r\n"
             .formatted(space.spec().name());
     socket.getOutputStream().write(request.getBytes(UTF_8));
     assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).endsWith("200");

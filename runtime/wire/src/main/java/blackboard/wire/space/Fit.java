@@ -13,12 +13,22 @@ import java.util.List;
  *     waits names them so, since a row may be replaced by one that fits.
  * @param places where it has refused others, for a take that does not wait. It would never be done
  *     with the values of a row that keeps changing.
+ * @param only unless it is empty, nothing else is taken
  */
-public record Fit(int fields, List<Long> refused, List<Position> places) {
+public record Fit(int fields, List<Long> refused, List<Position> places, List<Seen> only) {
+  /** A tuple that its taker has read, for as long as it lies there unchanged. */
+  public record Seen(Position position, long fingerprint) {}
+
   public static final int ALL_FIELDS = Integer.MAX_VALUE;
 
   public Fit(int fields) {
-    this(fields, List.of(), List.of());
+    this(fields, List.of(), List.of(), List.of());
+  }
+
+  public static Fit only(int fields, List<Found> tuples) {
+    List<Seen> seen =
+        tuples.stream().map(it -> new Seen(it.position(), fingerprint(it.bytes()))).toList();
+    return new Fit(fields, List.of(), List.of(), seen);
   }
 
   public Fit without(List<Found> tuples, boolean waits) {
@@ -31,7 +41,7 @@ public record Fit(int fields, List<Long> refused, List<Position> places) {
         rows.add(tuple.position());
       }
     }
-    return new Fit(fields, values, rows);
+    return new Fit(fields, values, rows, only);
   }
 
   public int refusedCount() {

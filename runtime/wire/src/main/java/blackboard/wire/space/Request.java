@@ -90,6 +90,8 @@ public sealed interface Request {
    *     this request of the same session. Refused as expired if that has gone.
    * @param isOld whether its id may have been forgotten since it was first sent. It then returns
    *     tuples only if the partition still knows that it has not.
+   * @param earmarks whether the taker will come for the returned tuples again. Then the handover
+   *     holds nothing up any more, and until its end other takes pass over them.
    */
   record EndHandover(
       RequestId id,
@@ -98,7 +100,8 @@ public sealed interface Request {
       List<Away> returned,
       boolean isWhole,
       OptionalLong take,
-      boolean isOld)
+      boolean isOld,
+      boolean earmarks)
       implements Change {}
 
   /** Gets {@link Reply.Saved}, or {@link Reply.Lapsed} if some of the leases no longer stood. */
