@@ -40,7 +40,7 @@ public final class AsyncSpace {
   final OpenSpace open;
   final long timeoutMillis;
   final ReplyRoom room;
-  private final Typing typing;
+  final Typing typing;
   private final Optional<String> idempotencyKey;
   private final Runnable beforeChange;
   private final Client client;

@@ -73,8 +73,7 @@ public final class Mirror implements AutoCloseable {
   private volatile Shelf[] shelves = {};
 
   /** On the loop thread. */
-  private Mirror(
-      AsyncSpace space, long maxBytes, List<Class<? extends Record>> classes, Executor waking) {
+  private Mirror(AsyncSpace space, long maxBytes, List<Types.Binding> bindings, Executor waking) {
     this.space = space;
     this.open = space.open;
     this.maxBytes = maxBytes;
@@ -82,11 +81,9 @@ public final class Mirror implements AutoCloseable {
     this.oldViews = new OldViews(maxBytes / 3);
     this.startNanos = open.client.network.nanos();
     this.deadlines = new Deadlines(open.client.network);
-    Types types = space.types();
-    List<Class<? extends Record>> distinct = classes.stream().distinct().toList();
     this.tables =
-        IntStream.range(0, distinct.size())
-            .mapToObj(i -> new MirrorTable(this, i, open, types.bind(distinct.get(i))))
+        IntStream.range(0, bindings.size())
+            .mapToObj(i -> new MirrorTable(this, i, open, bindings.get(i)))
             .toArray(MirrorTable[]::new);
   }
 
@@ -101,7 +98,11 @@ public final class Mirror implements AutoCloseable {
    */
   public static CompletableFuture<Mirror> open(
       AsyncSpace space, long maxBytes, List<Class<? extends Record>> tables, Executor waking) {
-    return space.open.client.onLoop(() -> new Mirror(space, maxBytes, tables, waking).begin());
+    List<Class<? extends Record>> distinct = tables.stream().distinct().toList();
+    return space.typing.typed(types -> {
+      List<Types.Binding> bindings = distinct.stream().map(types::bind).toList();
+      return space.open.client.onLoop(() -> new Mirror(space, maxBytes, bindings, waking).begin());
+    });
   }
 
   private CompletableFuture<Mirror> begin() {

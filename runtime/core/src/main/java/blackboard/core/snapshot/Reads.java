@@ -112,7 +112,7 @@ public final class Reads {
   }
 
   private Reply changes(Store state, Request.Changes changes) {
-    int tree = Trees.tuples(Search.type(program.schema(), changes.type()).id());
+    int tree = Trees.tuples(Search.storedType(program.schema(), changes.type()).id());
     Store older = snapshots.get(changes.since()).state(program);
     List<Key> keys = differingKeys(state, older, tree);
     if (keys.size() > MOST_CHANGED_KEYS) {
@@ -138,7 +138,7 @@ public final class Reads {
   }
 
   private Reply fetch(Store state, Request.Fetch fetch) {
-    int tree = Trees.tuples(Search.type(program.schema(), fetch.type()).id());
+    int tree = Trees.tuples(Search.storedType(program.schema(), fetch.type()).id());
     Snapshot since = fetch.since() < 0 ? null : snapshots.find(fetch.since());
     Store older = since == null ? new Store() : since.state(program);
     int mostBytes = Math.min(fetch.mostBytes(), Search.MAX_BYTES);

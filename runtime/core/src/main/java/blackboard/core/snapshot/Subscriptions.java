@@ -125,7 +125,7 @@ public final class Subscriptions {
     }
     List<Table> tables =
         request.tables().stream()
-            .map(each -> new Table(Search.type(schema, each.type()).id(), ranges(each)))
+            .map(each -> new Table(Search.storedType(schema, each.type()).id(), ranges(each)))
             .toList();
     Charge charge = surroundings.memory().open(Use.SUBSCRIPTIONS);
     var added = new Subscription(request.subscriber(), caller, charge, tables, request.since());

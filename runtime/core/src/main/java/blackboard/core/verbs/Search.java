@@ -110,7 +110,7 @@ public final class Search {
   }
 
   /** As {@link #type}, but the program may have left it out. */
-  static Layout.Type storedType(Schema schema, int id) {
+  public static Layout.Type storedType(Schema schema, int id) {
     List<Layout.Type> stored = schema.layout().types();
     return stored.get(id >= 0 && id < stored.size() ? id : type(schema, id).id());
   }

@@ -1,0 +1,58 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.Mirror;
+import blackboard.client.MirrorView;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MirrorsAcrossUpgradesTest {
+  record Price(long id, long cents) {}
+
+  record Offer(long id, long cents) {}
+
+  record Shop(boolean hasOffers) implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.table(Price.class, rules.hashed(Long.class), Price::id);
+      if (hasOffers) rules.table(Offer.class, rules.hashed(Long.class), Offer::id);
+    }
+  }
+
+  private static Mirror mirror(Script script) {
+    return script.await(
+        Mirror.open(
+            script.space, 1 << 20, List.of(Price.class, Offer.class), script.clients.process));
+  }
+
+  @Test
+  void aClientMirrorsATableThatWasAddedAfterItConnected() {
+    Script script = new Script(3, 2, new Shop(false));
+    script.await(script.clients.upgrade(script.spec, new Shop(true)));
+    Mirror mirror = mirror(script);
+    script.await(script.space.write(new Offer(1, 5)));
+    MirrorView view = script.await(mirror.fresh(Duration.ofSeconds(20)));
+    assertThat(script.await(view.load(Offer.class, 1))).containsExactly(new Offer(1, 5));
+  }
+
+  @Test
+  void aMirrorGoesOnFollowingWhenAProgramLeavesOutOneOfItsTables() {
+    Script script = new Script(3, 2, new Shop(true));
+    script.await(script.space.write(new Offer(1, 5)));
+    Mirror mirror = mirror(script);
+    script.await(script.clients.upgrade(script.spec, new Shop(false)));
+    for (long cents = 1; cents <= 3; cents++) {
+      script.await(script.space.write(new Price(1, cents)));
+      MirrorView view = script.await(mirror.fresh(Duration.ofSeconds(20)));
+      assertThat(script.await(view.load(Price.class, 1))).containsExactly(new Price(1, cents));
+      assertThat(script.await(view.load(Offer.class, 1))).containsExactly(new Offer(1, 5));
+      // Its subscriptions are renewed meanwhile.
+      script.runFor(35 * SECONDS);
+    }
+  }
+}
