@@ -3,6 +3,7 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
@@ -118,7 +119,7 @@ class CutsTest {
 
   @ParameterizedTest
   @EnumSource
-  void writesSoonStopWaitingForASilentPartitionAndThatVersionIsNeverShown(Kind kind) {
+  void aVersionThatASilentPartitionHoldsUpIsTornAndNeverShown(Kind kind) {
     start(kind);
     script.await(script.space.write(new Place(SLOW, 0, 0)));
     script.finish();
@@ -127,7 +128,12 @@ class CutsTest {
         script.await(Mirror.open(script.space, 1 << 20, List.of(Place.class), Runnable::run));
     mirror.beforeEachView(views::add);
 
-    assertThat(moveUnderAScan(4 * SECONDS, () -> {})).isLessThan(1500 * MILLIS);
+    long tookNanos = moveUnderAScan(4 * SECONDS, () -> {});
+    if (script.space.schema().inRuns()) {
+      assertThat(tookNanos).as("in runs they wait").isBetween(3800 * MILLIS, 4500 * MILLIS);
+    } else {
+      assertThat(tookNanos).isLessThan(1500 * MILLIS);
+    }
     script.runFor(SECONDS);
     long newest = views.getLast().version();
     assertThat(views.size())
@@ -146,25 +152,52 @@ class CutsTest {
     }
   }
 
-  /** The tasks of a torn run do run, so it should not get the later write without the earlier. */
-  @Test
-  void aPartitionThatReturnsGivesNoWriteARunThatTheOthersHaveBegun() {
+  enum Meanwhile {
+    NOTHING,
+    THE_SILENT_LEADER_DIES,
+    THE_WRITES_LEADER_DIES,
+    THE_COORDINATOR_DIES
+  }
+
+  /** The tasks of a torn run do run, so it must not get the later write without the earlier. */
+  @ParameterizedTest
+  @EnumSource
+  void aSilentPartitionGivesNoWriteAnEarlierRunThanOneThatWasAcknowledged(Meanwhile meanwhile) {
     start(Kind.IN_RUNS);
-    deafenFor(60 * SECONDS);
+    deafenFor(6 * SECONDS);
     var _ = script.space.freshVersion();
     script.runFor(150 * MILLIS);
-    long earlier = script.await(script.space.write(new Place(PROMPT, 0, 0))).version();
-    SimNode old = script.leader(groupOf(SLOW));
-    old.cutPower();
-    script
-        .world
-        .timeline()
-        .runUntil(
-            () -> script.cluster.leader(groupOf(SLOW)).filter(it -> !it.equals(old)).isPresent(),
-            10 * SECONDS);
-    deafenFor(500 * MILLIS);
+    var write = script.space.write(new Place(PROMPT, 0, 0));
+    script.runFor(1500 * MILLIS);
+    switch (meanwhile) {
+      case NOTHING -> {}
+      case THE_SILENT_LEADER_DIES -> script.leader(groupOf(SLOW)).cutPower();
+      case THE_WRITES_LEADER_DIES -> script.leader(groupOf(PROMPT)).cutPower();
+      case THE_COORDINATOR_DIES -> script.leader(script.partition(0)).cutPower();
+    }
+    long earlier = script.await(write).version();
 
-    assertThat(script.await(other.write(new Place(SLOW, 0, 1))).version()).isEqualTo(earlier);
+    assertThat(script.await(other.write(new Place(SLOW, 0, 1))).version())
+        .isGreaterThanOrEqualTo(earlier);
+  }
+
+  @Test
+  void whileARunCannotBeginWritesAreRefusedWithTheCauseAndLeasesCanBeRenewed() {
+    start(new Errands(true));
+    script.await(other.write(new Errand(PROMPT)));
+    var held = other.lease(Match.of(Errand.class), Duration.ofMinutes(9), Duration.ofSeconds(9));
+    String lease = script.await(held).orElseThrow().lease();
+    script.finish();
+    deafenFor(100 * SECONDS);
+    var _ = script.space.freshVersion();
+    script.runFor(4 * SECONDS);
+
+    script.await(other.renew(lease, Duration.ofMinutes(9)));
+    assertThatThrownBy(() -> script.await(other.write(new Place(PROMPT, 0, 0))))
+        .hasMessageContaining("until all have begun run");
+    deafenFor(1);
+    script.await(other.complete(lease, List.of()));
+    assertThat(script.readAll(Place.class)).isEmpty();
   }
 
   @Test
@@ -182,9 +215,12 @@ class CutsTest {
 
   record Errand(long key) {}
 
-  record Errands() implements Program {
+  record Errands(boolean inRuns) implements Program {
     @Override
     public void define(Rules rules) {
+      if (inRuns) {
+        rules.inRuns();
+      }
       var keys = rules.ranged(Prefixes.KEYS);
       rules.table(Place.class, keys, Place::key);
       rules.bag(Errand.class, keys, Errand::key);
@@ -204,7 +240,7 @@ class CutsTest {
 
   @Test
   void aHandoverDoesNotRunOutWhileACutKeepsItsReply() {
-    start(new Errands());
+    start(new Errands(false));
     Match<Place> row = Match.of(Place.class).at(PROMPT);
     script.await(other.write(new Place(PROMPT, 0, 0)));
     beginALongCut();
@@ -222,7 +258,7 @@ class CutsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLeaseRunsFromWhenACutLetsItsReplyGo(boolean isRenewed) {
-    start(new Errands());
+    start(new Errands(false));
     Match<Errand> any = Match.of(Errand.class).at(PROMPT);
     Duration term = Duration.ofSeconds(2);
     script.await(other.write(new Errand(PROMPT)));

@@ -23,7 +23,19 @@ public final class Outgoing implements Peers {
   /** Without a phase of its own, it carries the one in which its batch ends. */
   private record Addressed(int partition, Message message, @Nullable Phase phase) {}
 
-  private record Answer(Caller caller, byte[] body, boolean confirmed, boolean mayBeKept) {}
+  /** Which answers stay here when the rest leave. Each keeps more than the one before. */
+  public enum Keeping {
+    NOTHING,
+    ACKNOWLEDGEMENTS,
+    WHAT_TELLS_OF_TUPLES
+  }
+
+  private record Answer(
+      Caller caller, byte[] body, boolean confirmed, boolean mayBeKept, boolean acknowledges) {
+    Answer(Caller caller, byte[] body, boolean confirmed, boolean mayBeKept) {
+      this(caller, body, confirmed, mayBeKept, false);
+    }
+  }
 
   private final Leadership leadership;
   private final int space;
@@ -33,7 +45,7 @@ public final class Outgoing implements Peers {
 
   private final List<Answer> kept = new ArrayList<>();
   private long keptBytes;
-  private boolean keeps;
+  private Keeping keeping = Keeping.NOTHING;
 
   public Outgoing(Leadership leadership, int space, long life) {
     this.leadership = leadership;
@@ -59,6 +71,11 @@ public final class Outgoing implements Peers {
     answers.add(new Answer(caller, reply, false, true));
   }
 
+  /** For a change that, in runs, has been saved for the next one. */
+  public void acknowledge(Caller caller, byte[] reply) {
+    answers.add(new Answer(caller, reply, false, true, true));
+  }
+
   /** For what was read from the present state, which a deposed leader would have wrong. */
   public void answerIfLeading(Caller caller, Reply reply) {
     answers.add(new Answer(caller, REPLIES.encode(reply), true, tellsOfTuples(reply)));
@@ -72,9 +89,16 @@ public final class Outgoing implements Peers {
     };
   }
 
-  /** Says whether answers that tell of tuples stay here when the rest leave. */
-  public void keepAnswers(boolean keep) {
-    keeps = keep;
+  public void keep(Keeping what) {
+    keeping = what;
+  }
+
+  private boolean keeps(Answer answer) {
+    return switch (keeping) {
+      case NOTHING -> false;
+      case ACKNOWLEDGEMENTS -> answer.acknowledges;
+      case WHAT_TELLS_OF_TUPLES -> answer.mayBeKept;
+    };
   }
 
   public boolean hasAnswersToKeep() {
@@ -82,18 +106,22 @@ public final class Outgoing implements Peers {
   }
 
   public boolean holdsUpAnswers() {
-    return keeps && hasAnswersToKeep();
+    return keeping == Keeping.WHAT_TELLS_OF_TUPLES && hasAnswersToKeep();
   }
 
   public long keptBytes() {
     return keptBytes;
   }
 
-  /** Lets them follow the entries that have been proposed so far. */
+  /** Lets those that it no longer keeps follow the entries that have been proposed so far. */
   public void sendKeptAnswers() {
-    kept.forEach(this::send);
-    kept.clear();
-    keptBytes = 0;
+    for (Answer answer : kept) {
+      if (!keeps(answer)) {
+        send(answer);
+        keptBytes -= answer.body.length;
+      }
+    }
+    kept.removeIf(answer -> !keeps(answer));
   }
 
   public boolean hasAnswers() {
@@ -133,11 +161,11 @@ public final class Outgoing implements Peers {
           prompt ? Leadership.DIRECT : lingerMillis);
     }
     messages.clear();
-    if (!keeps) {
+    if (keeping != Keeping.WHAT_TELLS_OF_TUPLES) {
       sendKeptAnswers();
     }
     for (Answer answer : answers) {
-      if (keeps && answer.mayBeKept) {
+      if (keeps(answer)) {
         kept.add(answer);
         keptBytes += answer.body.length;
       } else {

@@ -1,6 +1,7 @@
 package blackboard.core.partition;
 
 import blackboard.core.channel.Outgoing;
+import blackboard.core.channel.Outgoing.Keeping;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Trees;
 import blackboard.core.progress.Cuts;
@@ -20,7 +21,8 @@ import java.util.Optional;
  * merge the leader also <i>stands still</i>: it takes in those chunks, and does nothing else.
  *
  * <p>A partition that is silent must not stop the others. If a client or a task has waited for too
- * long, the leader logs that the version is torn, and goes on.
+ * long, the leader logs that the version is torn, and goes on. But the tasks of a torn run do run,
+ * and the silent partition may still give writes to it. So in runs, acknowledgements always wait.
  */
 final class Cutting {
   private static final Codec<Long> VERSIONS = Codec.of(Long.class);
@@ -31,9 +33,11 @@ final class Cutting {
   private static final long MOST_PATIENCE_MILLIS = 16_000;
   private static final int MOST_GROWTH = 4;
 
+  /** Well after a failover, and well before a client gives up. */
+  private static final long STALLED_MILLIS = 3000;
+
   private final Context context;
   private final Outgoing outgoing;
-  private final long beganMillis;
 
   /** The cut that is under way, by its {@link Phase#cut}. */
   private long cut = Signal.NO_CUT;
@@ -43,12 +47,12 @@ final class Cutting {
   private long madeMillis;
   private long patienceMillis = LEAST_PATIENCE_MILLIS;
   private boolean hasMerge;
+  private boolean inRuns;
   private boolean hasPassed = true;
 
   Cutting(Context context, Outgoing outgoing) {
     this.context = context;
     this.outgoing = outgoing;
-    beganMillis = context.clockMillis;
     byte[] stored = context.store.get(Trees.META, Trees.META_TORN, 0, 0);
     torn = stored == null ? -1 : VERSIONS.decode(stored);
   }
@@ -66,7 +70,16 @@ final class Cutting {
     }
     closed = phase.closed();
     hasMerge = isFreeRunning ? schema.get().hasMerge() : schema.isEmpty();
-    outgoing.keepAnswers(waits());
+    inRuns |= schema.isPresent() && schema.get().inRuns();
+    keepAnswers();
+  }
+
+  private void keepAnswers() {
+    if (waits()) {
+      outgoing.keep(Keeping.WHAT_TELLS_OF_TUPLES);
+    } else {
+      outgoing.keep(inRuns && !hasPassed ? Keeping.ACKNOWLEDGEMENTS : Keeping.NOTHING);
+    }
   }
 
   private boolean isAlone() {
@@ -81,7 +94,7 @@ final class Cutting {
       return false;
     }
     hasPassed = true;
-    outgoing.keepAnswers(false);
+    keepAnswers();
     outgoing.sendKeptAnswers();
     // A space that is always slow to cut must still get its snapshots.
     long mostMillis = Math.min(MOST_GROWTH * patienceMillis, MOST_PATIENCE_MILLIS);
@@ -106,7 +119,7 @@ final class Cutting {
         && (workWaits || outgoing.hasAnswersToKeep())) {
       torn = closed + 1;
       context.store.put(Trees.META, Trees.META_TORN, 0, 0, VERSIONS.encode(torn));
-      outgoing.keepAnswers(false);
+      keepAnswers();
     }
   }
 
@@ -126,11 +139,13 @@ final class Cutting {
     return new Cuts(waiting, closed, torn);
   }
 
-  /**
-   * Whether a new leader should still wait to be told which run is open. Its partition may be the
-   * one for which the others stopped waiting, and the tasks of a torn run do run.
-   */
-  boolean isNewcomer() {
-    return context.partition != 0 && context.clockMillis < beganMillis + LEAST_PATIENCE_MILLIS;
+  /** Why a write had better be refused than saved with no acknowledgement in sight. */
+  Optional<String> stall(long passed) {
+    return inRuns && !hasPassed && passed < cut && context.clockMillis >= madeMillis + STALLED_MILLIS
+        ? Optional.of(
+            ("partition %d takes no write until all have begun run %d; one may lack its majority,"
+                    + " so see cluster status")
+                .formatted(context.partition, cut - 1))
+        : Optional.empty();
   }
 }

@@ -177,6 +177,7 @@ final class Leader {
       throw Refusal.invalid(
           "this call has %d bytes; the limit is %d".formatted(sizeBytes, MOST_KEPT_CALL_BYTES));
     }
+    cutting.stall(tracker.passed()).ifPresent(why -> calls.refuseIfForNextRun(request, why));
     switch (request) {
       case Request.Change _, Request.Advance _ -> calls.add(caller, request, sizeBytes, 0);
       case Request.Peek peek -> calls.add(caller, peek, sizeBytes, peek.waitMillis());
@@ -465,8 +466,7 @@ final class Leader {
   }
 
   private boolean mayServe() {
-    return outgoing.keptBytes() <= surroundings.limits().queueBytes()
-        && !(isInRuns() && cutting.isNewcomer() && !tracker.wasProbed());
+    return outgoing.keptBytes() <= surroundings.limits().queueBytes();
   }
 
   /** Whether standing still keeps anything waiting. */

@@ -46,7 +46,6 @@ final class Tracker {
   private Standing heard;
   private long parkedNow;
   private boolean hasNews;
-  private boolean wasProbed;
 
   /**
    * For each tier, how many of the coordinator's entries its probes depend on. Once those have
@@ -133,7 +132,6 @@ final class Tracker {
       if (!theirs.hasOlderProgram(heard.first())) {
         heard = heard.hear(0, theirs);
         reporters.getFirst().probed(theirs, probe);
-        wasProbed = true;
       }
     } else if ((theirs.joint() || context.isInTier(from))
         && (bringsWork || heard.first().mustLog(theirs))) {
@@ -149,11 +147,6 @@ final class Tracker {
   /** What this partition is owed in a stage, if its opening has come. */
   Optional<List<Due>> opening(Phase phase) {
     return reporters.getFirst().opening(phase, context.partition);
-  }
-
-  /** Whether this leader has heard from its parent. */
-  boolean wasProbed() {
-    return wasProbed;
   }
 
   /** The newest cut that is known to have passed. */

@@ -207,6 +207,13 @@ public final class Calls implements Audience {
     }
   }
 
+  public void refuseIfForNextRun(Request request, String why) {
+    if (Changes.joinsNextRun(request)) {
+      leases.spare(request, batchMillis);
+      throw new Refusal(Reply.Why.NOT_YET, why);
+    }
+  }
+
   /** Whether another copy may have applied so long ago that its reply has been swept. */
   private boolean mayBeStale(RequestId id) {
     return id.sentAfter()
@@ -498,7 +505,11 @@ public final class Calls implements Audience {
         changes.passOn(same, turn.engine());
         sessions.record(same.id(), known);
       }
-      outgoing.answer(call.caller, known);
+      if (Changes.joinsNextRun(change)) {
+        outgoing.acknowledge(call.caller, known);
+      } else {
+        outgoing.answer(call.caller, known);
+      }
     } else if (mayBeStale(change.id())) {
       outgoing.answer(call.caller, redate());
     } else if (change instanceof Request.Take && !mayStillTake(call)) {
@@ -617,7 +628,11 @@ public final class Calls implements Audience {
       sessions.record(id, bytes);
     }
     replyBytes += bytes.length;
-    outgoing.answer(call.caller, reply, bytes);
+    if (Changes.joinsNextRun(call.request)) {
+      outgoing.acknowledge(call.caller, bytes);
+    } else {
+      outgoing.answer(call.caller, reply, bytes);
+    }
   }
 
   private void peek(Call call, Request.Peek peek, Turn turn) {

@@ -68,6 +68,13 @@ record Changes(
     };
   }
 
+  /** Whether, in runs, it is saved at once and waits in the inbox. */
+  static boolean joinsNextRun(Request request) {
+    return request instanceof Request.Write
+        || request instanceof Request.Remove
+        || request instanceof Request.Complete;
+  }
+
   Reply make(Request.Change change, Turn turn) {
     room.admit(change, turn.engine());
     return switch (change) {
