@@ -31,21 +31,19 @@ Three things keep this from causing harm elsewhere:
 - A partition that stands still accepts late chunks whatever its backlog, so constant scans would keep a channel from ever holding back its sender. The next
   version therefore waits until that backlog would have let them in. In the simulator a flooded partition took in 118 large tuples in 5 s without scans, 214 under
   constant scans, and 480 without this rule.
-- A torn *run* is not shown, but its tasks do run. The partition that was missing would, on its return, give that run to writes that had waited for it. So in runs a new
-  leader serves no call until it has heard from its parent, or for a second.
+- A torn *run* is not shown, but its tasks do run, and the partition that was missing may still give that run to writes. So in runs
+  [acknowledgements wait without a limit](bugs/task-misses-earlier-write.md). At first only a new leader waited, for a second, to hear which run was open.
 
 ## What is left
 
-In runs, if a partition that has its majority cannot hear partition 0 for over a second, it may give a write the run that others have begun. No reader sees that run, but
-its *tasks* may see that write without one that was acknowledged earlier. A write's run is named in its acknowledgement, so two partitions that cannot hear each other can agree on it
-only if one stops acknowledging. We chose to keep saving writes. And as before, a write to a later tier may get an earlier run than one to tier 0.
+As before, a write to a later tier may get an earlier run than one to tier 0.
 
 ## What was tried or weighed
 
 | Idea | Why not |
 |---|---|
 | Clients carry the newest phase that they have seen | It mends one client. Two clients, or two HTTP nodes, still cross the cut. |
-| Keep answers without a limit | One partition without its majority would stop all writes. |
+| Keep answers without a limit | One partition without its majority would stop all writes. In runs it has to be so. |
 | The coordinator times the cut, and distrusts a slow one | It needs no report, but then clocks decide what is shown, and a slow space loses versions that nothing tore. |
 | The torn partition's replicas refuse to serve the version | A reader of other partitions would still see the tasks' effects, and mirrors would need another path. |
 | A run ends only once each partition has said that it did not tear it | This was built first. Such a word needs a quorum's confirmation, since a successor may have torn the cut, so every tier of every run gained two round trips. With one slow node, a simulated space of three tiers made 9 runs where it had made 19. The report that follows a run's end is committed anyway and says the same, and later tiers need not wait for it. |
@@ -54,7 +52,7 @@ only if one stops acknowledging. We chose to keep saving writes. And as before, 
 ## What it costs
 
 - A write that arrives during a cut waits for the slowest partition to commit it, and for two trips through the tree.
-- When a partition falls silent, writes elsewhere wait once for about a second; for longer only just after another slow cut.
+- When a partition of a free-running space falls silent, writes elsewhere wait once for about a second; for longer only just after another slow cut.
 - A run is announced one commit and two hops later: after all partitions have logged its end, not only partition 0.
 - With a merge, a free-running space runs no tasks for about half of the time while scans follow each other without a pause.
 - One more probe to each partition for a run with several stages, and one more report from a busy one. One row in a partition's data, within format 4.

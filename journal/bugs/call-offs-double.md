@@ -14,4 +14,4 @@ A plain cap was rejected: a drain that really needs longer, as with slow merges,
 
 **Test.** `FreeRunningTest.aSlowDrainGetsEverMoreTimeButASilentPartitionDoesNot`.
 
-**What remains.** If partition 0 is the one that is lost, tasks wait for it. The others cannot go back by themselves, since their reports may already have let it switch.
+**What remains.** If partition 0 is the one that is lost, tasks wait for it. The others cannot go back by themselves, since their reports may already have let it switch. [That bug is open](drain-loses-partition-zero.md).

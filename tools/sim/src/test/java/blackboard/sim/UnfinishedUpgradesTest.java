@@ -140,6 +140,22 @@ class UnfinishedUpgradesTest {
   }
 
   @Test
+  void aTaskThatWaitsForALostPartitionZeroSaysSo() {
+    start(5, false);
+    holdAndDie();
+    List<SimNode> doomed = pair(nodes -> !survives(script.partition(0), nodes));
+    doomed.forEach(SimNode::kill);
+    script.runFor(17 * SECONDS);
+    long key = survivingWithout(doomed).getFirst();
+    script.await(space.write(new Add(key, 1)));
+
+    assertThat(script.await(space.explain(Match.of(Add.class).at(key), 1)).getFirst().reasons())
+        .singleElement()
+        .asString()
+        .contains("until partition 0 ends a deploy's pause");
+  }
+
+  @Test
   void tasksGoOnAfterSuchAHoldWhilePartitionZeroWorks() {
     start(5, false);
     holdAndDie();

@@ -640,6 +640,13 @@ final class Leader {
     if (current == null) {
       throw Refusal.noProgram();
     }
-    return new Inspection(context, current, ledger.phase(), waitsFor());
+    String waitsFor = waitsFor();
+    if (waitsFor.isEmpty() && ledger.phase().paused()) {
+      waitsFor =
+          ("partition %d starts no task until partition 0 ends a deploy's pause; every partition"
+                  + " must have its majority and the program, so see cluster status")
+              .formatted(context.partition);
+    }
+    return new Inspection(context, current, ledger.phase(), waitsFor);
   }
 }
