@@ -20,7 +20,7 @@ second of waiting for its parent is no longer needed, and is gone.
 | No task starts until the cut is known to be whole | That keeps writes going, but adds two round trips to every run, and needs a way to abandon one. Not built. |
 
 **Cost.** Availability. If a run begins while a partition lacks its majority, its tier takes no write until it is back; in a joint run, no tier does. Before, they were saved, though no run could end.
-That holds for Meridian's traffic too. A write also waits out a partition that takes over a second to begin a run. With all partitions well, no answer leaves later than before; speed was not measured.
+That holds for Meridian's traffic too. A write that came in the first 3 s ends as unknown, and its error blames the node that keeps the answer. A write also waits out a partition that takes over a second to begin a run. With all partitions well, no answer leaves later than before; speed was not measured.
 
 **Test.** `CutsTest.aSilentPartitionGivesNoWriteAnEarlierRunThanOneThatWasAcknowledged` and `whileARunCannotBeginWritesAreRefusedWithTheCauseAndLeasesCanBeRenewed`.
 The first replaces a test that covered only a new leader. Another demanded that writes in runs go on after a second, and now demands that they wait.
