@@ -11,6 +11,9 @@ Only then was an order written on the other side, which had not heard of run 14 
 acknowledgement for run *n* + 1 knows that no partition can still give out run *n*. After 3 s the leader refuses new ones, names the cause, and spares their leases. A new leader's
 second of waiting for its parent is no longer needed, and is gone.
 
+**On the way.** The tear had also covered a lost word that a cut has passed. A tier that has ended a run is not told so while a later tier is behind, and its writes would have waited for
+that tier. The coordinator now repeats its probes then too, every 200 ms. `CutsTest.lostNewsOfACutHoldsUpNoWriteWhileALaterTierIsStuck` shows it.
+
 **Weighed.** Two partitions that cannot hear each other agree on a write's run only if one stops acknowledging, or if no task starts before they have met.
 
 | Idea | Why not |

@@ -15,6 +15,7 @@ import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.limits.Limits;
 import blackboard.core.machine.Machine;
+import blackboard.core.progress.Signal;
 import blackboard.sim.Prefixes.Hits;
 import blackboard.sim.Prefixes.Kind;
 import blackboard.sim.Prefixes.Place;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -45,7 +47,8 @@ class CutsTest {
 
   private Script script;
   private AsyncSpace other;
-  private Class<? extends Message> lost = Message.class;
+  private Predicate<Message.Mail> lost = _ -> true;
+  private long deafKey = SLOW;
   private long deafUntilNanos;
 
   private void start(Kind kind) {
@@ -79,9 +82,9 @@ class CutsTest {
   private boolean loses(Machine receiver, byte[] mail) {
     return deafUntilNanos != 0
         && script.world.timeline().nanos() < deafUntilNanos
-        && lost.isInstance(Outgoing.MAIL.decode(mail).message())
+        && lost.test(Outgoing.MAIL.decode(mail))
         && script.cluster.nodes().stream()
-            .flatMap(node -> node.replica(groupOf(SLOW)).stream())
+            .flatMap(node -> node.replica(groupOf(deafKey)).stream())
             .anyMatch(replica -> replica.machine() == receiver);
   }
 
@@ -200,6 +203,37 @@ class CutsTest {
     assertThat(script.readAll(Place.class)).isEmpty();
   }
 
+  record Tiered() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.inRuns();
+      var keys = rules.ranged(Prefixes.KEYS);
+      rules.table(Place.class, keys, Place::key);
+      rules.rule("errand", rules.bag(Errand.class, keys, Errand::key)).fire((_, _) -> {});
+      rules.inTiersInPlace(rules.table(Tick.class, keys, Tick::key), 3, 1);
+    }
+  }
+
+  /** The first tier is not told at once that it has ended a run which waits for the last. */
+  @Test
+  void lostNewsOfACutHoldsUpNoWriteWhileALaterTierIsStuck() {
+    start(new Tiered());
+    script.await(script.clients.pause(script.spec, "errand", true));
+    script.runFor(SECONDS);
+    script.await(other.write(new Errand(SLOW)));
+    script.runFor(SECONDS);
+    deafKey = PROMPT;
+    lost =
+        mail ->
+            mail.message() instanceof Message.Progress(Signal.Probe probe)
+                && probe.passed() == mail.phase().cut();
+    deafenFor(150 * MILLIS);
+    script.await(other.write(new Place(0, 0, 0)));
+    script.runFor(150 * MILLIS);
+
+    script.await(other.within(Duration.ofSeconds(2)).write(new Place(PROMPT, 0, 0)));
+  }
+
   @Test
   void aSpaceThatIsAlwaysSlowToCutStillGetsItsSnapshots() {
     start(Kind.FREE_RUNNING);
@@ -282,7 +316,7 @@ class CutsTest {
   @ValueSource(longs = {400, 4000})
   void aSnapshotMergesInTheOrderOfTheSpace(long lateMillis) {
     start(Kind.MERGING);
-    lost = Message.Data.class;
+    lost = mail -> mail.message() instanceof Message.Data;
     deafenFor(lateMillis * MILLIS);
     script.await(script.space.write(new Race(PROMPT, SLOW, 0)));
     script.runFor(50 * MILLIS);
@@ -310,7 +344,7 @@ class CutsTest {
     var merging = script.clients.upgrade(script.spec, new Prefixes.Racing(Kind.MERGING));
     script.await(merging.thenCompose(script.clients.operator()::awaitRevision));
     AsyncSpace upgraded = script.await(script.clients.operator().space("test"));
-    lost = Message.Data.class;
+    lost = mail -> mail.message() instanceof Message.Data;
     deafenFor(800 * MILLIS);
     script.await(upgraded.write(new Visit(PROMPT, SLOW)));
     script.runFor(50 * MILLIS);
@@ -366,7 +400,7 @@ class CutsTest {
     start(Kind.MERGING);
     script.await(script.space.write(new Visit(PROMPT, SLOW)));
     script.finish();
-    lost = Message.Data.class;
+    lost = mail -> mail.message() instanceof Message.Data;
     deafenFor(400 * MILLIS);
     script.await(script.space.write(new Visit(PROMPT, SLOW)));
     script.runFor(50 * MILLIS);

@@ -140,6 +140,8 @@ public final class Coordinator {
               || reports.get(tier).cuts().waiting() == Cuts.Waiting.FOR_BACKLOG
               || endAwaited
               || phase.paused()
+              // One that is left in its run may have missed that the cut has passed.
+              || standing.mayKeepEnd(tier)
               || newest.follows(phase)
               || protocol.isUnderWay(standing, tier);
       boolean waiting = unfinished && !anew && phase.equals(last.phases().get(tier));
