@@ -27,3 +27,4 @@ That holds for Meridian's traffic too. A write that came in the first 3 s ends a
 
 **Test.** `CutsTest.aSilentPartitionGivesNoWriteAnEarlierRunThanOneThatWasAcknowledged` and `whileARunCannotBeginWritesAreRefusedWithTheCauseAndLeasesCanBeRenewed`.
 The first replaces a test that covered only a new leader. Another demanded that writes in runs go on after a second, and now demands that they wait.
+A case of `NewLifeTest` lost a partition's reports along with its grant, and now loses only the rest. And the test of a thousand partitions needed luck for each of its four runs to end amid moves, which pause after a death; it now goes on until four have.

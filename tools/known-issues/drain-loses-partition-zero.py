@@ -33,7 +33,9 @@ def test(folder):
         slow = next(n for n, it in enumerate(parts) if n > 0 and it["leader"] != node + 1)
 
         def waiting():
-            return c.must("GET", "/v1/spaces/s/tuples/Ping/explain?key=%d" % key, node=node)["tuples"]
+            return c.must("GET", "/v1/spaces/s/tuples/Ping/explain?key=%d" % key, node=node)[
+                "tuples"
+            ]
 
         def ping_waits(seconds):
             c.write("s", "Ping", [{"key": key}], node)
@@ -44,7 +46,9 @@ def test(folder):
 
         def meets_drain(verb):
             revising = threading.Thread(
-                target=c.call, args=("POST", "/v1/spaces/s/rules/idle/" + verb, None, node), daemon=True
+                target=c.call,
+                args=("POST", "/v1/spaces/s/rules/idle/" + verb, None, node),
+                daemon=True,
             )
             revising.start()
             while revising.is_alive():

@@ -8,6 +8,8 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
+import blackboard.core.channel.Message;
+import blackboard.core.channel.Outgoing;
 import blackboard.core.limits.Limits;
 import blackboard.core.machine.Machine;
 import blackboard.sim.GainedTiersTest.Road;
@@ -173,7 +175,7 @@ class NewLifeTest {
                 row.set(new Receipt(2, row.get().transfer + 1));
               });
         };
-    // Either the release is lost, or the grant.
+    // Either the release is lost, or the grant. Without partition 2's reports no write is saved.
     Predicate<Group> isLost =
         from ->
             loses.get()
@@ -190,7 +192,9 @@ class NewLifeTest {
                     real,
                     "receive",
                     post -> {
-                      if (!isLost.test((Group) post[0])) {
+                      Message message = Outgoing.MAIL.decode((byte[]) post[1]).message();
+                      if (!isLost.test((Group) post[0])
+                          || (!isDecided && message instanceof Message.Progress)) {
                         real.receive((Group) post[0], (byte[]) post[1]);
                       }
                     }));

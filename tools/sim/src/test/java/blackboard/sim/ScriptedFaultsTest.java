@@ -144,17 +144,19 @@ class ScriptedFaultsTest {
     script.runFor(4 * SECONDS);
 
     long sum = 0;
-    for (int run = 0; run < 4; run++) {
-      List<Part> leaves = TreeSum.leaves(10_000 + run * 2000, 2000);
+    // Moves pause for a moment after a death. A run that ends just then is checked, and repeated.
+    for (int run = 0, amidMoves = 0; amidMoves < 4; run++) {
+      assertThat(run).as("runs until four have ended amid moves").isLessThan(12);
+      List<Part> leaves = TreeSum.leaves(10_000 + amidMoves * 2000, 2000);
       sum += TreeSum.sum(leaves);
       script.await(script.space.write(leaves));
-      if (run % 2 == 1) {
-        SimNode victim = script.leader(script.partition(run / 2));
+      if (amidMoves % 2 == 1) {
+        SimNode victim = script.leader(script.partition(amidMoves / 2));
         victim.dropCache();
         script.world.timeline().after(300 * MILLIS, victim::start);
       }
       script.finish();
-      assertThat(script.moves()).as("moves under way at the finish").isNotEmpty();
+      amidMoves += script.moves().isEmpty() ? 0 : 1;
       assertThat(root(script)).isEqualTo(sum);
     }
   }

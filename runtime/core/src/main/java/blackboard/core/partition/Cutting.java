@@ -141,7 +141,10 @@ final class Cutting {
 
   /** Why a write had better be refused than saved with no acknowledgement in sight. */
   Optional<String> stall(long passed) {
-    return inRuns && !hasPassed && passed < cut && context.clockMillis >= madeMillis + STALLED_MILLIS
+    return inRuns
+            && !hasPassed
+            && passed < cut
+            && context.clockMillis >= madeMillis + STALLED_MILLIS
         ? Optional.of(
             ("partition %d takes no write until all have begun run %d; one may lack its majority,"
                     + " so see cluster status")
