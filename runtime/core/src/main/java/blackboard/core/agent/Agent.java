@@ -412,6 +412,11 @@ public final class Agent implements Owner {
   }
 
   @Override
+  public long storedBytes(Group group) {
+    return meter.storedBytes(group);
+  }
+
+  @Override
   public Allowance allowance(Group group) {
     return meter.allowance(group).withDisk(parts.storage().isShort());
   }

@@ -63,7 +63,7 @@ final class LoadMeter {
     this.parts = parts;
     this.host = host;
     this.calls = calls;
-    overload = new Overload(parts);
+    overload = new Overload(parts, host::isOutgrown);
     readAtNanos = parts.network().nanos();
     cpuNanos = parts.cpuNanos().getAsLong();
     latest = new NodeLoad(self, config.cores(), 0, 0, List.of(), holdings());
@@ -90,6 +90,11 @@ final class LoadMeter {
   long sizeBytes(Group group) {
     Gauge gauge = gauges.get(group);
     return gauge == null ? 0 : gauge.partition.load().sizeBytes();
+  }
+
+  long storedBytes(Group group) {
+    Gauge gauge = gauges.get(group);
+    return gauge == null ? 0 : gauge.partition.storedBytes();
   }
 
   long parked(Group group) {

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Says what a node has no room for, in its status and, as it begins and ends, in its log. */
@@ -28,10 +29,12 @@ final class Overload {
   private record Replica(Partition partition, LocalSpace space) {}
 
   private final NodeParts parts;
+  private final Predicate<Group> isOutgrown;
   private final TreeMap<Group, Replica> replicas = new TreeMap<>();
   private Map<String, String> logged = Map.of();
 
-  Overload(NodeParts parts) {
+  Overload(NodeParts parts, Predicate<Group> isOutgrown) {
+    this.isOutgrown = isOutgrown;
     this.parts = parts;
   }
 
@@ -125,6 +128,12 @@ final class Overload {
     parts.storage().full().ifPresent(why -> problems.put("its disk", why));
     parts.heapFull().get().ifPresent(why -> problems.put("its heap", why));
     problems.putAll(ofSpaces());
+    replicas.forEach((group, replica) -> {
+      if (isOutgrown.test(group)) {
+        String subject = "its copy of space " + replica.space.name();
+        problems.put(subject, subject + " is behind, with no room to catch up; " + Remedy.USUAL);
+      }
+    });
     return problems;
   }
 

@@ -213,6 +213,12 @@ public final class Host implements Network.Receiver {
     return replica != null && replica.raft.hasAcceptedLoss();
   }
 
+  /** Whether a replica stays behind its group, because this node has no room for the rest. */
+  public boolean isOutgrown(Group group) {
+    Replica replica = replica(group);
+    return replica != null && replica.headroom.isOutgrown();
+  }
+
   /** Starts to hand a group's leadership over. False unless this node leads and that one can. */
   public boolean transfer(Group group, int to) {
     Replica replica = replica(group);
@@ -357,6 +363,9 @@ public final class Host implements Network.Receiver {
                 replica.allowances.heard(from, allowance, loop.nanos());
                 replica.reviewRoom();
               });
+      case PeerMessage.Holds holds ->
+          withReplica(holds.group(), it -> it.weigh(from, holds, roomFor(it)));
+      case PeerMessage.WantsImage(Group group) -> withReplica(group, it -> it.raft.sendImage(from));
       case Reconnected() -> {
         replicas.forEach(replica -> replica.allowances.tellAgain());
         calls.peerLost(from);
@@ -496,6 +505,12 @@ public final class Host implements Network.Receiver {
     if (++choreCount % CHORES_PER_AUDIT == 0 && !replicas.isEmpty()) {
       replicas.get((int) (choreCount / CHORES_PER_AUDIT % replicas.size())).raft.audit();
     }
+  }
+
+  /** What the rows of the other replicas leave of the whole account, once those have caught up. */
+  private long roomFor(Replica one) {
+    long allBytes = replicas.stream().mapToLong(Replica::expectedBytes).sum();
+    return memory.limitBytes() - allBytes + one.expectedBytes();
   }
 
   private void withReplica(Group group, Consumer<Replica> action) {

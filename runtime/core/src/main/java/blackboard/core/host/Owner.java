@@ -29,6 +29,11 @@ public interface Owner extends Peers {
     return Processor.IDLE;
   }
 
+  /** What a local replica's rows take, without the tasks that it would have as a leader. */
+  default long storedBytes(Group group) {
+    return 0;
+  }
+
   /** How large a local replica may grow. */
   default Allowance allowance(Group group) {
     return Allowance.UNLIMITED;

@@ -46,6 +46,7 @@ final class Replica implements Environment {
   private final Feed feed;
   private final Retention retention;
   final Allowances allowances = new Allowances();
+  final Headroom headroom = new Headroom();
   private final Runnable entriesRead = this::flushSoon;
   private final Map<Integer, ImageSender> senders = new TreeMap<>();
   private @Nullable ImageReceiver receiver;
@@ -125,7 +126,25 @@ final class Replica implements Environment {
     return raft.leader() == node || raft.members().contains(node);
   }
 
+  /** What its rows take, or will once it has caught up. */
+  long expectedBytes() {
+    return Math.max(
+        owner.storedBytes(group), headroom.comingBytes(feed.isRestoring() ? 0 : feed.index()));
+  }
+
+  /** Decides whether to catch up with a leader's state. */
+  void weigh(int leader, PeerMessage.Holds holds, long roomBytes) {
+    boolean fits = holds.sizeBytes() <= Math.max(roomBytes, owner.storedBytes(group));
+    headroom.hear(holds.index(), holds.sizeBytes(), fits, holds.index() > log.lastIndex());
+    if (headroom.wantsImage()) {
+      links.send(leader, new PeerMessage.WantsImage(group));
+    }
+  }
+
   void receive(int from, Message message) {
+    if (!headroom.admits(message, log.lastIndex())) {
+      return;
+    }
     ImageSender sender = senders.isEmpty() ? null : senders.get(from);
     switch (message) {
       case ImageOffer offer -> offered(from, offer);
@@ -268,7 +287,23 @@ final class Replica implements Environment {
   @Override
   public void send(int node, Message message) {
     if (!closed && node != self) {
+      // All catching up begins with one of these.
+      if (message instanceof ImageOffer || (message instanceof Message.Append it && it.probe())) {
+        tellSize(node);
+      }
       links.send(node, new ForReplica(group, message));
+    }
+  }
+
+  /** One that has stopped answering may be waiting to hear that the state is small again. */
+  private void tellSize(int node) {
+    long sizeBytes = owner.storedBytes(group);
+    boolean isWanted =
+        raft.peers().stream()
+            .filter(peer -> peer.node() == node && peer.matchIndex() < raft.commitIndex())
+            .anyMatch(peer -> sizeBytes > Headroom.LITTLE_BYTES || !peer.answering());
+    if (tenure != null && isWanted) {
+      links.send(node, new PeerMessage.Holds(group, raft.commitIndex(), sizeBytes));
     }
   }
 
@@ -369,6 +404,7 @@ final class Replica implements Environment {
     feed.advanceTo(raft.commitIndex());
     if (raft.isEstablished() && feed.index() == raft.commitIndex()) {
       tenure = new Tenure(shared, this, raft.term());
+      headroom.reset();
       reviewRoom();
       actor.lead(tenure);
     }
@@ -387,6 +423,7 @@ final class Replica implements Environment {
       receiver.abandon();
       receiver = null;
     }
+    headroom.reset();
     if (offer.index() < log.firstIndex() || raft.holds(offer.index(), offer.indexTerm())) {
       send(from, new ImageEnded(offer.stream(), true));
     } else {

@@ -51,4 +51,10 @@ public sealed interface PeerMessage {
 
   /** The sender goes round a cut link through this node. */
   record Bridge(int node) implements PeerMessage {}
+
+  /** From a leader to a member that is behind: the size of its rows, as of a committed entry. */
+  record Holds(Group group, long index, long sizeBytes) implements PeerMessage {}
+
+  /** From a member that has room for the leader's state, but not for those before it. */
+  record WantsImage(Group group) implements PeerMessage {}
 }

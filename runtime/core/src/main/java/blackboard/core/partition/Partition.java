@@ -85,6 +85,7 @@ public final class Partition implements Machine {
   private volatile boolean practiceWanted;
   private volatile boolean urgent;
   private volatile int revision;
+  private volatile long storedBytes;
   private @Nullable Practice practice;
   private long earlierBusyNanos;
   private long trimNanos;
@@ -119,6 +120,11 @@ public final class Partition implements Machine {
   /** A revision that this replica has reached. Any thread may ask. */
   public int revision() {
     return revision;
+  }
+
+  /** What its committed rows take. Any thread may ask. */
+  public long storedBytes() {
+    return storedBytes;
   }
 
   /** How large this replica may grow on its node. Any thread may ask. */
@@ -324,6 +330,7 @@ public final class Partition implements Machine {
   /** Settles the account: once for a batch, or for a burst of entries. */
   private void charge() {
     Store applied = committed.applied();
+    storedBytes = applied.heapBytes(surroundings.memory().regionBytes());
     shedVersions(applied);
     long versionBytes = snapshots.recentBytesNotIn(applied);
     footprint.setEvents((term == null ? applied : term.log.newest()).sizeBytes(Trees.EVENTS));

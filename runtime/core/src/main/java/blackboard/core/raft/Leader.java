@@ -267,6 +267,21 @@ final class Leader {
     }
   }
 
+  void sendImage(int node) {
+    Progress follower = find(node);
+    if (follower != null && node != raft.self) {
+      startImage(follower);
+    }
+  }
+
+  private void startImage(Progress follower) {
+    if (follower.mode != Mode.IMAGE) {
+      restart(follower, Mode.IMAGE, follower.nextIndex);
+      follower.probeDue = true;
+      environment.startImage(follower.node);
+    }
+  }
+
   void imageEnded(int node, long index, boolean installed) {
     Progress follower = find(node);
     if (follower != null && follower.mode == Mode.IMAGE) {
@@ -312,10 +327,8 @@ final class Leader {
   }
 
   private void feed(Progress follower) {
-    if (follower.mode != Mode.IMAGE && follower.nextIndex < log.firstIndex()) {
-      restart(follower, Mode.IMAGE, follower.nextIndex);
-      follower.probeDue = true;
-      environment.startImage(follower.node);
+    if (follower.nextIndex < log.firstIndex()) {
+      startImage(follower);
     }
     while (follower.mode == Mode.STREAMING
         && follower.nextIndex <= log.lastIndex()

@@ -392,6 +392,14 @@ public final class Raft {
     }
   }
 
+  /** Brings a member up to date by the state, though the log may have all that it lacks. */
+  public void sendImage(int node) {
+    if (leader != null) {
+      leader.sendImage(node);
+      environment.flushSoon();
+    }
+  }
+
   public void imageEnded(int node, long index, boolean installed) {
     if (leader != null) {
       leader.imageEnded(node, index, installed);

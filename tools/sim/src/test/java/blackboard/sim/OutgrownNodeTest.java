@@ -1,0 +1,73 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.client.Match;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
+import blackboard.wire.memory.Use;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A space grows while a small node is away. A node fails the test if it passes its budget. */
+class OutgrownNodeTest {
+  private static final long HEAP_BYTES = 64 << 20;
+  private static final int BOXES = 200;
+
+  record Box(long id, byte[] text) {}
+
+  private static final Program STORE =
+      rules -> rules.bag(Box.class, rules.hashed(Long.class), Box::id);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void itStaysBehindAndSaysSoUntilTheTuplesFit(int partitions) {
+    Script script = new Script(3, partitions, STORE, HEAP_BYTES);
+    SimNode small = growWithout(script);
+    small.setHeapBytes(8 << 20);
+    small.start();
+    script.runFor(40 * SECONDS);
+    assertThat(small.memory().heldBytes(Use.TUPLES)).isLessThan(small.memory().limitBytes());
+    assertThat(problemsOf(script, small)).contains("is behind", "no room to catch up");
+
+    for (int left = BOXES; left > 20; ) {
+      left -= script.await(script.space.take(Match.of(Box.class), 5, Duration.ZERO)).size();
+    }
+    script.runFor(10 * SECONDS);
+    assertThat(problemsOf(script, small)).isEmpty();
+    int kept = script.readAll(Box.class).size();
+    script.cluster.node(1).kill();
+    script.await(script.space.write(new Box(-1, new byte[0])));
+    assertThat(script.readAll(Box.class)).hasSize(kept + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void withRoomItCatchesUp(int partitions) {
+    Script script = new Script(3, partitions, STORE, HEAP_BYTES);
+    SimNode small = growWithout(script);
+    small.setHeapBytes(15 << 20);
+    small.start();
+    script.runFor(10 * SECONDS);
+    assertThat(problemsOf(script, small)).doesNotContain("is behind");
+    assertThat(small.memory().heldBytes(Use.TUPLES)).isGreaterThan(BOXES * 50_000L);
+  }
+
+  private static SimNode growWithout(Script script) {
+    SimNode small = script.cluster.node(3);
+    small.kill();
+    script.runFor(35 * SECONDS);
+    for (int id = 0; id < BOXES; id++) {
+      script.await(script.space.write(new Box(id, new byte[50_000])));
+    }
+    return small;
+  }
+
+  private static String problemsOf(Script script, SimNode node) {
+    var reply = script.clients.operator().node(node.address(), new NodeRequest.GetStatus());
+    return String.join("\n", ((NodeReply.Status) script.await(reply)).status().problems());
+  }
+}
