@@ -8,12 +8,15 @@ import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeLoad;
 import blackboard.wire.control.NodeStatus;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import meridian.graph.BadInputException;
 
 /**
@@ -36,7 +39,17 @@ final class Headroom {
   /** By how much more replicas will multiply each node's part of the space. */
   private final double growth;
 
+  private final AtomicLong bytesInFlight = new AtomicLong();
   private long nextLookNanos = System.nanoTime();
+
+  /** What the fullest node had to spare at the last look, less all that has been sent since. */
+  private long spareBytes;
+
+  private record Fill(int node, long needed, long room) {
+    long spare() {
+      return room - needed;
+    }
+  }
 
   /**
    * @param replicas how many the space will have afterwards; empty for as many as now
@@ -52,44 +65,58 @@ final class Headroom {
   /** Refuses a graph whose index is not likely to fit. */
   void requireRoomFor(long edges) {
     long bytes = BYTES_PER_EDGE * edges;
-    for (int look = 1; look < LOOKS && shortage(bytes).isPresent(); look++) {
+    for (int look = 1; look < LOOKS && fullest(bytes).filter(fill -> fill.spare() < 0).isPresent(); look++) {
       LockSupport.parkNanos(INTERVAL_NANOS);
     }
-    refuseIfShort(bytes);
+    var _ = spareAfter(bytes);
   }
 
-  /** For the upload to call often, since a graph without small cuts takes more than was guessed. */
-  synchronized void check() {
-    if (System.nanoTime() - nextLookNanos >= 0) {
-      refuseIfShort(0);
+  /**
+   * Sends a batch if it fits, since a graph without small cuts takes more than was guessed. A small
+   * node can fill in less than a second, so bytes bring the next look forward.
+   */
+  <T> CompletableFuture<T> admit(long bytes, Supplier<CompletableFuture<T>> send) {
+    reserve(bytes);
+    return send.get().whenComplete((_, _) -> bytesInFlight.addAndGet(-bytes));
+  }
+
+  private synchronized void reserve(long bytes) {
+    spareBytes -= (long) (bytes * growth);
+    if (spareBytes < 0 || System.nanoTime() - nextLookNanos >= 0) {
+      spareBytes = spareAfter(bytesInFlight.get() + bytes);
       nextLookNanos = System.nanoTime() + INTERVAL_NANOS;
     }
+    bytesInFlight.addAndGet(bytes);
   }
 
-  private void refuseIfShort(long bytes) {
-    Optional<String> shortage = shortage(bytes);
-    if (shortage.isPresent()) {
+  /** Throws if there would be none. */
+  private long spareAfter(long bytes) {
+    Optional<Fill> fullest = fullest(bytes);
+    long spare = fullest.map(Fill::spare).orElse(Long.MAX_VALUE);
+    if (spare < 0) {
+      Fill fill = fullest.orElseThrow();
       throw new BadInputException(
-          "the old map is still served, because the new one does not fit beside it: %s. Add nodes or memory, or wait if another release ended in the last 11 minutes"
-              .formatted(shortage.get()));
+          "the old map is still served, because the new one does not fit beside it: node %d would hold at least %,d MiB, and may hold %,d. Add nodes or memory, or wait if another release ended in the last 11 minutes"
+              .formatted(fill.node(), fill.needed() >> 20, fill.room() >> 20));
     }
+    return spare;
   }
 
   /** A node that does not answer refuses no write either. */
-  private Optional<String> shortage(long bytes) {
-    List<CompletableFuture<Optional<String>>> answers =
+  private Optional<Fill> fullest(long bytes) {
+    List<CompletableFuture<Optional<Fill>>> answers =
         client.map().join().members().stream()
             .filter(Member::up)
             .map(member ->
                 NodeRooms.status(client, member)
-                    .thenApply(status -> status.flatMap(node -> shortage(node, bytes)))
+                    .thenApply(status -> status.flatMap(node -> fill(node, bytes)))
                     .orTimeout(INTERVAL_NANOS, TimeUnit.NANOSECONDS)
                     .exceptionally(_ -> Optional.empty()))
             .toList();
-    return answers.stream().flatMap(answer -> answer.join().stream()).findFirst();
+    return answers.stream().flatMap(answer -> answer.join().stream()).min(Comparator.comparingLong(Fill::spare));
   }
 
-  private Optional<String> shortage(NodeStatus node, long bytes) {
+  private Optional<Fill> fill(NodeStatus node, long bytes) {
     NodeLoad.Holdings holdings = node.load().holdings();
     List<NodeStatus.Replica> ours =
         node.replicas().stream().filter(one -> one.group().space() == space.id()).toList();
@@ -97,11 +124,7 @@ final class Headroom {
     double most = Math.min(growth, (double) space.partitions() / Math.max(1, ours.size()));
     long needed = sizeOf(node.replicas()) - sizeOf(ours) + (long) (part * most);
     long room = (long) (holdings.capacityBytes() * MOST_FILL);
-    return ours.isEmpty() || holdings.capacityBytes() == 0 || needed <= room
-        ? Optional.empty()
-        : Optional.of(
-            "node %d would hold at least %,d MiB, and may hold %,d"
-                .formatted(node.node(), needed >> 20, room >> 20));
+    return ours.isEmpty() || holdings.capacityBytes() == 0 ? Optional.empty() : Optional.of(new Fill(node.node(), needed, room));
   }
 
   private static long sizeOf(List<NodeStatus.Replica> replicas) {

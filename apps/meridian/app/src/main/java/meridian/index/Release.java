@@ -6,12 +6,14 @@ import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Parked;
+import blackboard.client.Saved;
 import blackboard.client.Space;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -305,15 +307,17 @@ final class Release {
     }
   }
 
+  private CompletableFuture<Saved> send(List<Record> tuples) {
+    ownLately();
+    return headroom.admit(tuples.stream().mapToLong(this::bytesOf).sum(), () -> permit.write(tuples));
+  }
+
+  private long bytesOf(Record tuple) {
+    return space.async().type(tuple.getClass().getSimpleName()).codec().encode(tuple).length;
+  }
+
   private Catalog upload(Register next) {
-    var upload =
-        new Upload(
-            tuples -> {
-              headroom.check();
-              ownLately();
-              return permit.write(tuples);
-            },
-            BATCHES_IN_FLIGHT);
+    var upload = new Upload(this::send, BATCHES_IN_FLIGHT);
     try {
       return upload(next, upload);
     } finally {
@@ -353,11 +357,11 @@ final class Release {
     progress.accept("carrying traffic over");
     long[] cells = succession.oldCells();
     for (int first = 0; first < cells.length; first += CELLS_PER_RUN) {
-      permit.save(
+      new Upload(this::send).whole(
           LongStream.of(cells)
               .skip(first)
               .limit(CELLS_PER_RUN)
-              .mapToObj(cell ->
+              .<Record>mapToObj(cell ->
                   new Chore(
                       cell,
                       new Chore.HandOver(succession.of(cell, next, job.source().isPresent()))))

@@ -285,6 +285,23 @@ class LoaderTest {
   }
 
   @Test
+  void batchesThatWouldFillANodeAreRefusedBeforeItHasThem() {
+    loader("filling").load(road(1), List.of(), false);
+    var headroom = new Headroom(node.client().client(), space("filling").spec(), OptionalInt.empty());
+    long bytes = 8 << 20;
+    for (int saved = 0; saved < 100; saved++) {
+      headroom.admit(bytes, () -> CompletableFuture.completedFuture(true)).join();
+    }
+    assertThatThrownBy(
+            () -> {
+              for (int unsaved = 0; unsaved < 100; unsaved++) {
+                var _ = headroom.admit(bytes, CompletableFuture<Boolean>::new);
+              }
+            })
+        .hasMessageContaining("does not fit");
+  }
+
+  @Test
   void anotherProgramsSpaceIsNeverDropped() {
     Space notes = node.deploy("notes", new Notes(), Deployment.DEFAULT);
     notes.write(new Note(1));
