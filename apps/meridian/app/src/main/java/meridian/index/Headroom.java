@@ -65,7 +65,9 @@ final class Headroom {
   /** Refuses a graph whose index is not likely to fit. */
   void requireRoomFor(long edges) {
     long bytes = BYTES_PER_EDGE * edges;
-    for (int look = 1; look < LOOKS && fullest(bytes).filter(fill -> fill.spare() < 0).isPresent(); look++) {
+    for (int look = 1;
+        look < LOOKS && fullest(bytes).filter(fill -> fill.spare() < 0).isPresent();
+        look++) {
       LockSupport.parkNanos(INTERVAL_NANOS);
     }
     var _ = spareAfter(bytes);
@@ -113,7 +115,9 @@ final class Headroom {
                     .orTimeout(INTERVAL_NANOS, TimeUnit.NANOSECONDS)
                     .exceptionally(_ -> Optional.empty()))
             .toList();
-    return answers.stream().flatMap(answer -> answer.join().stream()).min(Comparator.comparingLong(Fill::spare));
+    return answers.stream()
+        .flatMap(answer -> answer.join().stream())
+        .min(Comparator.comparingLong(Fill::spare));
   }
 
   private Optional<Fill> fill(NodeStatus node, long bytes) {
@@ -124,7 +128,9 @@ final class Headroom {
     double most = Math.min(growth, (double) space.partitions() / Math.max(1, ours.size()));
     long needed = sizeOf(node.replicas()) - sizeOf(ours) + (long) (part * most);
     long room = (long) (holdings.capacityBytes() * MOST_FILL);
-    return ours.isEmpty() || holdings.capacityBytes() == 0 ? Optional.empty() : Optional.of(new Fill(node.node(), needed, room));
+    return ours.isEmpty() || holdings.capacityBytes() == 0
+        ? Optional.empty()
+        : Optional.of(new Fill(node.node(), needed, room));
   }
 
   private static long sizeOf(List<NodeStatus.Replica> replicas) {

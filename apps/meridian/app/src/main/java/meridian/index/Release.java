@@ -309,7 +309,8 @@ final class Release {
 
   private CompletableFuture<Saved> send(List<Record> tuples) {
     ownLately();
-    return headroom.admit(tuples.stream().mapToLong(this::bytesOf).sum(), () -> permit.write(tuples));
+    return headroom.admit(
+        tuples.stream().mapToLong(this::bytesOf).sum(), () -> permit.write(tuples));
   }
 
   private long bytesOf(Record tuple) {
@@ -357,15 +358,16 @@ final class Release {
     progress.accept("carrying traffic over");
     long[] cells = succession.oldCells();
     for (int first = 0; first < cells.length; first += CELLS_PER_RUN) {
-      new Upload(this::send).whole(
-          LongStream.of(cells)
-              .skip(first)
-              .limit(CELLS_PER_RUN)
-              .<Record>mapToObj(cell ->
-                  new Chore(
-                      cell,
-                      new Chore.HandOver(succession.of(cell, next, job.source().isPresent()))))
-              .toList());
+      new Upload(this::send)
+          .whole(
+              LongStream.of(cells)
+                  .skip(first)
+                  .limit(CELLS_PER_RUN)
+                  .<Record>mapToObj(cell ->
+                      new Chore(
+                          cell,
+                          new Chore.HandOver(succession.of(cell, next, job.source().isPresent()))))
+                  .toList());
       own();
     }
   }

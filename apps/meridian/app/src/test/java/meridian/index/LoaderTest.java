@@ -287,7 +287,8 @@ class LoaderTest {
   @Test
   void batchesThatWouldFillANodeAreRefusedBeforeItHasThem() {
     loader("filling").load(road(1), List.of(), false);
-    var headroom = new Headroom(node.client().client(), space("filling").spec(), OptionalInt.empty());
+    var headroom =
+        new Headroom(node.client().client(), space("filling").spec(), OptionalInt.empty());
     long bytes = 8 << 20;
     for (int saved = 0; saved < 100; saved++) {
       headroom.admit(bytes, () -> CompletableFuture.completedFuture(true)).join();
