@@ -22,8 +22,12 @@ import java.util.concurrent.CompletableFuture;
  * free-running space a call must not need that partition, so before it changes anything it leaves a
  * copy at its <i>anchor</i>, a partition that it needs anyway. While the home is lost, a call looks
  * for a copy everywhere else, and its anchor tells the home later. A copy is only made for a call
- * that was let in, so the anchor's word counts above the home's. journal/a-key-without-its-home.md
- * shows what cannot be known.
+ * that was let in, so the anchor's word counts above the home's.
+ *
+ * <p>The anchor is always that of the present program, and it stores no copy for a caller who
+ * worked it out before a deploy. So attempts between two deploys meet there, and whoever looks after
+ * a deploy sees all copies from before it. journal/a-key-without-its-home.md shows what cannot be
+ * known.
  */
 final class KeyUses {
   /**
@@ -31,10 +35,33 @@ final class KeyUses {
    *
    * @param lost the partitions that could not be asked, if the home is one of them
    * @param presumed whether it is the caller's own use, and one of those may know an earlier one
+   * @param homeKnows whether the home has it already
    */
-  record Seen(FirstUse first, Set<Integer> lost, boolean presumed) {
+  record Seen(FirstUse first, Set<Integer> lost, boolean presumed, boolean homeKnows) {
     Seen(FirstUse first) {
-      this(first, Set.of(), false);
+      this(first, Set.of(), false, true);
+    }
+
+    /** A use that the home has yet to hear of. */
+    Seen instead(FirstUse other) {
+      return new Seen(other, lost, false, false);
+    }
+  }
+
+  /** The partition that keeps the copy, by the program of a revision. */
+  record Anchor(int partition, int revision) {
+    /** For a call that no deploy can move, or a use that has been let in. */
+    static Anchor always(int partition) {
+      return new Anchor(partition, Request.Write.UNFENCED);
+    }
+  }
+
+  /** The end of an attempt whose anchor a deploy may have moved. It has changed nothing. */
+  static final class Outdated extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Outdated() {
+      super(null, null, false, false);
     }
   }
 
@@ -58,30 +85,30 @@ final class KeyUses {
   }
 
   /** Takes the key for a call, unless it has been used. */
-  CompletableFuture<Seen> claim(FirstUse mine, int anchor) {
+  CompletableFuture<Seen> claim(FirstUse mine, Anchor anchor) {
     if (hasNoCopy(anchor)) {
-      return remember(home, AWAITED, mine, Request.Remember.NOBODY).thenApply(Seen::new);
+      return remember(homeAs(anchor), AWAITED, mine, Request.Remember.NOBODY).thenApply(Seen::new);
     }
-    return remember(home, UNLESS_LOST, mine, Request.Remember.NOBODY)
+    return remember(Anchor.always(home), UNLESS_LOST, mine, Request.Remember.NOBODY)
         .thenCompose(first ->
             first.equals(mine)
                 ? completedFuture(new Seen(mine))
-                : askAnchor(anchor, first.isAcrossDeployFrom(mine))
+                : unlessLost(ask(anchor.partition(), UNLESS_LOST), () -> {})
                     .thenApply(copy -> new Seen(copy.orElse(first))))
-        .exceptionallyCompose(
-            failure -> isLost(failure) ? withoutHome(mine, anchor) : failedFuture(failure));
+        .exceptionallyCompose(failure ->
+            isLost(failure) ? withoutHome(mine, anchor.partition()) : failedFuture(failure));
   }
 
   /** Leaves the copy, and gives the one that the anchor then has. */
-  CompletableFuture<FirstUse> copy(Seen seen, int anchor) {
-    if (hasNoCopy(anchor)) return completedFuture(seen.first());
-    int passTo = seen.lost().isEmpty() ? Request.Remember.NOBODY : home;
-    return remember(anchor, AWAITED, seen.first(), passTo);
+  CompletableFuture<FirstUse> copy(Seen seen, Anchor anchor) {
+    if (seen.homeKnows() && hasNoCopy(anchor)) return completedFuture(seen.first());
+    int passTo = seen.homeKnows() ? Request.Remember.NOBODY : home;
+    return remember(hasNoCopy(anchor) ? homeAs(anchor) : anchor, AWAITED, seen.first(), passTo);
   }
 
   void renew(Seen seen, int anchor) {
-    var _ = remember(home, UNLESS_LOST, seen.first(), Request.Remember.NOBODY);
-    var _ = copy(seen, anchor);
+    var _ = remember(Anchor.always(home), UNLESS_LOST, seen.first(), Request.Remember.NOBODY);
+    var _ = copy(seen, Anchor.always(anchor));
   }
 
   /** Uses no key up. */
@@ -89,16 +116,26 @@ final class KeyUses {
     return ask(home, AWAITED);
   }
 
-  private boolean hasNoCopy(int anchor) {
-    return homeAlone || anchor == home;
+  /** Whether a partition has answered a call's first request there. It changes nothing. */
+  CompletableFuture<Boolean> hasReply(Key call, int partition, boolean mayBeLost) {
+    var reply =
+        partitions.changeAs(
+            call,
+            1,
+            partition,
+            mayBeLost ? UNLESS_LOST : AWAITED,
+            id -> new Request.Remember(id, new byte[0]),
+            begunMillis,
+            leftMillis());
+    return unlessLost(ifKnown(asLookup(reply)), () -> {}).thenApply(Optional::isPresent);
   }
 
-  /**
-   * Across a deploy, the home may hold an attempt that never applied, while the anchor has yet to
-   * tell it of the one that did. Then a lost anchor is waited for.
-   */
-  private CompletableFuture<Optional<FirstUse>> askAnchor(int anchor, boolean acrossDeploy) {
-    return acrossDeploy ? ask(anchor, AWAITED) : askUnlessLost(anchor, new TreeSet<>());
+  private boolean hasNoCopy(Anchor anchor) {
+    return homeAlone || anchor.partition() == home;
+  }
+
+  private Anchor homeAs(Anchor anchor) {
+    return homeAlone ? Anchor.always(home) : anchor;
   }
 
   /** The anchor goes first: while this client reaches nobody, all the others would seem lost. */
@@ -106,31 +143,35 @@ final class KeyUses {
     return ask(anchor, AWAITED)
         .thenCompose(copy ->
             copy.isPresent()
-                ? completedFuture(new Seen(copy.get(), Set.of(home), false))
+                ? completedFuture(new Seen(copy.get(), Set.of(home), false, false))
                 : askAll(mine));
   }
 
   private CompletableFuture<Seen> askAll(FirstUse mine) {
     var lost = new TreeSet<>(Set.of(home));
     return partitions
-        .onAll(partition -> askUnlessLost(partition, lost))
+        .onAll(partition -> unlessLost(ask(partition, UNLESS_LOST), () -> lost.add(partition)))
         .thenApply(answers -> {
           Optional<FirstUse> first = answers.stream().flatMap(Optional::stream).findFirst();
-          return new Seen(first.orElse(mine), lost, first.isEmpty());
+          return new Seen(first.orElse(mine), lost, first.isEmpty(), false);
         });
   }
 
-  private CompletableFuture<Optional<FirstUse>> askUnlessLost(int partition, Set<Integer> lost) {
-    return ask(partition, UNLESS_LOST)
-        .exceptionallyCompose(failure -> {
-          if (!isLost(failure)) return failedFuture(failure);
-          lost.add(partition);
-          return completedFuture(Optional.empty());
-        });
+  private static <T> CompletableFuture<Optional<T>> unlessLost(
+      CompletableFuture<Optional<T>> answer, Runnable ifLost) {
+    return answer.exceptionallyCompose(failure -> {
+      if (!isLost(failure)) return failedFuture(failure);
+      ifLost.run();
+      return completedFuture(Optional.empty());
+    });
   }
 
   private CompletableFuture<Optional<FirstUse>> ask(int partition, Router.Leader target) {
-    return send(partition, target, new byte[0], Request.Remember.NOBODY)
+    return ifKnown(send(Anchor.always(partition), target, new byte[0], Request.Remember.NOBODY));
+  }
+
+  private static <T> CompletableFuture<Optional<T>> ifKnown(CompletableFuture<T> answer) {
+    return answer
         .thenApply(Optional::of)
         .exceptionallyCompose(failure ->
             Futures.isRefusal(failure, Reason.INVALID)
@@ -139,22 +180,37 @@ final class KeyUses {
   }
 
   private CompletableFuture<FirstUse> remember(
-      int partition, Router.Leader target, FirstUse use, int passTo) {
-    return send(partition, target, use.encode(), passTo);
+      Anchor at, Router.Leader target, FirstUse use, int passTo) {
+    return send(at, target, use.encode(), passTo)
+        .exceptionallyCompose(failure ->
+            failedFuture(
+                at.revision() != Request.Write.UNFENCED
+                        && Futures.isRefusal(failure, Reason.INVALID)
+                    ? new Outdated()
+                    : failure));
   }
 
   private CompletableFuture<FirstUse> send(
-      int partition, Router.Leader target, byte[] value, int passTo) {
-    return partitions
-        .changeAs(
-            session,
-            1,
-            partition,
-            target,
-            id -> new Request.Remember(id, value, passTo),
-            begunMillis,
-            Math.max(1, begunMillis + timeoutMillis - partitions.millis()))
-        .thenApply(first -> FirstUse.decode(((Reply.Remembered) first).value()))
+      Anchor at, Router.Leader target, byte[] value, int passTo) {
+    return asLookup(
+            partitions.changeAs(
+                session,
+                1,
+                at.partition(),
+                target,
+                id -> new Request.Remember(id, value, passTo, at.revision()),
+                begunMillis,
+                leftMillis()))
+        .thenApply(first -> FirstUse.decode(((Reply.Remembered) first).value()));
+  }
+
+  private long leftMillis() {
+    return Math.max(1, begunMillis + timeoutMillis - partitions.millis());
+  }
+
+  /** However it ends, the call itself has not begun. */
+  private static CompletableFuture<Reply> asLookup(CompletableFuture<Reply> reply) {
+    return reply
         .exceptionallyCompose(failure ->
             failedFuture(
                 Futures.cause(failure) instanceof Unknown unknown

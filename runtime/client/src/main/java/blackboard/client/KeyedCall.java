@@ -6,12 +6,13 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
+import blackboard.client.EarlierAttempts.Attempt;
+import blackboard.client.KeyUses.Anchor;
+import blackboard.client.KeyUses.Seen;
 import blackboard.wire.space.FirstUse;
 import blackboard.wire.space.Key;
-import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
-import blackboard.wire.space.Timings;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -33,12 +34,14 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
    *
    * @param anchor a partition that it cannot do without; if none, its session's home is one
    * @param cut a hash of how it is shared out among partitions, if it can need several
-   * @param others the forms that it may have had under another program
+   * @param replying the partitions at which its request number 1 leaves a reply
+   * @param others the forms that it may have had under another program, the truest last
    */
   record Forms<F>(
       Function<F, Replay.Content> content,
       Function<F, OptionalInt> anchor,
       ToIntFunction<F> cut,
+      Function<F, Set<Integer>> replying,
       List<Function<Types, F>> others) {
     List<F> under(Types program) {
       return others.stream().flatMap(each -> ifPossible(each, program).stream()).toList();
@@ -48,76 +51,118 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
   /** For a call that is the same under every program. */
   <T> CompletableFuture<T> run(
       Replay.Content content, OptionalInt anchor, Function<Replay, CompletableFuture<T>> make) {
+    // The cut tells its use from one that has no place.
+    var forms = new Forms<Replay.Content>(it -> it, _ -> anchor, _ -> 1, _ -> Set.of(), List.of());
     return run(
         FirstUse.ANY_PROGRAM,
+        Request.Write.UNFENCED,
         content,
-        new Forms<Replay.Content>(it -> it, _ -> anchor, _ -> 0, List.of()),
+        forms,
         (replay, _) -> make.apply(replay));
   }
 
   /** Makes a call in the form that its first attempt had. */
   <F, T> CompletableFuture<T> run(
       Types types, F form, Forms<F> forms, BiFunction<Replay, F, CompletableFuture<T>> make) {
-    return run(markOf(types.spec), form, forms, make);
+    return run(markOf(types.spec), types.spec.revision(), form, forms, make);
   }
 
   private <F, T> CompletableFuture<T> run(
-      int program, F form, Forms<F> forms, BiFunction<Replay, F, CompletableFuture<T>> make) {
-    Key session = sessionOf(forms, form);
-    int anchor = anchorOf(forms, form, session);
-    var mine = new FirstUse(session, program, forms.cut().applyAsInt(form) + anchor);
+      int program,
+      int revision,
+      F form,
+      Forms<F> forms,
+      BiFunction<Replay, F, CompletableFuture<T>> make) {
+    Attempt own = attemptOf(program, forms, form);
+    FirstUse mine = own.use();
     Function<FirstUse, CompletableFuture<F>> asFirst =
         first -> {
-          boolean isUnchanged = first.session().equals(session) && first.places() == mine.places();
-          if (first.isAcrossDeployFrom(mine) && !isUnchanged) {
+          boolean isSame = first.session().equals(mine.session());
+          if (first.isAcrossDeployFrom(mine) && !(isSame && first.places() == mine.places())) {
             return asFirstMade(first, forms, () -> different(key));
           }
-          return first.session().equals(session)
-              ? completedFuture(form)
-              : failedFuture(different(key));
+          return isSame ? completedFuture(form) : failedFuture(different(key));
         };
+    var earlier = new EarlierAttempts(this, forms);
     return space.settingOut(() ->
-        uses()
-            .claim(mine, anchor)
-            .thenCompose(seen ->
-                seen.presumed()
-                    ? refuseIfHidden(mine, forms, anchor, seen.lost()).thenApply(_ -> seen)
-                    : completedFuture(seen))
-            .thenCompose(seen -> begin(seen, forms, asFirst, make)));
+        anchored(
+            new Anchor(own.anchor(), revision),
+            forms,
+            anchor ->
+                earlier
+                    .proposal(own, anchor)
+                    .thenCompose(use -> uses().claim(use, anchor))
+                    .thenCompose(seen -> earlier.consider(seen, own, anchor.partition()))
+                    .thenCompose(seen -> begin(seen, anchor, forms, asFirst, make))));
   }
 
   /** For a call that the present program refuses, which can only be a repeat. It uses no key up. */
   <F, T> CompletableFuture<T> repeat(
       Refused otherwise, Forms<F> forms, BiFunction<Replay, F, CompletableFuture<T>> make) {
+    int revision = space.types().spec.revision();
+    Function<FirstUse, CompletableFuture<F>> asFirst =
+        first ->
+            first.program() == FirstUse.ANY_PROGRAM
+                ? failedFuture(otherwise)
+                : asFirstMade(first, forms, () -> otherwise);
+    Supplier<CompletableFuture<Seen>> lookUp =
+        () ->
+            uses()
+                .askHome()
+                .thenApply(known -> new Seen(known.orElseThrow(() -> otherwise)))
+                .thenCompose(seen -> new EarlierAttempts(this, forms).place(seen, List.of()));
+    Function<Anchor, CompletableFuture<T>> attempt =
+        anchor -> lookUp.get().thenCompose(seen -> begin(seen, anchor, forms, asFirst, make));
     return space.settingOut(() ->
-        uses()
-            .askHome()
-            .thenCompose(known ->
-                begin(
-                    new KeyUses.Seen(known.orElseThrow(() -> otherwise)),
-                    forms,
-                    first ->
-                        first.program() == FirstUse.ANY_PROGRAM
-                            ? failedFuture(otherwise)
-                            : asFirstMade(first, forms, () -> otherwise),
-                    make)));
+        lookUp
+            .get()
+            .thenCompose(seen ->
+                asFirst
+                    .apply(seen.first())
+                    .thenApply(form -> anchorOf(forms, form, seen.first().session())))
+            .thenCompose(partition -> anchored(new Anchor(partition, revision), forms, attempt)));
+  }
+
+  /** Starts again with the newer program's anchor, for as long as deploys overtake the attempt. */
+  private <F, T> CompletableFuture<T> anchored(
+      Anchor anchor, Forms<F> forms, Function<Anchor, CompletableFuture<T>> attempt) {
+    OpenSpace open = space.open;
+    return attempt
+        .apply(anchor)
+        .exceptionallyCompose(failure ->
+            Futures.cause(failure) instanceof KeyUses.Outdated
+                ? new Typing(open, open.downloaded)
+                    .atLeast(anchor.revision() + 1)
+                    .thenApplyAsync(it -> moved(anchor, forms, it), open.client.background)
+                    .whenCompleteAsync((_, _) -> {}, open.client.network)
+                    .thenCompose(moved -> anchored(moved, forms, attempt))
+                : failedFuture(failure));
+  }
+
+  /** A program that refuses the call anchors no attempt of its own. */
+  private <F> Anchor moved(Anchor anchor, Forms<F> forms, Types program) {
+    List<Attempt> attempts = attemptsUnder(program, forms);
+    return new Anchor(
+        attempts.isEmpty() ? anchor.partition() : attempts.getLast().anchor(),
+        program.spec.revision());
   }
 
   private <F, T> CompletableFuture<T> begin(
-      KeyUses.Seen seen,
+      Seen seen,
+      Anchor anchor,
       Forms<F> forms,
       Function<FirstUse, CompletableFuture<F>> asFirst,
       BiFunction<Replay, F, CompletableFuture<T>> make) {
     BiFunction<FirstUse, F, CompletableFuture<T>> go =
         (first, form) -> {
-          var kept = new KeyUses.Seen(first, seen.lost(), false);
-          return make.apply(replay(kept, anchorOf(forms, form, first.session())), form);
+          var kept = new Seen(first, seen.lost(), false, seen.homeKnows());
+          return make.apply(replay(kept, anchor, anchorOf(forms, form, first.session())), form);
         };
     return asFirst
         .apply(seen.first())
         .thenCompose(form ->
             uses()
-                .copy(seen, anchorOf(forms, form, seen.first().session()))
+                .copy(seen, anchor)
                 .thenCompose(first ->
                     first.equals(seen.first())
                         ? go.apply(first, form)
@@ -138,44 +183,21 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
         .whenCompleteAsync((_, _) -> {}, client.network);
   }
 
-  /**
-   * Refuses a call that another program may have made at an anchor that is lost, since it would
-   * apply twice.
-   */
-  private <F> CompletableFuture<Boolean> refuseIfHidden(
-      FirstUse mine, Forms<F> forms, int anchor, Set<Integer> lost) {
-    if (mine.program() == FirstUse.ANY_PROGRAM) return completedFuture(true);
-    Client client = space.open.client;
-    return space
-        .open
-        .partitions
-        .ask(anchor, new Request.GetKeysAge(), Reply.Counted.class, 0, leftMillis())
-        .thenCompose(age ->
-            age.count() > Timings.KEEP_SHARED_ID_MILLIS
-                ? completedFuture(List.<Types>of())
-                : space.open.past.allBut(it -> markOf(it) == mine.program(), leftMillis()))
-        .thenApplyAsync(
-            programs ->
-                programs.stream()
-                    .flatMap(program -> forms.under(program).stream())
-                    .anyMatch(was -> lost.contains(anchorOf(forms, was, sessionOf(forms, was)))),
-            client.background)
-        .handleAsync(
-            (hidden, failure) -> {
-              if (failure == null && !hidden) return true;
-              String why =
-                  failure == null
-                      ? "the call would have gone there before the last deploys"
-                      : Futures.cause(failure).getMessage();
-              throw new Refused(
-                  Reason.UNAVAILABLE,
-                  "cannot look up the key: partitions %s have no leader, and %s"
-                      .formatted(lost, why));
-            },
-            client.network);
+  /** What the call would have been under a program. Not on the loop thread. */
+  <F> List<Attempt> attemptsUnder(Types program, Forms<F> forms) {
+    return forms.under(program).stream()
+        .map(form -> attemptOf(markOf(program.spec), forms, form))
+        .toList();
   }
 
-  private long leftMillis() {
+  private <F> Attempt attemptOf(int program, Forms<F> forms, F form) {
+    Key session = sessionOf(forms, form);
+    int anchor = anchorOf(forms, form, session);
+    var use = new FirstUse(session, program, forms.cut().applyAsInt(form) + anchor);
+    return new Attempt(use, anchor, forms.replying().apply(form));
+  }
+
+  long leftMillis() {
     return Math.max(1, begunMillis + space.timeoutMillis - space.open.partitions.millis());
   }
 
@@ -201,23 +223,23 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
   }
 
   /** Enough of a jar's hash to find it among the few in a space's history. */
-  private static int markOf(SpaceSpec spec) {
+  static int markOf(SpaceSpec spec) {
     return spec.program().hashCode() | 1;
   }
 
-  private KeyUses uses() {
+  KeyUses uses() {
     return new KeyUses(space, key, begunMillis);
   }
 
-  private Replay replay(KeyUses.Seen seen, int anchor) {
+  private Replay replay(Seen seen, Anchor anchor, int stepsAt) {
     Partitions partitions = space.open.partitions;
     return new Replay(
         partitions,
         key,
         seen.first().session(),
-        anchor,
+        stepsAt,
         begunMillis,
-        () -> new KeyUses(space, key, partitions.millis()).renew(seen, anchor));
+        () -> new KeyUses(space, key, partitions.millis()).renew(seen, anchor.partition()));
   }
 
   private CompletableFuture<Types> programOf(FirstUse first) {

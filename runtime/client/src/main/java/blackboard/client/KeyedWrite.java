@@ -61,6 +61,7 @@ final class KeyedWrite {
         Batch::content,
         it -> it.pieces.keySet().stream().mapToInt(p -> p).findFirst(),
         Batch::cut,
+        it -> it.pieces.keySet(),
         forms);
   }
 

@@ -15,6 +15,9 @@ final class OpenSpace {
 
   final PastPrograms past;
 
+  /** Up to this revision, no keyed call can repeat one of 0.3.0 that has moved. On the loop. */
+  int noOldCallsUpTo = 1;
+
   OpenSpace(Client client, Partitions partitions) {
     this.client = client;
     this.partitions = partitions;

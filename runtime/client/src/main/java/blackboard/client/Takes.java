@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -196,6 +197,7 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
                   asked ->
                       asked.inOnePartition() ? OptionalInt.of(asked.first()) : OptionalInt.empty(),
                   _ -> 0,
+                  _ -> Set.of(),
                   List.of(first -> first.search(first.bind(search.filter().type()).type(), match))),
               (replay, _) -> run(order, Optional.of(replay)));
     }

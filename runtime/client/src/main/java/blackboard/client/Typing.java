@@ -91,7 +91,7 @@ record Typing(OpenSpace open, ProgramCopy program) {
                     .thenCompose(newer -> newer.schema.equals(used.schema) ? read : again.get()));
   }
 
-  private CompletableFuture<Types> atLeast(int revision) {
+  CompletableFuture<Types> atLeast(int revision) {
     Optional<SpaceSpec> known = open.client.knownSpec(open.partitions.space);
     CompletableFuture<?> learnt =
         known.filter(spec -> spec.revision() >= revision).isPresent()

@@ -8,6 +8,7 @@ import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.Match;
+import blackboard.client.OldWrites;
 import blackboard.wire.Group;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +22,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Keyed calls while two of five nodes are cut off, and some keys' homes with them. */
 class KeysWithoutHomeTest {
@@ -179,6 +182,101 @@ class KeysWithoutHomeTest {
     succeed(orders(lost, there));
 
     assertShippedOnce();
+  }
+
+  @Test
+  void aFirstAttemptThatIsHeldUpUntilItsRepeatHasAppliedGoesWhereThatWent() {
+    Runnable goOn = holdUpFirstAttempts();
+    deployMove();
+    Runnable mend = loseTwo();
+    succeed(orders(here, there));
+    mend.run();
+    goOn.run();
+
+    assertShippedOnce();
+  }
+
+  @Test
+  void norDoesItApplyOnceTheDeployIsRolledBack() {
+    Runnable goOn = holdUpFirstAttempts();
+    deployMove();
+    Runnable mend = loseTwo();
+    succeed(orders(here, there));
+    mend.run();
+    deploy(new Shop(false));
+    goOn.run();
+
+    assertShippedOnce();
+  }
+
+  @Test
+  void aClientThatMissedTheDeployMeetsOneThatDidNotWithoutTheHome() {
+    AsyncSpace older = connect("older");
+    deployMove();
+    Runnable mend = loseTwo();
+    List<CompletableFuture<?>> newer = orders(here, there);
+    space = older;
+    succeed(orders(here, there));
+    succeed(newer);
+    mend.run();
+
+    assertShippedOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteOfAnOlderReleaseIsNotAppliedAgainAfterADeployThatMovesIt(boolean withoutHome) {
+    succeed(oldOrders(OldWrites::tellHome));
+    succeed(oldOrders(OldWrites::write));
+    deployMove();
+    Runnable mend = withoutHome ? loseTwo() : () -> {};
+    succeed(orders(here, there));
+    mend.run();
+    succeed(orders(here, there));
+
+    assertShippedOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aUseOfAnOlderReleaseThatNeverAppliedGivesWayToItsRepeat(boolean withoutHome) {
+    succeed(oldOrders(OldWrites::tellHome));
+    deployMove();
+    Runnable mend = withoutHome ? loseTwo() : () -> {};
+    succeed(orders(here, there));
+    mend.run();
+    deploy(new Shop(false));
+    succeed(orders(here, there));
+
+    assertShippedOnce();
+  }
+
+  private List<CompletableFuture<?>> oldOrders(Function<OldWrites, CompletableFuture<?>> step) {
+    return each(n -> step.apply(new OldWrites(space, "order" + n, new Order(n, RARE, here, there))));
+  }
+
+  /** Orders reach their homes, but not the leader of their anchor. Gives what lets them end. */
+  private Runnable holdUpFirstAttempts() {
+    space = connect("first").within(Duration.ofMinutes(4));
+    List<String> anchor = List.of(script.leader(script.partition(here)).address());
+    Runnable mendAnchor = script.world.network().cut(List.of("first"), anchor);
+    List<CompletableFuture<?>> first = orders(here, there);
+    script.runFor(SECONDS / 5);
+    Runnable mendAll =
+        script.world
+            .network()
+            .cut(List.of("first"), script.cluster.nodes().stream().map(SimNode::address).toList());
+    return () -> {
+      mendAnchor.run();
+      mendAll.run();
+      first.forEach(it -> script.await(it.handle((_, _) -> true)));
+      succeed(orders(here, there));
+    };
+  }
+
+  private AsyncSpace connect(String name) {
+    return script.await(
+        new SimClients(name, script.world, script.cluster).operator().space("test"));
   }
 
   /** The homes hear of first attempts that fail, and miss the repeats. Gives what mends them. */

@@ -193,6 +193,7 @@ final class Leader {
       case Request.GetStats() -> outgoing.answer(caller, inspection().stats(term, busyNanos));
       case Request.KeepHold keep -> outgoing.answer(caller, revisions.keepHold(keep));
       case Request.GetKeysAge() -> outgoing.answerIfLeading(caller, revisions.keysAge());
+      case Request.GetOldCallsTime() -> outgoing.answerIfLeading(caller, revisions.oldCallsTime());
       case Request.Forgo forgo ->
           outgoing.answer(caller, revisions.forgo(forgo, tracker.heard().first()));
       case Request.JoinRuns join ->

@@ -15,6 +15,7 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
+import blackboard.wire.space.Timings;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -35,14 +36,26 @@ final class Revisions {
    * @param forgone the coordinator enters no revision up to this one
    * @param sealedMillis when the last hold was sealed
    */
-  record Pledges(int sealed, int lapsed, int forgone, long sealedMillis) {}
+  record Pledges(int sealed, int lapsed, int forgone, long sealedMillis) {
+    /** No deploy follows from a hold that has lapsed. */
+    int keysRevision() {
+      return lapsed == sealed ? sealed : sealed + 1;
+    }
+  }
 
+  record Inherited(long millis) {}
+
+  private static final Codec<Inherited> INHERITED = Codec.of(Inherited.class);
   private static final Codec<SpaceSpec> SPECS = Codec.of(SpaceSpec.class);
   private static final Codec<Pledges> PLEDGES = Codec.of(Pledges.class);
 
   private final Context context;
   private final Ledger ledger;
   private final Surroundings surroundings;
+
+  /** Releases up to 0.3.0 ran a revision without storing it. */
+  private final boolean inherits;
+
   private Pledges pledges;
   private @Nullable SpaceSpec stored;
 
@@ -56,8 +69,10 @@ final class Revisions {
     this.ledger = ledger;
     this.surroundings = surroundings;
     stored = running(context.store).orElse(null);
+    inherits = stored == null && ledger.phase().revision() > 0;
     byte[] bytes = context.store.get(Trees.META, Trees.META_PLEDGES, 0, 0);
     pledges = bytes == null ? new Pledges(0, 0, 0, 0) : PLEDGES.decode(bytes);
+    context.keysRevision = pledges.keysRevision();
   }
 
   static Optional<SpaceSpec> running(Store store) {
@@ -100,6 +115,10 @@ final class Revisions {
   long review() {
     SpaceSpec spec = present();
     if (spec != null && (stored == null || stored.revision() != spec.revision())) {
+      if (inherits && stored == null) {
+        byte[] now = INHERITED.encode(new Inherited(context.clockMillis));
+        context.store.put(Trees.META, Trees.META_INHERITED, 0, 0, now);
+      }
       stored = spec;
       context.store.put(Trees.META, Trees.META_RUNNING, 0, 0, SPECS.encode(spec));
     }
@@ -137,6 +156,15 @@ final class Revisions {
         pledges.sealed == 0 ? Long.MAX_VALUE : context.clockMillis - pledges.sealedMillis);
   }
 
+  Reply oldCallsTime() {
+    byte[] since = context.store.get(Trees.META, Trees.META_INHERITED, 0, 0);
+    if (since == null || pledges.sealed == 0) {
+      return new Reply.Counted(0);
+    }
+    long endMillis = INHERITED.decode(since).millis() + Timings.KEEP_SHARED_ID_MILLIS;
+    return new Reply.Counted(Math.max(0, endMillis - context.clockMillis));
+  }
+
   /** Takes a call at the coordinator, which has decided on the given phase. */
   Reply forgo(Request.Forgo forgo, Phase decided) {
     SpaceSpec spec = present();
@@ -166,6 +194,7 @@ final class Revisions {
 
   private void pledge(Pledges next) {
     pledges = next;
+    context.keysRevision = next.keysRevision();
     context.store.put(Trees.META, Trees.META_PLEDGES, 0, 0, PLEDGES.encode(next));
   }
 }

@@ -499,7 +499,7 @@ public final class Calls implements Audience {
   /** Answers a change, unless it must wait for a run. */
   private boolean change(Call call, Request.Change change, Turn turn) {
     byte @Nullable [] known = sessions.replyTo(change.id());
-    if (known != null) {
+    if (known != null && !sessions.givesWay(known, change)) {
       if (change instanceof Request.Remember same
           && Arrays.equals(known, Outgoing.REPLIES.encode(new Reply.Remembered(same.value())))) {
         changes.passOn(same, turn.engine());

@@ -96,6 +96,7 @@ record Changes(
       }
       case Request.Remember remember -> {
         if (remember.value().length == 0) throw Refusal.invalid("nothing is remembered");
+        refuseIfLate(remember);
         passOn(remember, turn.engine());
         yield new Reply.Remembered(remember.value());
       }
@@ -111,13 +112,33 @@ record Changes(
     };
   }
 
+  /**
+   * A client with a newer program may have looked for this use already, here or at its home. The
+   * letter of one that is let in has arrived before a hold begins.
+   */
+  private void refuseIfLate(Request.Remember remember) {
+    int revision = remember.revision();
+    if (revision == Request.Write.UNFENCED) {
+      return;
+    }
+    int present = ledger.phase().revision();
+    if (revision < context.keysRevision) {
+      throw present < context.keysRevision
+          ? held()
+          : Refusal.invalid("a deploy may have moved the call since revision " + revision);
+    }
+    if (remember.passTo() != Request.Remember.NOBODY) {
+      refuseIfHeld();
+    }
+  }
+
   /** In runs no partition stands in for another, and tiers could not carry the letter. */
   void passOn(Request.Remember remember, Engine engine) {
     int to = remember.passTo();
-    if (to == Request.Remember.NOBODY) {
+    if (to == Request.Remember.NOBODY || to == context.partition) {
       return;
     }
-    if (to < 0 || to >= context.partitions || to == context.partition || engine.schema().inRuns()) {
+    if (to < 0 || to >= context.partitions || engine.schema().inRuns()) {
       throw Refusal.invalid("a key cannot be passed to partition %d".formatted(to));
     }
     RequestId id = remember.id();
@@ -560,8 +581,12 @@ record Changes(
 
   private void refuseIfHeld() {
     if (context.held) {
-      throw new Refusal(Reply.Why.BUSY, "a deploy is checking the stored tuples; try again");
+      throw held();
     }
+  }
+
+  private static Refusal held() {
+    return new Refusal(Reply.Why.BUSY, "a deploy is checking the stored tuples; try again");
   }
 
   private Reply saved() {

@@ -18,6 +18,7 @@ import blackboard.wire.space.TakeStep;
 import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,12 +177,24 @@ final class Sessions {
 
   /**
    * A repeat under another program is only let in as new if the first attempt left no copy, and so
-   * changed nothing. Later repeats must go where this one went.
+   * changed nothing. Later repeats must go where this one went, which a use of 0.3.0 does not say.
    */
   private static boolean mayRepeat(Letter.KeyUsed use, ReplyLog.Entry own) {
+    return holdsUse(
+        own.reply(), it -> it.hasNoPlace() || it.isAcrossDeployFrom(FirstUse.decode(use.value())));
+  }
+
+  /** Whether a stored reply is a key's use of which the change says more. */
+  boolean givesWay(byte[] reply, Request.Change change) {
+    return change instanceof Request.Remember use
+        && use.passTo() == context.partition
+        && holdsUse(reply, FirstUse::hasNoPlace);
+  }
+
+  private static boolean holdsUse(byte[] reply, Predicate<FirstUse> test) {
     try {
-      return Outgoing.REPLIES.decode(own.reply()) instanceof Reply.Remembered first
-          && FirstUse.decode(first.value()).isAcrossDeployFrom(FirstUse.decode(use.value()));
+      return Outgoing.REPLIES.decode(reply) instanceof Reply.Remembered first
+          && test.test(FirstUse.decode(first.value()));
     } catch (MalformedException _) {
       return false;
     }

@@ -21,6 +21,11 @@ public record FirstUse(Key session, int program, int places) {
     return CODEC.encode(this);
   }
 
+  /** As 0.3.0 stored it: the call may have gone wherever any program of its time sent it. */
+  public boolean hasNoPlace() {
+    return program == ANY_PROGRAM && places == 0;
+  }
+
   /** If so, two uses that differ may still be attempts at one call. */
   public boolean isAcrossDeployFrom(FirstUse other) {
     return program != ANY_PROGRAM && other.program != ANY_PROGRAM && program != other.program;

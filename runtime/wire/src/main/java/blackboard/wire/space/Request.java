@@ -139,13 +139,16 @@ public sealed interface Request {
    * Gets {@link Reply.Remembered}, with the first value that was sent under this id. The same value
    * again renews it. An empty value only asks, and is refused as invalid if there is none.
    *
-   * @param passTo a partition that must learn the value too, as soon as it can, or {@link #NOBODY}
+   * @param passTo a partition that must learn the value too, as soon as it can, or {@link #NOBODY}.
+   *     If it is the receiver itself, the value replaces a {@link FirstUse} that has no place.
+   * @param revision unless it is {@link Write#UNFENCED}, a new value is refused as invalid if a
+   *     deploy may have moved tuples since
    */
-  record Remember(RequestId id, byte[] value, int passTo) implements Change {
+  record Remember(RequestId id, byte[] value, int passTo, int revision) implements Change {
     public static final int NOBODY = -1;
 
     public Remember(RequestId id, byte[] value) {
-      this(id, value, NOBODY);
+      this(id, value, NOBODY, Write.UNFENCED);
     }
   }
 
@@ -337,4 +340,10 @@ public sealed interface Request {
    * run is apart, or -1 if none that is open is.
    */
   record JoinRuns(int revision) implements Request {}
+
+  /**
+   * To the leader: for how many more milliseconds a keyed call may repeat one of release 0.3.0 or
+   * before, which a deploy has moved since. Gets {@link Reply.Counted}.
+   */
+  record GetOldCallsTime() implements Request {}
 }
