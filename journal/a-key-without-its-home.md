@@ -12,8 +12,11 @@ All keys come from users: neither the client nor the command line makes any up, 
 - A home counts as *lost* once a client has found no leader for 2 s and every replica has failed the call (`Outages`). One that is busy holds the call, and is waited for.
 - Without the home, a call asks its anchor, and then every partition that is not lost. If none knows the key, the anchor stores it and sends it to the home in a letter.
   Channels are durable, and a deploy waits until they are empty, so the home has it before any other program runs.
-- The home may hold a use that never applied. So a letter replaces a use of another program, and a call that finds such a use at the home waits for its own anchor, whose letter may be stuck
+- The home may hold a use that never applied. So a letter replaces a use of another program, and every call waits for its own anchor, whose letter may be stuck
   ([the bug](bugs/repeat-twice-home-keeps-void-use.md)).
+- The copy always goes to the anchor of the *present* program, which refuses one that was worked out before a deploy. So attempts between two deploys meet there,
+  and a search after a deploy sees every copy from before it ([the bug](bugs/late-copy-applies-twice.md)).
+- An attempt of 0.3.0 left no copy and named no program. It is found by its replies ([the bug](bugs/repeat-twice-across-release.md)).
 - A deploy may have moved the call's anchor. It cannot do so without sealing a hold at every partition, so the anchor knows if one may have in the last 16 minutes.
   Then the call is worked out under the earlier programs, and refused as `unavailable` if one would have anchored it at a lost partition, or if they cannot be fetched.
 

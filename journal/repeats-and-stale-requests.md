@@ -51,11 +51,11 @@ None was measured.
 
 - Small keyed replies stay 16 minutes for 11, so by calculation they take 45% more memory. The key's row has 5 more bytes.
 - A keyed call waits for the partition that remembers its key, [unless that is lost](a-key-without-its-home.md). Before, it gave that 2 s and went on.
-- A repeat across a deploy [that has changed its bytes or partitions](bugs/repeat-after-ten-deploys.md) needs the control group, and ends as `Unknown` after ten more programs.
+- A repeat across a deploy [that has changed its bytes or partitions](bugs/repeat-after-ten-deploys.md) needs the control group.
 - An idle partition writes an entry, at most each second, while its replies expire.
 - Each HTTP change reads the clock a few more times. A read does not.
 
 ## What is left
 
 - A request that a proxy or TCP itself holds for minutes, outside the server's machine, looks new. So does one in a machine whose monotonic clock stood still.
-- `complete` has no key, and so no row to name its program. Repeated across a change of `@Packed` in its outputs, or of what their constructor makes of them, it changes nothing, but says `EXPIRED`.
+- `complete` has no key, and so no row to name its program. [Each earlier one is tried](bugs/repeated-complete-says-expired.md).

@@ -5,5 +5,9 @@
 - **Cause.** A repeat under another program was always worked out with the first, and the control group keeps ten.
 - **Fix.** The key's row also holds a mark of where the call's requests went. If that and the session are the same, the call is too, and no earlier program is fetched. Nor is the control group needed.
 - **Cost.** Up to 5 more bytes in the key's row, and one more small hash for each keyed write. Speed was not measured.
-- **Left.** If one of the ten deploys did change the call's bytes or partitions, the repeat still ends as `Unknown`, and applies nothing. To mend that, jars would have to be kept by age, without a bound on their number.
-- **Test.** `RepeatsAcrossUpgradesTest.aCallThatNoDeployHasChangedNeedsNoneOfTheirPrograms`.
+- **Second fix.** If one of the ten deploys did change the call, its program was still needed. Programs before a space's last ten now linger for 16 minutes, timed by the control group's leader, which logs their end.
+  Rollbacks still see ten. A deploy brings its jar again unless that is among the last ten, since a replica that replays an older release's log may differ in what lingers.
+- **Its cost.** Up to 32 MiB more in the control group. A call that must try every earlier program loads the lingering ones too.
+- **Left.** The size must be bounded. Past 256 lingering programs or 32 MiB in all spaces, the space with the most loses its oldest, and a repeat that needs it ends as `Unknown`.
+  Refusing the deploy instead was rejected, since that could be an urgent rollback. A take that waits for over 16 minutes after the ten deploys can also outlast its program.
+- **Tests.** `RepeatsAcrossUpgradesTest.aCallThatNoDeployHasChangedNeedsNoneOfTheirPrograms` and `aCallThatHasMovedGetsItsFirstResult...`; `ControlMachineTest.programsLingerWithinABound...`.

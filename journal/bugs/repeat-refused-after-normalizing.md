@@ -7,4 +7,4 @@
   the key is looked up without being used up, and a repeat is answered all the same.
 - **Cost.** A keyed write with a mistake in its JSON costs a call to a partition before it is refused.
 - **Test.** `RepeatedTextTest`.
-- **Left.** `blackboard write --once` checks standard input with the present program first, and the outputs of a repeated `complete` are read with it too. A stricter constructor refuses those repeats, and nothing is stored twice.
+- **Later.** [Standard input and `complete`](repeat-refused-by-constructor.md) were mended too.

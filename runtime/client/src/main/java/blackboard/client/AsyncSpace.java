@@ -10,7 +10,6 @@ import blackboard.program.TupleType;
 import blackboard.wire.space.Found;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
-import blackboard.wire.space.RequestId;
 import blackboard.wire.space.SpaceSpec;
 import blackboard.wire.space.Timings;
 import blackboard.wire.space.TraceEvent;
@@ -130,6 +129,11 @@ public final class AsyncSpace {
     return typing.types();
   }
 
+  /** The deployed program, past a revision. A caller's own copy stays what it is. */
+  CompletableFuture<Types> deployedAfter(int revision) {
+    return typing.atLeast(revision + 1).thenCompose(it -> open.downloaded.at(it.spec));
+  }
+
   /** A call that begins now, if there is an idempotency key. */
   Optional<KeyedCall> keyed() {
     return idempotencyKey.map(key -> new KeyedCall(this, key, partitions.millis()));
@@ -143,20 +147,6 @@ public final class AsyncSpace {
     return keyed()
         .map(it -> it.run(content.get(), anchor, replay -> call.apply(Optional.of(replay))))
         .orElseGet(() -> settingOut(() -> call.apply(Optional.empty())));
-  }
-
-  private <R extends Reply> CompletableFuture<R> changeOne(
-      int partition,
-      Supplier<Replay.Content> content,
-      Function<RequestId, Request.Change> change,
-      Class<R> reply) {
-    return changing(
-        OptionalInt.of(partition),
-        content,
-        replay ->
-            replay.isPresent()
-                ? replay.get().change(1, partition, change, reply, replay.get().left(timeoutMillis))
-                : partitions.change(partition, change, reply, timeoutMillis));
   }
 
   public CompletableFuture<Saved> write(Record... tuples) {
@@ -227,21 +217,13 @@ public final class AsyncSpace {
   }
 
   public CompletableFuture<Long> remove(Match<?> key, long row) {
-    CompletableFuture<TableKey> place =
-        typing.typed(types -> completedFuture(TableKey.of(types, key)));
-    if (idempotencyKey.isEmpty()) {
-      return inOrder(
-          place.thenApply(
-              it -> millis -> open.writes.inTurn(it.search().first(), it.removal(row), millis)));
-    }
-    return place
-        .thenCompose(it ->
-            changeOne(
-                it.search().first(),
-                () -> new Replay.Content("remove").add(it.search().identity()).add(row),
-                it.removal(row),
-                Reply.Saved.class))
-        .thenApply(Reply.Saved::version);
+    Optional<KeyedCall> keyed = keyed();
+    if (keyed.isPresent()) return new KeyedRemoval(keyed.get(), key, row).make(typing);
+    return inOrder(
+        typing
+            .typed(types -> completedFuture(TableKey.of(types, key)))
+            .thenApply(
+                it -> millis -> open.writes.inTurn(it.search().first(), it.removal(row), millis)));
   }
 
   public <T extends Record> CompletableFuture<Optional<T>> read(Match<T> match) {
@@ -388,20 +370,27 @@ public final class AsyncSpace {
   }
 
   public CompletableFuture<List<String>> complete(List<Completion> completions) {
+    return complete(completions, Optional.empty());
+  }
+
+  CompletableFuture<List<String>> complete(
+      List<Completion> completions, Optional<CompletionSource> text) {
     return typing.typed(
         completions,
         all ->
             all.stream().map(it -> new Completion(it.lease(), Types.copies(it.outputs()))).toList(),
         (types, all) -> {
           Settling settling = Settling.ofCompletions(partitions, types, all);
-          return settingOut(() -> settling.complete(timeoutMillis));
+          return settingOut(() -> settling.complete(timeoutMillis))
+              .thenCompose(lapsed ->
+                  new RepeatedCompletion(this, text).stillLapsed(lapsed, settling, types));
         });
   }
 
   /** Completes the leases of a text, by which a repeat is known after a deploy. */
   @Internal
   public CompletableFuture<List<String>> completeFrom(CompletionSource text) {
-    return new RepeatedCompletion(this, text).complete();
+    return new RepeatedCompletion(this, Optional.of(text)).complete();
   }
 
   /** The same for one lease, which is refused as {@code EXPIRED} if it has run out. */

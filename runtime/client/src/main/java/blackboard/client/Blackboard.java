@@ -269,7 +269,7 @@ public final class Blackboard implements AutoCloseable {
     int space = Client.specIn(currentMap(), name).id();
     return ((ControlReply.History)
             Futures.await(client.control(new ControlRequest.GetHistory(space))))
-        .revisions().stream().map(SpaceInfo::of).toList();
+        .lasting().stream().map(SpaceInfo::of).toList();
   }
 
   /** Goes back to the program before the present one, or to that of a revision in the history. */

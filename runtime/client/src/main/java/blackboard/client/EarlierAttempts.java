@@ -32,8 +32,8 @@ record EarlierAttempts(KeyedCall call, KeyedCall.Forms<?> forms) {
   record Attempt(FirstUse use, int anchor, Set<Integer> replying) {}
 
   /**
-   * The use to claim the key for. 0.3.0 went on if the home did not answer, so just after an upgrade
-   * from it, a call may be known by nothing but its replies.
+   * The use to claim the key for. 0.3.0 went on if the home did not answer, so just after an
+   * upgrade from it, a call may be known by nothing but its replies.
    */
   CompletableFuture<FirstUse> proposal(Attempt own, KeyUses.Anchor anchor) {
     OpenSpace open = call.space().open;
@@ -76,7 +76,9 @@ record EarlierAttempts(KeyedCall call, KeyedCall.Forms<?> forms) {
         });
   }
 
-  /** Refuses a call that may have been made at an anchor that is lost, since it would apply twice. */
+  /**
+   * Refuses a call that may have been made at an anchor that is lost, since it would apply twice.
+   */
   private CompletableFuture<Seen> withoutHome(Seen seen, Attempt own, int anchor) {
     return call.space()
         .open
@@ -87,7 +89,8 @@ record EarlierAttempts(KeyedCall call, KeyedCall.Forms<?> forms) {
                 ? completedFuture(List.<Attempt>of())
                 : withOthers(List.of(own)))
         .handle((all, failure) -> {
-          if (failure != null) throw hidden(seen, String.valueOf(Futures.cause(failure).getMessage()));
+          if (failure != null)
+            throw hidden(seen, String.valueOf(Futures.cause(failure).getMessage()));
           if (all.stream().map(Attempt::anchor).anyMatch(seen.lost()::contains)) {
             throw hidden(seen, "the call would have gone there before the last deploys");
           }
@@ -129,7 +132,9 @@ record EarlierAttempts(KeyedCall call, KeyedCall.Forms<?> forms) {
             IntStream.range(0, all.size())
                 .filter(i -> counts.get(i) > 0)
                 .boxed()
-                .max(Comparator.<Integer, Long>comparing(counts::get).thenComparing(i -> -all.get(i).replying().size()))
+                .max(
+                    Comparator.<Integer, Long>comparing(counts::get)
+                        .thenComparing(i -> -all.get(i).replying().size()))
                 .map(all::get));
   }
 

@@ -25,9 +25,9 @@ import java.util.concurrent.CompletableFuture;
  * that was let in, so the anchor's word counts above the home's.
  *
  * <p>The anchor is always that of the present program, and it stores no copy for a caller who
- * worked it out before a deploy. So attempts between two deploys meet there, and whoever looks after
- * a deploy sees all copies from before it. journal/a-key-without-its-home.md shows what cannot be
- * known.
+ * worked it out before a deploy. So attempts between two deploys meet there, and whoever looks
+ * after a deploy sees all copies from before it. journal/a-key-without-its-home.md shows what
+ * cannot be known.
  */
 final class KeyUses {
   /**
@@ -210,13 +210,11 @@ final class KeyUses {
 
   /** However it ends, the call itself has not begun. */
   private static CompletableFuture<Reply> asLookup(CompletableFuture<Reply> reply) {
-    return reply
-        .exceptionallyCompose(failure ->
-            failedFuture(
-                Futures.cause(failure) instanceof Unknown unknown
-                    ? new Refused(
-                        unknown.reason(), "cannot look up the key: " + unknown.getMessage())
-                    : tooLateIfExpired(failure)));
+    return reply.exceptionallyCompose(failure ->
+        failedFuture(
+            Futures.cause(failure) instanceof Unknown unknown
+                ? new Refused(unknown.reason(), "cannot look up the key: " + unknown.getMessage())
+                : tooLateIfExpired(failure)));
   }
 
   private static Throwable tooLateIfExpired(Throwable failure) {

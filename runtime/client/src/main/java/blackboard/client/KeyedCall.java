@@ -131,8 +131,8 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
         .apply(anchor)
         .exceptionallyCompose(failure ->
             Futures.cause(failure) instanceof KeyUses.Outdated
-                ? new Typing(open, open.downloaded)
-                    .atLeast(anchor.revision() + 1)
+                ? space
+                    .deployedAfter(anchor.revision())
                     .thenApplyAsync(it -> moved(anchor, forms, it), open.client.background)
                     .whenCompleteAsync((_, _) -> {}, open.client.network)
                     .thenCompose(moved -> anchored(moved, forms, attempt))

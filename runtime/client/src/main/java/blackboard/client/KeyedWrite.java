@@ -28,7 +28,7 @@ final class KeyedWrite {
   private final Batch batch;
   private final long timeoutMillis;
 
-  private KeyedWrite(KeyedCall call, Replay replay, Batch batch) {
+  KeyedWrite(KeyedCall call, Replay replay, Batch batch) {
     this.call = call;
     this.replay = replay;
     this.batch = batch;
@@ -73,7 +73,7 @@ final class KeyedWrite {
     return (replay, asFirst) -> new KeyedWrite(call, replay, asFirst).send();
   }
 
-  private CompletableFuture<Saved> send() {
+  CompletableFuture<Saved> send() {
     List<CompletableFuture<Long>> sent = new ArrayList<>();
     for (List<Batch.Piece> pieces : batch.pieces.values()) {
       CompletableFuture<Long> previous = completedFuture(0L);

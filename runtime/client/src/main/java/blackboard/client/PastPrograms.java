@@ -2,6 +2,7 @@ package blackboard.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import blackboard.client.BlackboardException.Reason;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.space.SpaceSpec;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -52,7 +54,23 @@ final class PastPrograms {
       historyRevision = partitions.savedRevision();
       history = history(timeoutMillis);
     }
-    return history.thenCompose(
-        all -> Futures.all(all.stream().filter(own.negate()).map(this::load).toList()));
+    return history
+        .thenCompose(
+            all -> Futures.all(all.stream().filter(own.negate()).map(this::ifOfUse).toList()))
+        .thenApply(all -> all.stream().flatMap(Optional::stream).toList());
+  }
+
+  /** No call can be repeated under a program that does not load, or whose time is over. */
+  private CompletableFuture<Optional<Types>> ifOfUse(SpaceSpec spec) {
+    return load(spec)
+        .thenApply(Optional::of)
+        .exceptionallyCompose(failure -> {
+          if (Futures.isRefusal(failure, Reason.NOT_FOUND)) {
+            client.network.execute(() -> historyRevision = 1);
+          } else if (!Futures.isRefusal(failure, Reason.INVALID)) {
+            return CompletableFuture.failedFuture(failure);
+          }
+          return completedFuture(Optional.empty());
+        });
   }
 }

@@ -1,54 +1,87 @@
 package blackboard.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * A completion from a text, which may repeat one that only an earlier program accepts. It has no
- * key to name that program, so before it is refused, each of them is tried.
+ * A completion that may repeat one whose outputs an earlier program accepted, or encoded otherwise.
+ * It has no key to name that program, so before it is refused, each of them is tried.
  */
-record RepeatedCompletion(AsyncSpace space, CompletionSource text) {
+record RepeatedCompletion(AsyncSpace space, Optional<CompletionSource> text) {
+  /** Completes the text. */
   CompletableFuture<List<String>> complete() {
     List<Completion> completions;
     try {
-      completions = text.under(Optional.empty());
+      completions = text.orElseThrow().under(Optional.empty());
     } catch (Refused refused) {
       if (space.types().spec.revision() == 1) throw refused;
-      return firstResult().thenApply(first -> first.orElseThrow(() -> refused));
+      return askEach(space.types(), this::under, it -> it.recall(space.timeoutMillis))
+          .thenApply(results ->
+              results.stream()
+                  .flatMap(Optional::stream)
+                  .min(Comparator.comparingInt(List::size))
+                  .orElseThrow(() -> refused));
     }
-    return space.complete(completions);
+    return space.complete(completions, text);
   }
 
-  private CompletableFuture<Optional<List<String>>> firstResult() {
+  /** Leaves out the leases that are over because this very call has completed them before. */
+  CompletableFuture<List<String>> stillLapsed(List<String> lapsed, Settling made, Types own) {
+    if (lapsed.isEmpty() || !made.hasOutputs() || own.spec.revision() == 1) {
+      return completedFuture(lapsed);
+    }
+    var left = new LinkedHashSet<>(lapsed);
+    return askEach(
+            own,
+            program ->
+                text.isPresent() ? under(program) : ifAccepted(() -> made.under(program, own)),
+            it -> it.completedOf(left, space.timeoutMillis))
+        .handle((completed, failure) -> {
+          if (failure != null) {
+            throw new Unknown(
+                Reason.UNAVAILABLE,
+                "a lease is over, and this call may have completed it before a deploy: "
+                    + Futures.cause(failure).getMessage());
+          }
+          completed.forEach(names -> names.forEach(left::remove));
+          return List.copyOf(left);
+        });
+  }
+
+  /** Asks about the call in each form that the other programs give it. */
+  private <T> CompletableFuture<List<T>> askEach(
+      Types own,
+      Function<Types, Stream<Settling>> forms,
+      Function<Settling, CompletableFuture<T>> ask) {
     Client client = space.open.client;
-    String present = space.types().spec.program();
+    String present = own.spec.program();
     return client
         .onLoop(
             () -> space.open.past.allBut(it -> it.program().equals(present), space.timeoutMillis))
-        .exceptionallyCompose(failure ->
-            Futures.isRefusal(failure, Reason.INVALID)
-                ? completedFuture(List.of())
-                : failedFuture(failure))
-        .thenApplyAsync(all -> all.stream().flatMap(this::under).toList(), client.background)
-        .thenCompose(forms ->
-            client.onLoop(() ->
-                Futures.all(forms.stream().map(it -> it.recall(space.timeoutMillis)).toList())))
-        .thenApply(results ->
-            results.stream().flatMap(Optional::stream).min(Comparator.comparingInt(List::size)));
+        .thenApplyAsync(all -> all.stream().flatMap(forms).toList(), client.background)
+        .thenCompose(all -> client.onLoop(() -> Futures.all(all.stream().map(ask).toList())));
   }
 
   private Stream<Settling> under(Types program) {
+    return ifAccepted(() ->
+        Settling.ofCompletions(
+            space.open.partitions, program, text.orElseThrow().under(Optional.of(program.schema))));
+  }
+
+  private static Stream<Settling> ifAccepted(Supplier<Settling> form) {
     try {
-      List<Completion> completions = text.under(Optional.of(program.schema));
-      return Stream.of(Settling.ofCompletions(space.open.partitions, program, completions));
+      return Stream.of(form.get());
     } catch (Refused _) {
       return Stream.empty();
     }

@@ -23,6 +23,8 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One call that completes or renews some leases, cut into requests for their partitions. The cut
@@ -41,6 +43,12 @@ final class Settling {
 
     Piece(int partition) {
       this.partition = partition;
+    }
+
+    Stream<String> completedBy(Reply reply) {
+      Set<Integer> lapsed =
+          reply instanceof Reply.Lapsed(List<Integer> indexes) ? Set.copyOf(indexes) : Set.of();
+      return IntStream.range(0, names.size()).filter(i -> !lapsed.contains(i)).mapToObj(names::get);
     }
   }
 
@@ -64,6 +72,18 @@ final class Settling {
     return settling;
   }
 
+  /** The same completions, as another program would have encoded them. */
+  Settling under(Types other, Types own) {
+    var settling = new Settling(partitions);
+    for (Piece piece : pieces) {
+      for (int i = 0; i < piece.names.size(); i++) {
+        List<Tuple> outputs = piece.completions.get(i).outputs();
+        settling.add(piece.names.get(i), other.encodeAgain(outputs, own));
+      }
+    }
+    return settling;
+  }
+
   /** A partition would refuse all its completions for one output, while the others' counted. */
   private static void check(Types types, Tuple output, String lease, int from) {
     PartitionTable table = types.table;
@@ -81,6 +101,10 @@ final class Settling {
     var settling = new Settling(partitions);
     leases.forEach(lease -> settling.add(lease, List.of()));
     return settling;
+  }
+
+  boolean hasOutputs() {
+    return pieces.stream().anyMatch(piece -> piece.bytes > 0);
   }
 
   OptionalInt firstPartition() {
@@ -133,8 +157,27 @@ final class Settling {
 
   /** What {@link #complete} gave, if it has been made whole. On the loop thread. */
   CompletableFuture<Optional<List<String>>> recall(long timeoutMillis) {
-    return lapsed(
-            piece -> byContent(piece, id -> new Request.Remember(id, new byte[0]), timeoutMillis))
+    return ifKnown(lapsed(piece -> recall(piece, timeoutMillis)));
+  }
+
+  /** Those of some leases that {@link #complete} has completed before. On the loop thread. */
+  CompletableFuture<List<String>> completedOf(Set<String> leases, long timeoutMillis) {
+    return Futures.all(
+            pieces.stream()
+                .filter(piece -> piece.names.stream().anyMatch(leases::contains))
+                .map(piece ->
+                    ifKnown(recall(piece, timeoutMillis))
+                        .thenApply(reply -> reply.stream().flatMap(piece::completedBy)))
+                .toList())
+        .thenApply(all -> all.stream().flatMap(names -> names).toList());
+  }
+
+  private CompletableFuture<Reply> recall(Piece piece, long timeoutMillis) {
+    return byContent(piece, id -> new Request.Remember(id, new byte[0]), timeoutMillis);
+  }
+
+  private static <T> CompletableFuture<Optional<T>> ifKnown(CompletableFuture<T> recalled) {
+    return recalled
         .thenApply(Optional::of)
         .exceptionallyCompose(failure ->
             Futures.cause(failure) instanceof BlackboardException unknown

@@ -84,6 +84,21 @@ class KeysWithoutHomeTest {
     assertOthersAreRefused();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoThoseOfAClientThatMissedTheDeploy(boolean hasOwnCopy) {
+    var client = new SimClients("older", script.world, script.cluster).operator();
+    AsyncSpace older =
+        script.await(hasOwnCopy ? client.space("test", new Shop(false)) : client.space("test"));
+    deployMove();
+    script.runFor(17 * 60 * SECONDS);
+    succeed(each(n -> space.write(new Row(n % PARTITIONS, n))));
+    chooseTwo(true);
+    loseTwo();
+
+    succeed(each(n -> older.within(Duration.ofSeconds(8)).once("k" + n).write(new Job(here, n))));
+  }
+
   @Test
   void callsToAHealthyPartitionGoOnAndApplyOnce() {
     Runnable mend = loseTwo();
@@ -252,7 +267,8 @@ class KeysWithoutHomeTest {
   }
 
   private List<CompletableFuture<?>> oldOrders(Function<OldWrites, CompletableFuture<?>> step) {
-    return each(n -> step.apply(new OldWrites(space, "order" + n, new Order(n, RARE, here, there))));
+    return each(
+        n -> step.apply(new OldWrites(space, "order" + n, new Order(n, RARE, here, there))));
   }
 
   /** Orders reach their homes, but not the leader of their anchor. Gives what lets them end. */
@@ -263,7 +279,8 @@ class KeysWithoutHomeTest {
     List<CompletableFuture<?>> first = orders(here, there);
     script.runFor(SECONDS / 5);
     Runnable mendAll =
-        script.world
+        script
+            .world
             .network()
             .cut(List.of("first"), script.cluster.nodes().stream().map(SimNode::address).toList());
     return () -> {

@@ -92,11 +92,65 @@ class RepeatsAcrossUpgradesTest {
     Match<Job> jobs = Match.of(Job.class).at(1L);
     script.await(script.space.once("write").write(new Job(1, 1), new Job(2, 1), new Job(3, 2)));
     assertThat(script.await(script.space.once("take").take(jobs))).contains(new Job(1, 1));
+    AsyncSpace space = deployEleven(new Bank(false));
+
+    script.await(space.once("write").write(new Job(1, 1), new Job(2, 1), new Job(3, 2)));
+    assertThat(script.await(space.once("take").take(jobs))).contains(new Job(1, 1));
+    assertThat(script.readAll(Job.class)).containsExactlyInAnyOrder(new Job(2, 1), new Job(3, 2));
+  }
+
+  @Test
+  void aCallThatHasMovedGetsItsFirstResultAfterMoreDeploysThanARollbackCanUndo() {
+    var first = script.await(script.space.once("k").write(PAYMENTS));
+    script.finish();
+    AsyncSpace space = deployEleven(new Bank(true));
+
+    assertThat(script.await(space.once("k").write(PAYMENTS)).versions())
+        .isEqualTo(first.versions());
+    assertEachPaidOnce();
+  }
+
+  @Test
+  void aRepeatedRemovalGetsItsFirstResultOnceItsFieldIsNoLongerTheKey() {
+    Match<Limit> limit = Match.of(Limit.class).where(Limit::account, 4711L);
+    script.await(script.space.write(new Limit(1, 4711)));
+    long first = script.await(script.space.once("k").remove(limit, 0));
+    AsyncSpace space = deploy(new Bank(true));
+    script.await(space.write(new Limit(1, 4711)));
+
+    assertThat(script.await(space.once("k").remove(limit, 0))).isEqualTo(first);
+    assertThat(Depot.failureOf(script, space.once("new").remove(limit, 0)))
+        .hasMessageContaining("its key alone");
+    assertThat(script.await(space.readAll(limit))).hasSize(1);
+  }
+
+  @Test
+  void aRepeatedCompletionCountsOnceItsOutputsArePacked() {
+    script = new Script(3, 4, new Plain());
+    int[] values = {1, 2, 3, 400};
+    script.await(script.space.write(new Plain.Reading(1, values)));
+    String lease =
+        script
+            .await(
+                script.space.lease(
+                    Match.of(Plain.Reading.class), Duration.ofMinutes(5), Duration.ZERO))
+            .orElseThrow()
+            .lease();
+    script.await(script.space.complete(lease, List.of(new Plain.Reading(2, values))));
+    AsyncSpace space = deploy(new Small());
+
+    script.await(space.complete(lease, List.of(new Small.Reading(2, values, 0))));
+    var other = space.complete(lease, List.of(new Small.Reading(3, values, 0)));
+    assertThat(Depot.failureOf(script, other).reason()).isEqualTo(Reason.EXPIRED);
+    assertThat(script.await(space.count(Match.of(Small.Reading.class)))).isOne();
+  }
+
+  private AsyncSpace deployEleven(Bank bank) {
     for (int edition = 0; edition < 11; edition++) {
       String name = "note " + edition;
       Program next =
           rules -> {
-            new Bank(false).define(rules);
+            bank.define(rules);
             rules
                 .rule(
                     name,
@@ -105,12 +159,7 @@ class RepeatsAcrossUpgradesTest {
           };
       script.await(script.clients.upgradeJudged(script.spec.id(), next));
     }
-    var other = new SimClients("other", script.world, script.cluster).operator();
-    AsyncSpace space = script.await(other.space("test"));
-
-    script.await(space.once("write").write(new Job(1, 1), new Job(2, 1), new Job(3, 2)));
-    assertThat(script.await(space.once("take").take(jobs))).contains(new Job(1, 1));
-    assertThat(script.readAll(Job.class)).containsExactlyInAnyOrder(new Job(2, 1), new Job(3, 2));
+    return connect("other");
   }
 
   @Test

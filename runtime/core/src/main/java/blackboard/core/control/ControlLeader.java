@@ -49,6 +49,7 @@ final class ControlLeader {
   private final Membership membership;
   private final Loads loads;
   private final Unattended unattended = new Unattended();
+  private final Lingering lingering = new Lingering();
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private final List<Follower> followers = new ArrayList<>();
   private final List<Joiner> joiners = new ArrayList<>();
@@ -226,7 +227,7 @@ final class ControlLeader {
       Draft draft = new Draft(latest.map());
       Changes.Outcome outcome = Changes.decide(change, draft, loads);
       reply = outcome.reply();
-      Optional<Jar> newJar = outcome.jar().filter(jar -> latest.jar(jar.program()).isEmpty());
+      Optional<Jar> newJar = outcome.jar().filter(jar -> !latest.everyReplicaHas(jar.program()));
       propose(draft, newJar, Optional.of(new Receipt(change.token(), reply)));
       mustPlan = true;
     }
@@ -258,6 +259,7 @@ final class ControlLeader {
       nextBeatMillis = now + tuning.beatMillis();
       answerFollowers();
       edit(draft -> unattended.beat(draft, tuning.beatMillis()));
+      lingering.due(latest.history(), now).forEach(it -> propose(it, latest.apply(it)));
       mustPlan |= membership.beat(latest.map());
       mustPlan |= loads.beat(latest.map()) || !balanced;
     }

@@ -3,6 +3,7 @@ package blackboard.core.control;
 import blackboard.core.control.ControlState.Adopted;
 import blackboard.core.control.ControlState.Changed;
 import blackboard.core.control.ControlState.Entry;
+import blackboard.core.control.ControlState.Forgotten;
 import blackboard.core.control.ControlState.Founded;
 import blackboard.core.control.ControlState.Jar;
 import blackboard.core.control.ControlState.Receipt;
@@ -70,6 +71,7 @@ public final class ControlMachine implements Machine {
           case Founded(StoredMap map) -> ControlState.founded(map.with(StoredMap.Additions.NONE));
           case Changed change -> Objects.requireNonNull(state, "the first entry").apply(change);
           case Adopted(ClusterMap map) -> stateOrFirst(map).adopting(map);
+          case Forgotten old -> Objects.requireNonNull(state, "the first entry").apply(old);
         });
   }
 

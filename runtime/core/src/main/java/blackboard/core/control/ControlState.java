@@ -6,19 +6,21 @@ import blackboard.wire.control.MapDelta;
 import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * All that the control group replicates. It never changes, so a leader that runs ahead of the
  * commit just keeps one of these for each proposal.
  *
- * @param history each space's last programs, oldest first
+ * @param history each space's last programs, and its {@link Lingering} ones, oldest first
  * @param jars the jar of every program in the history
  * @param receipts the replies to the latest changes, oldest first
  */
 record ControlState(
     ClusterMap map, List<SpaceSpec> history, List<KeptJar> jars, List<Receipt> receipts) {
-  private static final int PROGRAMS_KEPT = 10;
   private static final int RECEIPTS_KEPT = 2048;
 
   record Jar(String program, byte[] bytes) {}
@@ -35,6 +37,9 @@ record ControlState(
   /** The map to go on from, after this log may have lost entries. */
   record Adopted(ClusterMap map) implements Entry {}
 
+  /** No call needs a space's lingering programs up to this revision any more. */
+  record Forgotten(int space, int revision) implements Entry {}
+
   static ControlState founded(ClusterMap map) {
     return new ControlState(map, List.of(), List.of(), List.of());
   }
@@ -45,12 +50,9 @@ record ControlState(
       if (edit instanceof MapDelta.AddSpace(ClusterMap.Space space)) {
         nextHistory.add(space.spec());
       } else if (edit instanceof MapDelta.ReviseSpace(SpaceSpec spec)) {
-        List<SpaceSpec> earlier = historyOf(spec.id());
-        if (!earlier.getLast().program().equals(spec.program())) {
+        if (!historyOf(spec.id()).getLast().program().equals(spec.program())) {
           nextHistory.add(spec);
-          if (earlier.size() == PROGRAMS_KEPT) {
-            nextHistory.remove(earlier.getFirst());
-          }
+          Lingering.bound(nextHistory, jars);
         }
       } else if (edit instanceof MapDelta.DropSpace(int space)) {
         nextHistory.removeIf(spec -> spec.id() == space);
@@ -62,15 +64,27 @@ record ControlState(
       nextJars.removeIf(jar -> jar.program.equals(added.program));
       nextJars.add(added);
     }
-    nextJars.removeIf(
-        jar -> nextHistory.stream().noneMatch(spec -> spec.program().equals(jar.program)));
     List<Receipt> nextReceipts = receipts;
     if (change.receipt().isPresent()) {
       int dropped = receipts.size() == RECEIPTS_KEPT ? 1 : 0;
       nextReceipts = new ArrayList<>(receipts.subList(dropped, receipts.size()));
       nextReceipts.add(change.receipt().get());
     }
-    return new ControlState(map.apply(change.delta()), nextHistory, nextJars, nextReceipts);
+    return new ControlState(
+        map.apply(change.delta()), nextHistory, jarsOf(nextHistory, nextJars), nextReceipts);
+  }
+
+  ControlState apply(Forgotten forgotten) {
+    List<SpaceSpec> nextHistory = new ArrayList<>(history);
+    Lingering.in(history).getOrDefault(forgotten.space(), List.of()).stream()
+        .filter(spec -> spec.revision() <= forgotten.revision())
+        .forEach(nextHistory::remove);
+    return new ControlState(map, nextHistory, jarsOf(nextHistory, jars), receipts);
+  }
+
+  private static List<KeptJar> jarsOf(List<SpaceSpec> history, List<KeptJar> jars) {
+    Set<String> programs = history.stream().map(SpaceSpec::program).collect(Collectors.toSet());
+    return jars.stream().filter(jar -> programs.contains(jar.program)).toList();
   }
 
   /** A program that only the lost entries brought has its jar on the nodes, and none here. */
@@ -81,14 +95,23 @@ record ControlState(
       if (earlier.isEmpty() || !earlier.getLast().program().equals(space.spec().program())) {
         earlier.add(space.spec());
       }
-      nextHistory.addAll(
-          earlier.subList(Math.max(0, earlier.size() - PROGRAMS_KEPT), earlier.size()));
+      nextHistory.addAll(earlier);
     }
+    Lingering.bound(nextHistory, jars);
     return new ControlState(newer, nextHistory, jars, receipts);
   }
 
   List<SpaceSpec> historyOf(int space) {
     return history.stream().filter(spec -> spec.id() == space).toList();
+  }
+
+  /** A replica that has applied an older release's entries may lack a program that only lingers. */
+  boolean everyReplicaHas(String program) {
+    Map<Integer, List<SpaceSpec>> lingering = Lingering.in(history);
+    return jar(program).isPresent()
+        && history.stream()
+            .filter(spec -> spec.program().equals(program))
+            .anyMatch(spec -> !lingering.getOrDefault(spec.id(), List.of()).contains(spec));
   }
 
   Optional<Jar> jar(String program) {

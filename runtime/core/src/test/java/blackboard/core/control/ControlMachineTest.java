@@ -64,12 +64,38 @@ class ControlMachineTest {
     for (int revision = 1; revision < 50; revision++) {
       cluster.ask(upgrade(revision, revision + 1));
     }
+    cluster.pass(15 * 60);
+    assertThat(history(1)).as("while a key lasts").hasSize(50);
+    cluster.pass(2 * 60);
     var history = (ControlReply.History) cluster.ask(new ControlRequest.GetHistory(1));
     assertThat(history.revisions()).hasSize(10);
     var oldest = new ControlRequest.GetJar(history.revisions().getFirst().program());
     assertThat(((ControlReply.Jar) cluster.ask(oldest)).bytes()).containsExactly(41);
     var dropped = new ControlRequest.GetJar(Changes.nameOf(new byte[] {40}));
     assertThat(why(cluster.ask(dropped))).isEqualTo(Why.NOT_FOUND);
+  }
+
+  @Test
+  void programsLingerWithinABoundAndOneSpaceDoesNotCrowdOutAnother() {
+    cluster.create("s", 2);
+    cluster.create("busy", 2);
+    for (int revision = 1; revision < 15; revision++) {
+      cluster.ask(upgrade(revision, revision + 1));
+    }
+    for (int revision = 1; revision < 400; revision++) {
+      byte[] jar = revision < 380 ? new byte[] {(byte) revision, 0} : new byte[4 << 20];
+      jar[1] = (byte) revision;
+      cluster.ask(new ControlRequest.UpgradeSpace(cluster.token(), 2, revision, jar, new byte[0]));
+      assertThat(history(2).size()).isBetween(Math.min(10, revision), 10 + 256 - 5);
+    }
+
+    assertThat(history(1)).hasSize(15);
+    assertThat(history(2)).hasSize(10 + 7);
+    assertThat(cluster.disk.list()).hasSize(10 + 7);
+  }
+
+  private List<SpaceSpec> history(int space) {
+    return ((ControlReply.History) cluster.ask(new ControlRequest.GetHistory(space))).revisions();
   }
 
   @Test
@@ -80,6 +106,7 @@ class ControlMachineTest {
           new ControlRequest.UpgradeSpace(
               cluster.token(), 1, revision, largeJar(revision), new byte[0]));
     }
+    cluster.pass(17 * 60);
     assertThat(cluster.disk.list()).hasSize(10);
 
     var disk = new MemoryDisk();

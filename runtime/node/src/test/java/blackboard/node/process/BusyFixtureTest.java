@@ -2,10 +2,12 @@ package blackboard.node.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.api.Rules;
 import blackboard.client.Backup;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Events;
+import blackboard.client.HomelessWrites;
 import blackboard.client.Match;
 import blackboard.client.Restore;
 import blackboard.client.Space;
@@ -108,6 +110,54 @@ class BusyFixtureTest {
       Blackboard cluster = embedded.client();
       assertFinishesWhole(restore(cluster, "all"));
       assertThat(noteKeys(restore(cluster, "notes"))).isEqualTo(tokens.getProperty("notes"));
+    }
+  }
+
+  public static class Paying extends Everything {
+    /** A deploy that moved common values would be refused. */
+    static final long RARE = 4711;
+
+    record Payment(long id, long kind) {}
+
+    @Override
+    public void define(Rules rules) {
+      super.define(rules);
+      long shift = shift();
+      var _ =
+          rules.bag(
+              Payment.class,
+              rules.hashed(Long.class),
+              it -> it.id() + (it.kind() == RARE ? shift : 0));
+    }
+
+    long shift() {
+      return 0;
+    }
+  }
+
+  public static class PayingElsewhere extends Paying {
+    @Override
+    long shift() {
+      return 1;
+    }
+  }
+
+  @Test
+  void aWriteOfWhichItsKeysHomeNeverHeardIsNotAppliedAgainAfterADeploy() throws IOException {
+    unpack(FIXTURES.getLast());
+    try (Embedded embedded = Embedded.start(folder.resolve("data"))) {
+      Space before = embedded.deploy("all", new Paying(), Deployment.DEFAULT);
+      Match<Paying.Payment> payments = Match.of(Paying.Payment.class);
+      for (int id = 0; id < 20; id++) {
+        HomelessWrites.write(before, "payment " + id, new Paying.Payment(id, Paying.RARE));
+        assertThat(before.take(payments)).isPresent();
+      }
+      Space after = embedded.deploy("all", new PayingElsewhere(), Deployment.DEFAULT);
+      for (int id = 0; id <= 20; id++) {
+        after.once("payment " + id).write(new Paying.Payment(id, Paying.RARE));
+      }
+
+      assertThat(after.readAll(payments)).containsExactly(new Paying.Payment(20, Paying.RARE));
     }
   }
 

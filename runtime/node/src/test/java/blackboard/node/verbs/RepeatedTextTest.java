@@ -104,6 +104,18 @@ class RepeatedTextTest extends OnCluster {
     assertThat(cluster.space(name).count(Match.of(Strict.Order.class))).isZero();
   }
 
+  @Test
+  void aCompletionAfterAConstructorThatChangesItsOutput() throws Exception {
+    String outputs = "{'Order':[%s]}".formatted(ANN);
+    String path = "/leases/" + leaseAnOrder() + "/complete";
+    String first = post(path, "a", outputs);
+    tighten();
+
+    assertThat(post(path, "a", outputs)).startsWith("200").isEqualTo(first);
+    assertThat(post(path, "b", outputs.replace("Ann", "Bob"))).contains("expired");
+    assertThat(cluster.space(name).count(Match.of(Strict.Order.class))).isOne();
+  }
+
   private String leaseAnOrder() {
     cluster.space(name).write(new Lax.Order(3, "c"));
     return cluster

@@ -30,7 +30,14 @@ public sealed interface ControlReply {
   record Deployed(SpaceSpec spec, long mapVersion) implements ControlReply {}
 
   /** The last revisions that changed the program, oldest first; the last one is what runs now. */
-  record History(List<SpaceSpec> revisions) implements ControlReply {}
+  record History(List<SpaceSpec> revisions) implements ControlReply {
+    /** So many stay for good. Any before them are there for a while, for repeats of keyed calls. */
+    public static final int LASTING = 10;
+
+    public List<SpaceSpec> lasting() {
+      return revisions.subList(Math.max(0, revisions.size() - LASTING), revisions.size());
+    }
+  }
 
   record Jar(byte[] bytes) implements ControlReply {}
 

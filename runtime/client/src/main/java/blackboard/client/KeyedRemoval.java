@@ -1,0 +1,50 @@
+package blackboard.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.wire.space.Reply;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A removal under an idempotency key. After a deploy, its template may name another key or none.
+ */
+record KeyedRemoval(KeyedCall call, Match<?> key, long row) {
+  CompletableFuture<Long> make(Typing typing) {
+    return typing
+        .typed(types -> completedFuture(Map.entry(types, TableKey.of(types, key))))
+        .thenApply(it -> call.run(it.getKey(), it.getValue(), forms(), this::send))
+        .exceptionally(this::repeat)
+        .thenCompose(made -> made);
+  }
+
+  private CompletableFuture<Long> repeat(Throwable failure) {
+    return Futures.cause(failure) instanceof Refused refused
+            && refused.reason() == Reason.INVALID
+            && call.space().types().spec.revision() > 1
+        ? call.repeat(refused, forms(), this::send)
+        : failedFuture(failure);
+  }
+
+  private KeyedCall.Forms<TableKey> forms() {
+    return new KeyedCall.Forms<>(
+        it -> new Replay.Content("remove").add(it.search().identity()).add(row),
+        it -> OptionalInt.of(it.search().first()),
+        _ -> 0,
+        it -> Set.of(it.search().first()),
+        List.of(program -> TableKey.of(program, key)));
+  }
+
+  private CompletableFuture<Long> send(Replay replay, TableKey place) {
+    long millis = replay.left(call.space().timeoutMillis);
+    return replay
+        .change(1, place.search().first(), place.removal(row), Reply.Saved.class, millis)
+        .thenApply(Reply.Saved::version);
+  }
+}
