@@ -133,8 +133,8 @@ record EarlierAttempts(KeyedCall call, KeyedCall.Forms<?> forms) {
                 .filter(i -> counts.get(i) > 0)
                 .boxed()
                 .max(
-                    Comparator.<Integer, Long>comparing(counts::get)
-                        .thenComparing(i -> -all.get(i).replying().size()))
+                    Comparator.<Integer>comparingLong(counts::get)
+                        .thenComparingInt(i -> -all.get(i).replying().size()))
                 .map(all::get));
   }
 

@@ -39,7 +39,7 @@ public final class Trees {
   public static final long META_PLEDGES = 34;
 
   /** Also in {@link #META}, at (this, 0, 0): when it was taken over from 0.3.0 or before. */
-  public static final long META_INHERITED = 35;
+  public static final long META_INHERITED = 39;
 
   /** Also in {@link #META}, at (this, 0, type): how far a bag has been regrouped, until it is. */
   public static final long META_REGROUPING = 40;
