@@ -17,11 +17,14 @@ import java.util.concurrent.CompletableFuture;
  */
 record KeyedRemoval(KeyedCall call, Match<?> key, long row) {
   CompletableFuture<Long> make(Typing typing) {
-    return typing
-        .typed(types -> completedFuture(Map.entry(types, TableKey.of(types, key))))
-        .thenApply(it -> call.run(it.getKey(), it.getValue(), forms(), this::send))
-        .exceptionally(this::repeat)
-        .thenCompose(made -> made);
+    var place = typing.typed(types -> completedFuture(Map.entry(types, TableKey.of(types, key))));
+    return place
+        .handle((_, failure) -> failure == null)
+        .thenCompose(isValid ->
+            isValid
+                ? call.run(
+                    place.resultNow().getKey(), place.resultNow().getValue(), forms(), this::send)
+                : repeat(place.exceptionNow()));
   }
 
   private CompletableFuture<Long> repeat(Throwable failure) {
