@@ -16,7 +16,6 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | `rollback-from-tiers`, `lease-refused-after-tiers` | [A fix was undone](bugs/carried-task-loses-its-place.md), since a task that was carried to a joint run lost its place at its key. |
 | `watch-ends-below-48-mib` | `PartitionLimits.watchBytes` is a 32nd of the heap, whatever room the readers have. Not tried. |
 | `page-expires-in-restart` | [A fix was undone](bugs/page-expires-in-restart.md), since it filled disks. |
-| `parked-list-ends-at-1000` | `Inspection.MAX_LISTED`, and no cursor. Not tried. |
 
 ## Without one
 
@@ -25,7 +24,6 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | A late return brings back a removed row | [The partition must guess](handing-over.md) whether a silent taker has its tuple. That does not show that a removal made meanwhile must be undone. |
 | A keyed write applies twice | A first attempt's copy may land after the repeat has looked for it. And a use that 0.3.0 stored names no program, so [no letter replaces it](bugs/repeat-twice-home-keeps-void-use.md). |
 | A slow HTTP taker holds up snapshots | It was seen for 80 s. [The fix's entry](bugs/slow-reply-returns-late.md) names a way that was not built. Slow takes that keep overlapping may also still meet [doubling drains](bugs/slow-reader-and-deploy-stop-rules.md). |
-| Writes are `full` just after a crowd of readers | Seen once, in `GreedyReadersTest`: the case after the crowd had its first write refused, with 118 MiB held of 112. It was not shown again. By reading, `HeapBudget` counted the crowd's replies, and its verdict stands for 30 times a collection's length. Each case now ends by demanding a write within 30 s, so the test no longer shows this. Once it is mended, demand that write at once. |
 | Partition 0 is lost in a drain | [The others cannot know whether it has switched](bugs/call-offs-double.md). |
 
 ## Where the manual promises less than 0.3.0's, with no proof that it must

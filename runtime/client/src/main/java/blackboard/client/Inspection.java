@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.BiFunction;
 import java.util.function.ToIntFunction;
 
 /** The verbs that look into a space's tasks rather than at its tuples. */
@@ -39,7 +38,10 @@ final class Inspection {
     Types.Binding binding = types.bind(match);
     var listing =
         new Listing<Reply.Explanation>(
-            most, each -> each.tuple().bytes().length, (p, left) -> explainAt(p, search, left));
+            most,
+            each -> each.tuple().bytes().length,
+            (p, left, last) ->
+                last.isEmpty() ? explainAt(p, search, left) : completedFuture(List.of()));
     return open.client
         .onLoop(() ->
             Futures.all(search.onEach(p -> explainAt(p, search, 0).thenApply(List::size)))
@@ -67,10 +69,10 @@ final class Inspection {
         new Listing<Reply.ParkedTask>(
             most,
             task -> task.trigger().bytes().length + task.error().length(),
-            (p, left) -> parkedAt(p, left).thenApply(Reply.ParkedTasks::tasks));
+            (p, left, last) -> parkedAt(p, left, last).thenApply(Reply.ParkedTasks::tasks));
     return open.client.onLoop(() ->
         partitions
-            .onAll(p -> parkedAt(p, 0).thenApply(Reply.ParkedTasks::total))
+            .onAll(p -> parkedAt(p, 0, Optional.empty()).thenApply(Reply.ParkedTasks::total))
             .thenCompose(counts ->
                 listing
                     .from(0, counts)
@@ -82,25 +84,32 @@ final class Inspection {
                                 .toList()))));
   }
 
-  private CompletableFuture<Reply.ParkedTasks> parkedAt(int partition, int most) {
-    return partitions.ask(
-        partition, new Request.ListParked(most), Reply.ParkedTasks.class, 0, timeoutMillis);
+  private CompletableFuture<Reply.ParkedTasks> parkedAt(
+      int partition, int most, Optional<Reply.ParkedTask> last) {
+    var list =
+        new Request.ListParked(
+            most,
+            last.map(Reply.ParkedTask::type).orElse(0),
+            last.map(task -> task.trigger().position()));
+    return partitions.ask(partition, list, Reply.ParkedTasks.class, 0, timeoutMillis);
   }
 
   private record Listed<T>(int partition, T item) {}
+
+  /** Gets some of a partition's items that follow the last; none once they have run out. */
+  private interface Fetch<T> {
+    CompletableFuture<List<T>> apply(int partition, int most, Optional<T> last);
+  }
 
   /** Asks one partition after another, so that no more is fetched than one reply will hold. */
   private final class Listing<T> {
     private final int most;
     private final ToIntFunction<T> size;
-    private final BiFunction<Integer, Integer, CompletableFuture<List<T>>> fetch;
+    private final Fetch<T> fetch;
     private final List<Listed<T>> listed = new ArrayList<>();
     private long bytes;
 
-    Listing(
-        int most,
-        ToIntFunction<T> size,
-        BiFunction<Integer, Integer, CompletableFuture<List<T>>> fetch) {
+    Listing(int most, ToIntFunction<T> size, Fetch<T> fetch) {
       this.most = most;
       this.size = size;
       this.fetch = fetch;
@@ -113,8 +122,13 @@ final class Inspection {
       if (next == counts.size() || isFull()) return completedFuture(listed);
       int partition = first + next;
       List<? extends Number> rest = counts.subList(next + 1, counts.size());
+      return listAt(partition, Optional.empty())
+          .thenCompose(_ -> from(partition + 1, List.copyOf(rest)));
+    }
+
+    private CompletableFuture<List<Listed<T>>> listAt(int partition, Optional<T> last) {
       return fetch
-          .apply(partition, most - listed.size())
+          .apply(partition, most - listed.size(), last)
           .thenCompose(items -> {
             for (T item : items) {
               if (isFull()) break;
@@ -122,7 +136,9 @@ final class Inspection {
               bytes += size.applyAsInt(item);
               listed.add(new Listed<>(partition, item));
             }
-            return from(partition + 1, List.copyOf(rest));
+            return items.isEmpty() || isFull()
+                ? completedFuture(listed)
+                : listAt(partition, Optional.of(items.getLast()));
           });
     }
 

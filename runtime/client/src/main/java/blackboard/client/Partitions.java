@@ -116,8 +116,12 @@ final class Partitions {
 
   <R extends Reply> CompletableFuture<R> read(
       int partition, Request.Read request, Class<R> reply, long timeoutMillis) {
-    return send(partition, new Router.AnyReplica(), request, 0, timeoutMillis)
-        .thenApply(reply::cast);
+    CompletableFuture<Reply> trip =
+        send(partition, new Router.AnyReplica(), request, 0, timeoutMillis);
+    CompletableFuture<R> read = trip.thenApply(reply::cast);
+    // A read that is cancelled is not sent again.
+    var _ = read.whenComplete((_, _) -> trip.cancel(false));
+    return read;
   }
 
   /** Holds a call open at the leader. Each copy is made anew, given the age of the first. */

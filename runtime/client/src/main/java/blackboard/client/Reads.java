@@ -29,9 +29,6 @@ final class Reads {
   /** However many partitions are asked at once, each may send this much. */
   private static final int LEAST_PART_BYTES = 8 << 10;
 
-  /** A peek whose reply is smaller than this was not cut short for its size. */
-  private static final int WHOLE_PEEK_BYTES = 256 << 10;
-
   private static final int MAX_WINDOW = 64;
 
   /** A scan by field is likely to need many partitions for its first page. */
@@ -51,6 +48,11 @@ final class Reads {
 
   /** Matches in scan order, with where to go on from. */
   record Slice(long version, List<Found> found, Optional<Tokens.ScanCursor> next) {}
+
+  /**
+   * Some matches of one partition. If it goes on, it does so after a position or from its start.
+   */
+  private record Part(List<Found> found, boolean goesOn, Optional<Position> after) {}
 
   private record PageOrder(String template, Tokens.ScanCursor from, int most) {}
 
@@ -226,7 +228,7 @@ final class Reads {
     if (!search.atLeader()) return fromSnapshot.get();
     return peek(search.first(), search, most + 1, false, 0, timeoutMillis)
         .thenCompose(found ->
-            found.size() <= most && bytes(found) < WHOLE_PEEK_BYTES
+            found.size() <= most && bytes(found) < Request.Peek.WHOLE_BYTES
                 ? completedFuture(charged(new Slice(-1, found, Optional.empty()), room))
                 : fromSnapshot.get());
   }
@@ -356,7 +358,8 @@ final class Reads {
     private final ReplyRoom room;
     private final CompletableFuture<Slice> result = new CompletableFuture<>();
     private final List<Found> found = new ArrayList<>();
-    private final ArrayDeque<CompletableFuture<Reply.Page>> ahead = new ArrayDeque<>();
+    private final ArrayDeque<CompletableFuture<Part>> ahead = new ArrayDeque<>();
+    private final List<CompletableFuture<?>> asked = new ArrayList<>();
     private int kept;
     private int partition;
     private int window;
@@ -391,20 +394,23 @@ final class Reads {
     }
 
     CompletableFuture<Slice> run() {
+      // A part that is still on its way would keep the whole page, for which nothing is charged
+      // now.
+      var _ = result.whenComplete((_, _) -> List.copyOf(asked).forEach(it -> it.cancel(false)));
       ahead.add(request(partition, from.after()));
       advance();
       return result;
     }
 
-    private CompletableFuture<Reply.Page> request(int at, Optional<Position> after) {
-      var page = new CompletableFuture<Reply.Page>();
-      request(at, after, new ArrayList<>(), page);
-      return page;
+    private CompletableFuture<Part> request(int at, Optional<Position> after) {
+      var part = new CompletableFuture<Part>();
+      request(at, after, new ArrayList<>(), part);
+      return part;
     }
 
     /** Where matches are rare, every partition in the window goes on without waiting its turn. */
     private void request(
-        int at, Optional<Position> after, List<Found> few, CompletableFuture<Reply.Page> whole) {
+        int at, Optional<Position> after, List<Found> few, CompletableFuture<Part> whole) {
       int wanted = most - found.size();
       var scan =
           new Request.Scan(
@@ -414,12 +420,21 @@ final class Reads {
               after,
               wanted,
               partBytes(at),
+              at != partition,
               search.fit());
+      CompletableFuture<Reply> call = partitions.read(at, scan, Reply.class, timeoutMillis);
+      asked.removeIf(CompletableFuture::isDone);
+      asked.add(call);
       Futures.then(
-          partitions.read(at, scan, Reply.Page.class, timeoutMillis),
+          call,
           whole,
-          page -> {
+          reply -> {
             if (result.isDone()) return;
+            if (reply instanceof Reply.TooLarge) {
+              whole.complete(new Part(few, true, after));
+              return;
+            }
+            var page = (Reply.Page) reply;
             room.take(bytes(page.found()));
             few.addAll(page.found());
             boolean rare =
@@ -427,7 +442,7 @@ final class Reads {
             if (rare && page.next().isPresent()) {
               request(at, page.next(), few, whole);
             } else {
-              whole.complete(new Reply.Page(few, page.next(), page.revision()));
+              whole.complete(new Part(few, page.next().isPresent(), page.next()));
             }
           });
     }
@@ -452,8 +467,8 @@ final class Reads {
       }
     }
 
-    private void absorb(Reply.Page page) {
-      for (Found each : page.found()) {
+    private void absorb(Part part) {
+      for (Found each : part.found()) {
         if (found.size() == kept || foundBytes >= room.pageBytes()) {
           stop();
           return;
@@ -466,8 +481,8 @@ final class Reads {
         stop();
         return;
       }
-      if (page.next().isPresent()) {
-        ahead.addFirst(request(partition, page.next()));
+      if (part.goesOn()) {
+        ahead.addFirst(request(partition, part.after()));
       } else {
         partition++;
         window = Math.min(MAX_WINDOW, window * 2);

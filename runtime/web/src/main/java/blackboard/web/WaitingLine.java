@@ -33,8 +33,11 @@ final class WaitingLine {
     }
     waiters.add(waiter);
     Runnable giveUp = () -> leave(waiter);
-    CompletableFuture.delayedExecutor(patience.toMillis(), MILLISECONDS, caller.thread())
-        .execute(giveUp);
+    var timer =
+        new CompletableFuture<Boolean>().completeOnTimeout(true, patience.toMillis(), MILLISECONDS);
+    var _ = timer.thenRunAsync(giveUp, caller.thread());
+    // Or it would keep the request, and with it the reply, long after that has been sent.
+    var _ = waiter.turn.whenComplete((_, _) -> timer.cancel(false));
     var _ = caller.abandoned().thenRun(giveUp);
     return waiter.turn;
   }

@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,6 +69,21 @@ class ParkedCountTest {
     jobsLeft.keySet().retainAll(announced.keySet());
     assertThat(jobsLeft.values()).contains(0L, JOBS / 2L, (long) JOBS);
     assertThat(announced).containsAllEntriesOf(jobsLeft);
+  }
+
+  @Test
+  void allParkedTasksOfAPartitionCanBeListed() {
+    Script script = new Script(1, 1, new Dividing(false));
+    int count = 2500;
+    script.await(
+        script.space.write(
+            LongStream.range(0, count).mapToObj(key -> new Divisor(key, 0)).toList()));
+    script.await(script.space.write(LongStream.range(0, count).mapToObj(Job::new).toList()));
+    script.finish();
+    assertThat(script.await(script.space.parked(count + 1)).tasks())
+        .hasSize(count)
+        .doesNotHaveDuplicates();
+    assertThat(script.await(script.space.parked(1500)).tasks()).hasSize(1500);
   }
 
   private void follow(Script script, long least) {

@@ -78,7 +78,10 @@ public final class Outgoing implements Peers {
 
   /** For what was read from the present state, which a deposed leader would have wrong. */
   public void answerIfLeading(Caller caller, Reply reply) {
-    answers.add(new Answer(caller, REPLIES.encode(reply), true, tellsOfTuples(reply)));
+    byte[] body = REPLIES.encode(reply);
+    if (caller.reserveAnswer(body.length)) {
+      answers.add(new Answer(caller, body, true, tellsOfTuples(reply)));
+    }
   }
 
   private static boolean tellsOfTuples(Reply reply) {

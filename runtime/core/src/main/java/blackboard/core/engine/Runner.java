@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one task at a time, and either commits all its effects or puts it where it must wait. */
 final class Runner {
-  private static final int KEPT_BUFFER_BYTES = 1 << 20;
+  /** Each partition keeps one between batches, and nothing is charged for it. */
+  private static final int KEPT_BUFFER_BYTES = 8 << 10;
 
   /** What a tuple costs beside its bytes. */
   private static final long TUPLE_BYTES = 32;

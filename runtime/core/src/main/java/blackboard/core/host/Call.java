@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A call that this node has received. It gets at most one reply. */
 final class Call implements Caller {
+  /** Smaller answers are not counted. They are bounded by the calls that they answer. */
+  static final int LARGE_ANSWER_BYTES = 4 << 10;
+
   /** Where calls come from: a client's connection, or a node. */
   interface Origin {
     void reply(Envelope envelope);
@@ -35,6 +38,14 @@ final class Call implements Caller {
       return false;
     }
 
+    /** Counts the answers that are on their way to the loop. Any thread may call this. */
+    default void addUnsent(long bytes) {}
+
+    /** Sets room aside for an answer, or gives it back. Any thread may call this. */
+    default boolean tryReserve(long bytes) {
+      return true;
+    }
+
     /** Counts the open calls that push. */
     default void addPushers(int more) {}
 
@@ -55,6 +66,7 @@ final class Call implements Caller {
   private @Nullable Set<Call> unanswered;
   private boolean replied;
   private boolean pushes;
+  private long reservedBytes;
   private volatile boolean swamped;
 
   Call(Executor loop, Origin origin, long id) {
@@ -71,7 +83,34 @@ final class Call implements Caller {
 
   @Override
   public void answer(byte[] body) {
-    loop.execute(() -> answerOnLoop(body));
+    boolean large = body.length > LARGE_ANSWER_BYTES;
+    if (large) origin.addUnsent(body.length);
+    loop.execute(() -> {
+      answerOnLoop(body);
+      if (large) origin.addUnsent(-body.length);
+    });
+  }
+
+  @Override
+  public boolean reserveAnswer(long bytes) {
+    if (bytes <= LARGE_ANSWER_BYTES) {
+      return true;
+    }
+    boolean reserved = origin.tryReserve(bytes);
+    loop.execute(() -> {
+      if (reserved) {
+        reservedBytes += bytes;
+        if (replied) unreserve();
+      } else if (claim()) {
+        origin.reply(new Envelope.Unread(id, false, "its node has too many large answers waiting"));
+      }
+    });
+    return reserved;
+  }
+
+  private void unreserve() {
+    if (reservedBytes > 0) origin.tryReserve(-reservedBytes);
+    reservedBytes = 0;
   }
 
   @Override
@@ -142,6 +181,7 @@ final class Call implements Caller {
       return false;
     }
     replied = true;
+    unreserve();
     origin.addPushers(pushes ? -1 : 0);
     if (unanswered != null) {
       unanswered.remove(this);

@@ -12,8 +12,10 @@ import blackboard.wire.codec.MalformedException;
 import blackboard.wire.space.Timings;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -23,7 +25,6 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Clients {
   private static final Codec<Envelope> CODEC = Codec.of(Envelope.class);
   private static final int RECHECK_MILLIS = 2;
-  private static final int LARGE_ANSWER_BYTES = 4 << 10;
   private static final int LARGE_CALL_BYTES = 64 << 10;
   private static final String BUSY = "its node has too many large calls waiting";
   private static final long MIN_UNREAD_BYTES = 8 << 20;
@@ -31,19 +32,23 @@ final class Clients {
   private final long cluster;
   private final int self;
   private final Loop loop;
-  private final Threads threads;
+  private final Readers readers;
   private final Limits limits;
   private final Owner owner;
   private final AtomicLong waitingBytes;
   private final Call.Server server;
   private final Tunnels tunnels;
   private final Map<Connection, Client> clients = new LinkedHashMap<>();
+  private final Set<Client> behind = new LinkedHashSet<>();
+
+  /** The large answers that leaders have read, and that wait for their groups' word. */
+  private final AtomicLong reservedBytes = new AtomicLong();
 
   Clients(
       long cluster,
       int self,
       Loop loop,
-      Threads threads,
+      Readers readers,
       Limits limits,
       Owner owner,
       AtomicLong waitingBytes,
@@ -51,7 +56,7 @@ final class Clients {
     this.cluster = cluster;
     this.self = self;
     this.loop = loop;
-    this.threads = threads;
+    this.readers = readers;
     this.limits = limits;
     this.owner = owner;
     this.waitingBytes = waitingBytes;
@@ -123,6 +128,13 @@ final class Clients {
     }
   }
 
+  /** What waits in the connections of clients that have had large answers. */
+  long unreadBytes() {
+    if (behind.isEmpty()) return 0;
+    behind.removeIf(client -> !client.open || client.connection.queuedBytes() == 0);
+    return behind.stream().mapToLong(client -> client.connection.queuedBytes()).sum();
+  }
+
   void close() {
     List.copyOf(clients.values()).forEach(Client::close);
     tunnels.close();
@@ -148,8 +160,8 @@ final class Clients {
       // Calls that were read before the pause can have answers far larger than themselves.
       boolean swamped =
           envelope instanceof Answer answer
-              && answer.body().length > LARGE_ANSWER_BYTES
-              && connection.queuedBytes() > Math.max(MIN_UNREAD_BYTES, 2 * limits.queueBytes());
+              && answer.body().length > Call.LARGE_ANSWER_BYTES
+              && isSwamped();
       connection.send(
           CODEC.encode(
               swamped
@@ -159,6 +171,15 @@ final class Clients {
                       "this client has left too many answers unread",
                       true)
                   : envelope));
+    }
+
+    /** All clients have a bound together too. One that has read everything is always answered. */
+    private boolean isSwamped() {
+      long own = connection.queuedBytes();
+      long most = Math.max(MIN_UNREAD_BYTES, 2 * limits.queueBytes());
+      boolean swamped = own > most || (own > Call.LARGE_ANSWER_BYTES && unreadBytes() > 2 * most);
+      behind.add(this);
+      return swamped;
     }
 
     @Override
@@ -174,13 +195,25 @@ final class Clients {
     }
 
     @Override
+    public void addUnsent(long bytes) {
+      readers.addUnsent(bytes);
+    }
+
+    @Override
+    public boolean tryReserve(long bytes) {
+      long limit = limits.queueBytes();
+      long before = reservedBytes.getAndUpdate(now -> bytes > 0 && now > limit ? now : now + bytes);
+      return bytes < 0 || before <= limit;
+    }
+
+    @Override
     public void addPushers(int more) {
       pushes.addSenders(more);
     }
 
     @Override
     public void later(long delayMillis, Runnable job) {
-      Runnable read = () -> threads.readers().execute(loop.stopOnFailure(job));
+      Runnable read = () -> readers.execute(loop.stopOnFailure(job));
       if (delayMillis == 0) {
         read.run();
       } else {

@@ -20,6 +20,7 @@ record Facilities(
     int node,
     Loop loop,
     Threads threads,
+    Readers readers,
     RandomGenerator random,
     Limits limits,
     Account memory,

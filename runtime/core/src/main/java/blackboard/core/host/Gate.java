@@ -30,7 +30,7 @@ final class Gate {
 
   private final int self;
   private final Loop loop;
-  private final Threads threads;
+  private final Readers readers;
   private final Limits limits;
   private final Router router;
   private final Checkup checkup;
@@ -50,7 +50,7 @@ final class Gate {
   Gate(Facilities shared, Replica replica, Machine machine, Actor actor) {
     self = shared.node();
     loop = shared.loop();
-    threads = shared.threads();
+    readers = shared.readers();
     limits = shared.limits();
     router = shared.router();
     checkup = shared.checkup();
@@ -101,7 +101,7 @@ final class Gate {
           waitingBytes.addAndGet(-cost(body));
           call.handle(() -> machine.read(call, body));
         };
-    threads.readers().execute(loop.stopOnFailure(read));
+    readers.execute(loop.stopOnFailure(read));
   }
 
   /** Redirects a call as soon as some other node than this one is known to lead. */

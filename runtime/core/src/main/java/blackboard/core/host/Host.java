@@ -109,6 +109,7 @@ public final class Host implements Network.Receiver {
             node,
             loop,
             threads,
+            new Readers(threads.readers(), limits.queueBytes()),
             random,
             limits,
             memory,
@@ -125,7 +126,14 @@ public final class Host implements Network.Receiver {
             this::roomSlackBytes);
     clients =
         new Clients(
-            cluster, node, loop, threads, limits, owner, shared.waitingBytes(), this::serve);
+            cluster,
+            node,
+            loop,
+            shared.readers(),
+            limits,
+            owner,
+            shared.waitingBytes(),
+            this::serve);
     calls = new NodeCalls(cluster, node, loop, owner, router, detours, this::serve, random);
     founding = new Founding(node, storage);
     loop.schedule(links.beatMillis(), this::tick);
@@ -437,7 +445,10 @@ public final class Host implements Network.Receiver {
   /** A small heap can fill between two ticks, so this is done in every turn. */
   private void account() {
     entries.set(
-        shared.waitingBytes().get() + shared.retained().usedBytes() + storage.unsyncedBytes());
+        shared.waitingBytes().get()
+            + clients.unreadBytes()
+            + shared.retained().usedBytes()
+            + storage.unsyncedBytes());
     long freeBytes = memory.freeTupleBytes();
     if (Math.abs(freeBytes - reviewedFreeBytes) >= roomSlackBytes()) {
       reviewedFreeBytes = freeBytes;

@@ -5,6 +5,14 @@ public interface Caller {
   /** Answers at once. Only for facts that are already committed, and for refusals. */
   void answer(byte[] body);
 
+  /**
+   * Sets room aside for the answer to a call that changes nothing, until that is sent. If there is
+   * none, this is false, and the caller has been told to ask again.
+   */
+  default boolean reserveAnswer(long bytes) {
+    return true;
+  }
+
   /** Whether it is known that no answer can reach the caller any more. */
   default boolean isGone() {
     return false;

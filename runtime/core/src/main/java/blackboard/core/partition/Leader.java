@@ -188,8 +188,7 @@ final class Leader {
       case Request.Await(long waitMillis) -> tracker.waitFor(caller, request, waitMillis, loaded());
       case Request.Explain _ when currentEngine() == null -> throw Refusal.noProgram();
       case Request.Explain _ -> calls.add(caller, request, sizeBytes, 0);
-      case Request.ListParked(int most) ->
-          outgoing.answerIfLeading(caller, inspection().parked(most));
+      case Request.ListParked list -> outgoing.answerIfLeading(caller, inspection().parked(list));
       case Request.GetStats() -> outgoing.answer(caller, inspection().stats(term, busyNanos));
       case Request.KeepHold keep -> outgoing.answer(caller, revisions.keepHold(keep));
       case Request.GetKeysAge() -> outgoing.answerIfLeading(caller, revisions.keysAge());

@@ -21,12 +21,14 @@ final class Log {
 
   private static final int KEPT_BUFFER_BYTES = 1 << 20;
 
+  /** Kept by thread, since a node may lead thousands of partitions. */
+  private static final ThreadLocal<Output> BUFFER = ThreadLocal.withInitial(Output::new);
+
   /** An entry in flight. */
   record Proposal(Store state, Phase phase, int sizeBytes) {}
 
   private final Leadership leadership;
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
-  private Output buffer = new Output();
   private Store newest;
   private long bytesInFlight;
   private long committedCount;
@@ -63,6 +65,7 @@ final class Log {
   }
 
   void propose(Store live, Phase phase, boolean hasWorkLeft) {
+    Output buffer = BUFFER.get();
     buffer.reset();
     var header = new EntryHeader(phase);
     header.write(buffer);
@@ -70,7 +73,7 @@ final class Log {
     Store state = live.fork();
     byte[] entry = buffer.toArray();
     if (entry.length > KEPT_BUFFER_BYTES) {
-      buffer = new Output();
+      BUFFER.remove();
     }
     newest = state;
     workIsLeft = hasWorkLeft;

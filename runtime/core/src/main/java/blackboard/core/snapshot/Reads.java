@@ -90,6 +90,8 @@ public final class Reads {
         });
     if (found.isEmpty()) {
       search.refuseIfAnyWasUnreadable();
+    } else if (scan.ahead() && found.getFirst().bytes().length > scan.mostBytes()) {
+      return new Reply.TooLarge(found.getFirst().bytes().length);
     }
     Optional<Position> next = Optional.ofNullable(more[0] ? lastSeen : null).map(Search::position);
     return new Reply.Page(found, next, Meta.of(state, 0).phase().revision());

@@ -639,6 +639,7 @@ public final class Calls implements Audience {
     var search = new Search(turn.engine().schema(), peek.filter(), peek.takeable());
     peek.fit().ifPresent(search::narrowTo);
     earmarks.hideFrom(search);
+    if (!peek.takeable() && !peek.bare()) search.limitTo(Request.Peek.WHOLE_BYTES);
     List<Row> rows = turn.matches(search, context.store, peek.most());
     // One that was overtaken must not wait; its empty answer makes the client ask again.
     if (rows.isEmpty() && !call.overtaken && context.clockMillis < call.deadlineMillis) {

@@ -61,25 +61,31 @@ public record Inspection(Context context, Engine engine, Phase phase, String wai
     }
   }
 
-  public Reply parked(int most) {
+  public Reply parked(Request.ListParked list) {
     List<Reply.ParkedTask> tasks = new ArrayList<>();
     long[] bytes = {0};
-    for (Layout.Type type : engine.schema().layout().types()) {
-      context.store.scan(
-          Trees.parked(type.id()),
+    int[] types =
+        engine.schema().layout().types().stream()
+            .mapToInt(Layout.Type::id)
+            .filter(id -> id >= list.type())
+            .sorted()
+            .toArray();
+    for (int type : types) {
+      Search.scanAfter(
+          context.store,
+          Trees.parked(type),
+          list.after().filter(_ -> type == list.type()),
           row -> {
-            byte[] tuple =
-                context.store.get(Trees.tuples(type.id()), row.high(), row.low(), row.row());
+            byte[] tuple = context.store.get(Trees.tuples(type), row.high(), row.low(), row.row());
             if (tuple == null
-                || tasks.size() >= Math.min(most, MAX_LISTED)
+                || tasks.size() >= Math.min(list.most(), MAX_LISTED)
                 || bytes[0] > Search.MAX_BYTES) {
               return false;
             }
-            bytes[0] += tuple.length;
+            bytes[0] += tuple.length + row.bytes().length;
             Failure failure = Tuples.FAILURES.decode(row.bytes());
             var trigger = new Found(Search.position(row), tuple);
-            return tasks.add(
-                new Reply.ParkedTask(failure.rule(), type.id(), trigger, failure.error()));
+            return tasks.add(new Reply.ParkedTask(failure.rule(), type, trigger, failure.error()));
           });
     }
     return new Reply.ParkedTasks(tasks, Tuples.parkedCount(context.store));

@@ -278,6 +278,21 @@ public final class Search {
     return new Finds(rows, Optional.ofNullable(last[0]).map(Search::position));
   }
 
+  /** Visits a tree's rows after a position, or from the first. */
+  static void scanAfter(Store store, int tree, Optional<Position> after, Store.Visitor visitor) {
+    if (after.isEmpty()) {
+      store.scan(tree, visitor);
+      return;
+    }
+    Position from = after.get();
+    store.scan(
+        tree,
+        from.key().high(),
+        from.key().low(),
+        from.row(),
+        row -> isAt(row, from) || visitor.visit(row));
+  }
+
   private static boolean isAt(Row row, Position position) {
     return row.row() == position.row()
         && row.high() == position.key().high()

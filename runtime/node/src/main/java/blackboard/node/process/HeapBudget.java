@@ -28,16 +28,28 @@ final class HeapBudget {
 
   private static final int GAP_WHEN_FULL = 30;
 
+  /** The account must fall by this share of its limit, at least, to call a verdict into doubt. */
+  private static final int LEAST_FALL_PARTS = 64;
+
+  /**
+   * Why the heap was found full. That is out of date once the account has fallen to {@code
+   * staleBytes}, as it does when a crowd of readers has left or a space is dropped.
+   */
+  private record Verdict(String reason, long staleBytes, long fallBytes) {}
+
   private final Executor background;
+  private final Account memory;
   private final AtomicBoolean looking = new AtomicBoolean();
   private volatile long nextLookNanos = System.nanoTime();
-  private volatile Optional<String> full = Optional.empty();
+  private volatile Optional<Verdict> full = Optional.empty();
 
-  // Only the thread that has set `looking` uses these.
-  private @Nullable MemoryPoolMXBean oldGeneration;
+  private volatile @Nullable MemoryPoolMXBean oldGeneration;
+
+  // Only the thread that has set `looking` uses this.
   private long nextCollectionNanos = System.nanoTime();
 
-  HeapBudget(Executor background) {
+  HeapBudget(Executor background, Account memory) {
+    this.memory = memory;
     this.background = background;
     Budget.keepReserve();
   }
@@ -54,12 +66,36 @@ final class HeapBudget {
         background.execute(this::look);
       }
     }
+    return (isStale() ? judgeAgain() : full).map(Verdict::reason);
+  }
+
+  private boolean isStale() {
+    return full.filter(verdict -> memory.heldBytes() <= verdict.staleBytes()).isPresent();
+  }
+
+  /**
+   * The caller waits, as a collection would make it anyway. Each time that the account's fall has
+   * proved nothing it must fall twice as far, so these collections are few.
+   */
+  private synchronized Optional<Verdict> judgeAgain() {
+    Optional<Verdict> last = full;
+    if (last.isPresent() && isStale()) full = judge(2 * last.get().fallBytes());
     return full;
+  }
+
+  private Optional<Verdict> judge(long leastFallBytes) {
+    long heldBefore = memory.heldBytes();
+    System.gc();
+    long excess = excessBytes();
+    if (excess <= 0) return Optional.empty();
+    long held = Math.max(heldBefore, memory.heldBytes());
+    long fall = Math.max(excess, leastFallBytes);
+    return Optional.of(new Verdict(reason(), held - fall, fall));
   }
 
   private void look() {
     long start = System.nanoTime();
-    if (!looksFull()) {
+    if (excessBytes() <= 0) {
       full = Optional.empty();
     } else if (start - nextCollectionNanos >= 0) {
       int hoarders = Budget.hoardersStopped();
@@ -71,8 +107,7 @@ final class HeapBudget {
 
   private void collect(int hoardersBefore) {
     long start = System.nanoTime();
-    System.gc();
-    Optional<String> found = looksFull() ? Optional.of(reason()) : Optional.empty();
+    Optional<Verdict> found = judge(memory.limitBytes() / LEAST_FALL_PARTS);
     long end = System.nanoTime();
     if (found.isPresent() && full.isEmpty()) {
       Budget.awaitRunningTasks();
@@ -91,9 +126,9 @@ final class HeapBudget {
     return runtime.totalMemory() - runtime.freeMemory() < runtime.maxMemory() * SURELY_ROOMY_SHARE;
   }
 
-  private boolean looksFull() {
+  private long excessBytes() {
     MemoryUsage usage = oldGeneration().getUsage();
-    return usage.getUsed() - Budget.reserveBytes() > limitBytes(usage);
+    return usage.getUsed() - Budget.reserveBytes() - limitBytes(usage);
   }
 
   private String reason() {
@@ -110,13 +145,15 @@ final class HeapBudget {
 
   /** Found late, since the management classes cost a small node memory. */
   private MemoryPoolMXBean oldGeneration() {
-    if (oldGeneration == null) {
-      oldGeneration =
+    MemoryPoolMXBean found = oldGeneration;
+    if (found == null) {
+      found =
           ManagementFactory.getMemoryPoolMXBeans().stream()
               .filter(pool -> pool.getType() == MemoryType.HEAP)
               .reduce((first, next) -> next.getName().matches(".*(Old|Tenured).*") ? next : first)
               .orElseThrow();
+      oldGeneration = found;
     }
-    return oldGeneration;
+    return found;
   }
 }

@@ -124,7 +124,7 @@ public final class RunningNode implements AutoCloseable {
     this.checkpointer = new Pool("checkpointer", 1, this::fail);
     this.background = new Pool("background", Math.max(2, settings.cores() / 2), this::fail);
     this.memory = memory;
-    this.heap = new HeapBudget(background);
+    this.heap = new HeapBudget(background, memory);
     this.network = NioNetwork.start("loop", settings.credentials(), this::fail);
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -97,16 +98,11 @@ class GreedyReadersTest {
   }
 
   @AfterEach
-  void theNodeStillServes() throws InterruptedException {
+  void theNodeStillServes() {
     assertThat(cluster.pid(cluster.nodes().getFirst())).isEqualTo(pid);
     assertThat(json(get(url + "/tuples/Doc?id=5")).path("tuples")).hasSize(1);
-    // A collection that met a crowd may have found the heap full, which holds until the next.
     HttpRequest write = post(url + "/tuples/Doc", "[{\"id\":5,\"text\":\"" + text(0) + "\"}]");
     JsonNode reply = json(write);
-    for (int i = 0; i < 300 && reply.path("error").asString("").equals("full"); i++) {
-      Thread.sleep(100);
-      reply = json(write);
-    }
     assertThat(reply.path("saved").asInt(0)).as(reply.toString()).isOne();
   }
 
@@ -154,6 +150,53 @@ class GreedyReadersTest {
       next = page.path("next").asString("");
     }
     assertThat(ids.stream().sorted().toList()).isEqualTo(IntStream.range(0, ROWS).boxed().toList());
+  }
+
+  @Test
+  void crowdsThatReadAThirdOfTheHeapLeaveTheNodeTakingWrites() {
+    crowdsRead(50_000, i -> new Doc(i, text(0)), "Doc?page_size=4000");
+  }
+
+  @Test
+  void soDoCrowdsThatReadOneLargeKey() {
+    crowdsRead(50_000, i -> new Line(i / 5000, i, text(0)), "Line?log=1&page_size=4000");
+  }
+
+  @Test
+  void soDoCrowdsThatWantOneOfManyLargeTuples() {
+    crowdsRead(100, i -> new Doc(i, text(0).repeat(500)), "Doc?page_size=1");
+  }
+
+  @Test
+  void largeTuplesThatHaveLeftManyPartitionsHoldNoMemory() {
+    client.deploy("passage", Docs.class, Deployment.withPartitions(200));
+    try {
+      Space passage = client.space("passage", new Docs());
+      for (long id = 0; id < 300; id++) {
+        passage.write(new Doc(id, text(0).repeat(900)));
+        passage.write(new Doc(id, ""));
+      }
+    } finally {
+      client.drop("passage");
+    }
+  }
+
+  /** Fills a space with 50 MB in so many tuples. */
+  private void crowdsRead(int count, LongFunction<Record> tuple, String target) {
+    client.deploy("wide", Docs.class, Deployment.withPartitions(48));
+    try {
+      Space wide = client.space("wide", new Docs());
+      for (int from = 0; from < count; from += count / 50) {
+        wide.write(LongStream.range(from, from + count / 50).mapToObj(tuple).toList());
+      }
+      HttpRequest read = get(url.replace("/docs", "/wide") + "/tuples/" + target);
+      for (int round = 0; round < 2; round++) {
+        assertThat(statuses(80, read)).contains(200).isSubsetOf(200, 429);
+        theNodeStillServes();
+      }
+    } finally {
+      client.drop("wide");
+    }
   }
 
   @Test

@@ -175,6 +175,6 @@ public sealed interface Reply {
     public record Rest(Position from, long endNumber) {}
   }
 
-  /** A take got nothing, since the first match has so many bytes, and its taker room for fewer. */
+  /** A call got nothing, since the first match has so many bytes, and its caller room for fewer. */
   record TooLarge(int bytes) implements Reply {}
 }

@@ -192,6 +192,9 @@ public sealed interface Request {
   record Peek(
       Filter filter, int most, boolean takeable, long waitMillis, Optional<Fit> fit, boolean bare)
       implements Request {
+    /** A reply that is smaller than this was not cut short for its size. */
+    public static final int WHOLE_BYTES = 256 << 10;
+
     public Peek(Filter filter, int most, boolean takeable, long waitMillis) {
       this(filter, most, takeable, waitMillis, Optional.empty(), false);
     }
@@ -203,8 +206,12 @@ public sealed interface Request {
    */
   record Explain(Filter filter, int most) implements Request {}
 
-  /** To the leader. Gets {@link Reply.ParkedTasks}. */
-  record ListParked(int most) implements Request {}
+  /** To the leader: the parked tasks after a trigger of a type. Gets {@link Reply.ParkedTasks}. */
+  record ListParked(int most, int type, Optional<Position> after) implements Request {
+    public ListParked(int most) {
+      this(most, 0, Optional.empty());
+    }
+  }
 
   /**
    * To the leader, once a deploy holds the space at this revision: as {@link Export}, of the live
@@ -244,6 +251,9 @@ public sealed interface Request {
 
   /**
    * Matches after a position. A page may be short, or empty, and still go on: {@link Reply.Page}.
+   *
+   * @param ahead whether the reader may not need it. Then it gets {@link Reply.TooLarge} if the
+   *     first match alone is over {@code mostBytes}.
    */
   record Scan(
       long version,
@@ -252,10 +262,11 @@ public sealed interface Request {
       Optional<Position> after,
       int most,
       int mostBytes,
+      boolean ahead,
       Optional<Fit> fit)
       implements Read {
     public Scan(long version, Filter filter, boolean takeable, Optional<Position> after, int most) {
-      this(version, filter, takeable, after, most, Integer.MAX_VALUE, Optional.empty());
+      this(version, filter, takeable, after, most, Integer.MAX_VALUE, false, Optional.empty());
     }
   }
 
