@@ -8,7 +8,8 @@ its leader, so a leader of a later era knows that entries may be lost, also afte
 
 | Number | Skips | Or else |
 |---|---|---|
-| The map's version | 1,000,000 | A node or client keeps the lost map, or applies changes to the wrong base. |
+| The map's version | To the next billion | A node or client keeps the lost map, or applies changes to the wrong base. |
+| Node ids | 1,000 | [A replacement gets a lost joiner's id](bugs/lost-joiner-deletes-replicas.md). |
 | Space ids | 1,000 | Calls to a lost space act on a new one. |
 | Each space's revision | 1,000 | A client or node takes a new program for a lost one that it has loaded. |
 | New spaces' first versions | 10^13 | A mirror of a lost space takes its version for one of the successor's. |

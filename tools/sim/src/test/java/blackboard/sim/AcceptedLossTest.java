@@ -14,6 +14,7 @@ import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.Member;
 import blackboard.wire.control.SpentVersions;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
@@ -210,6 +211,28 @@ class AcceptedLossTest {
     unknown.process().resume();
     script.runFor(10 * SECONDS);
     script.await(script.space.write(script.onePerPartition()));
+  }
+
+  @Test
+  void aNodeWhoseAdmissionWasLostKeepsItsReplicasThoughOthersHaveJoinedSince() {
+    Script script = unaudited(3, 4);
+    SimNode survivor = script.cluster.node(3);
+    survivor.kill();
+    SimNode unknown = script.cluster.add();
+    unknown.isAudited = false;
+    script.runFor(60 * SECONDS);
+    assertThat(unknown.status().orElseThrow().replicas()).isNotEmpty();
+    unknown.kill();
+    script.cluster.markDrained(4);
+    loseAllBut(script, survivor);
+    script.cluster.add().isAudited = false;
+    script.runFor(10 * SECONDS);
+
+    unknown.start();
+    script.runFor(10 * SECONDS);
+    assertThat(unknown.hasLeft()).isTrue();
+    assertThat(survivor.map().orElseThrow().members()).extracting(Member::id).containsExactly(3, 5);
+    assertThat(survivor.map().orElseThrow().roll().lastNode()).isGreaterThan(1000);
   }
 
   @ParameterizedTest

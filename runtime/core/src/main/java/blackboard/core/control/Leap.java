@@ -12,7 +12,7 @@ import java.util.List;
  * down, may still know those numbers, so none of them may get a second meaning.
  */
 final class Leap {
-  private static final long VERSIONS = 1_000_000;
+  private static final int NODES = 1000;
   private static final int SPACES = 1000;
   private static final int REVISIONS = 1000;
 
@@ -28,7 +28,7 @@ final class Leap {
     Roll roll = known.roll();
     return new ClusterMap(
         known.cluster(),
-        known.version() + leaps * VERSIONS,
+        (known.version() / ClusterMap.LEAP + leaps) * ClusterMap.LEAP,
         term,
         known.members(),
         known.control(),
@@ -37,7 +37,7 @@ final class Leap {
             .toList(),
         known.lastSpace() + leaps * SPACES,
         new Roll(
-            roll.lastNode(),
+            Math.max(roll.lastNode(), known.members().getLast().id()) + leaps * NODES,
             roll.admissions(),
             roll.removals(),
             roll.remains(),

@@ -126,6 +126,7 @@ final class Membership {
     Optional<Member> atAddress =
         map.members().stream()
             .filter(member -> member.address().equals(address))
+            .filter(member -> !map.roll().isRemoved(member.id()))
             .min((a, b) -> Boolean.compare(b.up(), a.up()));
     int lastNode = Math.max(map.roll().lastNode(), map.members().getLast().id());
     int id = join.node() != 0 ? join.node() : atAddress.map(Member::id).orElse(lastNode + 1);

@@ -205,6 +205,15 @@ class ControlMachineTest {
   }
 
   @Test
+  void anEmptyMachineAtTheAddressOfARemovedMemberIsANewNode() {
+    cluster.grow(4);
+    cluster.create("s", 4);
+    cluster.ask(new ControlRequest.Remove(cluster.token(), List.of(4), true));
+    assertThat(cluster.map().member(4)).isPresent();
+    assertThat(((ControlReply.Joined) join(0, 0, cluster.profile(4))).node()).isEqualTo(5);
+  }
+
+  @Test
   void aJoinThatOutlastsItsNodesDrainAdmitsNobody() {
     cluster.grow(4);
     long before = cluster.map().version();

@@ -30,6 +30,9 @@ public record ClusterMap(
     int lastSpace,
     Roll roll,
     List<Replication> replications) {
+  /** After an accepted loss, and only then, the version goes on from a multiple of this. */
+  public static final long LEAP = 1_000_000_000;
+
   /** The replicas of each partition, unless its space asks for more. */
   public static final int USUAL_REPLICAS = 3;
 

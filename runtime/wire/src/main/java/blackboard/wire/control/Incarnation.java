@@ -28,7 +28,9 @@ public record Incarnation(int node, long since, String address, List<Long> boots
     } else if (map.version() <= mapVersion) {
       return Standing.MEMBER;
     } else if (member.isEmpty()) {
-      return Standing.DEPARTED;
+      // A map that has lost entries since cannot know what they gave this node to hold.
+      boolean leapt = map.version() / ClusterMap.LEAP > Math.max(since, mapVersion) / ClusterMap.LEAP;
+      return leapt ? Standing.REMOVED : Standing.DEPARTED;
     }
     Member.Profile last = member.get().profile();
     return last.address().equals(address) || boots.contains(last.boot())
