@@ -260,7 +260,9 @@ public final class Enrolment {
         map.members().stream()
             .filter(member -> member.address().equals(config.address()))
             .filter(member ->
-                config.id() == 0 ? refusals >= PATIENT_REFUSALS && !map.roll().isRemoved(member.id()) : config.id() == member.id())
+                config.id() == 0
+                    ? refusals >= PATIENT_REFUSALS && !map.roll().isRemoved(member.id())
+                    : config.id() == member.id())
             .findFirst();
     if (place.isPresent()) {
       adopt(place.get().id(), map);

@@ -29,7 +29,8 @@ public record Incarnation(int node, long since, String address, List<Long> boots
       return Standing.MEMBER;
     } else if (member.isEmpty()) {
       // A map that has lost entries since cannot know what they gave this node to hold.
-      boolean leapt = map.version() / ClusterMap.LEAP > Math.max(since, mapVersion) / ClusterMap.LEAP;
+      boolean leapt =
+          map.version() / ClusterMap.LEAP > Math.max(since, mapVersion) / ClusterMap.LEAP;
       return leapt ? Standing.REMOVED : Standing.DEPARTED;
     }
     Member.Profile last = member.get().profile();
