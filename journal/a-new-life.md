@@ -26,7 +26,7 @@ starts on a damaged folder, in the write that gives up the damage. A partition s
 |---|---|
 | A channel | It goes on from the first chunk that is neither trimmed nor accepted. Between healthy partitions that changes nothing. |
 | Balances | Zero, plus what is left in the outboxes. Those chunks count as sent in the first version and as not deferred, so nobody needs to remember which were. |
-| The phase | An open version 65,536 above any that a partition knows, at the newest revision. No earlier one is announced again. In runs it is one joint run, which takes in all that was unfinished or waiting. |
+| The phase | An open version [far above](bugs/mirror-stale-after-long-loss.md) any that a partition knows, at the newest revision. No earlier one is announced or read again. In runs it is one joint run, which takes in all that was unfinished or waiting. |
 | A release | It stands if its owner still has the grant, since the keys have then been held all along. Otherwise it could overwrite a later write, or patch another row, so only the tuples that it adds to bags arrive. In runs it [lands before the waiting writes](bugs/new-life-undoes-write.md). |
 | Other reservations | They are forgotten, as after a failover. |
 | Numbers of watches' events | They leap in each life, and a cursor that has passed lost events is expired. |
@@ -37,7 +37,6 @@ Forgetting all counts and emptying the outboxes would have been shorter, but it 
 ## What it does not mend
 
 Work from before the loss may be missing, done twice or done by halves: a partition that went back runs its old triggers again, and a task's changes at it are gone while those elsewhere stay.
-A loss of more than 65,536 versions at every partition at once gives some version numbers a second meaning.
 
 ## Costs
 

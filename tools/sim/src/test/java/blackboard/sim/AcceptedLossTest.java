@@ -125,7 +125,7 @@ class AcceptedLossTest {
     assertThat(seen).map(Note::key).containsExactly(0L, 2L, 3L);
   }
 
-  private static void loseAllBut(Script script, SimNode survivor) {
+  static void loseAllBut(Script script, SimNode survivor) {
     script.cluster.nodes().subList(0, 2).forEach(SimNode::destroy);
     survivor.start();
     script.runFor(5 * SECONDS);

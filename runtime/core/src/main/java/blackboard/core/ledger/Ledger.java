@@ -3,6 +3,7 @@ package blackboard.core.ledger;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
+import blackboard.core.limits.SkippedVersions;
 import blackboard.core.progress.Balance;
 import blackboard.core.progress.Crossing;
 import blackboard.core.progress.Due;
@@ -216,7 +217,7 @@ public final class Ledger {
     }
     long turn =
         FIRST_TURN
-            + (next.version() - firstVersion) * tiers
+            + (next.version() - firstVersion) % SkippedVersions.LAP * tiers
             + (next.joint() || !next.isAdmitted() ? 0 : context.tier);
     long revision = next.revision() % (1 << (TIME_BITS - TURN_STEP_BITS));
     return (turn << TIME_BITS) + (revision << TURN_STEP_BITS);

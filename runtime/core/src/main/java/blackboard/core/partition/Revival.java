@@ -8,6 +8,7 @@ import blackboard.core.ledger.Ledger;
 import blackboard.core.ledger.Life;
 import blackboard.core.ledger.Life.Step;
 import blackboard.core.limits.Eras;
+import blackboard.core.limits.SkippedVersions;
 import blackboard.core.machine.Leadership;
 import blackboard.core.progress.Phase;
 import blackboard.core.room.Surroundings;
@@ -32,10 +33,9 @@ import java.util.stream.IntStream;
 final class Revival {
   private static final long ASK_MILLIS = 200;
 
-  /** Clients may have seen versions that no partition remembers. */
-  private static final long SKIPPED_VERSIONS = 1 << 16;
-
-  /** Likewise the numbers of rows, rounds, leases and takes. */
+  /**
+   * Clients may have seen numbers of rows, rounds, leases and takes that no partition remembers.
+   */
   private static final long SKIPPED_NUMBERS = 1L << 40;
 
   private final Group group;
@@ -64,7 +64,10 @@ final class Revival {
     long era = Eras.of(leadership.term());
     if (era > life.era()) {
       State state = open(log.newest().fork());
-      enter(new Life(life.number(), era, Step.NUMBERING, bid(state)), state);
+      // The lost history may have begun the life that was bid for, and one in each era between.
+      long reached = Math.max(state.ledger.phase().nextRun(), life.start().version());
+      long version = SkippedVersions.after(reached, spec.firstVersion(), era - life.era());
+      enter(new Life(life.number(), era, Step.NUMBERING, bid(state, version)), state);
     }
   }
 
@@ -89,7 +92,9 @@ final class Revival {
       if (compares && mail.life() > life.number() && life.step() != Step.NUMBERING) {
         State state = open(log.newest().fork());
         state.context.clockMillis = Math.max(state.context.clockMillis, clockMillis);
-        enter(new Life(mail.life(), life.era(), Step.COMPARING, bid(state)), state);
+        long own = SkippedVersions.after(state.ledger.phase().nextRun(), spec.firstVersion(), 1);
+        Phase bid = bid(state, Math.max(own, life.start().version()));
+        enter(new Life(mail.life(), life.era(), Step.COMPARING, bid), state);
       }
       if (!compares || life.step() != Step.NUMBERING) {
         State state = open(log.newest().fork());
@@ -172,9 +177,8 @@ final class Revival {
   }
 
   /** An open run, or version, that no partition has been in. The latest bid wins. */
-  private static Phase bid(State state) {
+  private static Phase bid(State state, long version) {
     Phase own = state.ledger.phase();
-    long version = own.nextRun() + SKIPPED_VERSIONS;
     int stage = own.revision() == 0 ? Phase.BETWEEN_RUNS : 0;
     return new Phase(
         version, stage, version - 1, own.revision(), own.paused(), false, own.callOffs());

@@ -9,6 +9,7 @@ import blackboard.wire.space.Reply;
 import blackboard.wire.space.Timings;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -94,6 +95,11 @@ final class Pins {
       estimate(byVersion.lowerEntry(pin.version));
     }
     settle();
+  }
+
+  void releaseAll() {
+    List.copyOf(byHolder.keySet()).forEach(this::release);
+    forgetNewest();
   }
 
   /** Notes a newly closed version, which has replaced about so many bytes of the one before. */

@@ -1,6 +1,7 @@
 package blackboard.core.snapshot;
 
 import blackboard.core.ledger.EntryHeader;
+import blackboard.core.ledger.Life;
 import blackboard.core.ledger.Past;
 import blackboard.core.ledger.Regrouped;
 import blackboard.core.machine.Caller;
@@ -54,6 +55,14 @@ public final class Snapshots {
 
   /** Notes a committed entry that moves the replica on from a frozen state. */
   public synchronized void passed(Store before, EntryHeader from, EntryHeader to) {
+    if (Life.of(before).step() != Life.Step.BEGUN) {
+      // A new life begins. The lost history may have closed these versions with other rows.
+      left = null;
+      recent.clear();
+      pins.releaseAll();
+      reach(to.closed());
+      return;
+    }
     if (to.closed() > from.closed() && from.closed() < from.version() - 1) {
       if (left != null) {
         add(from.version() - 1, left, before);
