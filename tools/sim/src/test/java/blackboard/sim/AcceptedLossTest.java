@@ -20,6 +20,7 @@ import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -382,17 +383,37 @@ class AcceptedLossTest {
     return script;
   }
 
-  /** As the command does. */
+  /** As the command does with {@code --accept-data-loss}, up to its wait for the moves. */
   static void remove(Script script, List<Integer> gone) {
     gone.forEach(script.cluster::markDrained);
-    List<SimNode> rest = script.cluster.staying().stream().filter(SimNode::isRunning).toList();
-    Health health =
-        Health.of(
-            rest.getLast().map().orElseThrow(),
-            rest.stream().flatMap(node -> node.status().stream()).toList());
+    assertThat(tell(script, gone).obstacles()).isEmpty();
+    script.await(script.clients.change(new ControlRequest.Remove(1, gone, true)));
+  }
+
+  static Removal tell(Script script, List<Integer> gone) {
+    Health health = health(script, gone);
     Removal removal = Removal.plan(health, gone);
     var abandon = removal.word(health, gone);
-    rest.forEach(node -> script.await(script.clients.operator().node(node.address(), abandon)));
-    script.await(script.clients.change(new ControlRequest.Remove(1, gone, true)));
+    for (int node : removal.survivors()) {
+      script.await(script.clients.operator().node(script.cluster.node(node).address(), abandon));
+    }
+    return removal;
+  }
+
+  static Health health(Script script) {
+    return health(script, List.of());
+  }
+
+  private static Health health(Script script, List<Integer> silent) {
+    List<SimNode> rest =
+        script.cluster.nodes().stream()
+            .filter(node -> node.isRunning() && !silent.contains(node.id()))
+            .toList();
+    return Health.of(
+        rest.stream()
+            .flatMap(node -> node.map().stream())
+            .max(Comparator.comparingLong(ClusterMap::version))
+            .orElseThrow(),
+        rest.stream().flatMap(node -> node.status().stream()).toList());
   }
 }

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Machines come back after the cluster has gone on without them. */
 class DepartedTest {
@@ -44,6 +46,41 @@ class DepartedTest {
     assertThat(node.status().orElseThrow().self().since()).isEqualTo(second);
     script.cluster.checkReplicasAgree();
     assertThat(script.readAll(Note.class)).hasSize(8);
+  }
+
+  @Test
+  void aNodeThatHeardOfItsDrainStopsAtEveryStart() {
+    Script script = new Script(4, 2, new TreeSum(false));
+    SimNode node = script.cluster.node(4);
+    script.cluster.markDrained(4);
+    script.await(script.clients.change(new ControlRequest.Drain(1, List.of(4), true)));
+    script.runFor(20 * SECONDS);
+    assertThat(node.hasLeft()).isTrue();
+
+    node.comeBack();
+    script.runFor(10 * SECONDS);
+    assertThat(map(script).member(4)).isEmpty();
+    assertThat(node.hasLeft()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDrainDoesNotWaitForADiskThatHangs(boolean isNewcomer) {
+    Script script = new Script(isNewcomer ? 3 : 4, 4, new TreeSum(false));
+    SimNode node = isNewcomer ? script.cluster.add() : script.cluster.node(4);
+    if (isNewcomer) {
+      script.world.timeline().runUntil(() -> !script.moves().isEmpty(), 30 * SECONDS);
+      assertThat(script.moves()).isNotEmpty();
+    }
+    node.hangDisk();
+    script.cluster.markDrained(4);
+    script.await(script.clients.change(new ControlRequest.Drain(1, List.of(4), true)));
+    script.runFor(30 * SECONDS);
+    assertThat(map(script).member(4)).as(script.cluster::describe).isEmpty();
+
+    node.mendDisk();
+    script.runFor(10 * SECONDS);
+    assertThat(node.hasLeft()).isTrue();
   }
 
   @Test

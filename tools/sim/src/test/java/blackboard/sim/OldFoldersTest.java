@@ -120,6 +120,7 @@ class OldFoldersTest {
     script.runFor(20 * SECONDS);
     assertThat(first.map().orElseThrow().members()).hasSize(1);
     Map<String, byte[]> copy = first.disk.copy();
+    others.forEach(node -> node.disk.restore(Map.of()));
     others.forEach(SimNode::comeBack);
     script.runFor(20 * SECONDS);
     ClusterMap before = first.map().orElseThrow();

@@ -38,6 +38,9 @@ import java.util.function.Consumer;
  * also answers the calls that are addressed to the node itself.
  */
 public final class Agent implements Owner {
+  /** A drain waits this long for the node's disk to save a map. */
+  private static final long MOST_SAVING_MILLIS = 10_000;
+
   /** Changes that do not concern this node reach its disk within this many beats. */
   private static final int BEATS_PER_SAVE = 30;
 
@@ -61,6 +64,7 @@ public final class Agent implements Owner {
   private ClusterMap saved;
   private boolean saving;
   private int beatsUnsaved;
+  private long savingMillis;
   private boolean joining;
   private boolean draining;
   private String joinProblem = "";
@@ -147,7 +151,13 @@ public final class Agent implements Owner {
     feed.beat();
     jars.beat();
     replicas.beat();
-    meter.beat(map());
+    savingMillis = saving ? savingMillis + config.tuning().beatMillis() : 0;
+    boolean stuck =
+        draining && (savingMillis > MOST_SAVING_MILLIS || parts.storage().stall().isPresent());
+    meter.beat(map(), stuck);
+    if (stuck) {
+      replicas.giveUpLeads(map());
+    }
     joinIfNeeded();
 
     if (saved.version() < map().version() && ++beatsUnsaved >= BEATS_PER_SAVE) {
@@ -213,6 +223,7 @@ public final class Agent implements Owner {
         map,
         () -> {
           saving = false;
+          savingMillis = 0;
           saved = map;
           if (!closed && !dismissed) {
             act(map);

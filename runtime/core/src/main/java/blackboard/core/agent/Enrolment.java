@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds out who a starting node is, and gets it a first map. Only an explicit first start makes a
  * cluster: any other empty data folder waits, however long, for a node that has one. A folder whose
- * stay in the cluster is over counts as empty.
+ * stay in the cluster is over counts as empty, unless its node knew that it was to stop.
  */
 public final class Enrolment {
   private static final long RETRY_MILLIS = 200;
@@ -106,6 +106,8 @@ public final class Enrolment {
     ClusterMap map = saved.orElseGet(() -> alone(identity.cluster(), 0, was.node(), List.of()));
     if (storage.blobNames().contains(FORKED)) {
       refuseFork();
+    } else if (SavedIncarnation.wasDrained(storage)) {
+      dismissed(new Dismissal(Standing.DEPARTED, true, map));
     } else if (found.ended()) {
       joinAnew(map);
     } else if (config.id() != 0 && config.id() != was.node()) {
@@ -161,6 +163,11 @@ public final class Enrolment {
       // At its next start it would serve its own history again, or mix that with the cluster's.
       case STRANGER -> storage.saveBlob(FORKED, new byte[0], this::refuseFork);
       case DEPARTED -> {
+        if (news.draining()) {
+          // Or a reboot of its machine would undo the drain.
+          SavedIncarnation.markDrained(storage);
+          parts.events().log("node " + was.node() + " was drained" + advice);
+        }
         new SavedIncarnation(was, true).write(storage);
         dropReplicas();
         storage.sync(news.draining() ? parts.events()::left : () -> joinAnew(news.map()));

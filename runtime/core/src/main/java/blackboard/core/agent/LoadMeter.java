@@ -56,6 +56,7 @@ final class LoadMeter {
   private long reportedInTerm;
   private boolean reporting;
   private boolean leaving;
+  private boolean stuck;
 
   LoadMeter(int self, NodeConfig config, NodeParts parts, Host host, Calls calls) {
     this.self = self;
@@ -138,7 +139,7 @@ final class LoadMeter {
   }
 
   /** Takes a reading if a window has passed. */
-  void beat(ClusterMap map) {
+  void beat(ClusterMap map, boolean isStuck) {
     overload.beat();
     parts
         .storage()
@@ -149,8 +150,9 @@ final class LoadMeter {
       readAtNanos += elapsedNanos;
       latest = read(elapsedNanos);
     }
-    if (parts.storage().hasNoRoomForBlob()) {
-      // Only leaving may free its disk, so that cannot wait for the map to be saved.
+    stuck = isStuck;
+    if (parts.storage().hasNoRoomForBlob() || stuck) {
+      // A disk that is full or hangs is a reason to leave, so that cannot wait for a saved map.
       leaving = isDraining(map);
     }
     noteUrgentChange();
@@ -183,6 +185,7 @@ final class LoadMeter {
         Math.min(Quota.ofLoneSpace(parts.memory()), parts.storage().capacityBytes()),
         overload.isFull(),
         leaving,
+        stuck,
         gauges.keySet().stream()
             .map(group -> new NodeLoad.GroupSize(group, sizeBytes(group)))
             .toList(),
@@ -245,6 +248,7 @@ final class LoadMeter {
     long changedBytes = growth.values().stream().mapToLong(Math::abs).sum();
     return old.full() != now.full()
         || old.leaving() != now.leaving()
+        || old.stuck() != now.stuck()
         || !old.spare().fullSpaces().equals(now.spare().fullSpaces())
         || differs(old.spare().bytes(), now.spare().bytes(), 1)
         || differs(old.capacityBytes(), now.capacityBytes(), 1)

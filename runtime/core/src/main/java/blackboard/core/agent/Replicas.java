@@ -411,6 +411,17 @@ final class Replicas {
     }
   }
 
+  /** A leader that cannot save a map would never begin the moves which that orders. */
+  void giveUpLeads(ClusterMap unsaved) {
+    for (Group group : open.keySet()) {
+      for (int node : unsaved.placement(group).map(Placement::holders).orElse(List.of())) {
+        if (node != self && host.transfer(group, node)) {
+          break;
+        }
+      }
+    }
+  }
+
   private Optional<GroupStatus> leading(Group group) {
     return host.status(group).filter(GroupStatus::serving);
   }
@@ -425,20 +436,35 @@ final class Replicas {
     loneVoters.giveUp(word.nodes());
     for (NodeRequest.BestLog best : word.groups()) {
       Runnable goOn =
-          () -> {
-            if (word.risky().contains(best.group())) {
-              host.beginEraAfter(best.group(), best.lastTerm());
-            }
-            for (int node : word.nodes()) {
-              host.forceRemove(best.group(), node, best.lastTerm(), best.lastIndex());
-            }
-          };
+          () ->
+              best.heir()
+                  .ifPresentOrElse(
+                      heir -> inherit(best, heir, word.nodes()), () -> stopWaiting(best, word));
       if (best.group().equals(Group.CONTROL)) {
         // Its log may lack entries whose maps the nodes have, and it must go on from those.
         feed.catchUp(word.nodes(), word.running(), goOn);
       } else {
         goOn.run();
       }
+    }
+  }
+
+  private void stopWaiting(NodeRequest.BestLog best, NodeRequest.Abandon word) {
+    if (word.risky().contains(best.group())) {
+      host.beginEraAfter(best.group(), best.lastTerm());
+    }
+    for (int node : word.nodes()) {
+      host.forceRemove(best.group(), node, best.lastTerm(), best.lastIndex());
+    }
+  }
+
+  /** The other survivors do nothing: the heir takes them in as learners. */
+  private void inherit(NodeRequest.BestLog best, NodeRequest.Heir heir, List<Integer> gone) {
+    if (heir.node() == self) {
+      Placement at = heir.at();
+      List<Integer> target = at.replicas().stream().filter(node -> !gone.contains(node)).toList();
+      host.inherit(
+          best.group(), best.lastTerm(), best.lastIndex(), at.epoch(), target, at.settledEpoch());
     }
   }
 

@@ -20,6 +20,9 @@ record SavedIncarnation(Incarnation self, boolean ended) {
   /** Not a group: only its saved state is used. */
   private static final Group PLACE = new Group(-2, 0);
 
+  /** Nor is this. It has a state if the stay has ended in a drain that the node knew of. */
+  private static final Group DRAINED = new Group(-3, 0);
+
   private static final int BOOTS_KEPT = 8;
 
   /** A folder of 0.2.0 has only the id. */
@@ -32,6 +35,14 @@ record SavedIncarnation(Incarnation self, boolean ended) {
 
   void write(Storage storage) {
     storage.group(PLACE).saveState(Codec.of(SavedIncarnation.class).encode(this));
+  }
+
+  static void markDrained(Storage storage) {
+    storage.group(DRAINED).saveState(new byte[] {1});
+  }
+
+  static boolean wasDrained(Storage storage) {
+    return storage.holds(DRAINED) && storage.group(DRAINED).state().length > 0;
   }
 
   /** The same stay, in a process that has just started. */

@@ -150,7 +150,7 @@ final class Loads {
   NodeLoad.Holdings holdings(int node) {
     NodeLoad load = nodes.get(node);
     return load == null
-        ? new NodeLoad.Holdings(Long.MAX_VALUE, false, false, List.of(), NodeLoad.Spare.NONE)
+        ? new NodeLoad.Holdings(Long.MAX_VALUE, false, false, false, List.of(), NodeLoad.Spare.NONE)
         : load.holdings();
   }
 

@@ -184,7 +184,9 @@ final class Planner {
   }
 
   private boolean isLost(int node) {
-    return isGivenUp(node) || isDead.test(node);
+    return isGivenUp(node)
+        || isDead.test(node)
+        || (tally.share(node).member.draining() && loads.holdings(node).stuck());
   }
 
   private boolean isGivenUp(int node) {

@@ -128,7 +128,12 @@ final class Tally {
   }
 
   private boolean canGoOn(Group group, Placement placement) {
+    // What is left of a lost partition is empty. So is a group whose move costs nothing.
+    boolean mayBeLost =
+        sizeBytes(group) == 0
+            && placement.holders().stream().anyMatch(draft.map().roll()::isRemoved);
     return canChange(placement)
+        && !mayBeLost
         && placement.replicas().stream()
             .noneMatch(node ->
                 loads.holdings(node).isFullFor(group.space()) && lacksCopy(group, share(node)));

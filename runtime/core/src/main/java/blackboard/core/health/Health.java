@@ -7,12 +7,14 @@ import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.control.Placement;
+import blackboard.wire.control.Roll;
 import blackboard.wire.control.Standing;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,6 +29,7 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
    * The state of one group.
    *
    * @param leader the node that serves it, or 0
+   * @param blank whether none of the nodes that answered has a log that the group could go on from
    * @param consulted the learners that an election needs, as it does if one of two voters is unsure
    * @param answering the nodes that answered and have a replica
    * @param sure those of them whose disks count towards a majority
@@ -38,6 +41,7 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
       Placement placement,
       int leader,
       NodeRequest.BestLog bestLog,
+      boolean blank,
       List<Integer> voters,
       List<Integer> learners,
       List<Integer> consulted,
@@ -54,7 +58,20 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
     /** Whether it has no leader, and its election counts on one of these nodes. */
     boolean mayWaitFor(Collection<Integer> gone) {
       return leader == 0
-          && Stream.concat(voters.stream(), consulted.stream()).anyMatch(gone::contains);
+          && (Stream.concat(voters.stream(), consulted.stream()).anyMatch(gone::contains)
+              || (isBeyondItsLogs() && placement.holders().stream().anyMatch(gone::contains)));
+    }
+
+    /** Whether only the map can say who holds its latest state. */
+    boolean isBeyondItsLogs() {
+      return blank || bestLog.heir().isPresent();
+    }
+
+    /** Whether nothing is left of it but what these nodes hold. */
+    boolean isLostWithout(Collection<Integer> gone) {
+      return leader == 0
+          && bestLog.heir().isEmpty()
+          && isLost(blank, placement, voters, answering, gone);
     }
 
     boolean hasSureMajorityWithout(Collection<Integer> gone) {
@@ -109,6 +126,7 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
     map.forEachGroup((group, placement) ->
         groups.add(
             judge(
+                map,
                 group,
                 placement,
                 replicas.getOrDefault(group, new TreeMap<>()),
@@ -141,6 +159,43 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
         .filter(node -> node.fitness().ailment().isPresent())
         .map(NodeStatus::node)
         .toList();
+  }
+
+  /** The partitions that no node can bring back, so that their spaces must be dropped. */
+  public List<Group> lost() {
+    return lostWithout(List.of());
+  }
+
+  List<Group> lostWithout(Collection<Integer> gone) {
+    List<Integer> all = Stream.concat(gone.stream(), shutOut(map).stream()).toList();
+    return groups.stream()
+        .filter(group -> group.isLostWithout(all))
+        .map(GroupHealth::group)
+        .filter(group -> !group.equals(Group.CONTROL))
+        .toList();
+  }
+
+  /** The members that were removed with whatever they had saved. */
+  private static List<Integer> shutOut(ClusterMap map) {
+    return map.roll().removals().stream()
+        .filter(it -> it.atOnce() && it.since() == map.roll().since(it.node()))
+        .map(Roll.Removal::node)
+        .toList();
+  }
+
+  private static boolean isLost(
+      boolean blank,
+      Placement placement,
+      List<Integer> voters,
+      List<Integer> answering,
+      Collection<Integer> gone) {
+    return blank
+        ? placement.holders().stream().allMatch(n -> gone.contains(n) || answering.contains(n))
+        : gone.containsAll(voters);
+  }
+
+  public List<Group> leaderless() {
+    return groups.stream().filter(it -> it.leader() == 0).map(GroupHealth::group).toList();
   }
 
   /** Whether every group has a leader. */
@@ -201,24 +256,27 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
   }
 
   private static GroupHealth judge(
+      ClusterMap map,
       Group group,
       Placement placement,
       TreeMap<Integer, NodeStatus.Replica> replicas,
       List<Integer> stalled,
       int wanted) {
     // The leader of the latest term knows best; without one, the log that would win an election.
-    NodeStatus.Replica best =
+    int bestNode =
         replicas.entrySet().stream()
             // A newcomer that is still short of the entry that adds it can never stand.
             .filter(e ->
                 e.getValue().voters().contains(e.getKey())
                     || e.getValue().learners().contains(e.getKey()))
-            .map(Map.Entry::getValue)
             .max(
-                Comparator.comparingLong(NodeStatus.Replica::lastTerm)
-                    .thenComparing(r -> !r.current().isEmpty())
-                    .thenComparingLong(NodeStatus.Replica::lastIndex))
-            .orElse(null);
+                Map.Entry.comparingByValue(
+                    Comparator.comparingLong(NodeStatus.Replica::lastTerm)
+                        .thenComparing(r -> !r.current().isEmpty())
+                        .thenComparingLong(NodeStatus.Replica::lastIndex)))
+            .map(Map.Entry::getKey)
+            .orElse(0);
+    NodeStatus.Replica best = replicas.get(bestNode);
     List<Integer> voters = best == null ? placement.replicas() : best.voters();
     List<Integer> answering = List.copyOf(replicas.keySet());
     List<Integer> sure =
@@ -244,16 +302,29 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
                 .filter(n -> learners.contains(n) || (voters.size() == 1 && !voters.contains(n)))
                 .distinct()
                 .toList();
+    Optional<NodeRequest.Heir> heir = Optional.empty();
     String problem = "";
     if (leader == 0 || 2 * missing.size() >= voters.size()) {
       leader = 0;
-      problem =
-          whyLeaderless(
-              voters,
-              Stream.concat(
-                      missing.stream(), consulted.stream().filter(n -> !answering.contains(n)))
-                  .toList(),
-              sure);
+      if (best != null && isOutdated(best, placement, sure, map)) {
+        heir = Optional.of(new NodeRequest.Heir(bestNode, placement));
+      }
+      List<Integer> awaited =
+          (best == null || heir.isPresent()
+                  ? placement.holders().stream().sorted()
+                  : Stream.concat(missing.stream(), consulted.stream()))
+              .filter(n -> !answering.contains(n))
+              .toList();
+      if (heir.isEmpty() && isLost(best == null, placement, voters, answering, shutOut(map))) {
+        problem =
+            group.equals(Group.CONTROL)
+                ? "lost with every replica; restore backups into a new cluster"
+                : "lost with every replica; drop the space and restore it from a backup";
+      } else if (heir.isEmpty()) {
+        problem = whyLeaderless(voters, awaited, sure);
+      } else {
+        problem = awaited.isEmpty() ? outdated(bestNode) : waitingFor(awaited, List.of());
+      }
     } else if (!missing.isEmpty()) {
       problem = "working without " + name(missing);
     } else if (!behind.isEmpty()) {
@@ -268,7 +339,8 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
         placement,
         leader,
         new NodeRequest.BestLog(
-            group, best == null ? 0 : best.lastTerm(), best == null ? 0 : best.lastIndex()),
+            group, best == null ? 0 : best.lastTerm(), best == null ? 0 : best.lastIndex(), heir),
+        best == null,
         voters,
         learners,
         consulted,
@@ -278,6 +350,26 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
         problem);
   }
 
+  /**
+   * Whether a log's voters can elect nobody, however many of them start: it has missed a move that
+   * the map has seen finished, or it needs a voter that the cluster no longer has.
+   */
+  private static boolean isOutdated(
+      NodeStatus.Replica log, Placement placement, List<Integer> sure, ClusterMap map) {
+    List<Integer> voters = log.voters();
+    return log.targetEpoch() < placement.settledEpoch()
+        || (log.targetEpoch() == placement.settledEpoch()
+            && !(placement.holders().containsAll(voters) && log.learners().isEmpty()))
+        || (voters.stream().anyMatch(node -> map.member(node).isEmpty())
+            && 2 * voters.stream().filter(sure::contains).count() <= voters.size());
+  }
+
+  private static String outdated(int node) {
+    return ("no leader: the best copy, on node %d, is out of date; to go on from it, stop another"
+            + " of its holders and run 'cluster remove' for that one")
+        .formatted(node);
+  }
+
   private static String whyLeaderless(
       List<Integer> voters, List<Integer> missing, List<Integer> sure) {
     if (missing.isEmpty() || 2 * voters.stream().filter(sure::contains).count() > voters.size()) {
@@ -285,6 +377,10 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
     }
     List<Integer> unsure =
         voters.stream().filter(n -> !sure.contains(n) && !missing.contains(n)).sorted().toList();
+    return waitingFor(missing, unsure);
+  }
+
+  private static String waitingFor(List<Integer> missing, List<Integer> unsure) {
     return "no leader: waiting for %s%s; start %s, or run 'cluster remove' for one that is gone for good"
         .formatted(
             name(missing),

@@ -36,22 +36,30 @@ public record Removal(
       // If those are no majority, the gone may have taken in a newcomer or put them out, unseen.
       boolean outnumbered = 2 * rest.size() <= group.voters().size();
       TreeSet<Integer> silent = new TreeSet<>(rest);
-      if (outnumbered) {
+      if (outnumbered || group.isBeyondItsLogs()) {
         silent.addAll(group.learners());
         silent.addAll(group.placement().holders());
       }
       silent.removeIf(node -> gone.contains(node) || health.nodes().containsKey(node));
-      if (!silent.isEmpty() && !group.hasSureMajorityWithout(gone)) {
+      // One that is no member can be neither started nor named.
+      silent.removeIf(node -> health.map().member(node).isEmpty());
+      if (!silent.isEmpty() && (group.isBeyondItsLogs() || !group.hasSureMajorityWithout(gone))) {
         obstacles.add(
             "%s also waits for %s. Start what can be started, and name the rest in one command"
                 .formatted(name, Health.name(silent)));
-      } else if (rest.isEmpty()) {
+      } else if (group.isLostWithout(gone)) {
         if (group.group().equals(Group.CONTROL)) {
           obstacles.add(
               "%s has no other replica. Start one of %s, or restore backups into a new cluster"
                   .formatted(name, Health.name(group.voters())));
         }
-      } else if (group.answering().containsAll(rest)) {
+      } else if (group.bestLog().heir().isPresent()) {
+        if (isHeirCertain(group, gone)) {
+          waiting.add(group.bestLog());
+          survivors.add(group.bestLog().heir().orElseThrow().node());
+        }
+        risky.add(group.group());
+      } else if (!group.blank() && group.answering().containsAll(rest)) {
         // A voter that has yet to open its replica would not hear. The next plan has its group.
         waiting.add(group.bestLog());
         survivors.addAll(group.answering());
@@ -65,15 +73,22 @@ public record Removal(
     return new Removal(waiting, List.copyOf(survivors), risky, obstacles);
   }
 
+  /** A holder that has yet to open its replica may have a better log. The next plan will show. */
+  private static boolean isHeirCertain(GroupHealth group, Collection<Integer> gone) {
+    return group.placement().holders().stream()
+        .allMatch(node -> gone.contains(node) || group.answering().contains(node));
+  }
+
   /**
-   * The partitions that have no other voter. They hold up no removal, since their spaces can be
-   * dropped only once the control group is free, and they never start again empty.
+   * The partitions that only these nodes could bring back. They hold up no removal, since their
+   * spaces can be dropped only once the control group is free, and they never start again empty.
    */
   public static List<Group> lost(Health health, Collection<Integer> gone) {
+    List<Group> lost = health.lostWithout(gone);
     return health.groups().stream()
-        .filter(group -> group.mayWaitFor(gone) && gone.containsAll(group.voters()))
+        .filter(group -> group.mayWaitFor(gone))
         .map(GroupHealth::group)
-        .filter(group -> !group.equals(Group.CONTROL))
+        .filter(lost::contains)
         .toList();
   }
 

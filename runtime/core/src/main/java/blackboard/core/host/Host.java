@@ -215,6 +215,17 @@ public final class Host implements Network.Receiver {
     withReplica(group, replica -> replica.raft.goOnAlone(epoch, target, reachedEpoch));
   }
 
+  /** See {@link Raft#inherit}. */
+  public void inherit(
+      Group group,
+      long lastTerm,
+      long lastIndex,
+      long epoch,
+      List<Integer> target,
+      long reachedEpoch) {
+    withReplica(group, it -> it.raft.inherit(lastTerm, lastIndex, epoch, target, reachedEpoch));
+  }
+
   /** See {@link Raft#hasAcceptedLoss}. */
   public boolean hasAcceptedLoss(Group group) {
     Replica replica = replica(group);

@@ -250,11 +250,26 @@ public final class Raft {
    */
   public void goOnAlone(long epoch, List<Integer> target, long reachedEpoch) {
     if (isCutBack() && leader() == 0 && members().epoch() <= epoch) {
-      beginEraAfter(term());
-      memory.dropFloor();
-      var only = List.of(new Members.Member(self, true, 0));
-      propose(new Members(only, epoch, target, reachedEpoch, commitIndex));
+      voteAlone(epoch, target, reachedEpoch);
     }
+  }
+
+  /**
+   * The same on an operator's word that a log which has missed a move is the best that is left. A
+   * log that has changed since the operator saw it shows that the group is alive.
+   */
+  public void inherit(
+      long lastTerm, long lastIndex, long epoch, List<Integer> target, long reachedEpoch) {
+    if (follower == null && log.lastIndex() == lastIndex && log.term(lastIndex) == lastTerm) {
+      voteAlone(Math.max(epoch, members().epoch()), target, reachedEpoch);
+    }
+  }
+
+  private void voteAlone(long epoch, List<Integer> target, long reachedEpoch) {
+    beginEraAfter(term());
+    memory.dropFloor();
+    var only = List.of(new Members.Member(self, true, 0));
+    propose(new Members(only, epoch, target, reachedEpoch, commitIndex));
   }
 
   /**

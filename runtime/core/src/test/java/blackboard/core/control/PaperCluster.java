@@ -172,6 +172,7 @@ public final class PaperCluster implements Leadership {
                 (long) capacityMegabytes.applyAsInt(node) << 20,
                 isFull.test(node),
                 member.draining(),
+                false,
                 held.getOrDefault(node, List.of()),
                 NodeLoad.Spare.NONE);
         List<NodeLoad.GroupLoad> led = leading.getOrDefault(node, List.of());

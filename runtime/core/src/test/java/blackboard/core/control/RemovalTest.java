@@ -127,8 +127,23 @@ class RemovalTest {
         NodeStatus.Fitness.UNKNOWN);
   }
 
-  private static NodeStatus.Replica replica(boolean sure, long lastIndex, List<Integer> voters) {
+  /** Its group is in a move that the map has yet to see finished. */
+  private NodeStatus.Replica replica(boolean sure, long lastIndex, List<Integer> voters) {
+    long epoch = map.control().settledEpoch() + 1;
     return new NodeStatus.Replica(
-        Group.CONTROL, 4, 0, sure, 4, lastIndex, voters, List.of(), 0, List.of(), "", true, 0, 0);
+        Group.CONTROL,
+        4,
+        0,
+        sure,
+        4,
+        lastIndex,
+        voters,
+        List.of(),
+        epoch,
+        List.of(),
+        "",
+        true,
+        0,
+        0);
   }
 }

@@ -141,7 +141,8 @@ final class AutoscaleCommand implements Callable<Integer> {
     List<Member> nodes = working(map);
     // Moves take CPU and hold some replicas twice, so readings taken meanwhile would mislead.
     if (Autoscaler.isChanging(
-        (ControlReply.Moves) target.probe().control(new ControlRequest.GetMoves()))) {
+        (ControlReply.Moves) target.probe().control(new ControlRequest.GetMoves()),
+        () -> target.probe().requireHealth().leaderless())) {
       return;
     }
     List<NodeLoad> loads =

@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Decides how many nodes a cluster should have. It grows quickly and shrinks slowly, a step at a
@@ -61,8 +62,11 @@ final class Autoscaler {
     return heldBytes / Math.max(1, capacityBytes);
   }
 
-  /** A move that waits for a dead node or for room does not count: a new node may end it. */
-  static boolean isChanging(ControlReply.Moves moves) {
+  /**
+   * A move that waits for a dead node or for room does not count: a new node may end it. Nor does
+   * that of a group without a leader, which may never end.
+   */
+  static boolean isChanging(ControlReply.Moves moves, Supplier<List<Group>> leaderless) {
     ClusterMap map = moves.map();
     List<Group> moving = new ArrayList<>();
     map.forEachGroup((group, at) -> {
@@ -71,7 +75,8 @@ final class Autoscaler {
       }
     });
     moving.remove(Group.CONTROL);
-    return !Set.copyOf(moves.homeless()).containsAll(moving);
+    moving.removeAll(Set.copyOf(moves.homeless()));
+    return !moving.isEmpty() && !Set.copyOf(leaderless.get()).containsAll(moving);
   }
 
   /** Which nodes to give up: always one of the largest zone, so that the zones stay even. */

@@ -35,6 +35,9 @@ final class Moves {
   /** The partitions that a removal leaves without a replica, and so cannot move. */
   private List<Group> lost = List.of();
 
+  /** The partitions that were lost already. Their moves never end. */
+  private List<Group> lostBefore = List.of();
+
   Moves(Probe probe, Consumer<String> progress) {
     this.probe = probe;
     this.progress = progress;
@@ -57,8 +60,28 @@ final class Moves {
   /** Returns once these nodes have left the cluster and nothing is moving. */
   Leavers drain(Collection<Integer> nodes) {
     Leavers leavers = Leavers.of(nodes, probe.currentMap());
-    seeOff(leavers, members -> setDraining(members, true), () -> {});
+    seeOff(leavers, members -> setDraining(members, true), () -> noteLost(leavers));
     return leavers;
+  }
+
+  private void noteLost(Leavers leavers) {
+    probe
+        .health()
+        .ifPresent(health -> {
+          lostBefore = health.lost();
+          List<Integer> leaving = leavers.stillIn(health.map());
+          List<Group> pinning =
+              health.groups().stream()
+                  .filter(it -> it.placement().holders().stream().anyMatch(leaving::contains))
+                  .map(Health.GroupHealth::group)
+                  .filter(lostBefore::contains)
+                  .toList();
+          if (!pinning.isEmpty()) {
+            throw new CommandException(
+                "lost with every replica: %s. The drain ends once each such space is dropped"
+                    .formatted(health.describe(pinning)));
+          }
+        });
   }
 
   /**
@@ -94,7 +117,7 @@ final class Moves {
       map.forEachGroup((group, placement) -> {
         if (lost.contains(group)) {
           awaited.removeAll(placement.holders());
-        } else if (!placement.settled()
+        } else if ((!placement.settled() && !lostBefore.contains(group))
             || placement.holders().stream().anyMatch(leaving::contains)) {
           moving.add(group);
         }
@@ -211,6 +234,7 @@ final class Moves {
     List<Integer> silent = nodes.stream().filter(n -> !health.nodes().containsKey(n)).toList();
     Removal removal = Removal.plan(health, silent);
     lost = Removal.lost(health, silent);
+    lostBefore = health.lost();
     if (!lost.isEmpty() && !acceptLoss) {
       throw new CommandException(
           ("%s: no other node has a replica of %s. If the data folder can be had at all, start one of"

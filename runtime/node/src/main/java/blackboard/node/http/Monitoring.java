@@ -50,7 +50,7 @@ final class Monitoring {
               0,
               0,
               List.of(),
-              new NodeLoad.Holdings(0, false, false, List.of(), NodeLoad.Spare.NONE)),
+              new NodeLoad.Holdings(0, false, false, false, List.of(), NodeLoad.Spare.NONE)),
           List.of(
               "it is reading its data folder, asking whether it is still a member, or waiting to join"),
           List.of(),

@@ -30,7 +30,8 @@ class AutoscalerTest {
       int nodes = sizes.getLast();
       int work = (int) (1000 * Math.min(1, cores / nodes));
       var share = new NodeLoad.GroupSize(new Group(1, 0), (long) (1000 * data / nodes));
-      var holdings = new NodeLoad.Holdings(1000, false, false, List.of(share), NodeLoad.Spare.NONE);
+      var holdings =
+          new NodeLoad.Holdings(1000, false, false, false, List.of(share), NodeLoad.Spare.NONE);
       List<NodeLoad> loads =
           IntStream.range(0, nodes)
               .mapToObj(n -> new NodeLoad(n, 1, work, backlog, List.of(), holdings))
@@ -51,16 +52,18 @@ class AutoscalerTest {
   }
 
   @Test
-  void aMoveThatWaitsForRoomDoesNotStopTheReadings() {
+  void aMoveThatWaitsForRoomOrALeaderDoesNotStopTheReadings() {
     var partition = new Group(1, 0);
     var moving = new Placement(2, List.of(1), List.of(), 1, List.of());
     var spec = new SpaceSpec(1, "s", 1, false, 0, 1, "", new byte[0], List.of());
     var member = new Member(1, new Member.Profile("n:1", "", "", "", 1, 1), 1, true, false);
     var spaces = List.of(new ClusterMap.Space(spec, List.of(moving)));
     var map = new ClusterMap(1, 1, 1, List.of(member), moving, spaces, 1, Roll.EMPTY, List.of());
-    assertThat(Autoscaler.isChanging(new ControlReply.Moves(map, true, List.of()))).isTrue();
-    assertThat(Autoscaler.isChanging(new ControlReply.Moves(map, true, List.of(partition))))
-        .isFalse();
+    var moves = new ControlReply.Moves(map, true, List.of());
+    assertThat(Autoscaler.isChanging(moves, List::of)).isTrue();
+    assertThat(Autoscaler.isChanging(moves, () -> List.of(partition))).isFalse();
+    var homeless = new ControlReply.Moves(map, true, List.of(partition));
+    assertThat(Autoscaler.isChanging(homeless, List::of)).isFalse();
   }
 
   @Test

@@ -17,10 +17,16 @@ public record NodeLoad(
    *
    * @param capacityBytes the most that both its heap and its disk could take
    * @param full whether it refuses writes, which it may do well below its capacity
-   * @param leaving whether it is being drained, and its disk knows that or has no room to
+   * @param leaving whether it is being drained, and its disk knows that, is full or hangs
+   * @param stuck whether it is being drained, and its disk hangs
    */
   public record Holdings(
-      long capacityBytes, boolean full, boolean leaving, List<GroupSize> replicas, Spare spare) {
+      long capacityBytes,
+      boolean full,
+      boolean leaving,
+      boolean stuck,
+      List<GroupSize> replicas,
+      Spare spare) {
     private static final int NOISE_OF_CAPACITY = 50;
 
     public boolean isFullFor(int space) {

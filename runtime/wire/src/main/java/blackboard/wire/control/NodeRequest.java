@@ -2,6 +2,7 @@ package blackboard.wire.control;
 
 import blackboard.wire.Group;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A call to one node, which answers from what it has, without a majority. Any of them may get
@@ -64,7 +65,19 @@ public sealed interface NodeRequest {
       implements NodeRequest {}
 
   /** Where the latest log among a group's survivors ends. */
-  record BestLog(Group group, long lastTerm, long lastIndex) {}
+  record BestLog(Group group, long lastTerm, long lastIndex, Optional<Heir> heir) {
+    public BestLog(Group group, long lastTerm, long lastIndex) {
+      this(group, lastTerm, lastIndex, Optional.empty());
+    }
+  }
+
+  /**
+   * The node that goes on alone from the best log, since no election among that log's voters can
+   * succeed: the group has moved on from them.
+   *
+   * @param at where the group should be
+   */
+  record Heir(int node, Placement at) {}
 
   /** Loads a program and drops it again. Gets {@link NodeReply.Noted} if it loads. */
   record TryProgram(byte[] jar, byte[] layout) implements NodeRequest {
