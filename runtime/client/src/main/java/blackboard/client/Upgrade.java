@@ -376,10 +376,14 @@ public final class Upgrade {
       // What the present program gets just as wrong is not this change's doing.
       TupleType before = presentType(type.id());
       if (before != null && before.placeOf(content.bytes()).equals(place)) continue;
+      String remedy =
+          content instanceof Content.WaitingReturn && !type.isBag()
+              ? "A silent taker may give back that row for up to an hour; remove it, or wait"
+              : "Add a type with another name, or use a new space";
       throw new Refused(
           Reason.INVALID,
-          "%s cannot change in this way: %s. Add a type with another name, or use a new space"
-              .formatted(type.name(), objection(content, type, place, before)));
+          "%s cannot change in this way: %s. %s"
+              .formatted(type.name(), objection(content, type, place, before), remedy));
     }
   }
 
@@ -413,9 +417,11 @@ public final class Upgrade {
 
   private static String objection(
       Content content, TupleType type, Optional<Position> place, @Nullable TupleType before) {
-    String tuple = (before == null ? type : before).describe(content.bytes());
-    if (place.isEmpty()) return "the program would fail on the stored " + tuple;
+    String tuple =
+        (content instanceof Content.WaitingReturn ? "the taken " : "the stored ")
+            + (before == null ? type : before).describe(content.bytes());
+    if (place.isEmpty()) return "the program would fail on " + tuple;
     boolean sameKey = place.get().key().equals(content.position().key());
-    return "the stored %s would get another %s".formatted(tuple, sameKey ? "row" : "key");
+    return "%s would get another %s".formatted(tuple, sameKey ? "row" : "key");
   }
 }

@@ -14,6 +14,7 @@ import blackboard.core.store.Store;
 import blackboard.core.verbs.Edit;
 import blackboard.core.verbs.Leases;
 import blackboard.core.verbs.Refusal;
+import blackboard.core.verbs.Returns;
 import blackboard.core.verbs.Search;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Content;
@@ -73,7 +74,10 @@ public final class Exports {
     return new Exports(snapshot, false, null, request.types()).page(request.after());
   }
 
-  /** No tuple enters a held space, so pages of its live state miss none, whoever serves them. */
+  /**
+   * No tuple enters a held space, so pages of its live state miss none, whoever serves them. They
+   * begin with the rows that silent takers may yet give back.
+   */
   public static Reply page(
       Store committed,
       Snapshots snapshots,
@@ -104,10 +108,16 @@ public final class Exports {
             .filter(types::contains)
             .mapToObj(Trees::tuples)
             .toList();
-    Optional<Content.Cursor> inTuples = after.filter(last -> last.tree() != Trees.INBOX);
-    if (inTuples.isEmpty()) {
+    Optional<Content.Cursor> pastTakes = after.filter(last -> last.tree() != Trees.SESSIONS);
+    Optional<Content.Cursor> inTuples = pastTakes.filter(last -> last.tree() != Trees.INBOX);
+    if (live && pastTakes.isEmpty()) {
+      long from = after.map(last -> last.position().row() + 1).orElse(0L);
+      Key takes = Returns.LAPSED;
+      state.scanAt(Trees.SESSIONS, takes.high(), takes.low(), from, row -> add(Trees.SESSIONS, row));
+    }
+    if (inTuples.isEmpty() && next.isEmpty()) {
       // Even those that the older state has, since its own export left most of them out.
-      scan(Trees.INBOX, after, row -> add(Trees.INBOX, row));
+      scan(Trees.INBOX, pastTakes, row -> add(Trees.INBOX, row));
     }
     if (older == null) {
       addTogether(trees, inTuples, END);
@@ -215,6 +225,11 @@ public final class Exports {
   private boolean add(int tree, Row row) {
     if (tree == Trees.INBOX) {
       addWaiting(Edit.CODEC.decode(row.bytes()));
+    } else if (tree == Trees.SESSIONS) {
+      for (Content away : Returns.awayRows(state, row.row(), types).toList()) {
+        contents.add(away);
+        bytes += away.bytes().length;
+      }
     } else {
       addStored(Trees.typeOf(tree), row);
     }

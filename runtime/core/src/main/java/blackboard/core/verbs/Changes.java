@@ -305,17 +305,21 @@ record Changes(
       }
     }
     List<Position> places = type.isBag() ? List.of() : tuples.stream().map(Away::position).toList();
+    if (!type.isBag()) {
+      new Returns(context).handedRows(take);
+    }
     long handover = engine.handovers().begin(ledger.version(), type.id(), spots, places, take);
     return new Reply.Handed(handover, tuples);
   }
 
   private Reply endHandover(Request.EndHandover end, Turn turn) {
     var returns = new Returns(context);
-    if (returns.isDue(end, turn.engine().handovers().find(end.handover()).isPresent())) {
-      putBack(end, turn);
-    }
-    returns.note(end);
     Handovers handovers = turn.engine().handovers();
+    Optional<Handovers.Stored> open = handovers.find(end.handover());
+    if (returns.isDue(end, open.isPresent())) {
+      putBack(end, open, turn);
+    }
+    returns.note(end, open);
     if (end.isWhole()) {
       handovers.end(end.handover());
       earmarks.end(end.handover());
@@ -332,9 +336,8 @@ record Changes(
     return saved();
   }
 
-  private void putBack(Request.EndHandover end, Turn turn) {
+  private void putBack(Request.EndHandover end, Optional<Handovers.Stored> open, Turn turn) {
     Engine engine = turn.engine();
-    Optional<Handovers.Stored> open = engine.handovers().find(end.handover());
     // A deploy's check waits for the handovers that are open.
     if (open.isEmpty()) {
       refuseIfHeld();
@@ -416,13 +419,7 @@ record Changes(
     Map<Leases.Held, Integer> standing = standing(engine, named, lapsed);
     var outputs = new ArrayList<Edit.Output>();
     try {
-      if (ledger.phase().paused() || isAheadOfTheSpace()) {
-        // Its outputs could still be in flight when the next revision starts.
-        throw new Refusal(Reply.Why.BUSY, "the space is changing its program; try again");
-      }
-      if (inbox.isFull()) {
-        throw busy();
-      }
+      admitOutputs();
       for (Request.Completion each : complete.completions()) {
         newerClients().checkTuples(complete.id(), each.outputs(), engine);
       }
@@ -458,6 +455,16 @@ record Changes(
     }
     Reply saved = consumed.isEmpty() ? saved() : edit(new Edit.Complete(consumed, outputs), engine);
     return lapsed.isEmpty() ? saved : new Reply.Lapsed(lapsed);
+  }
+
+  private void admitOutputs() {
+    if (ledger.phase().paused() || isAheadOfTheSpace()) {
+      // They could still be in flight when the next revision starts.
+      throw new Refusal(Reply.Why.BUSY, "the space is changing its program; try again");
+    }
+    if (inbox.isFull()) {
+      throw busy();
+    }
   }
 
   private Edit.Output output(Engine engine, Tuple tuple) {
@@ -508,18 +515,39 @@ record Changes(
           "the program has left %s out; deploy one that has it, or discard the task"
               .formatted(type.name()));
     }
+    List<Optional<Parcel>> strays =
+        rows.stream()
+            .map(row ->
+                unpark.drop() && !page.isLate(row)
+                    ? Optional.<Parcel>empty()
+                    : Strays.find(type.id(), row, context, engine))
+            .toList();
+    if (strays.stream().anyMatch(Optional::isPresent)) {
+      admitOutputs();
+    }
     turn.need(
         rows.stream()
             .map(row -> new Spot(type.id(), row.high(), row.low()))
             .collect(Collectors.toCollection(LinkedHashSet::new)));
-    for (Row row : rows) {
+    var moved = new ArrayList<Edit.Output>();
+    for (int i = 0; i < rows.size(); i++) {
+      Row row = rows.get(i);
       var spot = new Spot(type.id(), row.high(), row.low());
       if (unpark.drop() && !page.isLate(row)) {
         new Edit.Remove(spot, row.row()).make(context, engine);
+      } else if (declared != null && strays.get(i).isPresent()) {
+        Strays.wayOut(strays.get(i).get(), declared, context)
+            .ifPresent(output -> {
+              new Edit.Remove(spot, row.row()).make(context, engine);
+              moved.add(output);
+            });
       } else if (declared != null) {
         retry(engine, declared, spot, row.row());
       }
       engine.unparked(spot);
+    }
+    if (!moved.isEmpty()) {
+      var _ = edit(new Edit.Complete(List.of(), moved), engine);
     }
     long spared = unpark.drop() ? rows.stream().filter(page::isLate).count() : 0;
     return new Reply.Unparked(rows.size() - spared, page.rest());

@@ -2,7 +2,6 @@ package blackboard.core.verbs;
 
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
-import blackboard.core.engine.Failure;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Spot;
 import blackboard.core.engine.Trees;
@@ -10,7 +9,6 @@ import blackboard.core.engine.Tuples;
 import blackboard.core.engine.Vacancies;
 import blackboard.core.store.Store;
 import blackboard.program.Layout;
-import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Away;
 import blackboard.wire.space.Position;
@@ -102,8 +100,8 @@ public sealed interface Edit {
         if (isVoid) {
           continue;
         }
-        if (kind.isBag() && isUnwanted(parcel, engine)) {
-          park(parcel, kind, context);
+        if (kind.isBag() && Strays.isOne(parcel, engine)) {
+          Strays.park(parcel, kind, context);
         } else {
           engine.putBack(type, tuple);
         }
@@ -127,31 +125,6 @@ public sealed interface Edit {
     private Parcel parcel(Away tuple) {
       Position at = tuple.position();
       return new Parcel(type, at.key().high(), at.key().low(), at.row(), tuple.bytes());
-    }
-
-    /** Whether a program that was deployed since the take refuses a tuple, or keys it otherwise. */
-    private static boolean isUnwanted(Parcel parcel, Engine engine) {
-      TupleType type = engine.schema().type(parcel.type());
-      return type != null
-          && type.placeOf(parcel.bytes()).filter(at -> at.key().equals(parcel.key())).isEmpty();
-    }
-
-    private static void park(Parcel parcel, Layout.Kind kind, Context context) {
-      var why = new Failure("a cancelled take", "the program has changed and does not accept it");
-      long row;
-      if (kind == Layout.Kind.BAG) {
-        row = context.newNumber();
-        context.store.put(
-            Trees.parked(parcel.type()),
-            parcel.high(),
-            parcel.low(),
-            row,
-            Tuples.FAILURES.encode(why));
-      } else {
-        row = Tuples.parkAside(context.store, parcel, why, context::newNumber).row();
-      }
-      context.store.put(
-          Trees.tuples(parcel.type()), parcel.high(), parcel.low(), row, parcel.bytes());
     }
   }
 }

@@ -86,7 +86,7 @@ final class Sessions {
       throw Refusal.invalid(
           "request %d cannot be done below %d".formatted(id.sequence(), id.doneBelow()));
     }
-    Input stored = read(id.session(), id.sequence());
+    Input stored = read(store, id.session(), id.sequence());
     if (stored != null) {
       return stored.raw(stored.remaining());
     }
@@ -134,9 +134,13 @@ final class Sessions {
     store.put(Trees.SESSIONS, session.high(), session.low(), id.sequence(), row.toArray());
     if (id.doneBelow() > floor(session)) {
       Row done;
-      while ((done = store.firstAt(Trees.SESSIONS, session.high(), session.low(), 0)) != null
+      long from = 0;
+      while ((done = store.firstAt(Trees.SESSIONS, session.high(), session.low(), from)) != null
           && done.row() < id.doneBelow()) {
-        store.remove(Trees.SESSIONS, session.high(), session.low(), done.row());
+        if (find(pinsOf(session), done.row()) == null) {
+          forget(session, done.row());
+        }
+        from = done.row() + 1;
       }
       Output floor = stamped();
       floor.varLong(id.doneBelow());
@@ -144,9 +148,29 @@ final class Sessions {
     }
   }
 
+  /** Keeps a reply though its client is done with it, until it is swept. */
+  void pin(Key session, long sequence) {
+    keep(pinsOf(session), sequence, new byte[0], Timings.KEEP_LAPSED_TAKE_MILLIS);
+  }
+
+  void unpin(Key session, long sequence) {
+    forget(pinsOf(session), sequence);
+    if (sequence < floor(session)) {
+      forget(session, sequence);
+    }
+  }
+
+  private static Key pinsOf(Key session) {
+    return new Key(~session.high(), session.low());
+  }
+
   /** What a session's row holds after its time. */
   byte @Nullable [] find(Key session, long row) {
-    Input stored = row < 0 || row == LATEST_STEP ? null : read(session, row);
+    return find(store, session, row);
+  }
+
+  static byte @Nullable [] find(Store store, Key session, long row) {
+    Input stored = row < 0 || row == LATEST_STEP ? null : read(store, session, row);
     return stored == null ? null : stored.raw(stored.remaining());
   }
 
@@ -307,11 +331,11 @@ final class Sessions {
   }
 
   private long floor(Key session) {
-    Input stored = read(session, FLOOR);
+    Input stored = read(store, session, FLOOR);
     return stored == null ? 0 : stored.varLong();
   }
 
-  private @Nullable Input read(Key session, long row) {
+  private static @Nullable Input read(Store store, Key session, long row) {
     byte[] bytes = store.get(Trees.SESSIONS, session.high(), session.low(), row);
     if (bytes == null) {
       return null;
