@@ -16,7 +16,7 @@ A change that cannot finish leaves the old revision working, and can be replaced
 | A drain that does not end | It is called off after 4 s, and the next may take twice as long, [while all partitions answer](bugs/call-offs-double.md). A phase counts its call-offs, so the later phase wins and no report of an earlier pause counts. |
 | A hold | The deploy gives each partition a sign of life, and seals the hold at all before it is saved. A partition lets an unsealed hold lapse by itself and logs that, so that deploy can never be saved. Partition 0 then ends the pause too. |
 | A restart | A partition stores the spec of the revision that it runs. Its node keeps that jar, and loads it beside the newest. A load that fails is tried again four times, and without end if the space runs that revision. |
-| A program that does not load | Before it is saved, up to eight of the space's nodes try it. If it fails only later, the next deploy has partition 0 promise never to enter it, goes back to the program that runs, and is judged against that. |
+| A program that does not load | Before it is saved, up to eight of the space's nodes try it, and [all of them](bugs/untried-node-freezes-held-space.md) before a hold. If it fails only later, the next deploy has partition 0 promise never to enter it, goes back to the program that runs, and is judged against that. |
 
 ## What was considered
 

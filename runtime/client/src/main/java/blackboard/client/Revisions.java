@@ -16,6 +16,7 @@ import blackboard.wire.space.SpaceSpec;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** Waits for a space's partitions to switch to a revision, which each does by itself. */
@@ -28,7 +29,10 @@ final class Revisions {
   /** Enough for an election. Partition 0 never answers if no program loads there. */
   private static final long RUNNING_MILLIS = 3000;
 
-  private static final int MOST_TRYING = 8;
+  private static final int USUALLY_TRYING = 8;
+
+  /** More nodes are asked at once while their copies of the jar take no more than this. */
+  private static final int TRIAL_BYTES = 16 << 20;
 
   private Revisions() {}
 
@@ -63,14 +67,30 @@ final class Revisions {
 
   /** Has some of a space's nodes load a program, and fails if one answers that it cannot. */
   static CompletableFuture<?> tryOnNodes(Client client, SpaceSpec spec, byte[] jar, byte[] layout) {
-    return holders(client, spec).thenCompose(nodes -> tryOn(client, nodes, jar, layout));
+    return holders(client, spec)
+        .thenCompose(
+            nodes -> tryOn(client, nodes.stream().limit(USUALLY_TRYING).toList(), jar, layout));
   }
 
-  /** The same for a new space, which any node may come to hold. */
+  /** The same with all of them. */
+  static CompletableFuture<?> tryOnAllNodes(
+      Client client, SpaceSpec spec, byte[] jar, byte[] layout) {
+    int atOnce = Math.max(USUALLY_TRYING, TRIAL_BYTES / (jar.length + layout.length));
+    return holders(client, spec)
+        .thenCompose(nodes -> {
+          CompletableFuture<?> tried = completedFuture(true);
+          for (List<String> some : nodes.stream().gather(Gatherers.windowFixed(atOnce)).toList()) {
+            tried = tried.thenCompose(_ -> tryOn(client, some, jar, layout));
+          }
+          return tried;
+        });
+  }
+
+  /** With some nodes for a new space, which any node may come to hold. */
   static CompletableFuture<?> tryOnNodes(Client client, ClusterMap map, byte[] jar, byte[] layout) {
     return tryOn(
         client,
-        map.members().stream().filter(Member::up).map(Member::address).toList(),
+        map.members().stream().filter(Member::up).map(Member::address).limit(USUALLY_TRYING).toList(),
         jar,
         layout);
   }
@@ -79,7 +99,7 @@ final class Revisions {
       Client client, List<String> nodes, byte[] jar, byte[] layout) {
     var request = new NodeRequest.TryProgram(jar, layout);
     return Futures.all(
-            nodes.stream().limit(MOST_TRYING).map(it -> ask(client, it, request)).toList())
+            nodes.stream().map(it -> ask(client, it, request)).toList())
         .thenAccept(replies -> {
           for (Optional<NodeReply> reply : replies) {
             if (reply.orElse(null) instanceof NodeReply.Refused(String why)

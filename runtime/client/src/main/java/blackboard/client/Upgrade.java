@@ -248,7 +248,7 @@ public final class Upgrade {
 
   private CompletableFuture<SpaceSpec> judgeAll() {
     // The hold ends only in the new program, so a node that could not load it would prolong that.
-    return tryOnNodes()
+    return Revisions.tryOnAllNodes(client, old, jar, next.layout().encode())
         .thenCompose(_ ->
             client.onLoop(() -> {
               OpenSpace open = client.open(old);

@@ -206,6 +206,17 @@ class UnfinishedUpgradesTest {
     assertThat(spec().revision()).isEqualTo(1);
   }
 
+  @Test
+  void beforeAHoldEveryNodeOfALargeClusterTriesIt() {
+    start(PARTITIONS, false);
+    for (SimNode node : script.cluster.nodes()) {
+      node.cannotLoad = new Adding(false, 2)::equals;
+      assertThat(refusalOf(2)).contains("node %d cannot load it".formatted(node.id()));
+      node.cannotLoad = _ -> false;
+    }
+    assertThat(spec().revision()).isEqualTo(1);
+  }
+
   @ParameterizedTest
   @CsvSource({"false, 3, 1", "false, 3, 3", "false, 1, 3", "true, 3, 1", "true, 1, 3"})
   void oneThatFailsOnlyOnceItIsSavedIsReplacedAfterARestart(
