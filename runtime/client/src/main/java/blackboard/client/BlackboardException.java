@@ -42,8 +42,21 @@ public abstract sealed class BlackboardException extends RuntimeException {
 
   /** The call changed nothing, and never will. */
   public static final class Refused extends BlackboardException {
+    private final boolean isLocal;
+
     public Refused(Reason reason, String message) {
+      this(reason, message, false);
+    }
+
+    Refused(Reason reason, String message, boolean isLocal) {
       super(reason, message);
+      this.isLocal = isLocal;
+    }
+
+    /** Whether the fault lies with this process, so that another may serve the same call. */
+    @Internal
+    public boolean isLocal() {
+      return isLocal;
     }
   }
 

@@ -3,6 +3,8 @@ package blackboard.node.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.api.Program;
+import blackboard.api.Rules;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
@@ -20,6 +22,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Scanner;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -33,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class NodeCommandTest {
   private static final String NODE = "node --listen 127.0.0.1:0 --data ";
+  private static final int HEAP_MIB = 256;
 
   @TempDir Path folder;
   private final List<Process> started = new ArrayList<>();
@@ -113,6 +117,39 @@ class NodeCommandTest {
     assertThat(health.stream().dropWhile(status -> status == 0)).containsOnly(200);
   }
 
+  /** Its table fits a heap of 512 MiB, and not one of 160. */
+  public static final class Bulky implements Program {
+    static final long[] TABLE = new long[6_000_000];
+
+    record Job(long id) {}
+
+    @Override
+    public void define(Rules rules) {
+      rules.bag(Job.class, rules.hashed(Long.class), job -> job.id() + TABLE[0]);
+    }
+  }
+
+  @Test
+  void aNodeThatCannotLoadAProgramDoesNotBlameTheRequest() throws Exception {
+    String address = awaitServing(start(Main.class, 512, NODE + "one --create"));
+    try (Blackboard client = Blackboard.connect(address, Optional.empty())) {
+      client.deploy("s", Bulky.class, Deployment.withPartitions(1));
+    }
+    int port = FreePorts.take(2);
+    String small = "node --data two --listen 127.0.0.1:%d --http 127.0.0.1:%d --join %s";
+    awaitServing(start(Main.class, 160, small.formatted(port, port + 1, address)));
+    var count = URI.create("http://127.0.0.1:%d/v1/spaces/s/tuples/Job/count".formatted(port + 1));
+    try (var http = HttpClient.newHttpClient()) {
+      HttpResponse<String> reply;
+      do {
+        reply =
+            http.send(HttpRequest.newBuilder(count).build(), HttpResponse.BodyHandlers.ofString());
+      } while (reply.statusCode() == 503 && !reply.body().contains("failed to start"));
+
+      assertThat(reply.statusCode()).as(reply.body()).isEqualTo(503);
+    }
+  }
+
   @Test
   void aMistakeGetsItsRemedyAndNoStackTrace() throws Exception {
     assertThat(refusal(NODE + "data")).contains("--join", "--create");
@@ -146,20 +183,20 @@ class NodeCommandTest {
 
   @Test
   void aNodeWhoseHeapStaysFullExits() throws Exception {
-    Process node = start(BesideAHoarder.class, NODE + "one --create");
+    Process node = start(BesideAHoarder.class, HEAP_MIB, NODE + "one --create");
     awaitServing(node);
     node.outputWriter().append('\n').flush();
     assertThat(node.waitFor()).isEqualTo(1);
   }
 
   private Process start(String words) throws IOException {
-    return start(Main.class, words);
+    return start(Main.class, HEAP_MIB, words);
   }
 
-  private Process start(Class<?> main, String words) throws IOException {
+  private Process start(Class<?> main, int heapMib, String words) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of("-Xmx256m", "-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of("-Xmx" + heapMib + "m", "-cp", System.getProperty("java.class.path")));
     command.add(main.getName());
     command.addAll(List.of(words.split(" ", -1)));
     var builder = new ProcessBuilder(command).directory(folder.toFile()).redirectErrorStream(true);
