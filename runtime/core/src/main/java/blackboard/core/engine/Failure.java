@@ -1,6 +1,8 @@
 package blackboard.core.engine;
 
+import blackboard.program.Budget;
 import blackboard.program.Lines;
+import java.util.stream.Stream;
 
 /** Why a tuple is parked. */
 public record Failure(String rule, String error) {
@@ -9,6 +11,12 @@ public record Failure(String rule, String error) {
 
   static Failure of(String rule, Throwable thrown) {
     return new Failure(rule, describe(thrown));
+  }
+
+  /** Whether it ran out of memory, stack or time, as it might not on another node. */
+  boolean isOvertaxed() {
+    return Stream.of(Budget.Exceeded.class, OutOfMemoryError.class, StackOverflowError.class)
+        .anyMatch(kind -> error.split("[:. ]", 2)[0].equals(kind.getSimpleName()));
   }
 
   /** With only the start of its error, mostly the exception's name. */

@@ -4,6 +4,7 @@ import blackboard.core.channel.Chunk;
 import blackboard.core.engine.Handovers;
 import blackboard.core.engine.LentChanges;
 import blackboard.core.engine.Letter;
+import blackboard.core.engine.OvertaxedMerges;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Trees;
 import blackboard.core.engine.Tuples;
@@ -29,11 +30,13 @@ import org.jspecify.annotations.Nullable;
  * One closed version of a partition: its state on leaving that version, plus the chunks of the
  * version that arrived afterwards, and the tuples taken in it that came back. These are added when
  * it is first read, since they may need the program's merges, and in the logged order, so that
- * every replica comes to the same rows.
+ * every replica comes to the same rows. One whose node cannot repeat a merge refuses.
  */
 final class Snapshot {
   /** Late tuples are the newest at their keys. */
   private static final long FIRST_LATE_ROW = 1L << 61;
+
+  private record Late(Store chunks, OvertaxedMerges overtaxed) {}
 
   final long version;
   private final int revision;
@@ -43,8 +46,8 @@ final class Snapshot {
 
   private final long lateBytes;
   private volatile Store state;
-  private @Nullable Store late;
-  private long nextRow = FIRST_LATE_ROW;
+  private @Nullable Late late;
+  private long nextRow;
   private long returnedCount;
 
   /** {@code late} is the state just before the version closed, if anything can have come late. */
@@ -54,7 +57,7 @@ final class Snapshot {
     this.late =
         late == null || (late.isEmpty(Trees.LATE) && !Handovers.anyArrivals(left))
             ? null
-            : chunksOf(late);
+            : new Late(chunksOf(late), new OvertaxedMerges(left, late));
     lateRevision = late == null ? 0 : Regrouping.newestRevision(late);
     lateBytes = late == null ? 0 : late.sizeBytes(Trees.LATE);
     revision = Meta.of(left, 0).phase().revision();
@@ -115,9 +118,13 @@ final class Snapshot {
         && (newer == null || own.hasMerge() || newer.hasMerge());
   }
 
-  private Store withLateChunks(Store chunks, Schema schema) {
+  private Store withLateChunks(Late came, Schema schema) {
+    nextRow = FIRST_LATE_ROW;
+    returnedCount = 0;
+    Store chunks = came.chunks;
     Store whole = state.fork();
-    Consumer<Parcel> add = parcel -> Tuples.add(whole, schema, parcel, () -> nextRow++);
+    OvertaxedMerges.Repetition merges = came.overtaxed.repeat(state, whole);
+    Consumer<Parcel> add = parcel -> merges.add(schema, parcel, () -> nextRow++);
     Consumer<Parcel> remove = p -> Tuples.remove(whole, p.type(), p.high(), p.low(), p.row());
     var lent = new LentChanges(whole, add, remove, _ -> {});
     // What arrived at a tuple's key while it was away waited for it, before the cut and after.
@@ -137,6 +144,12 @@ final class Snapshot {
           lent.read(some.changes());
         }
       }
+    }
+    if (merges.hasDeparted()) {
+      throw new Refusal(
+          Reply.Why.DROPPED,
+          "a merge in version %d needs more memory or time than this node gives it; read a newer one"
+              .formatted(version));
     }
     return whole.fork();
   }
