@@ -95,7 +95,8 @@ final class Futures {
       throw new Unknown(Reason.UNAVAILABLE, "interrupted while waiting for the cluster");
     } catch (ExecutionException e) {
       throw switch (cause(Objects.requireNonNull(e.getCause()))) {
-        case Refused refused -> new Refused(refused.reason(), refused.getMessage(), refused.isLocal());
+        case Refused refused ->
+            new Refused(refused.reason(), refused.getMessage(), refused.isLocal());
         case Unknown unknown -> new Unknown(unknown.reason(), unknown.getMessage());
         case RuntimeException other -> other;
         case Throwable other -> new IllegalStateException(other);

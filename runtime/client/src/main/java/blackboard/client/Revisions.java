@@ -90,7 +90,11 @@ final class Revisions {
   static CompletableFuture<?> tryOnNodes(Client client, ClusterMap map, byte[] jar, byte[] layout) {
     return tryOn(
         client,
-        map.members().stream().filter(Member::up).map(Member::address).limit(USUALLY_TRYING).toList(),
+        map.members().stream()
+            .filter(Member::up)
+            .map(Member::address)
+            .limit(USUALLY_TRYING)
+            .toList(),
         jar,
         layout);
   }
@@ -98,8 +102,7 @@ final class Revisions {
   private static CompletableFuture<?> tryOn(
       Client client, List<String> nodes, byte[] jar, byte[] layout) {
     var request = new NodeRequest.TryProgram(jar, layout);
-    return Futures.all(
-            nodes.stream().map(it -> ask(client, it, request)).toList())
+    return Futures.all(nodes.stream().map(it -> ask(client, it, request)).toList())
         .thenAccept(replies -> {
           for (Optional<NodeReply> reply : replies) {
             if (reply.orElse(null) instanceof NodeReply.Refused(String why)

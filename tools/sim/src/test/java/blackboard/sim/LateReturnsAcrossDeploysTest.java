@@ -147,9 +147,10 @@ class LateReturnsAcrossDeploysTest {
 
     assertThat(script.await(space.parked(COUNT)).total()).isZero();
     assertThat(script.await(space.count(Match.of(Job.class)))).isEqualTo(COUNT);
-    ids().forEach(id ->
-        assertThat(script.await(space.readAll(Match.of(Job.class).at(id + SHIFT))))
-            .containsExactly(new Job(id)));
+    ids()
+        .forEach(id ->
+            assertThat(script.await(space.readAll(Match.of(Job.class).at(id + SHIFT))))
+                .containsExactly(new Job(id)));
   }
 
   @Test

@@ -70,7 +70,9 @@ public final class OvertaxedMerges {
     public void add(Schema schema, Parcel parcel, LongSupplier numbers) {
       int tree = Trees.tuples(parcel.type());
       Queue<Failure> whys =
-          count == 0 ? null : unmet.get(new Arrival(parcel.spot(), ByteBuffer.wrap(parcel.bytes())));
+          count == 0
+              ? null
+              : unmet.get(new Arrival(parcel.spot(), ByteBuffer.wrap(parcel.bytes())));
       if (whys == null
           || whys.isEmpty()
           || !store.contains(tree, parcel.high(), parcel.low(), parcel.row())) {

@@ -113,7 +113,8 @@ public final class Exports {
     if (live && pastTakes.isEmpty()) {
       long from = after.map(last -> last.position().row() + 1).orElse(0L);
       Key takes = Returns.LAPSED;
-      state.scanAt(Trees.SESSIONS, takes.high(), takes.low(), from, row -> add(Trees.SESSIONS, row));
+      state.scanAt(
+          Trees.SESSIONS, takes.high(), takes.low(), from, row -> add(Trees.SESSIONS, row));
     }
     if (inTuples.isEmpty() && next.isEmpty()) {
       // Even those that the older state has, since its own export left most of them out.

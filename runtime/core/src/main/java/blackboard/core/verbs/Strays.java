@@ -20,7 +20,8 @@ final class Strays {
   private static final Failure UNWANTED =
       new Failure(RULE, "the program has changed and does not accept it");
   private static final Failure IMMOVABLE =
-      new Failure(RULE, "its key has changed, and it cannot be sent there; discard it and write it again");
+      new Failure(
+          RULE, "its key has changed, and it cannot be sent there; discard it and write it again");
 
   private Strays() {}
 
@@ -55,14 +56,18 @@ final class Strays {
 
   /** How one gets to its new key, which is like a lease's output. Otherwise its mark says why. */
   static Optional<Edit.Output> wayOut(Parcel stray, TupleType type, Context context) {
-    Optional<Edit.Output> way = type.placeOf(stray.bytes()).flatMap(at -> {
-      var moved = new Parcel(type.id(), at.key().high(), at.key().low(), at.row(), stray.bytes());
-      try {
-        return Optional.of(new Edit.Output(moved, type.partitionOf(at.key(), context.partitions)));
-      } catch (IllegalArgumentException _) {
-        return Optional.empty();
-      }
-    });
+    Optional<Edit.Output> way =
+        type.placeOf(stray.bytes())
+            .flatMap(at -> {
+              var moved =
+                  new Parcel(type.id(), at.key().high(), at.key().low(), at.row(), stray.bytes());
+              try {
+                return Optional.of(
+                    new Edit.Output(moved, type.partitionOf(at.key(), context.partitions)));
+              } catch (IllegalArgumentException _) {
+                return Optional.empty();
+              }
+            });
     if (way.isPresent()
         && type.whyNoOutput(context.isInEarlierTier(way.get().partition())).isEmpty()) {
       return way;

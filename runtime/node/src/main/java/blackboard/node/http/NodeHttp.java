@@ -188,7 +188,8 @@ public final class NodeHttp implements AutoCloseable {
   private static @Nullable HttpError translate(Throwable failure) {
     return switch (failure) {
       case Refused refused when refused.isLocal() ->
-          HttpError.unavailable("this node cannot serve it, so try another: " + refused.getMessage());
+          HttpError.unavailable(
+              "this node cannot serve it, so try another: " + refused.getMessage());
       case Refused refused -> refusal(refused.reason(), refused.getMessage());
       case Unknown unknown ->
           new HttpError(
