@@ -136,8 +136,10 @@ class NodeCommandTest {
       client.deploy("s", Bulky.class, Deployment.withPartitions(1));
     }
     int port = FreePorts.take(2);
-    String small = "node --data two --listen 127.0.0.1:%d --http 127.0.0.1:%d --join %s";
-    awaitServing(start(Main.class, 160, small.formatted(port, port + 1, address)));
+    String small =
+        "node --data two --listen 127.0.0.1:%d --http 127.0.0.1:%d --join %s"
+            .formatted(port, port + 1, address);
+    awaitServing(start(Main.class, 160, small));
     var count = URI.create("http://127.0.0.1:%d/v1/spaces/s/tuples/Job/count".formatted(port + 1));
     try (var http = HttpClient.newHttpClient()) {
       HttpResponse<String> reply;
