@@ -14,7 +14,7 @@ one key of 5 MB. With tuples of 500 KB and pages of one tuple the node lived, bu
 | Answers in clients' connections, which had a bound for each connection only. | They have one together too, and are charged. A client with nothing unread is always answered. |
 | 77 MB of a leader's answers to peeks, built in one batch, of which the client used none. | A first page's peek ends at the 256 KiB that the client can use. Every large answer that a leader has read reserves room until it is sent, or its caller is told to ask again. |
 | 30 MB of sent pages, kept for 8 s by the timers of requests that had waited their turn. | The timer is cancelled. |
-| 20 MB of buffers: each leader kept up to 1 MiB for its log, and as much for its tasks. | The log's belongs to the thread, and the tasks' is kept up to 8 KiB. |
+| 20 MB of buffers: each leader kept up to 1 MiB for its log, and as much for its tasks. | The log's is made anew for each entry, and the tasks' is kept up to 8 KiB. |
 
 A page of one tuple also read ahead in 48 partitions, and each sent a tuple whatever its size. Such a part now brings nothing if its first match is over its share.
 

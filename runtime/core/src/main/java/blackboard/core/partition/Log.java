@@ -19,10 +19,7 @@ final class Log {
   /** A leader that has work left over gains nothing by waiting, so it runs further ahead. */
   private static final int FULL_ENTRIES = 32;
 
-  private static final int KEPT_BUFFER_BYTES = 1 << 20;
-
-  /** Kept by thread, since a node may lead thousands of partitions. */
-  private static final ThreadLocal<Output> BUFFER = ThreadLocal.withInitial(Output::new);
+  private static final int MOST_GUESSED_BYTES = 1 << 20;
 
   /** An entry in flight. */
   record Proposal(Store state, Phase phase, int sizeBytes) {}
@@ -30,6 +27,7 @@ final class Log {
   private final Leadership leadership;
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private Store newest;
+  private int guessedBytes = 64;
   private long bytesInFlight;
   private long committedCount;
   private long closed = Long.MIN_VALUE;
@@ -65,16 +63,14 @@ final class Log {
   }
 
   void propose(Store live, Phase phase, boolean hasWorkLeft) {
-    Output buffer = BUFFER.get();
-    buffer.reset();
+    // None is kept between entries, since a node may lead thousands of partitions.
+    var buffer = new Output(guessedBytes);
     var header = new EntryHeader(phase);
     header.write(buffer);
     new Delta(buffer).addDifferences(newest, live);
     Store state = live.fork();
     byte[] entry = buffer.toArray();
-    if (entry.length > KEPT_BUFFER_BYTES) {
-      BUFFER.remove();
-    }
+    guessedBytes = Math.min(entry.length + entry.length / 4, MOST_GUESSED_BYTES);
     newest = state;
     workIsLeft = hasWorkLeft;
     proposals.add(new Proposal(state, phase, entry.length));
