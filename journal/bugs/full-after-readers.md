@@ -9,6 +9,8 @@
 **Fix.** A verdict notes what the account held. Once the account has fallen by the excess, the next caller collects again before it gets an answer.
 If the heap is still full, the next such look takes twice the fall. Simply lifting the verdict would have let a heap that is really full creep up, a little with each crowd.
 
+With that alone the test failed once more, on a branch with other changes, and was not caught again. By reading, the doubled fall can exceed all that a crowd held. So a verdict that met a crowd is also judged again once that has left.
+
 Showing it also found [a crash](crowd-of-readers-ends-node.md), and memory that stayed after the crowd without being charged.
 
 **Cost.** Up to about six more full collections for each timed one, and only while the heap is full and the account is falling.

@@ -3,6 +3,7 @@ package blackboard.node.process;
 import blackboard.core.room.Remedy;
 import blackboard.program.Budget;
 import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Use;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
@@ -31,11 +32,14 @@ final class HeapBudget {
   /** The account must fall by this share of its limit, at least, to call a verdict into doubt. */
   private static final int LEAST_FALL_PARTS = 64;
 
+  /** Replies that hold more than this may also have answers on their way, which are not charged. */
+  private static final long CROWD_BYTES = 256 << 10;
+
   /**
    * Why the heap was found full. That is out of date once the account has fallen to {@code
-   * staleBytes}, as it does when a crowd of readers has left or a space is dropped.
+   * staleBytes}, as when a space is dropped, or once the crowd of readers that it met has left.
    */
-  private record Verdict(String reason, long staleBytes, long fallBytes) {}
+  private record Verdict(String reason, long staleBytes, long fallBytes, boolean metCrowd) {}
 
   private final Executor background;
   private final Account memory;
@@ -70,7 +74,11 @@ final class HeapBudget {
   }
 
   private boolean isStale() {
-    return full.filter(verdict -> memory.heldBytes() <= verdict.staleBytes()).isPresent();
+    return full.filter(verdict -> memory.heldBytes() <= verdict.staleBytes() || (verdict.metCrowd() && !hasCrowd())).isPresent();
+  }
+
+  private boolean hasCrowd() {
+    return memory.heldBytes(Use.REPLIES) > CROWD_BYTES;
   }
 
   /**
@@ -85,12 +93,13 @@ final class HeapBudget {
 
   private Optional<Verdict> judge(long leastFallBytes) {
     long heldBefore = memory.heldBytes();
+    boolean hadCrowd = hasCrowd();
     System.gc();
     long excess = excessBytes();
     if (excess <= 0) return Optional.empty();
     long held = Math.max(heldBefore, memory.heldBytes());
     long fall = Math.max(excess, leastFallBytes);
-    return Optional.of(new Verdict(reason(), held - fall, fall));
+    return Optional.of(new Verdict(reason(), held - fall, fall, hadCrowd || hasCrowd()));
   }
 
   private void look() {
