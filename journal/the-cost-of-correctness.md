@@ -31,3 +31,12 @@ The same machine and rates, with `EDGES=10000000`, `--seconds 30 --warm-up 12 --
 | a252e4cc | 59, 56, 60 | 101, 107, 100 | 9.8, 9.7, 10.5 | 29, 29, 30 | 5.3, 5.3, 5.4 | 10.1, 9.6, 9.9 |
 
 In every pair the median update took 5 to 8 ms longer to show and 1.4 to 1.8 ms longer to be acknowledged, on 0.2 to 0.5 more cores.
+
+The same again, once [acknowledgements in runs waited for their tier](bugs/task-misses-earlier-write.md). All six passed.
+
+| Build | Freshness p50 | p99 | Acknowledgements p50 | p99 | Pair lookups p99 | Cores |
+|---|---|---|---|---|---|---|
+| e32cf230 | 60, 56, 62 | 110, 100, 104 | 9.7, 9.0, 10.2 | 29, 26, 30 | 5.5, 5.3, 6.4 | 10.4, 9.6, 10.2 |
+| c55adf9a | 62, 63, 60 | 108, 110, 98 | 10.2, 11.0, 10.1 | 30, 32, 29 | 5.5, 6.4, 5.5 | 10.3, 10.3, 10.2 |
+
+The ranges overlap. The worst pair had a median 7 ms worse, on 0.7 more cores.

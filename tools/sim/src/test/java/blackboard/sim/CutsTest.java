@@ -172,6 +172,7 @@ class CutsTest {
     script.runFor(150 * MILLIS);
     var write = script.space.write(new Place(PROMPT, 0, 0));
     script.runFor(1500 * MILLIS);
+    assertThat(write).isNotDone();
     switch (meanwhile) {
       case NOTHING -> {}
       case THE_SILENT_LEADER_DIES -> script.leader(groupOf(SLOW)).cutPower();
@@ -181,7 +182,7 @@ class CutsTest {
     long earlier = script.await(write).version();
 
     assertThat(script.await(other.write(new Place(SLOW, 0, 1))).version())
-        .isGreaterThanOrEqualTo(earlier);
+        .isBetween(earlier, earlier + 1);
   }
 
   @Test

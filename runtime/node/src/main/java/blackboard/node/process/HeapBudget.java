@@ -74,7 +74,9 @@ final class HeapBudget {
   }
 
   private boolean isStale() {
-    return full.filter(verdict -> memory.heldBytes() <= verdict.staleBytes() || (verdict.metCrowd() && !hasCrowd())).isPresent();
+    return full.filter(verdict ->
+            memory.heldBytes() <= verdict.staleBytes() || (verdict.metCrowd() && !hasCrowd()))
+        .isPresent();
   }
 
   private boolean hasCrowd() {
