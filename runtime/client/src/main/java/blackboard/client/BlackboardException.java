@@ -53,6 +53,13 @@ public abstract sealed class BlackboardException extends RuntimeException {
       this.isLocal = isLocal;
     }
 
+    /** Notes what led to it. */
+    @Internal
+    public Refused causedBy(Throwable cause) {
+      initCause(cause);
+      return this;
+    }
+
     /** Whether the fault lies with this process, so that another may serve the same call. */
     @Internal
     public boolean isLocal() {

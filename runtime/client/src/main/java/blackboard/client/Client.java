@@ -245,9 +245,10 @@ public final class Client implements AutoCloseable {
             return schema.get();
           } catch (ProgramException e) {
             throw new Refused(
-                Reason.INVALID,
-                "the program does not fit " + spec.name() + ": " + e.getMessage(),
-                true);
+                    Reason.INVALID,
+                    "the program does not fit " + spec.name() + ": " + e.getMessage(),
+                    true)
+                .causedBy(e);
           }
         },
         background);

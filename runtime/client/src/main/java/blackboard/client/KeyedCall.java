@@ -14,7 +14,6 @@ import blackboard.wire.space.Key;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +43,9 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
       Function<F, Set<Integer>> replying,
       List<Function<Types, F>> others) {
     List<F> under(Types program) {
-      return others.stream().flatMap(each -> ifPossible(each, program).stream()).toList();
+      return others.stream()
+          .flatMap(each -> PastPrograms.ifAccepted(() -> each.apply(program)))
+          .toList();
     }
   }
 
@@ -204,14 +205,6 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
   /** A call that belongs to this one. */
   KeyedCall part(String name) {
     return new KeyedCall(space, key + "\n" + name, begunMillis);
-  }
-
-  private static <F> Optional<F> ifPossible(Function<Types, F> form, Types program) {
-    try {
-      return Optional.of(form.apply(program));
-    } catch (Refused _) {
-      return Optional.empty();
-    }
   }
 
   private <F> Key sessionOf(Forms<F> forms, F form) {

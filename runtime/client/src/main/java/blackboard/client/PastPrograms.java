@@ -3,16 +3,21 @@ package blackboard.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The few programs that a space has had, for calls that may be repeats. Those come in crowds, so
@@ -20,6 +25,9 @@ import java.util.function.Predicate;
  */
 final class PastPrograms {
   private static final long KEEP_MILLIS = 60_000;
+
+  /** A load holds its whole jar, and a space may have had hundreds. */
+  private static final int LOADS_AT_ONCE = 4;
 
   private final Client client;
   private final Partitions partitions;
@@ -55,9 +63,21 @@ final class PastPrograms {
       history = history(timeoutMillis);
     }
     return history
-        .thenCompose(
-            all -> Futures.all(all.stream().filter(own.negate()).map(this::ifOfUse).toList()))
+        .thenCompose(all -> fewAtATime(all.stream().filter(own.negate()).toList()))
         .thenApply(all -> all.stream().flatMap(Optional::stream).toList());
+  }
+
+  private CompletableFuture<List<Optional<Types>>> fewAtATime(List<SpaceSpec> specs) {
+    List<CompletableFuture<Optional<Types>>> loads = new ArrayList<>();
+    for (SpaceSpec spec : specs) {
+      loads.add(
+          loads.size() < LOADS_AT_ONCE
+              ? ifOfUse(spec)
+              : loads
+                  .get(loads.size() - LOADS_AT_ONCE)
+                  .thenComposeAsync(_ -> ifOfUse(spec), client.network));
+    }
+    return Futures.all(loads);
   }
 
   /** No call can be repeated under a program that does not load, or whose time is over. */
@@ -65,6 +85,7 @@ final class PastPrograms {
     return load(spec)
         .thenApply(Optional::of)
         .exceptionallyCompose(failure -> {
+          requireVerdict(failure);
           if (Futures.isRefusal(failure, Reason.NOT_FOUND)) {
             client.network.execute(() -> historyRevision = 1);
           } else if (!Futures.isRefusal(failure, Reason.INVALID)) {
@@ -72,5 +93,27 @@ final class PastPrograms {
           }
           return completedFuture(Optional.empty());
         });
+  }
+
+  /** The form that a program gives a call, unless it refuses the call. */
+  static <F> Stream<F> ifAccepted(Supplier<F> form) {
+    try {
+      return Stream.of(form.get());
+    } catch (Refused refused) {
+      requireVerdict(refused);
+      return Stream.empty();
+    }
+  }
+
+  /** A program that ran out of memory or time here may have made the first attempt elsewhere. */
+  private static void requireVerdict(Throwable failure) {
+    for (Throwable each = failure; each != null; each = each.getCause()) {
+      if (each instanceof VirtualMachineError) {
+        throw new Unknown(
+            Reason.UNAVAILABLE,
+            "cannot tell here if the call is a repeat from before a deploy: "
+                + Futures.cause(failure).getMessage());
+      }
+    }
   }
 }

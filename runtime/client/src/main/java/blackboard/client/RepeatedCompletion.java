@@ -5,13 +5,14 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
+import blackboard.wire.space.Key;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -45,7 +46,9 @@ record RepeatedCompletion(AsyncSpace space, Optional<CompletionSource> text) {
     return askEach(
             own,
             program ->
-                text.isPresent() ? under(program) : ifAccepted(() -> made.under(program, own)),
+                text.isPresent()
+                    ? under(program)
+                    : PastPrograms.ifAccepted(() -> made.under(program, own)),
             it -> it.completedOf(left, space.timeoutMillis))
         .handle((completed, failure) -> {
           if (failure != null) {
@@ -69,21 +72,23 @@ record RepeatedCompletion(AsyncSpace space, Optional<CompletionSource> text) {
     return client
         .onLoop(
             () -> space.open.past.allBut(it -> it.program().equals(present), space.timeoutMillis))
-        .thenApplyAsync(all -> all.stream().flatMap(forms).toList(), client.background)
+        .thenApplyAsync(all -> distinct(all, forms), client.background)
         .thenCompose(all -> client.onLoop(() -> Futures.all(all.stream().map(ask).toList())));
   }
 
-  private Stream<Settling> under(Types program) {
-    return ifAccepted(() ->
-        Settling.ofCompletions(
-            space.open.partitions, program, text.orElseThrow().under(Optional.of(program.schema))));
+  /** Holds the outputs of one form at a time: there may be hundreds, and they are mostly equal. */
+  private static List<Settling> distinct(
+      List<Types> programs, Function<Types, Stream<Settling>> forms) {
+    var byHashes = new LinkedHashMap<List<Key>, Settling>();
+    for (Types program : programs) {
+      forms.apply(program).forEach(it -> byHashes.putIfAbsent(it.reduceToHashes(), it));
+    }
+    return List.copyOf(byHashes.values());
   }
 
-  private static Stream<Settling> ifAccepted(Supplier<Settling> form) {
-    try {
-      return Stream.of(form.get());
-    } catch (Refused _) {
-      return Stream.empty();
-    }
+  private Stream<Settling> under(Types program) {
+    return PastPrograms.ifAccepted(() ->
+        Settling.ofCompletions(
+            space.open.partitions, program, text.orElseThrow().under(Optional.of(program.schema))));
   }
 }

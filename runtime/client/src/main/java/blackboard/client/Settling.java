@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One call that completes or renews some leases, cut into requests for their partitions. The cut
@@ -40,9 +41,16 @@ final class Settling {
     final Replay.Content content = new Replay.Content("complete");
     long bytes;
     int items;
+    private @Nullable Key session;
 
     Piece(int partition) {
       this.partition = partition;
+    }
+
+    /** Once all its completions have been added. */
+    Key session() {
+      if (session == null) session = content.finish();
+      return session;
     }
 
     Stream<String> completedBy(Reply reply) {
@@ -101,6 +109,14 @@ final class Settling {
     var settling = new Settling(partitions);
     leases.forEach(lease -> settling.add(lease, List.of()));
     return settling;
+  }
+
+  /**
+   * Lets go of the outputs, after which it can only be recalled. Gives the hashes of its pieces.
+   */
+  List<Key> reduceToHashes() {
+    pieces.forEach(piece -> piece.completions.clear());
+    return pieces.stream().map(Piece::session).toList();
   }
 
   boolean hasOutputs() {
@@ -188,9 +204,14 @@ final class Settling {
 
   private CompletableFuture<Reply> byContent(
       Piece piece, Function<RequestId, Request.Change> change, long timeoutMillis) {
-    Key session = piece.content.finish();
     return partitions.changeAs(
-        session, 1, piece.partition, change, Reply.class, partitions.millis(), timeoutMillis);
+        piece.session(),
+        1,
+        piece.partition,
+        change,
+        Reply.class,
+        partitions.millis(),
+        timeoutMillis);
   }
 
   /** On the loop thread. */

@@ -207,7 +207,8 @@ final class Types {
     try {
       return Budget.current().run(key);
     } catch (RuntimeException | VirtualMachineError e) {
-      throw new Refused(Reason.INVALID, "cannot compute the key of this " + type + ": " + e);
+      throw new Refused(Reason.INVALID, "cannot compute the key of this " + type + ": " + e)
+          .causedBy(e);
     }
   }
 

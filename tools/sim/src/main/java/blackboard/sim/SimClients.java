@@ -16,6 +16,7 @@ import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -34,6 +35,11 @@ final class SimClients {
   private final List<Client> clients = new ArrayList<>();
 
   SimClients(String name, World world, SimCluster cluster) {
+    this(name, world, cluster, cluster::load);
+  }
+
+  SimClients(
+      String name, World world, SimCluster cluster, BiFunction<byte[], Layout, Schema> loader) {
     this.world = world;
     this.cluster = cluster;
     process =
@@ -48,8 +54,7 @@ final class SimClients {
         IntStream.rangeClosed(1, Nemesis.MAX_NODES).mapToObj(SimNode::addressOf).toList();
     for (int i = 0; i < CLIENT_COUNT; i++) {
       var settings = new Client.Settings(5000, world.dice().spread(500, 2000), 1 << 20);
-      clients.add(
-          new Client(process, seeds, world.dice().fork(), process, cluster::load, settings));
+      clients.add(new Client(process, seeds, world.dice().fork(), process, loader, settings));
     }
   }
 

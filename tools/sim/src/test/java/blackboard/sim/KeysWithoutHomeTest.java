@@ -9,6 +9,8 @@ import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.Match;
 import blackboard.client.OldWrites;
+import blackboard.program.ProgramException;
+import blackboard.program.Schema;
 import blackboard.wire.Group;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -168,6 +170,28 @@ class KeysWithoutHomeTest {
     for (CompletableFuture<?> repeat : orders(lost, there)) {
       assertThat(Depot.failureOf(script, repeat).reason()).isEqualTo(Reason.UNAVAILABLE);
     }
+    mend.run();
+
+    assertShippedOnce();
+  }
+
+  @Test
+  void norIsItByAClientThatLacksTheMemoryForTheEarlierProgram() {
+    succeed(orders(lost, there));
+    deployMove();
+    var small =
+        new SimClients(
+            "small",
+            script.world,
+            script.cluster,
+            (jar, layout) -> {
+              Schema schema = script.cluster.load(jar, layout);
+              if (schema.program().equals(new Shop(true))) return schema;
+              throw new ProgramException("it cannot start", new OutOfMemoryError());
+            });
+    space = script.await(small.operator().space("test")).within(Duration.ofSeconds(8));
+    Runnable mend = loseTwo();
+    orders(lost, there).forEach(it -> script.await(it.handle((_, _) -> true)));
     mend.run();
 
     assertShippedOnce();

@@ -7,9 +7,13 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
+import blackboard.client.Completion;
 import blackboard.client.Match;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -143,6 +147,33 @@ class RepeatsAcrossUpgradesTest {
     var other = space.complete(lease, List.of(new Small.Reading(3, values, 0)));
     assertThat(Depot.failureOf(script, other).reason()).isEqualTo(Reason.EXPIRED);
     assertThat(script.await(space.count(Match.of(Small.Reading.class)))).isOne();
+  }
+
+  @Test
+  void aLateCompletionHoldsNoCopyOfItsOutputsForEachEarlierProgram() {
+    AsyncSpace space = deployEleven(new Bank(false));
+    script.await(space.write(new Job(1, 1)));
+    String lease =
+        script
+            .await(space.lease(Match.of(Job.class), Duration.ofMillis(1), Duration.ZERO))
+            .orElseThrow()
+            .lease();
+    script.runFor(5 * Timeline.SECONDS);
+    int[] values = new int[1_000_000];
+    Arrays.fill(values, -1);
+    var heaps = new LongSummaryStatistics();
+    var late =
+        space.completeOneFrom(earlier -> {
+          if (earlier.isPresent()) {
+            System.gc();
+            heaps.accept(ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed());
+          }
+          return List.of(new Completion(lease, List.of(new Plain.Reading(1, values))));
+        });
+
+    assertThat(Depot.failureOf(script, late).reason()).isEqualTo(Reason.EXPIRED);
+    assertThat(heaps.getCount()).isEqualTo(11);
+    assertThat(heaps.getMax() - heaps.getMin()).isLessThan(5L * Integer.BYTES * values.length);
   }
 
   private AsyncSpace deployEleven(Bank bank) {

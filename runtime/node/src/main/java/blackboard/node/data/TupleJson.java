@@ -355,7 +355,7 @@ public final class TupleJson {
     try {
       return code.get();
     } catch (VirtualMachineError e) {
-      throw invalid("the program's code for " + what + " failed: " + e);
+      throw invalid("the program's code for " + what + " failed: " + e).causedBy(e);
     } finally {
       budget.end();
     }
