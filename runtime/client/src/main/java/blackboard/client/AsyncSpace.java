@@ -27,7 +27,8 @@ import java.util.function.Supplier;
 
 /**
  * The verbs of a space, without blocking. {@link Space} documents each of them, and {@link Client}
- * says on which threads the futures complete. Cancelling a take's future makes it stop waiting.
+ * says on which threads the futures complete. Cancelling the future of a take, a read, a poll or an
+ * await makes it stop waiting.
  */
 public final class AsyncSpace {
   /** The most tuples on one page, or in one take. */
@@ -293,7 +294,7 @@ public final class AsyncSpace {
               : page(match, most, Optional.empty())
                   .thenApply(page -> page.tuples().isEmpty() ? alone : page);
         });
-    var _ = result.whenComplete((_, _) -> awaited.cancel(false));
+    var _ = Futures.until(result, awaited);
     return result;
   }
 
@@ -440,6 +441,13 @@ public final class AsyncSpace {
   /** With {@code Record.class}, the events are the program's own records. */
   public <T extends Record> CompletableFuture<Events<T>> poll(
       String cursor, Class<T> type, Duration wait) {
+    var result = new CompletableFuture<Events<T>>();
+    Futures.pipe(poll(cursor, type, wait, result), result);
+    return result;
+  }
+
+  private <T extends Record> CompletableFuture<Events<T>> poll(
+      String cursor, Class<T> type, Duration wait, CompletableFuture<?> wanted) {
     return typing.typed(types -> {
       Tokens.WatchCursor from = watchOf(cursor);
       TupleType watched = types.bind(from.type()).type();
@@ -450,7 +458,8 @@ public final class AsyncSpace {
       }
       long waitMillis = millis(wait);
       return client
-          .onLoop(() -> open.watches.poll(from, waitMillis, timeoutMillis, room))
+          .onLoop(
+              () -> Futures.until(wanted, open.watches.poll(from, waitMillis, timeoutMillis, room)))
           .thenCompose(events ->
               typing
                   .decodeWhole(match, events.tuples())
@@ -468,8 +477,12 @@ public final class AsyncSpace {
   }
 
   public CompletableFuture<Progress> await(Duration wait) {
-    return client.onLoop(
-        () -> open.reads.await(millis(wait), timeoutMillis).thenApply(Progress::of));
+    var result = new CompletableFuture<Progress>();
+    Futures.then(
+        client.onLoop(() -> Futures.until(result, open.reads.await(millis(wait), timeoutMillis))),
+        result,
+        progress -> result.complete(Progress.of(progress)));
+    return result;
   }
 
   @Internal

@@ -65,6 +65,10 @@ final class Decoding {
                 : newest.get().thenCompose(it -> with(it, match, encoded, background)));
   }
 
+  static String refusal(Types.Binding binding, Throwable why) {
+    return "the record %s does not accept a stored tuple: %s".formatted(binding.type(), why);
+  }
+
   /** Also refuses the tuples that hold more than their records can. */
   static <T> Decoded<T> losingNothing(
       Decoded<T> decoded, List<byte[]> encoded, Predicate<byte[]> tooWide) {
@@ -118,7 +122,7 @@ final class Decoding {
         tuples.add(tuple);
       } catch (RuntimeException | AssertionError | VirtualMachineError e) {
         refused.add(i);
-        error = "the record %s does not accept a stored tuple: %s".formatted(binding.type(), e);
+        error = refusal(binding, e);
       }
     }
     return new Decoded<>(binding.type(), tuples, refused, error, cutShort);

@@ -50,6 +50,12 @@ final class Futures {
     then(from, to, to::complete);
   }
 
+  /** Cancels a wait once {@code result} has ended, which passes on that one's cancellation. */
+  static <T> CompletableFuture<T> until(CompletableFuture<?> result, CompletableFuture<T> wait) {
+    var _ = result.whenComplete((_, _) -> wait.cancel(false));
+    return wait;
+  }
+
   /** All values in order, or the first failure as soon as there is one. */
   static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> steps) {
     var result = new CompletableFuture<List<T>>();

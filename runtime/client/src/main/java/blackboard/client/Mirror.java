@@ -108,7 +108,7 @@ public final class Mirror implements AutoCloseable {
   private CompletableFuture<Mirror> begin() {
     return space
         .latestVersion(0, Duration.ZERO)
-        .thenCompose(first -> first.version() < 0 ? space.freshVersion() : completedFuture(first))
+        .thenCompose(this::firstVersion)
         .thenCompose(first ->
             open.client.onLoop(() -> {
               latest = new MirrorView(this, first, epochs(first.version()));
@@ -118,6 +118,17 @@ public final class Mirror implements AutoCloseable {
               listen();
               return completedFuture(this);
             }));
+  }
+
+  /**
+   * A free-running space's last version may be of any age, and gone since a restart. It serves only
+   * while no new one can be made.
+   */
+  private CompletableFuture<Reply.Version> firstVersion(Reply.Version last) {
+    if (last.version() < 0) return space.freshVersion();
+    if (space.schema().inRuns()) return completedFuture(last);
+    long millis = Math.min(space.timeoutMillis, Following.STEP_MILLIS);
+    return space.within(Duration.ofMillis(millis)).freshVersion().exceptionally(_ -> last);
   }
 
   MirrorTable.Epoch[] epochs(long version) {

@@ -2,6 +2,8 @@ package blackboard.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -305,25 +307,35 @@ final class MirrorTable {
                 },
                 open.client.background)
             .exceptionally(failure -> {
-              synchronized (this) {
-                wanted.forEach(each -> epoch.loading.remove(each.key(), each.rows()));
-              }
-              wanted.forEach(each -> each.rows().completeExceptionally(Futures.cause(failure)));
+              fail(wanted, epoch, Futures.cause(failure));
               return null;
             });
   }
 
+  private void fail(List<Wanted> wanted, Epoch epoch, Throwable why) {
+    synchronized (this) {
+      wanted.forEach(each -> epoch.loading.remove(each.key(), each.rows()));
+    }
+    wanted.forEach(each -> each.rows().completeExceptionally(why));
+  }
+
   private void absorb(List<Wanted> wanted, List<List<Reply.Row>> fetched, Epoch epoch) {
+    List<Wanted> sound = new ArrayList<>();
     List<KeyRows<Object>> made = new ArrayList<>();
     for (int i = 0; i < fetched.size(); i++) {
       Wanted one = wanted.get(i);
-      made.add(
-          new KeyRows<>(one.key(), binding.codec(), epoch.version, fetched.get(i), one.before()));
+      try {
+        made.add(
+            new KeyRows<>(one.key(), binding.codec(), epoch.version, fetched.get(i), one.before()));
+        sound.add(one);
+      } catch (RuntimeException | AssertionError | StackOverflowError e) {
+        fail(List.of(one), epoch, new Refused(Reason.INVALID, Decoding.refusal(binding, e)));
+      }
     }
     synchronized (this) {
-      for (int i = 0; i < made.size(); i++) install(wanted.get(i), made.get(i), epoch);
+      for (int i = 0; i < made.size(); i++) install(sound.get(i), made.get(i), epoch);
     }
-    for (int i = 0; i < made.size(); i++) wanted.get(i).rows().complete(made.get(i));
+    for (int i = 0; i < made.size(); i++) sound.get(i).rows().complete(made.get(i));
     mirror.keepWithinBound();
   }
 

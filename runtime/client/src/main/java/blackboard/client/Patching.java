@@ -49,7 +49,7 @@ final class Patching {
       var rows = new KeyRows<>(key, codec, last.version, change, base);
       last.keep(last.names.indexOf(key), rows);
       return rows;
-    } catch (RuntimeException _) {
+    } catch (RuntimeException | AssertionError | StackOverflowError _) {
       // A row that its record refuses fails whoever reads it, and must not stop the mirror.
       return null;
     }

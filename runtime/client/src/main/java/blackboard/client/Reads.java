@@ -94,6 +94,7 @@ final class Reads {
    */
   private void awaitUntil(
       long endMillis, long pollMillis, long graceMillis, CompletableFuture<Reply.Progress> result) {
+    if (result.isDone()) return;
     long wait = Math.clamp(endMillis - partitions.millis(), 0, pollMillis);
     Futures.then(
         partitions

@@ -41,6 +41,7 @@ final class Watches {
   private record Bookmark(long watch, int partition, long from) {}
 
   private final Partitions partitions;
+  private final Deadlines deadlines;
 
   /**
    * The long polls that are out. Only those that were answered are sent again for the next call.
@@ -52,6 +53,7 @@ final class Watches {
 
   Watches(Partitions partitions) {
     this.partitions = partitions;
+    deadlines = new Deadlines(partitions.network);
   }
 
   CompletableFuture<Tokens.WatchCursor> start(Search search, long timeoutMillis) {
@@ -95,7 +97,7 @@ final class Watches {
         others.add(poll);
       }
     }
-    partitions.network.schedule(waitMillis, () -> poll.sweep(timeoutMillis));
+    deadlines.limit(poll.result, waitMillis, () -> poll.sweep(timeoutMillis));
     return poll.result;
   }
 

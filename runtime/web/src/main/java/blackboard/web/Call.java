@@ -180,6 +180,12 @@ public final class Call {
     var _ = caller.abandoned().thenRun(action);
   }
 
+  /** Cancels a wait when its client hangs up, so that it keeps no place and takes nothing. */
+  public <T> CompletableFuture<T> whileConnected(CompletableFuture<T> wait) {
+    if (!wait.isDone()) onAbandoned(() -> wait.cancel(false));
+    return wait;
+  }
+
   /**
    * Gives a reply that must not be lost, and later says once whether all of it went to a client
    * that was still there. A write to a client that has hung up succeeds, so what that client has

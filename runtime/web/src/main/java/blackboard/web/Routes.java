@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -189,6 +190,9 @@ public final class Routes {
             : thrown;
     HttpError error = cause instanceof HttpError known ? known : translation.apply(cause);
     if (error != null) return error.response(caller.capacity());
+    if (cause instanceof CancellationException) {
+      return HttpError.unavailable("the client hung up").response();
+    }
     LOG.log(System.Logger.Level.ERROR, "a request failed unexpectedly", cause);
     return new HttpError(500, "internal", "the server failed; its log has the details: " + cause)
         .response();

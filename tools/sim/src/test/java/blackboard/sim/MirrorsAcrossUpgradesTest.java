@@ -8,6 +8,7 @@ import blackboard.api.Rules;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -38,6 +39,23 @@ class MirrorsAcrossUpgradesTest {
     script.await(script.space.write(new Offer(1, 5)));
     MirrorView view = script.await(mirror.fresh(Duration.ofSeconds(20)));
     assertThat(script.await(view.load(Offer.class, 1))).containsExactly(new Offer(1, 5));
+  }
+
+  @Test
+  void aNewMirrorStartsAtTheLastVersionThatWasAskedForOnlyIfNoOtherCanBeMade() {
+    Script script = new Script(3, 2, new Shop(true));
+    script.await(script.space.freshVersion());
+    script.await(script.space.write(new Price(1, 5)));
+    Mirror first = mirror(script);
+    MirrorView view = first.latest();
+    assertThat(script.await(view.load(Price.class, 1))).containsExactly(new Price(1, 5));
+    first.close();
+    script.runFor(SECONDS);
+    var others = new ArrayList<>(script.cluster.nodes());
+    others.remove(script.leader(script.partition(0)));
+    long last = script.await(script.space.latestVersion(0, Duration.ZERO)).version();
+    others.forEach(script::isolate);
+    assertThat(mirror(script).latest().version()).isEqualTo(last);
   }
 
   @Test

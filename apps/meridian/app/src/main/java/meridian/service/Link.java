@@ -345,7 +345,7 @@ final class Link implements AutoCloseable {
       return CompletableFuture.completedFuture(latest());
     }
     CompletableFuture<MirrorView> own = awaited(call, mirror, stale != null, least);
-    return regions == null ? own : own.thenCompose(regions::atLeast);
+    return regions == null ? own : call.whileConnected(own.thenCompose(regions::atLeast));
   }
 
   private static CompletableFuture<MirrorView> awaited(
@@ -353,13 +353,14 @@ final class Link implements AutoCloseable {
     Duration wait =
         Duration.ofMillis(call.number("wait_ms", 0, LONGEST_WAIT_MILLIS).orElse(USUAL_WAIT_MILLIS));
     if (stale) {
-      return mirror.atLeast(least.getAsLong(), wait);
+      return call.whileConnected(mirror.atLeast(least.getAsLong(), wait));
     }
-    CompletableFuture<MirrorView> fresh = mirror.fresh(wait);
+    CompletableFuture<MirrorView> fresh = call.whileConnected(mirror.fresh(wait));
     return least.isEmpty()
         ? fresh
         : fresh.thenCombine(
-            mirror.atLeast(least.getAsLong(), wait), (a, b) -> a.version() > b.version() ? a : b);
+            call.whileConnected(mirror.atLeast(least.getAsLong(), wait)),
+            (a, b) -> a.version() > b.version() ? a : b);
   }
 
   /** Runs a lookup: at once if it is short and its run and rows are here, and else elsewhere. */

@@ -43,7 +43,7 @@ class RegionsTest {
     return new ServiceClient(served.url(), Optional.empty());
   }
 
-  private static double metric(URI service, String name) throws IOException {
+  static double metric(URI service, String name) throws IOException {
     try (var in = service.resolve("/metrics").toURL().openStream()) {
       return new String(in.readAllBytes(), UTF_8)
           .lines()

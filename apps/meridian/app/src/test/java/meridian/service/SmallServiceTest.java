@@ -1,13 +1,17 @@
 package meridian.service;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -87,6 +91,38 @@ class SmallServiceTest {
               .toList();
       assertThat(asked.stream().map(CompletableFuture::join)).contains(200).isSubsetOf(200, 429);
     }
+  }
+
+  @Test
+  void lookupsWhoseCallersHaveHungUpWaitNoLonger(@TempDir Path folder) throws Exception {
+    try (var shell = new Shell(folder)) {
+      shell.write("g.gr", "a 1 2 10\na 2 1 10");
+      shell.succeed("load --cluster c g.gr");
+      URI service = shell.serve("--threads 2 --warm-up 0", "-Xmx128m").url();
+      List<Socket> callers = new ArrayList<>();
+      try {
+        for (String lookup : List.of("route?stale=ok&", "route?", "table?stale=ok&", "table?")) {
+          String head =
+              "GET /v1/%sfrom=1&to=2&min_run=1000000&wait_ms=600000 HTTP/1.1\r\nHost: localhost\r\n\r\n";
+          callers.add(new Socket(service.getHost(), service.getPort()));
+          callers.getLast().getOutputStream().write(head.replace("%s", lookup).getBytes(UTF_8));
+        }
+        awaitWaiting(service, callers.size());
+      } finally {
+        for (Socket caller : callers) {
+          caller.close();
+        }
+      }
+      awaitWaiting(service, 0);
+    }
+  }
+
+  private static void awaitWaiting(URI service, int count) throws Exception {
+    String name = "meridian_waiting_requests";
+    for (int i = 0; i < 600 && RegionsTest.metric(service, name) != count; i++) {
+      Thread.sleep(50);
+    }
+    assertThat(RegionsTest.metric(service, name)).isEqualTo(count);
   }
 
   @Test

@@ -21,7 +21,6 @@ import blackboard.wire.memory.Account;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -197,7 +196,6 @@ public final class NodeHttp implements AutoCloseable {
               "outcome_unknown",
               unknown.getMessage()
                   + "; it may or may not have happened, so repeat it with the same Idempotency-Key");
-      case CancellationException _ -> HttpError.unavailable("the client hung up");
       default -> null;
     };
   }

@@ -53,12 +53,6 @@ record SpaceCall(Call call, AsyncSpace space, TupleJson json, Executor workers) 
     return call.idempotencyKey().map(space::once).orElse(space);
   }
 
-  /** Stops a wait when its client hangs up, so that a dead waiter takes nothing. */
-  <T> CompletableFuture<T> whileConnected(CompletableFuture<T> wait) {
-    call.onAbandoned(() -> wait.cancel(false));
-    return wait;
-  }
-
   <T> CompletableFuture<T> withBody(Function<byte[], CompletableFuture<T>> use) {
     return call.body().length <= FEW_BYTES
         ? use.apply(call.body())

@@ -47,7 +47,7 @@ final class TupleVerbs {
     CompletableFuture<Page<Record>> coming =
         cursor.isPresent()
             ? to.space().page(match, size, cursor)
-            : to.whileConnected(to.space().firstPage(match, size, wait));
+            : to.call().whileConnected(to.space().firstPage(match, size, wait));
     return coming.thenCompose(page ->
         to.tuples(
             page.tuples(),
@@ -106,8 +106,8 @@ final class TupleVerbs {
       Match<Record> match,
       Optional<Duration> lease,
       Function<List<Leased<Record>>, Map<String, ?>> moreFields) {
-    return to.whileConnected(
-            to.once().takeFor(match, to.count("max_tuples", 1), lease, to.waiting(0)))
+    return to.call()
+        .whileConnected(to.once().takeFor(match, to.count("max_tuples", 1), lease, to.waiting(0)))
         .thenCompose(taken -> new TakeReply(to, taken, moreFields).send());
   }
 
@@ -160,8 +160,8 @@ final class TupleVerbs {
   }
 
   static CompletableFuture<Response> poll(SpaceCall to) {
-    return to.space()
-        .poll(to.call().path("cursor"), Record.class, to.waiting(0))
+    return to.call()
+        .whileConnected(to.space().poll(to.call().path("cursor"), Record.class, to.waiting(0)))
         .thenCompose(events -> to.tuples(events.tuples(), Map.of("cursor", events.cursor())));
   }
 
@@ -170,8 +170,8 @@ final class TupleVerbs {
   }
 
   static CompletableFuture<Response> await(SpaceCall to) {
-    return to.space()
-        .await(to.waiting(DEFAULT_AWAIT_MILLIS))
+    return to.call()
+        .whileConnected(to.space().await(to.waiting(DEFAULT_AWAIT_MILLIS)))
         .thenApply(progress -> to.reply(Documents.progress(progress)));
   }
 

@@ -12,9 +12,10 @@ import blackboard.client.Space;
 import blackboard.node.Embedded;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Java passes a short, a byte or a char to the methods that take a long. */
+@SuppressWarnings("SameNameButDifferent") // A look-alike needs the name of the stored record.
 class MirrorKeysTest {
   record Zone(short code) {}
 
@@ -34,6 +35,49 @@ class MirrorKeysTest {
     }
   }
 
+  interface Stored {
+    enum Kind {
+      CAR,
+      VAN
+    }
+
+    record Car(long id, Kind kind) {}
+
+    record Cars() implements Program {
+      @Override
+      public void define(Rules rules) {
+        rules.table(Car.class, rules.hashed(Long.class), Car::id);
+      }
+    }
+  }
+
+  enum Kind {
+    CAR
+  }
+
+  record Car(long id, Kind kind) {}
+
+  @Test
+  void aRowThatItsRecordRefusesFailsNoOtherKeyOfAPrefetch() {
+    try (Embedded node = Embedded.start()) {
+      Space own = node.deploy(new Stored.Cars());
+      long[] ids = LongStream.range(0, 100).toArray();
+      for (long id : ids) own.write(new Stored.Car(id, Stored.Kind.values()[(int) id % 2]));
+      Space space = node.client().space(own.spec().name());
+      try (Mirror mirror = space.mirror(1 << 20, List.of(Car.class))) {
+        MirrorView view = mirror.fresh(Duration.ofSeconds(30)).join();
+        view.prefetch(Car.class, ids);
+        for (long id = 0; id < ids.length; id += 2) {
+          assertThat(view.get(Car.class, id)).isEqualTo(new Car(id, Kind.CAR));
+        }
+        assertThatThrownBy(() -> view.get(Car.class, 1))
+            .isInstanceOf(Refused.class)
+            .hasMessageContaining("does not accept");
+      }
+    }
+  }
+
+  /** Java passes a short, a byte or a char to the methods that take a long. */
   @Test
   void aNumberFindsItsRowOrIsRefused() {
     try (Embedded node = Embedded.start()) {
