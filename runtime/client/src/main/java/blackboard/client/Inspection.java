@@ -184,10 +184,12 @@ final class Inspection {
           List<CompletableFuture<Long>> calls = new ArrayList<>();
           // A merge parks tuples too, and so may a rule that has gone since.
           for (Layout.Type type : Layout.decode(types.spec.layout()).types()) {
-            if (!type.kind().isBag() || (!discard && types.schema.type(type.id()) == null))
-              continue;
-            for (int p = 0; p < partitions.count; p++)
-              calls.add(unpark(p, type.id(), Optional.empty(), discard));
+            if (!type.kind().isBag()) continue;
+            boolean mayBeLeftOut = !discard && types.schema.type(type.id()) == null;
+            for (int p = 0; p < partitions.count; p++) {
+              CompletableFuture<Long> call = unpark(p, type.id(), Optional.empty(), discard);
+              calls.add(mayBeLeftOut ? call.exceptionallyCompose(Inspection::noneIfLeftOut) : call);
+            }
           }
           return Futures.ended(calls)
               .thenCompose(allDone ->
@@ -196,6 +198,13 @@ final class Inspection {
                       : CompletableFuture.failedFuture(Writes.failure(calls, "the call")));
         })
         .thenApply(counts -> counts.stream().mapToLong(Long::longValue).sum());
+  }
+
+  /** Only a partition can tell whether the deployed program lacks a type, or just this copy. */
+  private static CompletableFuture<Long> noneIfLeftOut(Throwable failure) {
+    return Futures.isRefusal(failure, Reason.INVALID)
+        ? completedFuture(0L)
+        : CompletableFuture.failedFuture(failure);
   }
 
   private CompletableFuture<Long> unpark(
