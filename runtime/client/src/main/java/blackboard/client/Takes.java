@@ -86,8 +86,8 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
           if (lease.isPresent() && leaseMillis < 1) {
             throw new Refused(Reason.INVALID, "a lease lasts at least a millisecond");
           }
-          return typing.typed(
-              types -> new Call(types, caller, give).take(order(types, most, leaseMillis, wait)));
+          return typing.typed(types ->
+              new Call(types, wait, caller, give).take(order(types, most, leaseMillis, wait)));
         });
   }
 
@@ -119,12 +119,17 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
     private final Types types;
     private final CompletableFuture<?> caller;
     private final Consumer<Handover<T>> give;
+
+    /** Taking again what was set down may wait for a run or a snapshot, as the call itself may. */
+    private final long patienceMillis;
+
     private long orderedMillis;
 
-    Call(Types types, CompletableFuture<?> caller, Consumer<Handover<T>> give) {
+    Call(Types types, Duration wait, CompletableFuture<?> caller, Consumer<Handover<T>> give) {
       this.types = types;
       this.caller = caller;
       this.give = give;
+      patienceMillis = AsyncSpace.millis(wait) + space.timeoutMillis;
     }
 
     CompletableFuture<Boolean> take(Taking.Order order) {
@@ -157,7 +162,9 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
           order.search().filter().type(),
           outcome,
           keyed,
-          tuples -> takeAgain(order.only(outcome.partition(), tuples, Integer.MAX_VALUE)));
+          tuples ->
+              takeAgain(
+                  order.only(outcome.partition(), tuples, Integer.MAX_VALUE, patienceMillis)));
     }
 
     /** It charges no room, since the reply that has these tuples is charged. */
@@ -294,7 +301,9 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
         if (caller.isDone()) {
           result.complete(true);
         } else if (!finds.fitting().isEmpty()) {
-          Taking.Order only = order.only(finds.partition(), finds.fitting(), order.mostBytes());
+          Taking.Order only =
+              order.only(
+                  finds.partition(), finds.fitting(), order.mostBytes(), order.timeoutMillis());
           Futures.then(begin(only), result, outcome -> settle(only, outcome));
         } else if (!finds.anyRefused()) {
           Futures.pipe(take(order.afresh(leftMillis)), result);

@@ -85,16 +85,17 @@ final class Taking {
     }
 
     /** One attempt at some tuples that a partition has shown. It gets those that are unchanged. */
-    Order only(int partition, List<Found> tuples, int bytes) {
-      return anew(search.whole().at(partition), Fit.only(fit.fields(), tuples), bytes, 0);
+    Order only(int partition, List<Found> tuples, int bytes, long patienceMillis) {
+      Fit named = Fit.only(fit.fields(), tuples);
+      return anew(search.whole().at(partition), named, bytes, 0, patienceMillis);
     }
 
     /** The rest of the call, as if it had passed over nothing. */
     Order afresh(long leftMillis) {
-      return anew(search.whole(), new Fit(fit.fields()), mostBytes, leftMillis);
+      return anew(search.whole(), new Fit(fit.fields()), mostBytes, leftMillis, timeoutMillis);
     }
 
-    private Order anew(Search where, Fit what, int bytes, long millis) {
+    private Order anew(Search where, Fit what, int bytes, long millis, long patienceMillis) {
       return new Order(
           revision,
           where,
@@ -106,7 +107,7 @@ final class Taking {
           inRuns,
           needsSnapshot,
           millis,
-          timeoutMillis);
+          patienceMillis);
     }
 
     boolean namesItsTuples() {
@@ -422,11 +423,14 @@ final class Taking {
           Sent sent = underWay;
           underWay = null;
           room.settleTake(outcome(partition, reply).bytes());
+          if (reply instanceof Reply.Untaken) {
+            // It has seen no tuple, so the next attempt needs as much room.
+            queueAgain(partition);
+            return;
+          }
           nextBytes = reply instanceof Reply.TooLarge(int bytes) ? bytes : 0;
           if (nextBytes > 0) {
             propose(partition);
-          } else if (reply instanceof Reply.Untaken) {
-            queueAgain(partition);
           } else if (reply instanceof Reply.Unfit(String why)) {
             hints.missed(order.search(), partition);
             order = order.without(List.of(), order.refusal().orElse(why), 0);

@@ -233,7 +233,8 @@ public final class Call {
           public void run() {
             long before = unsentBytes;
             unsentBytes = Sockets.writeNow(channel);
-            stalledLooks = unsentBytes == before ? stalledLooks + 1 : 0;
+            // With nothing unsent, it is the client that waits.
+            stalledLooks = unsentBytes > 0 && unsentBytes == before ? stalledLooks + 1 : 0;
             if (stalledLooks >= LOOKS_PER_STALL && !caller.sent().isDone()) {
               Sockets.closeNow(channel);
             }

@@ -1,5 +1,6 @@
 package blackboard.web;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import blackboard.wire.memory.Charge;
@@ -80,6 +81,12 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       this.keepAlive = keepAlive;
     }
 
+    /** Completes once the request has had its effect, which a last word may be part of. */
+    CompletableFuture<?> effect() {
+      return reply.thenCompose(
+          _ -> caller.lastWord().get() == null ? completedFuture(true) : caller.sent());
+    }
+
     /** Routes turns failures into replies, unless even that fails, for want of memory. */
     Response response() {
       return reply.isCompletedExceptionally() ? NO_MEMORY : reply.join();
@@ -127,8 +134,8 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private boolean catchingUp;
   private boolean moving;
 
-  /** Whether a reply is under way whose end may be held back, so that none can follow yet. */
-  private boolean ending;
+  /** The one whose reply is under way, if its end may be held back, so that none can follow. */
+  private @Nullable Exchange ending;
 
   Conversation(
       Routes routes,
@@ -201,7 +208,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   /** It is a reply like any other, so it waits for those before it. */
   private void sayContinue(ChannelHandlerContext context) {
-    if (owesContinue && exchanges.isEmpty() && !ending) {
+    if (owesContinue && exchanges.isEmpty() && ending == null) {
       owesContinue = false;
       var _ =
           context.writeAndFlush(
@@ -230,7 +237,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     byte[] whole = takeBody();
     Call.Caller caller = caller(context);
     CompletableFuture<Response> reply =
-        exchanges.isEmpty() && !mayHaveHungUp(head, caller)
+        exchanges.isEmpty() && ending == null && !mayHaveHungUp(head, caller)
             ? routes.answer(head, whole, caller)
             : inTurn(head, whole, caller);
     int held = whole.length;
@@ -276,9 +283,12 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private CompletableFuture<Response> inTurn(HttpRequest head, byte[] whole, Call.Caller caller) {
     var earlier = new ArrayList<CompletableFuture<?>>();
+    if (ending != null) earlier.add(ending.effect());
     for (Exchange other : exchanges.reversed()) {
-      if (other.reply.isDone() || (onlyReads(head) && onlyReads(other.request))) continue;
-      earlier.add(other.reply);
+      if (onlyReads(head) && onlyReads(other.request)) continue;
+      CompletableFuture<?> effect = other.effect();
+      if (effect.isDone()) continue;
+      earlier.add(effect);
       // That one waits for all before it.
       if (!onlyReads(other.request)) break;
     }
@@ -379,7 +389,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   }
 
   private void writeReady(ChannelHandlerContext context) {
-    while (!ending && !exchanges.isEmpty() && exchanges.getFirst().reply.isDone()) {
+    while (ending == null && !exchanges.isEmpty() && exchanges.getFirst().reply.isDone()) {
       write(context, dequeue());
     }
     noteIfIdle();
@@ -403,7 +413,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     }
     unsent++;
     var mayEnd = exchange.caller.lastWord().get();
-    ending = mayEnd != null;
+    if (mayEnd != null) ending = exchange;
     var _ =
         (mayEnd == null
                 ? context.write(response)
@@ -419,7 +429,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   }
 
   private void goOnAfterEnding(ChannelHandlerContext context) {
-    ending = false;
+    ending = null;
     if (!exchanges.isEmpty() || owesContinue) {
       awaited++;
       context

@@ -2,6 +2,7 @@ package blackboard.web;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.DefaultHttpContent;
@@ -54,21 +55,24 @@ final class Ending {
         context
             .write(new DefaultHttpContent(most))
             .addListener(written -> allowed.complete(written.isSuccess()));
+    var answer = allowed.thenCompose(isWritten -> isWritten ? mayEnd.get() : allowed);
+    // The answer may take long, and is of no use to a client that has left.
+    ChannelFutureListener giveUp = _ -> answer.complete(false);
+    ChannelFuture closed = context.channel().closeFuture().addListener(giveUp);
     var _ =
-        allowed
-            .thenCompose(isWritten -> isWritten ? mayEnd.get() : allowed)
-            .whenCompleteAsync(
-                (yes, failure) -> {
-                  if (failure == null && yes) {
-                    catchUp.run();
-                    var _ = context.writeAndFlush(new DefaultLastHttpContent(body), whole);
-                  } else {
-                    body.release();
-                    Sockets.closeNow(context.channel());
-                    whole.setFailure(new ClosedChannelException());
-                  }
-                },
-                context.executor());
+        answer.whenCompleteAsync(
+            (yes, failure) -> {
+              var _ = closed.removeListener(giveUp);
+              if (failure == null && yes) {
+                catchUp.run();
+                var _ = context.writeAndFlush(new DefaultLastHttpContent(body), whole);
+              } else {
+                body.release();
+                Sockets.closeNow(context.channel());
+                whole.setFailure(new ClosedChannelException());
+              }
+            },
+            context.executor());
     return whole;
   }
 }

@@ -197,6 +197,71 @@ class DeliveryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void theNextRequestWaitsForTheLastWord(boolean comesLate) throws Exception {
+    var asked = new CompletableFuture<Boolean>();
+    var answer = new CompletableFuture<Boolean>();
+    Routes routes =
+        takeWithLastWord(asked, answer, new CompletableFuture<>())
+            .get("/next", _ -> Response.json(answer.isDone() ? "after" : "before").now());
+    var options = new WebServer.Options("127.0.0.1", 0, 1, 1000, Optional.empty());
+    try (var server = WebServer.start(options, routes);
+        var client = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      String take = "POST /take HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n";
+      String next = "GET /next HTTP/1.1\r\nHost: 127.0.0.1\r\nConnection: close\r\n\r\n";
+      client.getOutputStream().write((comesLate ? take : take + next).getBytes(US_ASCII));
+      asked.get();
+      if (comesLate) client.getOutputStream().write(next.getBytes(US_ASCII));
+      Thread.sleep(300);
+      answer.complete(true);
+
+      assertThat(new String(client.getInputStream().readAllBytes(), US_ASCII))
+          .containsSubsequence("the tuple", "after");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theWaitForTheLastWordIsNoStallButEndsWithAHangUp(boolean hangsUp) throws Exception {
+    var asked = new CompletableFuture<Boolean>();
+    var answer = new CompletableFuture<Boolean>();
+    var wasSent = new CompletableFuture<Boolean>();
+    var options = new WebServer.Options("127.0.0.1", 0, 1, 1000, Optional.empty());
+    try (var server = WebServer.start(options, takeWithLastWord(asked, answer, wasSent));
+        var client = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      client
+          .getOutputStream()
+          .write("POST /take HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".getBytes(US_ASCII));
+      asked.get();
+      if (hangsUp) {
+        client.shutdownOutput();
+      } else {
+        Thread.sleep(1000);
+        answer.complete(true);
+      }
+
+      assertThat(wasSent.get(10_000, MILLISECONDS)).isEqualTo(!hangsUp);
+    }
+  }
+
+  private static Routes takeWithLastWord(
+      CompletableFuture<Boolean> asked,
+      CompletableFuture<Boolean> answer,
+      CompletableFuture<Boolean> wasSent) {
+    return new Routes()
+        .post(
+            "/take",
+            call -> {
+              call.hangUpIfStalledFor(Duration.ofMillis(200));
+              call.askBeforeEnd(() -> {
+                asked.complete(true);
+                return answer;
+              });
+              return call.deliver(Response.json("the tuple"), wasSent::complete);
+            });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void onlyAClientThatReadsNothingIsHungUpOn(boolean reads) throws Exception {
     var wasSent = new CompletableFuture<Boolean>();
     Routes routes =
