@@ -7,47 +7,53 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 
 | Script | Cause, and an idea |
 |---|---|
-| `added-detour-opens-zone` | [A car's phase is kept only within its area](phases-by-area.md). An exact fix needs copies for every other network; it was reasoned out and not built. |
-| `regrouping-waits-for-room` | A deploy checks the room for a new merge's errors, but reserves none. |
-| `full-follower-stops-writes` | A leader obeys its smallest follower's allowance. The follower would have to refuse entries, and count as behind. Not tried. |
+| `added-detour-opens-zone` | [A car's phase is kept only within its area](phases-by-area.md). One attempt failed. No fix is exact and fast for any number of joined islands, but a search at lookup time is not ruled out. |
+| `one-way-fork-opens-zone` | It came with [the fix of one-way parts](bugs/one-way-part-cuts-trips.md), which mended 1,483 of 23,602 trips and spoilt 6. `nodesThatNeedZones` puts nodes behind the zone for every car. A fix is drafted, and leaves a narrower case. |
+| `rollback-after-loss`, `loss-leaves-space-without-jar` | `ControlState.adopting` marks no gap in the history, and stores no jar. The first has a drafted fix; in the second, redeploying the lost program still timed out. |
+| `rewriting-run-ends-nodes` | A space in runs never drops its last version, yet versions count as free room, and a leader's checkpoint is never weighed. A fix is drafted; with it a mirror's misses wait for the run's end on a nearly full node. |
+| `small-node-dies` | `Replica.tellSize` passes over partitions of at most 256 KiB, so [they catch up unweighed](bugs/small-node-returns.md). Not tried. |
+| `unloadable-node-keeps-lead` | Only the asking for leads looks at the program. A handover is drafted. |
+| `hung-disk-stalls-new-clients`, `keyed-call-needs-control` | `Client.jar` asks one holder, even a dead or hung one, and then the control group. The second came with [the fix of late copies](bugs/late-copy-applies-twice.md). A wider search is drafted. |
+| `up-fails-after-drain` | It came with [final drains](bugs/drained-node-rejoins.md): `LocalCluster.up` does not call `forgetDeparted`. Not tried. |
+| `hung-leader-beside-cut`, `services-share-room`, `drain-loses-partition-zero`, `repeat-of-left-out-type`, `watches-share-48-mib`, `full-follower-stops-writes` | Each has a file of its name in [bugs](bugs), with designs or an unfinished attempt. |
 | `unreadable-file-stops-start` | [A fix was undone](bugs/unreadable-file-stops-start.md), since it could delete a last copy. |
-| `repeat-after-ten-deploys` | [Mended in part](bugs/repeat-after-ten-deploys.md). The control group keeps ten programs, whatever their age. |
 | `overflow-breaks-class` | [Mended in part](bugs/overflow-breaks-class.md). A probe of the stack works, but is too slow. |
-| `rollback-from-tiers`, `lease-refused-after-tiers` | [A fix was undone](bugs/carried-task-loses-its-place.md), since a task that was carried to a joint run lost its place at its key. |
-| `watch-ends-below-48-mib` | `PartitionLimits.watchBytes` is a 32nd of the heap, whatever room the readers have. Not tried. |
 | `page-expires-in-restart` | [A fix was undone](bugs/page-expires-in-restart.md), since it filled disks. |
 
 ## Without one
 
 | Bug | Cause, and an idea |
 |---|---|
-| A late return brings back a removed row | [The partition must guess](handing-over.md) whether a silent taker has its tuple. That does not show that a removal made meanwhile must be undone. |
-| A keyed write applies twice | A first attempt's copy may land after the repeat has looked for it. And a use that 0.3.0 stored names no program, so [no letter replaces it](bugs/repeat-twice-home-keeps-void-use.md). |
-| A slow HTTP taker holds up snapshots | It was seen for 80 s. [The fix's entry](bugs/slow-reply-returns-late.md) names a way that was not built. Slow takes that keep overlapping may also still meet [doubling drains](bugs/slow-reader-and-deploy-stop-rules.md). |
-| Partition 0 is lost in a drain | [The others cannot know whether it has switched](bugs/call-offs-double.md). |
+| A keyed call of 0.3.0 applies twice | [If 0.3.0 both skipped the key's home and made the moving deploy](bugs/repeat-twice-across-release.md). Its takes are found only through their homes, and a partly saved write may fit two programs. |
+| A regrouping lacks room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
+| `repair cell` is parked for its memory | Seen on changed builds only. `CellSize.taskBytes` seems to leave out the old weights and second copies of the children's cliques. |
+| A partition may stay held after two competing deploys of merges | Two unrelated drafts each made `FullSpaceTest.ofTwoNewMerges…` fail so, ten seconds after both deploys had ended. They probably only shifted its timing. Not diagnosed. |
 
 ## Where the manual promises less than 0.3.0's, with no proof that it must
 
 - A trigger that waits for several keys may be passed on a node without room to index them.
-- A take gives up after 50,000 matches that its record refuses.
 - A deploy that adds a rule is refused if its tasks would not fit, even if the rule would consume the tuples.
 - A timer that a deploy adds may be late by a fiftieth of the tuple's age. A restore resets that age.
+- A rollback from tiers parks backward tasks of a run that has not ended after 30 s.
+- A slow keyless HTTP take is broken off if its tuple is changed meanwhile.
+- A deploy that moves a table's keys is refused for up to an hour after a taker died in mid-take. The manual does not say so yet.
 - In runs, a keyed call waits for its key's home.
 - Above 80 nodes, a detour takes up to 20 s.
 - Meridian refuses origins and added edges by an estimate of up to five times their size.
+
+In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earlier-write.md). That is weaker too, but the order of writes demands it.
 
 ## Leads, from reading
 
 | Part | Suspicion |
 |---|---|
-| Takes | Of 838 takes whose client closed TLS just after asking, 6 lost their tuple; the reply was probably on its way. |
-| Repeats | A repeated `complete` says `EXPIRED` if a constructor changed its outputs. A keyed removal's repeat may get 400 after a change of its key function. |
-| Runs | A partition that cannot hear partition 0 for 1 s may let tasks see a write without an earlier one. |
-| Members | After an accepted loss, a last replica may wait for nodes that `cluster remove` cannot name. An old copy of a lone node without `--join` may lead if its peers' dials hang. A repair from a dead source may overfill its target by stale sizes. `full` is often answered as `outcome_unknown`. |
-| Memory | Restores, followers' images and failovers near the quota were not tried after the pages' charges changed. Very many tiny spaces. Long JDK calls such as `modPow` cannot be stopped. |
-| Engine | "Retry all" lasts as long as a feed outruns its pages. Dozing tasks were not tried with stages or tiers. A large key's `View` cannot be read after its query returns. |
+| Members | A lost deploy's type ids are given out again. A lone node that goes back twice may reuse its life's number. An old copy of a lone node without `--join` may lead if its peers' dials hang. A repair from a dead source may overfill its target by stale sizes. |
+| Memory | Room for leaders' large answers is shared by all spaces. A log that grew and shrank while a small node was away is replayed through its peak. Very many tiny spaces. Long JDK calls such as `modPow` cannot be stopped. |
+| Engine | "Retry all" lasts as long as a feed outruns its pages. Throughput falls sharply once a remote key passes 256 rows. A large key's `View` cannot be read after its query returns. |
 | Programs | An enum's own `hashCode` behind `Object` escapes `deploy`. A merge that tests for null may keep a loser's added field in a tie. A command cannot name text that holds U+FFFD. |
-| Meridian | As cell numbers [go round](bugs/rerun-release-deleted-at-wrap.md), an overtaken loader that still runs may write into the winner's cells or delete them: deletion does not check whose a cell is. That would be a loss, so try it first. Two services can count on the same room. A release can pass its 90% on small heaps. A loader that is frozen through a later release may still set the replicas, or leave four batches. A CSV line with no valid id passes as part of a note. `stale=ok` waits for rows whose version no live replica has. A part made only of one-way roads and zones may cut off trips. |
+| Meridian | A loader that is frozen inside its own deploy may add tiers late. `stale=ok` waits for rows whose version no live replica has. Origins files with notes of two lines can be refused. |
+| Takes | `Sifting` ignores earmarks. A backup may revive a late return that waits behind a removal. A field named `wait_ms` is taken for the HTTP option. |
+| Repeats | A past program that fails to load on one machine, but not for memory, is passed over. A stalled leader refuses a saved write's repeat before it looks it up. |
 
 ## Tests
 
@@ -56,9 +62,13 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | `OverloadTest` | [Slightly, with reason](tests-that-pass-every-time.md#two-tests-that-leaned-on-one-history). |
 | `LostMachineTest` | Its seeds all have quick links. Its bound over a calm run should also meet slow ones. |
 | `MergesAcrossUpgradesTest` | Nothing asserts that some read saw the middle of a deploy. |
-| The simulator's excuses | Any error with " tier" in it, `Supplied.mayPark`, and an `EXPIRED` that comes too soon. |
+| The simulator's excuses | `Supplied.mayPark`, and an `EXPIRED` that comes too soon. `SerialReplay` trusts any late return that is called void. |
+| The simulator's `Operator` | It names one lost node at a time, and ignores the advice to name the rest. By reading, that is why seed 26 of `MEMBERS` hung at c55adf9a. Later commits give that seed another history. |
+| `RepairBesideFullSpaceTest` | Its setup holds by less than one tuple, and failed for 4 of 16 shifts of the random draws. |
+| `CutsTest.newLeadersKnow…`, `ScriptedFaultsTest.aThousandPartitions…` | In runs the first kills only after the heal. The second lets 8 of 12 runs miss the moves. |
+| `RivalReleasesTest`, `RoomTest`, `ControlMachineTest` | No write after the fence; an `Abandon` in place of a release; no restore while jars linger. |
 
-Not yet read by anyone else: `AcceptedLossTest.remove`, the audit's `checks/quitters.py`, `Raft.fence` and `Raft.isOutlivedBy`.
+Not yet read by anyone else: the audit's `checks/quitters.py`, `host.Headroom`, and the changes to `RemovalTest`, `OldFoldersTest` and `AcceptedLossTest.remove`.
 
-Nobody but their authors has tried these on real processes: the fixes of bridges, of moves that an accepted loss forgot, of the ballast, of Meridian's waiting lookups, CSV and nested zones, of pages' charges and trial merges,
-of keys' letters and leases' ids, of drains behind slow takes, and those of cell numbers and of zones in a new space.
+Nobody but their authors has tried these on real processes: the fixes of late merges, of room for a new merge, of mirrors after a loss, of drains with hung disks, of waits whose callers hang up, of late completions,
+and of requests behind a slow take.
