@@ -25,7 +25,7 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
     name = "blackboard",
     description = "A replicated tuplespace with triggered rules.",
-    version = "blackboard 0.3.0",
+    version = "blackboard 0.4.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     sortOptions = false,
