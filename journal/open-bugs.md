@@ -14,7 +14,6 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | `small-node-dies` | `Replica.tellSize` passes over partitions of at most 256 KiB, so [they catch up unweighed](bugs/small-node-returns.md). Not tried. |
 | `unloadable-node-keeps-lead` | Only the asking for leads looks at the program. A handover is drafted. |
 | `hung-disk-stalls-new-clients`, `keyed-call-needs-control` | `Client.jar` asks one holder, even a dead or hung one, and then the control group. The second came with [the fix of late copies](bugs/late-copy-applies-twice.md). A wider search is drafted. |
-| `up-fails-after-drain` | It came with [final drains](bugs/drained-node-rejoins.md): `LocalCluster.up` does not call `forgetDeparted`. Not tried. |
 | `hung-leader-beside-cut`, `services-share-room`, `drain-loses-partition-zero`, `repeat-of-left-out-type`, `watches-share-48-mib`, `full-follower-stops-writes` | Each has a file of its name in [bugs](bugs), with designs or an unfinished attempt. |
 | `unreadable-file-stops-start` | [A fix was undone](bugs/unreadable-file-stops-start.md), since it could delete a last copy. |
 | `overflow-breaks-class` | [Mended in part](bugs/overflow-breaks-class.md). A probe of the stack works, but is too slow. |

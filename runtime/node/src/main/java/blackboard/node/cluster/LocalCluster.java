@@ -1,5 +1,7 @@
 package blackboard.node.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import blackboard.client.LocalFolder;
 import blackboard.core.health.Health;
 import blackboard.net.Credentials;
@@ -174,7 +176,10 @@ public final class LocalCluster implements AutoCloseable {
     processes.advertise(proxies);
   }
 
-  /** Starts the nodes that are down, and returns once the cluster serves. */
+  /**
+   * Starts the nodes that are down, clears away those that turn out to have left, and returns once
+   * the cluster serves.
+   */
   public void up() {
     Settings settings = folder.read();
     if (!settings.created()) {
@@ -186,11 +191,20 @@ public final class LocalCluster implements AutoCloseable {
               .formatted(path(), path()));
     }
     List<Integer> nodes = settings.nodes();
-    launch(nodes, Deadline.inSeconds(600), true);
-    Predicate<Health> whole = health -> nodes.stream().allMatch(health.map()::isUp);
+    launch(nodes, Deadline.inSeconds(600), true, processes::hasEndedWell);
+    Predicate<Health> whole =
+        health -> nodes.stream().allMatch(n -> health.map().isUp(n) || hasLeft(n, health.map()));
     await(whole.and(Health::available), Duration.ofMinutes(2), true);
+    if (nodes.stream().anyMatch(processes::hasEndedWell)) {
+      ClusterMap map = probe.currentMap();
+      forget(Leavers.of(nodes.stream().filter(node -> hasLeft(node, map)).toList(), map));
+    }
     // Replicas that have far to go catch up while the cluster serves.
     await(Health::healthy, Duration.ofSeconds(20), false);
+  }
+
+  private boolean hasLeft(int node, ClusterMap map) {
+    return processes.hasEndedWell(node) && map.member(node).isEmpty();
   }
 
   /** Starts one node if it is down, without waiting for a majority. */
@@ -206,8 +220,13 @@ public final class LocalCluster implements AutoCloseable {
     launch(List.of(node), Deadline.inSeconds(folder.hasData(node) ? 10 : 4), false);
   }
 
-  /** Starts a few nodes at a time, so that a thousand do not fight over the cores. */
   private void launch(List<Integer> nodes, Deadline deadline, boolean mustAnswer) {
+    launch(nodes, deadline, mustAnswer, _ -> false);
+  }
+
+  /** Starts a few nodes at a time, so that a thousand do not fight over the cores. */
+  private void launch(
+      List<Integer> nodes, Deadline deadline, boolean mustAnswer, IntPredicate mayHaveLeft) {
     int window = 3 * Runtime.getRuntime().availableProcessors() + 12;
     Settings settings = folder.read();
     processes.search();
@@ -248,7 +267,12 @@ public final class LocalCluster implements AutoCloseable {
         }
       });
       starting.keySet().removeIf(node -> answered.contains(settings.address(node)));
-      starting.forEach(this::checkAlive);
+      for (int node : List.copyOf(starting.keySet())) {
+        if (!requireNonNull(starting.get(node)).isAlive()) {
+          if (!mayHaveLeft.test(node)) throw stopped(node);
+          starting.remove(node);
+        }
+      }
       if (report.hasPassed()) {
         report = Deadline.inSeconds(5);
         progress.accept(
@@ -295,12 +319,10 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private void checkAlive(int node, ProcessHandle process) {
-    if (!process.isAlive()) {
-      throw new CommandException(
-          "node %d stopped; %s ends with:\n  %s"
-              .formatted(node, log(node), processes.lastWords(node)));
-    }
+  private CommandException stopped(int node) {
+    return new CommandException(
+        "node %d stopped; %s ends with:\n  %s"
+            .formatted(node, log(node), processes.lastWords(node)));
   }
 
   /** Waits until every group has a leader and all its replicas are current. */

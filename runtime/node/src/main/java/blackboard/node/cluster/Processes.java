@@ -46,6 +46,9 @@ final class Processes {
 
   private final ClusterFolder folder;
   private final Map<Integer, ProcessHandle> found = new ConcurrentHashMap<>();
+
+  /** The latest process of each node that this object started. */
+  private final Map<Integer, Process> children = new ConcurrentHashMap<>();
   private Map<Integer, String> advertised = Map.of();
 
   Processes(ClusterFolder folder) {
@@ -159,6 +162,7 @@ final class Processes {
       builder.environment().put("MALLOC_ARENA_MAX", "1");
     }
     Process process = builder.start();
+    children.put(node, process);
     try {
       Files.writeString(folder.local().pid(node), process.pid() + "\n");
     } catch (IOException _) {
@@ -166,6 +170,16 @@ final class Processes {
       found.put(node, process.toHandle());
     }
     return process.toHandle();
+  }
+
+  /** Whether a node that was started here has ended without an error, as one that has left does. */
+  boolean hasEndedWell(int node) {
+    Process child = children.get(node);
+    // The handle knows of an exit a moment before its code is in.
+    return child != null
+        && !child.toHandle().isAlive()
+        && child.onExit().join().exitValue() == 0
+        && find(node).isEmpty();
   }
 
   /** So many busy processes would leave their own clients, and the shell, no processor time. */

@@ -59,6 +59,11 @@ final class UpCommand implements Runnable {
         where.result("Node " + only + " is running.");
       } else {
         cluster.up();
+        if (nodes != null && cluster.nodes().size() < nodes) {
+          // Some of those that were counted had left.
+          cluster.addNodes(nodes);
+          cluster.up();
+        }
         List<Integer> ids = cluster.nodes();
         where.result(
             "%d %s up in %s. HTTP: %s"

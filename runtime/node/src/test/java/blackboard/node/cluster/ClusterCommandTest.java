@@ -409,6 +409,27 @@ class ClusterCommandTest {
   }
 
   @Test
+  void upClearsAwayNodesThatLeftWhileNoCommandWatched() {
+    start(3);
+    drainUnwatchedAndStop(3);
+    assertThat(succeed("up")).contains("2 nodes are up");
+    assertThat(cluster.data(3)).doesNotExist();
+
+    drainUnwatchedAndStop(2);
+    assertThat(succeed("up", "--nodes", "2")).contains("2 nodes are up");
+    assertThat(cluster.probe().currentMap().members()).hasSize(2);
+    assertEachArrivedOnce();
+  }
+
+  private void drainUnwatchedAndStop(int node) {
+    new Moves(cluster.probe(), _ -> {}).drain(List.of(node));
+    while (cluster.pid(node).isPresent()) {
+      Deadline.sleep(50);
+    }
+    succeed("down");
+  }
+
+  @Test
   void aDrainThatIsCancelledElsewhereFailsAndIsNotStartedAgain() {
     start(3);
     cluster.awaitHealthy(PATIENCE);
