@@ -49,6 +49,7 @@ final class Processes {
 
   /** The latest process of each node that this object started. */
   private final Map<Integer, Process> children = new ConcurrentHashMap<>();
+
   private Map<Integer, String> advertised = Map.of();
 
   Processes(ClusterFolder folder) {
