@@ -26,7 +26,6 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | A keyed call of 0.3.0 applies twice | [If 0.3.0 both skipped the key's home and made the moving deploy](bugs/repeat-twice-across-release.md). Its takes are found only through their homes, and a partly saved write may fit two programs. |
 | A regrouping lacks room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
 | `repair cell` is parked for its memory | Seen on changed builds only. `CellSize.taskBytes` seems to leave out the old weights and second copies of the children's cliques. |
-| A partition may stay held after two competing deploys of merges | Two unrelated drafts each made `FullSpaceTest.ofTwoNewMerges…` fail so, ten seconds after both deploys had ended. They probably only shifted its timing. Not diagnosed. |
 
 ## Where the manual promises less than 0.3.0's, with no proof that it must
 

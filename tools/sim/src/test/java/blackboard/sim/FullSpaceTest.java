@@ -146,6 +146,19 @@ class FullSpaceTest {
   }
 
   @Test
+  void otherPartitionsLeaveTheHoldWhilePartitionZeroRegroups() {
+    Script script = new Script(3, 3, merging(0, false), HEAP_BYTES);
+    for (int at = 0; at < 20_000; at += 1000) {
+      script.await(script.space.write(jobs(at)));
+    }
+    deploy(script, merging(1, true));
+    var atZero = script.space.write(new Job(0));
+    script.await(script.space.within(Duration.ofSeconds(2)).write(new Job(20_000)));
+    assertThat(atZero).isNotDone();
+    script.await(atZero);
+  }
+
+  @Test
   void ofTwoNewMergesThatFitOnlyAloneOneIsRefusedAndBothSpacesGiveTuplesUp() {
     Script script = new Script(3, 3, merging(0, false), HEAP_BYTES);
     SpaceSpec second = script.await(script.clients.create("second", merging(0, false), 3, false));

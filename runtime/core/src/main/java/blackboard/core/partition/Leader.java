@@ -300,6 +300,7 @@ final class Leader {
     if (hasChanged) {
       propose(false);
     }
+    surroundings.program().ifPresent(tracker::passPhaseDown);
     outgoing.flush(ledger.phase(), pace.lingerMillis());
     busyNanos += surroundings.nanos() - startNanos;
     return hasChanged ? 0 : FULL_MILLIS;

@@ -245,6 +245,16 @@ final class Tracker {
     return dueMillis;
   }
 
+  /**
+   * For a leader that cannot report yet, so that those below it need not stay in a deploy's hold.
+   * In runs a probe also opens a stage, which depends on this partition's report.
+   */
+  void passPhaseDown(Loaded loaded) {
+    if (!loaded.schema().inRuns()) {
+      reporters.getFirst().probeChildren(ledger.phase(), false);
+    }
+  }
+
   private void noteNeeds(Reporter.Heard own) {
     Standing standing = ledger.standing();
     boolean ownChanged =
