@@ -184,6 +184,11 @@ final class Auditor {
     }
 
     @Override
+    public void discard() {
+      machine.discard();
+    }
+
+    @Override
     public void lead(Leadership leadership) {
       node.step();
       Integer rival = truth.leaders.put(leadership.term(), node.id());

@@ -36,7 +36,7 @@ final class Actor {
   private final Runnable turn;
   private final Runnable handOverLater;
 
-  /** An alarm cannot be cancelled, and must not keep a closed machine's state in memory. */
+  /** An alarm cannot be cancelled, and must not keep a closed replica in memory for an hour. */
   private final AtomicReference<@Nullable Actor> whileOpen = new AtomicReference<>(this);
 
   // Only the loop thread uses these.
@@ -49,6 +49,7 @@ final class Actor {
   private long mailboxBytes;
   private boolean scheduled;
   private boolean woken;
+  private boolean working;
   private boolean closed;
   private long alarmNanos = NEVER;
 
@@ -158,12 +159,23 @@ final class Actor {
     threads.workers().execute(turn);
   }
 
+  /** Has the machine discard its state: now, or at the end of the turn that is under way. */
   void close() {
     whileOpen.set(null);
+    boolean isAtRest;
     synchronized (this) {
       closed = true;
+      isAtRest = !working;
+    }
+    if (isAtRest) {
+      discardMachine();
     }
     handOver();
+  }
+
+  private void discardMachine() {
+    tenure = null;
+    machine.discard();
   }
 
   private void takeTurn() {
@@ -177,17 +189,24 @@ final class Actor {
       }
       woken = false;
       open = !closed;
+      working = open;
     }
     while (!open && !jobs.isEmpty()) {
       jobs.removeFirst().discard();
     }
     long sleepMillis = open ? work() : NEVER;
+    boolean closedMeanwhile;
     synchronized (this) {
-      if (sleepMillis > 0 && !woken) {
+      working = false;
+      closedMeanwhile = open && closed;
+      if (sleepMillis > 0 && !woken && !closedMeanwhile) {
         scheduled = false;
         setAlarm(sleepMillis);
         return;
       }
+    }
+    if (closedMeanwhile) {
+      discardMachine();
     }
     threads.workers().execute(turn);
   }

@@ -106,6 +106,10 @@ final class Feed {
     replica.flushSoon();
   }
 
+  void close() {
+    saving = null;
+  }
+
   /**
    * A replay is far faster than a checkpoint, and what would not fit beside one waits in the log.
    * But the whole group would wait for a leader, so its checkpoint gives way.

@@ -92,6 +92,7 @@ final class Replica implements Environment {
     closed = true;
     gate.close();
     actor.close();
+    feed.close();
     retention.close();
   }
 

@@ -60,6 +60,12 @@ public interface Machine {
   /** Starts to replace the whole state. Never called on a leader. */
   Restore restore();
 
+  /**
+   * The replica has closed, and only reads may still arrive, whose answers go nowhere. Timers and
+   * queues may refer to the machine for seconds yet, so it must let go of its state itself.
+   */
+  default void discard() {}
+
   /** An image being read back. Until {@link #finish}, the machine is asked nothing else. */
   interface Restore {
     void add(byte[] piece);

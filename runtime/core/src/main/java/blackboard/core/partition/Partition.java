@@ -151,6 +151,15 @@ public final class Partition implements Machine {
     snapshots.close();
   }
 
+  @Override
+  public void discard() {
+    dropLeader();
+    term = null;
+    practice = null;
+    committed.replace(new Store());
+    snapshots.forgetAll();
+  }
+
   /** Asks for a {@link Practice}, from the next step on. Any thread may call this. */
   public void practise() {
     practiceWanted = true;

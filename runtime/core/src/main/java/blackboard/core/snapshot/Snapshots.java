@@ -57,9 +57,7 @@ public final class Snapshots {
   public synchronized void passed(Store before, EntryHeader from, EntryHeader to) {
     if (Life.of(before).step() != Life.Step.BEGUN) {
       // A new life begins. The lost history may have closed these versions with other rows.
-      left = null;
-      recent.clear();
-      pins.releaseAll();
+      forgetAll();
       reach(to.closed());
       return;
     }
@@ -75,6 +73,13 @@ public final class Snapshots {
       left = before;
     }
     reach(to.closed());
+  }
+
+  /** Lets go of every version, pinned or not. */
+  public synchronized void forgetAll() {
+    left = null;
+    recent.clear();
+    pins.releaseAll();
   }
 
   /**

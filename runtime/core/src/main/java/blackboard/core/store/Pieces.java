@@ -11,7 +11,6 @@ public final class Pieces implements Iterator<byte[]> {
   private final Store store;
   private final int pieceBytes;
   private final Consumer<Output> header;
-  private final Output out = new Output();
   private int tree;
 
   /** The row of {@link #tree} that starts the next piece, or none for its first. */
@@ -37,7 +36,8 @@ public final class Pieces implements Iterator<byte[]> {
     if (!hasNext()) {
       throw new NoSuchElementException();
     }
-    out.reset();
+    // Not kept between pieces: all of a node's replicas may be in mid-checkpoint at once.
+    var out = new Output((int) Math.min(pieceBytes, store.sizeBytes()) / 8 * 9);
     header.accept(out);
     int start = out.size();
     var delta = new Delta(out);

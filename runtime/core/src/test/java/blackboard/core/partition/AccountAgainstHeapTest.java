@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.core.store.Pieces;
 import blackboard.core.store.Retained;
 import blackboard.core.store.Store;
 import blackboard.wire.space.Key;
@@ -322,6 +323,20 @@ class AccountAgainstHeapTest {
     node.stall();
     assertThat(node.account().heldBytes()).isLessThanOrEqualTo(before + 100);
     assertCovered(node);
+  }
+
+  @Test
+  void checkpointsHoldNothingBetweenTheirPieces() {
+    var store = new Store();
+    for (int row = 0; row < 3; row++) {
+      store.put(0, row, 0, 0, new byte[500_000]);
+    }
+    long before = liveBytes();
+    var all = Stream.generate(() -> new Pieces(store, 256 << 10, _ -> {})).limit(48).toList();
+    all.forEach(Pieces::next);
+
+    assertThat(liveBytes() - before).isLessThan(4 * NOISE_BYTES);
+    assertThat(all).allMatch(Pieces::hasNext);
   }
 
   private static void untilFull(SmallNode node, Supplier<Request> call) {

@@ -8,7 +8,10 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
 import java.lang.management.MemoryUsage;
+import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +35,20 @@ final class HeapBudget {
   /** The account must fall by this share of its limit, at least, to call a verdict into doubt. */
   private static final int LEAST_FALL_PARTS = 64;
 
-  /** Replies that hold more than this may also have answers on their way, which are not charged. */
-  private static final long CROWD_BYTES = 256 << 10;
+  /** A use is idle while it holds less than this, or less than this share of the limit. */
+  private static final long IDLE_BYTES = 256 << 10;
+
+  private static final int IDLE_PARTS = 512;
 
   /**
    * Why the heap was found full. That is out of date once the account has fallen to {@code
-   * staleBytes}, as when a space is dropped, or once the crowd of readers that it met has left.
+   * staleBytes}, as when a space is dropped, or once one of its suspects is idle.
+   *
+   * @param suspects the uses that were busy, and may have held more than they had charged
+   * @param cleared those whose end has already proved nothing
    */
-  private record Verdict(String reason, long staleBytes, long fallBytes, boolean metCrowd) {}
+  private record Verdict(
+      String reason, long staleBytes, long fallBytes, Set<Use> suspects, Set<Use> cleared) {}
 
   private final Executor background;
   private final Account memory;
@@ -75,33 +84,47 @@ final class HeapBudget {
 
   private boolean isStale() {
     return full.filter(verdict ->
-            memory.heldBytes() <= verdict.staleBytes() || (verdict.metCrowd() && !hasCrowd()))
+            memory.heldBytes() <= verdict.staleBytes()
+                || verdict.suspects().stream().anyMatch(this::isIdle))
         .isPresent();
   }
 
-  private boolean hasCrowd() {
-    return memory.heldBytes(Use.REPLIES) > CROWD_BYTES;
+  private boolean isIdle(Use use) {
+    return memory.heldBytes(use) < Math.max(IDLE_BYTES, memory.limitBytes() / IDLE_PARTS);
+  }
+
+  private Set<Use> busyUses() {
+    Set<Use> uses = EnumSet.allOf(Use.class);
+    uses.removeIf(this::isIdle);
+    return uses;
   }
 
   /**
    * The caller waits, as a collection would make it anyway. Each time that the account's fall has
-   * proved nothing it must fall twice as far, so these collections are few.
+   * proved nothing it must fall twice as far, and no suspect is tried twice, so these collections
+   * are few.
    */
   private synchronized Optional<Verdict> judgeAgain() {
     Optional<Verdict> last = full;
-    if (last.isPresent() && isStale()) full = judge(2 * last.get().fallBytes());
+    if (last.isPresent() && isStale()) {
+      Set<Use> cleared = new HashSet<>(last.get().cleared());
+      last.get().suspects().stream().filter(this::isIdle).forEach(cleared::add);
+      full = judge(2 * last.get().fallBytes(), cleared);
+    }
     return full;
   }
 
-  private Optional<Verdict> judge(long leastFallBytes) {
+  private Optional<Verdict> judge(long leastFallBytes, Set<Use> cleared) {
     long heldBefore = memory.heldBytes();
-    boolean hadCrowd = hasCrowd();
+    Set<Use> suspects = busyUses();
     System.gc();
     long excess = excessBytes();
     if (excess <= 0) return Optional.empty();
     long held = Math.max(heldBefore, memory.heldBytes());
     long fall = Math.max(excess, leastFallBytes);
-    return Optional.of(new Verdict(reason(), held - fall, fall, hadCrowd || hasCrowd()));
+    suspects.addAll(busyUses());
+    suspects.removeAll(cleared);
+    return Optional.of(new Verdict(reason(), held - fall, fall, suspects, cleared));
   }
 
   private void look() {
@@ -118,7 +141,7 @@ final class HeapBudget {
 
   private void collect(int hoardersBefore) {
     long start = System.nanoTime();
-    Optional<Verdict> found = judge(memory.limitBytes() / LEAST_FALL_PARTS);
+    Optional<Verdict> found = judge(memory.limitBytes() / LEAST_FALL_PARTS, Set.of());
     long end = System.nanoTime();
     if (found.isPresent() && full.isEmpty()) {
       Budget.awaitRunningTasks();
