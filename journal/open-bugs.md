@@ -61,8 +61,6 @@ In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earl
 | `LostMachineTest` | Its seeds all have quick links. Its bound over a calm run should also meet slow ones. |
 | `MergesAcrossUpgradesTest` | Nothing asserts that some read saw the middle of a deploy. |
 | The simulator's excuses | `Supplied.mayPark`, and an `EXPIRED` that comes too soon. `SerialReplay` trusts any late return that is called void. |
-| The simulator's `Operator` | It names one lost node at a time, and ignores the advice to name the rest. By reading, that is why seed 26 of `MEMBERS` hung at c55adf9a. Later commits give that seed another history. |
-| `RepairBesideFullSpaceTest` | Its setup holds by less than one tuple, and failed for 4 of 16 shifts of the random draws. |
 | `CutsTest.newLeadersKnow…`, `ScriptedFaultsTest.aThousandPartitions…` | In runs the first kills only after the heal. The second lets 8 of 12 runs miss the moves. |
 | `RivalReleasesTest`, `RoomTest`, `ControlMachineTest` | No write after the fence; an `Abandon` in place of a release; no restore while jars linger. |
 

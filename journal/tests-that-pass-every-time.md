@@ -37,6 +37,13 @@ The fixes of correctness changed what each seed does, and two scripted tests fai
 | `OverloadTest`, the slow follower | It asked at one instant, 20 s in, whether the space says that it stalls. The follower applies an entry every few seconds, each frees a little room, and for a second there is progress. | After those 20 s it asks at the end of each of ten stretches of 2 s in which the leader did not grow, and needs at least one. |
 | `PlantedBugsTest`, the early chunk | The first seed that hung had to hang in `await`. Counts that never cancel hang whichever call first needs a version, which was now a read of the trace. | It goes on to a seed that hangs in `await`, and each seed that hangs must pass without the planted bug. |
 
+## Two set-ups that held only for some histories
+
+| Where | What went wrong | Now |
+|---|---|---|
+| The simulator's `Operator` | It named one lost node at a time, so a group that waited for two waited for ever. That hung seed 26 of `MEMBERS` at c55adf9a. | Where the command advises naming the rest, it adds the other nodes that it is removing. That seed then passes at that commit. `OperatorTest` has the case. |
+| `RepairBesideFullSpaceTest` | It took a quarter of each node's free room, which left some node under its quota for 9 of 48 shifts of the random draws. | It leaves at most three quarters of what is free at the quota, and never more than before. All 48 pass. |
+
 ## Dead code
 
 Searching the text for names that occur once found four unused members. Scanning the class files for methods that nothing

@@ -21,7 +21,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Does what an operator does to a cluster, through a real client, as the commands would. */
@@ -33,6 +35,9 @@ final class Operator {
 
   /** For each id that was asked to leave, since when it had been a member. */
   private final Map<Integer, Long> dismissed = new HashMap<>();
+
+  /** Those of them that were given up as lost. */
+  private final Map<Integer, Long> removed = new TreeMap<>();
 
   Operator(World world, SimCluster cluster, SimClients clients) {
     this.world = world;
@@ -132,12 +137,13 @@ final class Operator {
   void remove(SimNode lost) {
     int id = lost.id();
     long since = dismiss(id);
+    removed.put(id, since);
     requests.add(askToLeave(id, world.dice().nextBoolean()));
     world
         .timeline()
         .after(
             world.dice().spread(SECONDS / 4, 2 * SECONDS),
-            () -> abandon(id, since, new HashSet<>()));
+            () -> abandon(id, new TreeMap<>(Map.of(id, since)), new HashSet<>()));
   }
 
   /** Runs a job once the node's present id has left the map. */
@@ -151,45 +157,67 @@ final class Operator {
         : clients.sleep(100).thenCompose(_ -> gone(id));
   }
 
-  /** Between two looks the node may leave, and another join under its id but not {@code since}. */
-  private void abandon(int lost, long since, Set<Group> told) {
+  /**
+   * @param named the ids in the command, and since when each was a member. Between two looks one
+   *     may leave, and another join under its id.
+   */
+  private void abandon(int lost, Map<Integer, Long> named, Set<Group> told) {
     ClusterMap now = cluster.map().orElseThrow();
-    if (now.member(lost).isPresent() && now.roll().since(lost) != since) {
+    named.keySet().removeIf(id -> now.member(id).isPresent() && !isMember(now, id, named));
+    if (!named.containsKey(lost)) {
       return;
     }
     List<NodeStatus> statuses =
         cluster.nodes().stream().flatMap(node -> node.status().stream()).toList();
-    List<Integer> gone = List.of(lost);
-    cluster
-        .liveMap()
-        .map(map -> Health.of(map, statuses))
-        .map(health ->
-            health.nodes().containsKey(lost)
-                ? Removal.resume(health, gone, told)
-                : Removal.plan(health, gone))
-        .ifPresent(removal -> tell(lost, removal, told));
-    if (cluster.map().orElseThrow().member(lost).isPresent()) {
-      world.timeline().after(SECONDS, () -> abandon(lost, since, told));
+    cluster.liveMap().ifPresent(map -> free(Health.of(map, statuses), named, told));
+    if (now.member(lost).isPresent()) {
+      world.timeline().after(SECONDS, () -> abandon(lost, named, told));
     }
+  }
+
+  private static boolean isMember(ClusterMap map, int id, Map<Integer, Long> since) {
+    return map.member(id).isPresent() && Objects.equals(since.get(id), map.roll().since(id));
+  }
+
+  private void free(Health health, Map<Integer, Long> named, Set<Group> told) {
+    if (!Removal.plan(health, silent(health, named)).obstacles().isEmpty()) {
+      // The command says to start what can be started, and to name the rest.
+      for (int id : silent(health, removed)) {
+        if (isMember(cluster.map().orElseThrow(), id, removed)) {
+          named.put(id, removed.get(id));
+        }
+      }
+    }
+    List<Integer> all = List.copyOf(named.keySet());
+    List<Integer> silent = silent(health, named);
+    if (!silent.isEmpty()) {
+      tell(silent, Removal.plan(health, silent), told);
+    }
+    if (!silent.equals(all)) {
+      tell(all, Removal.resume(health, all, told), told);
+    }
+  }
+
+  private static List<Integer> silent(Health health, Map<Integer, Long> nodes) {
+    return nodes.keySet().stream().filter(id -> !health.nodes().containsKey(id)).toList();
   }
 
   /**
    * Always accepts the risk to saved data. The lost disk is the only bad one, so nothing may in
    * fact be lost.
    */
-  private void tell(int lost, Removal removal, Set<Group> told) {
+  private void tell(List<Integer> lost, Removal removal, Set<Group> told) {
     world.coverage().add("control: a group gave up a lost node", removal.waiting().size());
     told.addAll(removal.waitingGroups());
     for (int node : removal.survivors()) {
       world.note(
           "node "
               + node
-              + " is told that node "
-              + lost
-              + " is gone from "
+              + " is told to give up "
+              + Health.name(lost)
+              + " in "
               + removal.waitingGroups());
-      var abandon =
-          new NodeRequest.Abandon(List.of(lost), removal.waiting(), removal.risky(), List.of());
+      var abandon = new NodeRequest.Abandon(lost, removal.waiting(), removal.risky(), List.of());
       var _ = clients.operator().node(cluster.node(node).address(), abandon);
     }
   }

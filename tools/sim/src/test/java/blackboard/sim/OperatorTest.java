@@ -33,6 +33,19 @@ class OperatorTest {
   }
 
   @Test
+  void twoLostNodesForWhichAGroupWaitsAreNamedTogether() {
+    List<SimNode> lost =
+        script.placement(script.partition(0)).replicas().stream()
+            .limit(2)
+            .map(script.cluster::node)
+            .toList();
+    lost.forEach(SimNode::destroy);
+    lost.forEach(script.operator::remove);
+    script.rest();
+    assertThat(script.cluster.map().orElseThrow().members()).hasSize(2);
+  }
+
+  @Test
   void aMemberWithAMapIsNotStrandedThoughItHearsNobody() {
     script.cluster.nodes().subList(0, 3).forEach(SimNode::destroy);
     node.kill();

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.wire.Group;
+import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Use;
 import blackboard.wire.space.SpaceSpec;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -24,7 +26,11 @@ class RepairBesideFullSpaceTest {
       script.await(script.space.write(new Image(id, new byte[10_000])).exceptionally(_ -> null));
     }
     // Writes stop at the first replica that is full. This puts the others past their quotas too.
-    script.cluster.nodes().forEach(node -> node.crowd(node.memory().freeTupleBytes() * 3 / 4));
+    for (SimNode node : script.cluster.nodes()) {
+      Account memory = node.memory();
+      long freeAtQuota = memory.heldBytes(Use.TUPLES) / Account.QUOTA_TIMES_FREE;
+      node.crowd(Math.min(memory.freeTupleBytes(), freeAtQuota) * 3 / 4);
+    }
     script.runFor(10 * SECONDS);
     assertThat(script.cluster.nodes())
         .allMatch(node -> node.status().orElseThrow().load().holdings().full());
