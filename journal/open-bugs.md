@@ -9,12 +9,12 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 |---|---|
 | `added-detour-opens-zone` | [A car's phase is kept only within its area](phases-by-area.md). One attempt failed. No fix is exact and fast for any number of joined islands, but a search at lookup time is not ruled out. |
 | `one-way-fork-opens-zone` | It came with [the fix of one-way parts](bugs/one-way-part-cuts-trips.md), which mended 1,483 of 23,602 trips and spoilt 6. `nodesThatNeedZones` puts nodes behind the zone for every car. A fix is drafted, and leaves a narrower case. |
-| `rollback-after-loss`, `loss-leaves-space-without-jar` | `ControlState.adopting` marks no gap in the history, and stores no jar. The first has a drafted fix; in the second, redeploying the lost program still timed out. |
 | `rewriting-run-ends-nodes` | A space in runs never drops its last version, yet versions count as free room, and a leader's checkpoint is never weighed. A fix is drafted; with it a mirror's misses wait for the run's end on a nearly full node. |
 | `small-node-dies` | `Replica.tellSize` passes over partitions of at most 256 KiB, so [they catch up unweighed](bugs/small-node-returns.md). Not tried. |
 | `unloadable-node-keeps-lead` | Only the asking for leads looks at the program. A handover is drafted. |
 | `hung-disk-stalls-new-clients`, `keyed-call-needs-control` | `Client.jar` asks one holder, even a dead or hung one, and then the control group. The second came with [the fix of late copies](bugs/late-copy-applies-twice.md). A wider search is drafted. |
 | `hung-leader-beside-cut`, `services-share-room`, `drain-loses-partition-zero`, `repeat-of-left-out-type`, `watches-share-48-mib`, `full-follower-stops-writes` | Each has a file of its name in [bugs](bugs), with designs or an unfinished attempt. |
+| `lost-deploy-reuses-types` | A lost deploy's type ids are given out again. [A guard worked, but refused removals that must go ahead](bugs/lost-deploy-reuses-types.md). |
 | `unreadable-file-stops-start` | [A fix was undone](bugs/unreadable-file-stops-start.md), since it could delete a last copy. |
 | `overflow-breaks-class` | [Mended in part](bugs/overflow-breaks-class.md). A probe of the stack works, but is too slow. |
 | `page-expires-in-restart` | [A fix was undone](bugs/page-expires-in-restart.md), since it filled disks. |
@@ -45,7 +45,7 @@ In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earl
 
 | Part | Suspicion |
 |---|---|
-| Members | A lost deploy's type ids are given out again. A lone node that goes back twice may reuse its life's number. An old copy of a lone node without `--join` may lead if its peers' dials hang. A repair from a dead source may overfill its target by stale sizes. |
+| Members | A lone node that goes back twice may reuse its life's number. An old copy of a lone node without `--join` may lead if its peers' dials hang. A repair from a dead source may overfill its target by stale sizes. |
 | Memory | Room for leaders' large answers is shared by all spaces. A log that grew and shrank while a small node was away is replayed through its peak. Very many tiny spaces. Long JDK calls such as `modPow` cannot be stopped. |
 | Engine | "Retry all" lasts as long as a feed outruns its pages. Throughput falls sharply once a remote key passes 256 rows. A large key's `View` cannot be read after its query returns. |
 | Programs | An enum's own `hashCode` behind `Object` escapes `deploy`. A merge that tests for null may keep a loser's added field in a tie. A command cannot name text that holds U+FFFD. |

@@ -266,10 +266,14 @@ public final class Blackboard implements AutoCloseable {
 
   /** The last revisions that changed a space's program, oldest first. */
   public List<SpaceInfo> history(String name) {
-    int space = Client.specIn(currentMap(), name).id();
-    return ((ControlReply.History)
-            Futures.await(client.control(new ControlRequest.GetHistory(space))))
-        .lasting().stream().map(SpaceInfo::of).toList();
+    return historyOf(Client.specIn(currentMap(), name)).lasting().stream()
+        .map(SpaceInfo::of)
+        .toList();
+  }
+
+  private ControlReply.History historyOf(SpaceSpec space) {
+    return (ControlReply.History)
+        Futures.await(client.control(new ControlRequest.GetHistory(space.id())));
   }
 
   /** Goes back to the program before the present one, or to that of a revision in the history. */
@@ -281,7 +285,8 @@ public final class Blackboard implements AutoCloseable {
   @Internal
   public SpaceInfo rollback(String name, OptionalInt revision, Optional<String> key) {
     SpaceSpec now = Client.specIn(currentMap(), name);
-    List<SpaceInfo> history = history(name);
+    ControlReply.History whole = historyOf(now);
+    List<SpaceSpec> history = whole.lasting();
     OptionalLong token =
         key.stream()
             .mapToLong(it -> new Replay.Content("rollback").add(now.id()).add(it).finish().high())
@@ -296,7 +301,14 @@ public final class Blackboard implements AutoCloseable {
       }
       return SpaceInfo.of(Futures.await(client.awaitRevision(done.get())));
     }
-    List<Integer> revisions = history.stream().map(SpaceInfo::revision).toList();
+    List<Integer> revisions = history.stream().map(SpaceSpec::revision).toList();
+    if (revision.isEmpty() && whole.hasGapBeforeLast()) {
+      throw new Refused(
+          Reason.NOT_FOUND,
+          ("the record of what %s ran before was lost; deploy the program that you want, or name"
+                  + " one of revisions %s")
+              .formatted(name, revisions));
+    }
     int index =
         revision.isPresent() ? revisions.indexOf(revision.getAsInt()) : revisions.size() - 2;
     if (index < 0) {

@@ -47,7 +47,7 @@ final class PastPrograms {
   CompletableFuture<List<SpaceSpec>> history(long timeoutMillis) {
     return client
         .control(new ControlRequest.GetHistory(partitions.space), Duration.ofMillis(timeoutMillis))
-        .thenApply(reply -> ((ControlReply.History) reply).revisions());
+        .thenApply(reply -> ((ControlReply.History) reply).known());
   }
 
   /** May complete on any thread. */

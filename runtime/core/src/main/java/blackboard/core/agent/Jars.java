@@ -76,6 +76,11 @@ final class Jars {
     }
   }
 
+  /** Hands on a jar if it is on this disk. */
+  void read(String program, Consumer<Optional<byte[]>> then) {
+    storage.fetchBlob(PREFIX + program, then);
+  }
+
   /** Hands on the jar of a program that has been replaced, if one look for it succeeds. */
   void find(String program, Consumer<Optional<byte[]>> then) {
     Consumer<byte[]> deliver =
@@ -84,8 +89,8 @@ final class Jars {
           then.accept(Optional.of(jar));
         };
     Runnable askControl = () -> askControl(program, deliver, () -> then.accept(Optional.empty()));
-    storage.fetchBlob(
-        PREFIX + program,
+    read(
+        program,
         jar -> {
           if (jar.isPresent()) {
             then.accept(jar);
@@ -97,8 +102,8 @@ final class Jars {
 
   /** Hands on a jar once it is here, or nothing if no space has it as its program. */
   void get(String program, Consumer<Optional<byte[]>> then) {
-    storage.fetchBlob(
-        PREFIX + program,
+    read(
+        program,
         jar -> {
           if (jar.isPresent() || !wanted.contains(program)) {
             then.accept(jar);

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +38,10 @@ final class LocalSpace implements Surroundings {
   private SpaceSpec wanted;
   private boolean loading;
   private int retries;
+
+  /** Since when it has waited for the newest revision's jar, while it does. */
+  private OptionalLong jarAskedNanos = OptionalLong.empty();
+
   private long retryNanos;
 
   /** The jar of each revision that was tried, until all partitions here are past it. */
@@ -72,6 +77,9 @@ final class LocalSpace implements Surroundings {
   void want(SpaceSpec spec) {
     if (spec.revision() != wanted.revision()) {
       retries = 0;
+    }
+    if (!spec.program().equals(wanted.program())) {
+      jarAskedNanos = OptionalLong.empty();
     }
     wanted = spec;
     loadNext();
@@ -115,8 +123,13 @@ final class LocalSpace implements Surroundings {
     }
     loading = true;
     if (spec.revision() == wanted.revision()) {
+      jarAskedNanos = OptionalLong.of(parts.network().nanos());
       jars.get(
-          spec.program(), jar -> jar.ifPresentOrElse(it -> define(spec, it), () -> skip(spec)));
+          spec.program(),
+          jar -> {
+            jarAskedNanos = OptionalLong.empty();
+            jar.ifPresentOrElse(it -> define(spec, it), () -> skip(spec));
+          });
     } else {
       jars.find(
           spec.program(),
@@ -225,6 +238,12 @@ final class LocalSpace implements Surroundings {
   }
 
   Optional<String> problem() {
+    long now = parts.network().nanos();
+    if ((now - jarAskedNanos.orElse(now)) / 1_000_000 > config.tuning().callMillis()) {
+      return Optional.of(
+          wanted.loadFailure()
+              + ": no node has given its jar; if that is lost, deploy it again or roll back");
+    }
     return Optional.ofNullable(failures.get(wanted.revision()));
   }
 

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -153,11 +154,19 @@ final class Replicas {
     SavedMap.markLone(parts.storage(), alone);
   }
 
+  private void readJar(String program, Consumer<Optional<byte[]>> then) {
+    parts.network().execute(() -> jars.read(program, then));
+  }
+
   private Replica open(Group group, ClusterMap map, Placement placement) {
     Machine machine =
         group.equals(Group.CONTROL)
             ? new ControlMachine(
-                config.tuning(), parts.network()::nanos, feed::map, parts.storage().shelf())
+                config.tuning(),
+                parts.network()::nanos,
+                feed::map,
+                this::readJar,
+                parts.storage().shelf())
             : partition(group, map.space(group.space()).orElseThrow().spec());
     List<Founder> founders =
         placement.founders().stream().map(each -> new Founder(each.node(), each.boot())).toList();

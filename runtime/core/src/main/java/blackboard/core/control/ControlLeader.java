@@ -165,10 +165,7 @@ final class ControlLeader {
                   .replyTo(token)
                   .orElseThrow(() -> new Refusal(Why.NOT_FOUND, "no such change")));
       case ControlRequest.GetJar(String program) -> {
-        Jar jar =
-            latest
-                .jar(program)
-                .orElseThrow(() -> new Refusal(Why.NOT_FOUND, "no space has program " + program));
+        Jar jar = latest.jar(program).orElseThrow(() -> noJar(program));
         answer(caller, new ControlReply.Jar(jar.bytes()));
       }
       case ControlRequest.Attend(int space) -> {
@@ -202,6 +199,14 @@ final class ControlLeader {
         acknowledge(caller);
       }
     }
+  }
+
+  private Refusal noJar(String program) {
+    return new Refusal(
+        Why.NOT_FOUND,
+        latest.programsWithoutJar().contains(program)
+            ? "the program's jar was lost with the control group's data; deploy it again, or roll back to another"
+            : "no space has program " + program);
   }
 
   /**
@@ -253,13 +258,16 @@ final class ControlLeader {
     followers.clear();
   }
 
-  long step() {
+  long step(LostJars lostJars) {
     long now = millis();
     if (now >= nextBeatMillis) {
       nextBeatMillis = now + tuning.beatMillis();
       answerFollowers();
       edit(draft -> unattended.beat(draft, tuning.beatMillis()));
       lingering.due(latest.history(), now).forEach(it -> propose(it, latest.apply(it)));
+      lostJars
+          .beat(latest)
+          .ifPresent(jar -> propose(new Draft(latest.map()), Optional.of(jar), Optional.empty()));
       mustPlan |= membership.beat(latest.map());
       mustPlan |= loads.beat(latest.map()) || !balanced;
     }

@@ -28,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -40,10 +41,16 @@ import org.jspecify.annotations.Nullable;
 public final class ControlMachine implements Machine {
   private static final Codec<Entry> ENTRIES = Codec.of(Entry.class);
 
+  /** The jars on a node's disk, for any thread. */
+  public interface NodesJars {
+    void read(String program, Consumer<Optional<byte[]>> then);
+  }
+
   private final Tuning tuning;
   private final LongSupplier nanos;
   private final Supplier<ClusterMap> nodesMap;
   private final Shelf shelf;
+  private final LostJars lostJars;
 
   /** The committed state, which there is from the group's first entry on. */
   private @Nullable ControlState state;
@@ -57,7 +64,12 @@ public final class ControlMachine implements Machine {
    *     cluster that is the first.
    */
   public ControlMachine(
-      Tuning tuning, LongSupplier nanos, Supplier<ClusterMap> nodesMap, Shelf shelf) {
+      Tuning tuning,
+      LongSupplier nanos,
+      Supplier<ClusterMap> nodesMap,
+      NodesJars nodesJars,
+      Shelf shelf) {
+    lostJars = new LostJars(nodesJars);
     this.shelf = shelf;
     this.tuning = tuning;
     this.nanos = nanos;
@@ -130,7 +142,7 @@ public final class ControlMachine implements Machine {
 
   @Override
   public long step() {
-    return leader == null ? Long.MAX_VALUE : leader.step();
+    return leader == null ? Long.MAX_VALUE : leader.step(lostJars);
   }
 
   @Override

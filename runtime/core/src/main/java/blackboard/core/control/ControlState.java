@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
  * commit just keeps one of these for each proposal.
  *
  * @param history each space's last programs, and its {@link Lingering} ones, oldest first
- * @param jars the jar of every program in the history
+ * @param jars the jar of every program in the history, unless it is lost
  * @param receipts the replies to the latest changes, oldest first
  */
 record ControlState(
@@ -87,11 +87,17 @@ record ControlState(
     return jars.stream().filter(jar -> programs.contains(jar.program)).toList();
   }
 
-  /** A program that only the lost entries brought has its jar on the nodes, and none here. */
+  /** A program that only the lost entries brought has no jar here; see {@link LostJars}. */
   ControlState adopting(ClusterMap newer) {
     List<SpaceSpec> nextHistory = new ArrayList<>();
     for (ClusterMap.Space space : newer.spaces()) {
       List<SpaceSpec> earlier = new ArrayList<>(historyOf(space.spec().id()));
+      // A map shows only the last of the lost revisions, and any before it may have been a deploy.
+      map.space(space.spec().id())
+          .map(ClusterMap.Space::spec)
+          .filter(last ->
+              space.spec().revision() - Leap.skippedRevisions(map, newer) > last.revision() + 1)
+          .ifPresent(last -> earlier.add(ControlReply.History.gapAfter(last)));
       if (earlier.isEmpty() || !earlier.getLast().program().equals(space.spec().program())) {
         earlier.add(space.spec());
       }
@@ -112,6 +118,12 @@ record ControlState(
         && history.stream()
             .filter(spec -> spec.program().equals(program))
             .anyMatch(spec -> !lingering.getOrDefault(spec.id(), List.of()).contains(spec));
+  }
+
+  List<String> programsWithoutJar() {
+    Set<String> kept = jars.stream().map(jar -> jar.program).collect(Collectors.toSet());
+    return new ControlReply.History(history)
+        .known().stream().map(SpaceSpec::program).filter(it -> !kept.contains(it)).toList();
   }
 
   Optional<Jar> jar(String program) {

@@ -45,6 +45,11 @@ final class Leap {
         known.replications());
   }
 
+  /** How many revisions of each space the leaps between two maps have left unused. */
+  static long skippedRevisions(ClusterMap older, ClusterMap newer) {
+    return (newer.version() / ClusterMap.LEAP - older.version() / ClusterMap.LEAP) * REVISIONS;
+  }
+
   private static SpaceSpec revised(SpaceSpec spec, int leaps) {
     return new SpaceSpec(
         spec.id(),

@@ -110,8 +110,7 @@ class ControlMachineTest {
     assertThat(cluster.disk.list()).hasSize(10);
 
     var disk = new MemoryDisk();
-    Machine learner =
-        new ControlMachine(PaperCluster.TUNING, () -> 0, cluster::map, new Shelf(disk));
+    Machine learner = replica(disk);
     Machine.Restore restore = learner.restore();
     pieces(cluster.machine).forEach(restore::add);
     assertThat(disk.list()).isEqualTo(cluster.disk.list());
@@ -157,8 +156,7 @@ class ControlMachineTest {
     cluster.ask(new ControlRequest.UpgradeSpace(cluster.token(), 1, 1, largeJar(1), new byte[0]));
     List<byte[]> withJar = pieces(cluster.machine);
     var disk = new MemoryDisk();
-    Machine follower =
-        new ControlMachine(PaperCluster.TUNING, () -> 0, cluster::map, new Shelf(disk));
+    Machine follower = replica(disk);
     cluster.log.forEach(follower::apply);
     var image = follower.image();
 
@@ -236,11 +234,9 @@ class ControlMachineTest {
     cluster.create("s", 4);
     cluster.ask(upgrade(1, 2));
     cluster.grow(5);
-    Machine follower =
-        new ControlMachine(PaperCluster.TUNING, () -> 0, cluster::map, new Shelf(new MemoryDisk()));
+    Machine follower = replica(new MemoryDisk());
     cluster.log.forEach(follower::apply);
-    Machine learner =
-        new ControlMachine(PaperCluster.TUNING, () -> 0, cluster::map, new Shelf(new MemoryDisk()));
+    Machine learner = replica(new MemoryDisk());
     Machine.Restore restore = learner.restore();
     pieces(follower).forEach(restore::add);
     restore.finish();
@@ -256,6 +252,11 @@ class ControlMachineTest {
     }
     Damage.assertSurvives(
         pieces(cluster.machine).getFirst(), piece -> cluster.machine.restore().add(piece));
+  }
+
+  private Machine replica(Disk disk) {
+    return new ControlMachine(
+        PaperCluster.TUNING, () -> 0, cluster::map, PaperCluster.NO_JARS, new Shelf(disk));
   }
 
   private static List<byte[]> pieces(Machine machine) {

@@ -29,6 +29,7 @@ import java.util.function.IntUnaryOperator;
 /** The control machine among nodes that exist only on paper: they report, and moves just finish. */
 public final class PaperCluster implements Leadership {
   static final Tuning TUNING = Tuning.DEFAULT;
+  static final ControlMachine.NodesJars NO_JARS = (_, then) -> then.accept(Optional.empty());
   private static final long CLUSTER = 77;
 
   final MemoryDisk disk = new MemoryDisk();
@@ -68,7 +69,7 @@ public final class PaperCluster implements Leadership {
     var control = new Placement(1, List.of(1), List.of(), 0, List.of(new Placement.Founder(1, 1)));
     var genesis =
         new ClusterMap(CLUSTER, 1, 0, List.of(first), control, List.of(), 0, Roll.EMPTY, List.of());
-    machine = new ControlMachine(TUNING, () -> nanos, () -> genesis, new Shelf(disk));
+    machine = new ControlMachine(TUNING, () -> nanos, () -> genesis, NO_JARS, new Shelf(disk));
     machine.lead(this);
     grow(nodes);
   }

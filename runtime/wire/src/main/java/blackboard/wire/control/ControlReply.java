@@ -34,8 +34,39 @@ public sealed interface ControlReply {
     /** So many stay for good. Any before them are there for a while, for repeats of keyed calls. */
     public static final int LASTING = 10;
 
+    /** Stands for lost revisions, which may have had any programs. No jar has its name. */
+    public static SpaceSpec gapAfter(SpaceSpec last) {
+      return new SpaceSpec(
+          last.id(),
+          last.name(),
+          last.partitions(),
+          last.traced(),
+          last.firstVersion(),
+          last.revision() + 1,
+          "",
+          last.layout(),
+          List.of());
+    }
+
+    private static boolean isGap(SpaceSpec spec) {
+      return spec.program().isEmpty();
+    }
+
+    /** Whether nobody knows which program ran before the present one. */
+    public boolean hasGapBeforeLast() {
+      return revisions.size() > 1 && isGap(revisions.get(revisions.size() - 2));
+    }
+
+    public List<SpaceSpec> known() {
+      return knownFrom(0);
+    }
+
     public List<SpaceSpec> lasting() {
-      return revisions.subList(Math.max(0, revisions.size() - LASTING), revisions.size());
+      return knownFrom(Math.max(0, revisions.size() - LASTING));
+    }
+
+    private List<SpaceSpec> knownFrom(int index) {
+      return revisions.stream().skip(index).filter(it -> !isGap(it)).toList();
     }
   }
 
