@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 # flake8: noqa: E401,E402,E501,E731,E741
 # It can pass by chance.
-# A space in runs fills half of each node's heap, inside its quota, and each run replaces every
+# One partition fills half of each node's heap, inside its quota, and each run replaces every
 # row. The runs must finish, and no node may end. CONTROL=1 replaces only a tenth of the rows.
 
+import re
 import time
 
 from harness.cluster import CONTROL, Cluster, Harness, main
@@ -25,13 +26,14 @@ WALLS = 5000
 
 def test(folder):
     with Cluster(folder, heap="200m") as c:
-        if c.deploy("s", PROGRAM, partitions=4)[0] != 200:
+        if c.deploy("s", PROGRAM, partitions=1)[0] != 200:
             raise Harness("the deploy failed")
         c.healthy()
-        end = time.time() + 70
+        end = time.time() + 150
 
         def has_ended():
-            return [i for i in range(c.n) if not c.alive(i) and "out of memory" in c.log(i)]
+            ended = [i for i in range(c.n) if not c.alive(i)]
+            return [i for i in ended if re.search("out of memory|OutOfMemoryError", c.log(i))]
 
         def ask(path, body=None, key=None):
             """Repeats the call until it succeeds or a node has ended."""

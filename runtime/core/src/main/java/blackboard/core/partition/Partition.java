@@ -35,6 +35,7 @@ import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.PartitionCosts;
+import blackboard.wire.memory.Use;
 import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -370,6 +371,24 @@ public final class Partition implements Machine {
       snapshots.besideRegrouped(live, isShort);
     } else if (isShort) {
       snapshots.shed(versionsToKeepWhenFull(), live, memory.limitBytes() / 64);
+      shedLastVersions(live);
+    }
+  }
+
+  /**
+   * A run may replace more than the node can hold twice. Readers then wait for its end, so this is
+   * a last resort, and none between runs, when no later version need come.
+   */
+  private void shedLastVersions(Store live) {
+    Account memory = surroundings.memory();
+    long versionBytes = memory.heldBytes(Use.VERSIONS);
+    long roomBytes =
+        Math.max(memory.limitBytes() - memory.heldBytes() + versionBytes, memory.limitBytes() / 8);
+    if (versionBytes + snapshots.recentBytesNotIn(live) - footprint.versionBytes() > roomBytes
+        && versionsToKeepWhenFull() > 0
+        && Meta.of(live, spec.firstVersion()).phase().isAdmitted()) {
+      double share = live.sizeBytes() / (1.0 + memory.heldBytes(Use.TUPLES));
+      snapshots.keepWithin((long) (roomBytes * share), live);
     }
   }
 

@@ -85,7 +85,11 @@ final class Snapshot {
 
   /** The same more exactly, at the cost of comparing the two. */
   long weighAgainst(Snapshot later) {
-    return Retained.bytes(state, later.state) + lateBytes;
+    return weighAgainst(later.state);
+  }
+
+  long weighAgainst(Store later) {
+    return Retained.bytes(state, later) + lateBytes;
   }
 
   long sizeBytes() {

@@ -36,6 +36,7 @@ public final class Snapshots {
 
   private final EarlyReads early;
   private long newestClosed = -1;
+  private long goneWhenWeighed;
 
   /** The state on leaving the version that is not closed yet, if this replica saw that happen. */
   private @Nullable Store left;
@@ -186,8 +187,29 @@ public final class Snapshots {
     while (recent.size() > kept + ahead && recentBytesNotIn(later) > muchBytes) {
       recent.pollFirstEntry();
     }
+    chargeLonePins(later);
+  }
+
+  /**
+   * Lets go of the versions that hold more than this beyond a later state, even of the last. The
+   * estimate also counts rows that came and went, so they are weighed, though not at every call.
+   */
+  public synchronized void keepWithin(long mostBytes, Store later) {
+    long goneBytes = later.putBytes() - later.sizeBytes();
+    if (recentBytesNotIn(later) > mostBytes
+        && Math.abs(goneBytes - goneWhenWeighed) > mostBytes / 8) {
+      goneWhenWeighed = goneBytes;
+      recent.reversed().values().stream()
+          .filter(each -> each.snapshot.weighAgainst(later) > mostBytes)
+          .findFirst()
+          .ifPresent(heavy -> recent.headMap(heavy.snapshot.version, true).clear());
+      chargeLonePins(later);
+    }
+  }
+
+  private void chargeLonePins(Store live) {
     if (recent.isEmpty()) {
-      pins.standAloneBeside(later);
+      pins.standAloneBeside(live);
       pins.trim(nanos.getAsLong());
     }
   }
@@ -202,10 +224,7 @@ public final class Snapshots {
       left = null;
       recent.clear();
     }
-    if (recent.isEmpty()) {
-      pins.standAloneBeside(live);
-      pins.trim(nanos.getAsLong());
-    }
+    chargeLonePins(live);
   }
 
   /**
@@ -226,7 +245,13 @@ public final class Snapshots {
     if (recent.isEmpty()) {
       return left == null ? 0 : later.bytesReplacedSince(left);
     }
-    return recent.firstEntry().getValue().snapshot.bytesNotIn(later);
+    long bytes = recent.firstEntry().getValue().snapshot.bytesNotIn(later);
+    // The oldest may be from before the rows came, and so hold the least.
+    var newest = recent.descendingMap().values().iterator();
+    for (int i = 0; i < USUALLY_KEPT && newest.hasNext(); i++) {
+      bytes = Math.max(bytes, newest.next().snapshot.bytesNotIn(later));
+    }
+    return bytes;
   }
 
   public synchronized boolean holdsMoreThan(int versions) {

@@ -33,6 +33,7 @@ final class SmallNode {
   private Partition partition;
   private long calls;
   private long written;
+  private Runnable afterStep = () -> {};
 
   SmallNode(Program program, int partitions, boolean traced, String... pausedRules) {
     this.partitions = partitions;
@@ -66,6 +67,18 @@ final class SmallNode {
     partition = started;
     partition.lead(alone);
     settle();
+  }
+
+  void afterEachStep(Runnable check) {
+    afterStep = check;
+  }
+
+  Reply read(Request.Read request) {
+    var replies = new ArrayList<Reply>();
+    partition.read(
+        reply -> replies.add(Outgoing.REPLIES.decode(reply)),
+        Codec.of(Request.class).encode(request));
+    return replies.getFirst();
   }
 
   Account account() {
@@ -155,6 +168,7 @@ final class SmallNode {
       idle = partition.step() == 0 || !alone.entries.isEmpty() ? 0 : idle + 1;
       alone.entries.forEach(_ -> partition.committed());
       alone.entries.clear();
+      afterStep.run();
       if (account().heldBytes() > 8 * HEAP_BYTES) {
         throw new AssertionError("it grows without bound");
       }

@@ -1,0 +1,71 @@
+package blackboard.core.partition;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import java.util.Arrays;
+import java.util.LongSummaryStatistics;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The walls fill half of the heap. */
+class RewritingRunTest {
+  record Paint(long wall, int colour, int lastColour) {}
+
+  record Wall(long id, byte[] surface) {}
+
+  private static final int WALL_BYTES = 20_000;
+  private static final int WALLS = (int) (SmallNode.HEAP_BYTES / 2 / WALL_BYTES);
+
+  private static final Program PAINTER =
+      rules -> {
+        rules.inRuns();
+        var ids = rules.hashed(Long.class);
+        var walls = rules.table(Wall.class, ids, Wall::id);
+        var paints = rules.bag(Paint.class, ids, Paint::wall);
+        rules
+            .rule("paint", paints)
+            .with(walls.slot())
+            .fire((paint, wall, out) -> {
+              byte[] surface = new byte[WALL_BYTES + paint.colour % 2];
+              Arrays.fill(surface, (byte) paint.colour);
+              wall.set(new Wall(paint.wall, surface));
+              if (paint.colour < paint.lastColour) {
+                out.emit(paints, new Paint(paint.wall, paint.colour + 1, paint.lastColour));
+              }
+            });
+      };
+
+  private final SmallNode node = new SmallNode(PAINTER);
+  private final long firstRun = paint(WALLS, 1, 1);
+
+  @Test
+  void theLastVersionGivesWayToARunThatReplacesEveryRow() {
+    var held = new LongSummaryStatistics();
+    node.afterEachStep(() -> held.accept(node.account().heldBytes()));
+
+    assertIsReadable(paint(WALLS, 2, 2));
+    assertThat((double) held.getMax() / SmallNode.HEAP_BYTES).isBetween(0.7, 0.8);
+  }
+
+  @Test
+  void itOutlastsARunThatReplacesAFewRowsVeryOften() {
+    node.afterEachStep(() -> assertIsReadable(firstRun, firstRun + 1));
+
+    assertIsReadable(paint(10, 2, 200));
+  }
+
+  private long paint(int walls, int colour, int lastColour) {
+    var paints = IntStream.range(0, walls).<Record>mapToObj(i -> new Paint(i, colour, lastColour));
+    return ((Reply.Saved) node.write(paints.toList())).version();
+  }
+
+  private void assertIsReadable(long... anyOfRuns) {
+    assertThat(
+            Arrays.stream(anyOfRuns)
+                .mapToObj(run -> node.read(new Request.Count(run, node.all(Wall.class)))))
+        .anyMatch(reply -> reply instanceof Reply.Counted it && it.count() == WALLS);
+  }
+}
