@@ -384,7 +384,7 @@ components:
     fields:
       name: fields
       in: query
-      description: Any field=value. A string, an enum, a time or a UUID is written bare, and any other value as JSON.
+      description: Any field=value, or field.wait_ms=value for one with the name of an option. A string, an enum, a time or a UUID is written bare, and any other value as JSON.
       style: form
       explode: true
       schema: { type: object, additionalProperties: { type: string } }

@@ -12,8 +12,7 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | `rewriting-run-ends-nodes` | [Mended in part](bugs/rewriting-run-ends-nodes.md). A leader's checkpoint is never weighed. |
 | `small-node-dies` | `Replica.tellSize` passes over partitions of at most 256 KiB, so [they catch up unweighed](bugs/small-node-returns.md). Not tried. |
 | `unloadable-node-keeps-lead` | Only the asking for leads looks at the program. A handover is drafted. |
-| `hung-disk-stalls-new-clients`, `keyed-call-needs-control` | `Client.jar` asks one holder, even a dead or hung one, and then the control group. The second came with [the fix of late copies](bugs/late-copy-applies-twice.md). A wider search is drafted. |
-| `hung-leader-beside-cut`, `services-share-room`, `drain-loses-partition-zero`, `repeat-of-left-out-type`, `watches-share-48-mib`, `full-follower-stops-writes` | Each has a file of its name in [bugs](bugs), with designs or an unfinished attempt. |
+| `hung-leader-beside-cut`, `services-share-room`, `drain-loses-partition-zero`, `watches-share-48-mib`, `full-follower-stops-writes` | Each has a file of its name in [bugs](bugs), with designs or an unfinished attempt. |
 | `lost-deploy-reuses-types` | A lost deploy's type ids are given out again. [A guard worked, but refused removals that must go ahead](bugs/lost-deploy-reuses-types.md). |
 | `unreadable-file-stops-start` | [A fix was undone](bugs/unreadable-file-stops-start.md), since it could delete a last copy. |
 | `overflow-breaks-class` | [Mended in part](bugs/overflow-breaks-class.md). A probe of the stack works, but is too slow. |
@@ -50,8 +49,8 @@ In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earl
 | Engine | "Retry all" lasts as long as a feed outruns its pages. Throughput falls sharply once a remote key passes 256 rows. A large key's `View` cannot be read after its query returns. |
 | Programs | An enum's own `hashCode` behind `Object` escapes `deploy`. A merge that tests for null may keep a loser's added field in a tie. A command cannot name text that holds U+FFFD. |
 | Meridian | A loader that is frozen inside its own deploy may add tiers late. `stale=ok` waits for rows whose version no live replica has. Origins files with notes of two lines can be refused. |
-| Takes | `Sifting` ignores earmarks. A backup may revive a late return that waits behind a removal. A field named `wait_ms` is taken for the HTTP option. |
-| Repeats | A past program that fails to load on one machine, but not for memory, is passed over. A stalled leader refuses a saved write's repeat before it looks it up. |
+| Takes | `Sifting` ignores earmarks. A backup may revive a late return that waits behind a removal. |
+| Repeats | A past program that fails to load on one machine, but not for memory, is passed over. No program that `deploy` accepts is known to fail so. |
 
 ## Tests
 

@@ -22,6 +22,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -183,10 +184,14 @@ public final class AsyncSpace {
   private CompletableFuture<Saved> write(
       int lastRevision, List<? extends Record> tuples, Optional<TupleSource> source) {
     Optional<KeyedCall> keyed = keyed();
+    // Set only if the program refuses the tuples, which their owner may change after the call.
+    var copies = new AtomicReference<List<Record>>(List.of());
     CompletableFuture<Batch> encoded =
         typing
             .<List<? extends Record>, Batch>typed(
-                tuples, Types::copies, (types, all) -> completedFuture(types.batch(all)))
+                tuples,
+                all -> copies.updateAndGet(_ -> Types.copies(all)),
+                (types, all) -> completedFuture(types.batch(all)))
             .thenApply(batch -> {
               batch.lastRevision = lastRevision;
               reserve(batch.bytes());
@@ -195,7 +200,14 @@ public final class AsyncSpace {
     CompletableFuture<Saved> saved =
         keyed.isEmpty()
             ? inOrder(encoded.thenApply(batch -> millis -> open.writes.write(batch, millis)))
-            : encoded.thenCompose(batch -> KeyedWrite.of(keyed.get(), batch, source));
+            : Futures.either(
+                encoded,
+                batch -> KeyedWrite.of(keyed.get(), batch, source),
+                failure ->
+                    copies.get().isEmpty()
+                        ? failedFuture(failure)
+                        : KeyedWrite.repeatIfRefused(
+                            keyed.get(), source.orElse(_ -> copies.get()), lastRevision, failure));
     return saved
         .whenComplete((_, _) ->
             Futures.when(encoded, it -> client.pendingBytes.addAndGet(-it.bytes()), _ -> {}))

@@ -256,28 +256,7 @@ public final class Client implements AutoCloseable {
 
   /** The jar of a revision. A node's own copy serves even while the control group is down. */
   public CompletableFuture<byte[]> jar(SpaceSpec spec) {
-    return map()
-        .thenComposeAsync(
-            map -> {
-              String holder =
-                  map.placement(new Group(spec.id(), 0)).orElse(map.control()).holders().stream()
-                      .flatMap(node -> map.member(node).stream())
-                      .filter(member -> member.up() && links.isLively(member.address()))
-                      .findFirst()
-                      .orElse(map.members().getFirst())
-                      .address();
-              return node(holder, new NodeRequest.GetJar(spec.program()));
-            },
-            network)
-        .handle((reply, _) ->
-            reply instanceof NodeReply.Jar(byte[] jar)
-                ? Optional.of(jar)
-                : Optional.<byte[]>empty())
-        .thenCompose(jar ->
-            jar.isPresent()
-                ? completedFuture(jar.get())
-                : control(new ControlRequest.GetJar(spec.program()))
-                    .thenApply(reply -> ((ControlReply.Jar) reply).bytes()));
+    return map().thenComposeAsync(map -> new JarSearch(this, links, map, spec).run(), network);
   }
 
   /** Calls the control group's leader. A refusal fails the future. */

@@ -43,6 +43,10 @@ final class Decoding {
     return decode(binding, as, List.of(encoded), false);
   }
 
+  static <T extends Record> Decoded<T> now(Types types, Match<T> match, List<byte[]> encoded) {
+    return decode(types.bind(match), match.resultType, encoded, false);
+  }
+
   static <T extends Record> CompletableFuture<Decoded<T>> with(
       Types types, Match<T> match, List<byte[]> encoded, Executor background) {
     return start(types, match, encoded, false, background);

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The few ways in which the client joins futures. */
@@ -35,6 +36,16 @@ final class Futures {
             .whenComplete((_, failure) -> {
               if (failure != null) bad.accept(cause(failure));
             });
+  }
+
+  /** Goes on in one of two ways. What follows {@code good} never reaches {@code bad}. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The inner future is unwrapped at once.
+  static <T, R> CompletableFuture<R> either(
+      CompletableFuture<T> step,
+      Function<T, CompletableFuture<R>> good,
+      Function<Throwable, CompletableFuture<R>> bad) {
+    return step.handle((value, failure) -> failure == null ? good.apply(value) : bad.apply(failure))
+        .thenCompose(Function.identity());
   }
 
   /** Starts a call, and turns what it throws into a failed future. */

@@ -124,6 +124,16 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
             .thenCompose(partition -> anchored(new Anchor(partition, revision), forms, attempt)));
   }
 
+  /** The same, if an earlier program may have accepted what has failed. */
+  <F, T> CompletableFuture<T> repeatIfRefused(
+      Throwable failure, Forms<F> forms, BiFunction<Replay, F, CompletableFuture<T>> make) {
+    return Futures.cause(failure) instanceof Refused refused
+            && (refused.reason() == Reason.INVALID || refused.reason() == Reason.NOT_FOUND)
+            && space.types().spec.revision() > 1
+        ? repeat(refused, forms, make)
+        : failedFuture(failure);
+  }
+
   /** Starts again with the newer program's anchor, for as long as deploys overtake the attempt. */
   private <F, T> CompletableFuture<T> anchored(
       Anchor anchor, Forms<F> forms, Function<Anchor, CompletableFuture<T>> attempt) {

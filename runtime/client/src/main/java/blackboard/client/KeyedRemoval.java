@@ -1,10 +1,7 @@
 package blackboard.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import blackboard.client.BlackboardException.Reason;
-import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.space.Reply;
 import java.util.List;
 import java.util.Map;
@@ -17,22 +14,10 @@ import java.util.concurrent.CompletableFuture;
  */
 record KeyedRemoval(KeyedCall call, Match<?> key, long row) {
   CompletableFuture<Long> make(Typing typing) {
-    var place = typing.typed(types -> completedFuture(Map.entry(types, TableKey.of(types, key))));
-    return place
-        .handle((_, failure) -> failure == null)
-        .thenCompose(isValid ->
-            isValid
-                ? call.run(
-                    place.resultNow().getKey(), place.resultNow().getValue(), forms(), this::send)
-                : repeat(place.exceptionNow()));
-  }
-
-  private CompletableFuture<Long> repeat(Throwable failure) {
-    return Futures.cause(failure) instanceof Refused refused
-            && refused.reason() == Reason.INVALID
-            && call.space().types().spec.revision() > 1
-        ? call.repeat(refused, forms(), this::send)
-        : failedFuture(failure);
+    return Futures.either(
+        typing.typed(types -> completedFuture(Map.entry(types, TableKey.of(types, key)))),
+        place -> call.run(place.getKey(), place.getValue(), forms(), this::send),
+        failure -> call.repeatIfRefused(failure, forms(), this::send));
   }
 
   private KeyedCall.Forms<TableKey> forms() {

@@ -45,7 +45,7 @@ final class KeyedWrite {
     List<Function<Types, Batch>> forms = new ArrayList<>();
     forms.add(first -> first.place(batch.tuples(), lastRevision));
     forms.add(first -> first.place(first.encodeAgain(batch.tuples(), batch.types), lastRevision));
-    source.ifPresent(it -> forms.add(formOf(it)));
+    source.ifPresent(it -> forms.add(formOf(it, lastRevision)));
     return call.run(batch.types, batch, writes(forms), sender(call));
   }
 
@@ -53,7 +53,15 @@ final class KeyedWrite {
    * For tuples that the present program refuses, though it may have applied under an earlier one.
    */
   static CompletableFuture<Saved> repeat(KeyedCall call, TupleSource source, Refused otherwise) {
-    return call.repeat(otherwise, writes(List.of(formOf(source))), sender(call));
+    return call.repeat(
+        otherwise, writes(List.of(formOf(source, Request.Write.UNFENCED))), sender(call));
+  }
+
+  /** The same for records that could not be encoded or placed. */
+  static CompletableFuture<Saved> repeatIfRefused(
+      KeyedCall call, TupleSource source, int lastRevision, Throwable failure) {
+    return call.repeatIfRefused(
+        failure, writes(List.of(formOf(source, lastRevision))), sender(call));
   }
 
   private static KeyedCall.Forms<Batch> writes(List<Function<Types, Batch>> forms) {
@@ -65,8 +73,12 @@ final class KeyedWrite {
         forms);
   }
 
-  private static Function<Types, Batch> formOf(TupleSource source) {
-    return program -> program.batch(source.under(program.schema));
+  private static Function<Types, Batch> formOf(TupleSource source, int lastRevision) {
+    return program -> {
+      Batch batch = program.batch(source.under(program.schema));
+      batch.lastRevision = lastRevision;
+      return batch;
+    };
   }
 
   private static BiFunction<Replay, Batch, CompletableFuture<Saved>> sender(KeyedCall call) {

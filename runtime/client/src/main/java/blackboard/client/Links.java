@@ -117,6 +117,7 @@ final class Links {
   private volatile boolean displaced;
   private long lastCall = PING;
   private int pingTicks = PING_TICKS;
+  private long longFrameTicks;
   private boolean ticking;
   private boolean closed;
 
@@ -220,6 +221,11 @@ final class Links {
     if (link.failure == null) return link.silentTicks < pingTicks + HASTY_TICKS;
     link.revive();
     return false;
+  }
+
+  /** Rises while any node sends a frame that takes more than a tick to arrive. */
+  long longFrameTicks() {
+    return longFrameTicks;
   }
 
   private boolean isNear(String address) {
@@ -410,6 +416,7 @@ final class Links {
         }
         return;
       }
+      if (silentTicks > 0 && connection.receivedBytes() > receivedBytes) longFrameTicks++;
       // A long frame in either direction holds the ping up, but shows that the node is alive.
       boolean moving =
           connection.queuedBytes() < queuedBytes || connection.receivedBytes() > receivedBytes;

@@ -2,6 +2,7 @@ package blackboard.client;
 
 import blackboard.api.Field;
 import blackboard.program.Accessors;
+import blackboard.program.Schema;
 import java.lang.invoke.MethodHandleInfo;
 import java.lang.invoke.SerializedLambda;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +32,10 @@ public final class Match<T extends Record> {
   final List<Equal> fields;
   final @Nullable Object key;
   final @Nullable Span span;
+  private final @Nullable Function<Schema, Match<T>> text;
 
   private Match(String typeName, Class<T> resultType, List<Equal> fields, @Nullable Object key) {
-    this(typeName, resultType, fields, key, null);
+    this(typeName, resultType, fields, key, null, null);
   }
 
   private Match(
@@ -40,7 +43,9 @@ public final class Match<T extends Record> {
       Class<T> resultType,
       List<Equal> fields,
       @Nullable Object key,
-      @Nullable Span span) {
+      @Nullable Span span,
+      @Nullable Function<Schema, Match<T>> text) {
+    this.text = text;
     this.span = span;
     this.typeName = typeName;
     this.resultType = resultType;
@@ -62,6 +67,21 @@ public final class Match<T extends Record> {
     return new Match<>(type, resultType, List.of(), null);
   }
 
+  /**
+   * A template that each revision of a program reads for itself, so that a repeat under a key is
+   * known after a deploy. It is for takes and removals, and cannot be narrowed.
+   *
+   * @param text throws {@link BlackboardException.Refused} if that program does not accept it
+   */
+  @Internal
+  public static Match<Record> ofText(String type, Function<Schema, Match<Record>> text) {
+    return new Match<>(type, Record.class, List.of(), null, null, text);
+  }
+
+  Match<T> under(Schema program) {
+    return text == null ? this : text.apply(program);
+  }
+
   /** Narrows by a field, named by its accessor. */
   public <V> Match<T> where(Field<T, V> accessor, V value) {
     return where(FIELD_NAMES.computeIfAbsent(accessor.getClass(), _ -> nameOf(accessor)), value);
@@ -81,7 +101,7 @@ public final class Match<T extends Record> {
   }
 
   Match<T> within(Span partitions) {
-    return new Match<>(typeName, resultType, fields, key, partitions);
+    return new Match<>(typeName, resultType, fields, key, partitions, null);
   }
 
   private static String nameOf(Field<?, ?> accessor) {

@@ -10,8 +10,9 @@ import java.util.function.Function;
 
 /** A template that names a table and its key alone. */
 record TableKey(Search search) {
-  static TableKey of(Types types, Match<?> key) {
-    Search search = types.search(key);
+  static TableKey of(Types types, Match<?> template) {
+    Search search = types.search(template);
+    Match<?> key = template.under(types.schema);
     if (types.bind(key).type().isBag()
         || search.filter().key().isEmpty()
         || key.fields.size() + (key.key == null ? 0 : 1) > 1) {

@@ -1,6 +1,7 @@
 package blackboard.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -11,6 +12,7 @@ import blackboard.wire.space.Fit;
 import blackboard.wire.space.Found;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -18,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -86,9 +89,38 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
           if (lease.isPresent() && leaseMillis < 1) {
             throw new Refused(Reason.INVALID, "a lease lasts at least a millisecond");
           }
-          return typing.typed(types ->
-              new Call(types, wait, caller, give).take(order(types, most, leaseMillis, wait)));
+          Function<Types, Map.Entry<Types, Taking.Order>> ordering =
+              types -> Map.entry(types, order(types, most, leaseMillis, wait));
+          Function<Types, Call> calling = types -> new Call(types, wait, caller, give);
+          return Futures.either(
+              typing.typed(types -> completedFuture(ordering.apply(types))),
+              it -> calling.apply(it.getKey()).take(it.getValue()),
+              failure ->
+                  keyedCall(AsyncSpace.millis(wait) + space.timeoutMillis)
+                      .map(call ->
+                          call.repeatIfRefused(
+                              failure,
+                              forms(most, leaseMillis, it -> it.getValue().search(), ordering),
+                              (replay, it) ->
+                                  calling.apply(it.getKey()).repeat(it.getValue(), replay)))
+                      .orElseGet(() -> failedFuture(failure)));
         });
+  }
+
+  private Optional<KeyedCall> keyedCall(long patienceMillis) {
+    return space.within(Duration.ofMillis(patienceMillis)).keyed();
+  }
+
+  private static <F> KeyedCall.Forms<F> forms(
+      int most, long leaseMillis, Function<F, Search> search, Function<Types, F> under) {
+    return new KeyedCall.Forms<>(
+        search.andThen(
+            it -> new Replay.Content("take").add(it.identity()).add(most).add(leaseMillis)),
+        search.andThen(
+            it -> it.inOnePartition() ? OptionalInt.of(it.first()) : OptionalInt.empty()),
+        _ -> 0,
+        _ -> Set.of(),
+        List.of(under));
   }
 
   private Taking.Order order(Types types, int most, long leaseMillis, Duration wait) {
@@ -133,13 +165,19 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
     }
 
     CompletableFuture<Boolean> take(Taking.Order order) {
-      return begin(order)
-          .thenCompose(outcome ->
-              receive(
-                  order,
-                  outcome,
-                  why ->
-                      passOver(order.without(outcome.found(), why, 0), outcome.partition(), why)));
+      return begin(order).thenCompose(outcome -> receive(order, outcome));
+    }
+
+    /** For a call that only the program of its first attempt accepts. On the loop thread. */
+    CompletableFuture<Boolean> repeat(Taking.Order order, Replay replay) {
+      return run(order, Optional.of(replay)).thenCompose(outcome -> receive(order, outcome));
+    }
+
+    private CompletableFuture<Boolean> receive(Taking.Order order, Taking.Outcome outcome) {
+      return receive(
+          order,
+          outcome,
+          why -> passOver(order.without(outcome.found(), why, 0), outcome.partition(), why));
     }
 
     /** The function goes on with the call if the record has refused all that was taken. */
@@ -148,7 +186,7 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
         Taking.Outcome outcome,
         Function<String, CompletableFuture<Boolean>> goOn) {
       Handover<T> handover = handover(order, outcome);
-      var decoded = decode(order, outcome.tuples());
+      var decoded = keyed ? decodeKeyed(order, outcome.tuples()) : decode(order, outcome.tuples());
       return Futures.ended(List.of(decoded))
           .thenCompose(well ->
               well
@@ -187,25 +225,17 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
     }
 
     private CompletableFuture<Taking.Outcome> begin(Taking.Order order) {
-      Search search = order.search();
-      Optional<KeyedCall> call =
-          space.within(Duration.ofMillis(order.waitMillis() + order.timeoutMillis())).keyed();
+      Optional<KeyedCall> call = keyedCall(order.waitMillis() + order.timeoutMillis());
       if (call.isEmpty()) return space.settingOut(() -> run(order, Optional.empty()));
       return call.get()
           .run(
               types,
-              search,
-              new KeyedCall.Forms<>(
-                  asked ->
-                      new Replay.Content("take")
-                          .add(asked.identity())
-                          .add(order.most())
-                          .add(order.leaseMillis()),
-                  asked ->
-                      asked.inOnePartition() ? OptionalInt.of(asked.first()) : OptionalInt.empty(),
-                  _ -> 0,
-                  _ -> Set.of(),
-                  List.of(first -> first.search(first.bind(search.filter().type()).type(), match))),
+              order.search(),
+              forms(
+                  order.most(),
+                  order.leaseMillis(),
+                  Function.identity(),
+                  first -> first.search(first.bind(order.search().filter().type()).type(), match)),
               (replay, _) -> run(order, Optional.of(replay)));
     }
 
@@ -223,8 +253,51 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
 
     private CompletableFuture<Decoding.Decoded<T>> decode(Taking.Order order, List<byte[]> tuples) {
       return Futures.guarded(() -> typing.decodeWhole(match, tuples))
-          .thenApply(it ->
-              Decoding.losingNothing(it, tuples, tooWide(types, it.type(), order.fit().fields())));
+          .thenApply(it -> losingNothing(it, order, tuples));
+    }
+
+    /** The tuples cannot go back, and a deploy may have left out their type or a field since. */
+    private CompletableFuture<Decoding.Decoded<T>> decodeKeyed(
+        Taking.Order order, List<byte[]> tuples) {
+      var present = decode(order, tuples);
+      Supplier<CompletableFuture<Decoding.Decoded<T>>> earlier =
+          () ->
+              decodeAsEarlier(order, tuples)
+                  .thenCompose(it -> it.isPresent() ? completedFuture(it.get()) : present);
+      return Futures.either(
+          present,
+          it -> it.refused().isEmpty() || !typing.followsUpgrades(match) ? present : earlier.get(),
+          _ -> earlier.get());
+    }
+
+    /** With the call's own program, or else the newest that can hold the tuples. */
+    private CompletableFuture<Optional<Decoding.Decoded<T>>> decodeAsEarlier(
+        Taking.Order order, List<byte[]> tuples) {
+      Client client = space.open.client;
+      return CompletableFuture.supplyAsync(
+              () -> firstWhole(List.of(types), order, tuples), client.background)
+          .thenCompose(own ->
+              own.isPresent() || !typing.followsUpgrades(match)
+                  ? completedFuture(own)
+                  : client
+                      .onLoop(() -> space.open.past.allBut(_ -> false, order.timeoutMillis()))
+                      .thenApplyAsync(
+                          all -> firstWhole(all.reversed(), order, tuples), client.background));
+    }
+
+    private Optional<Decoding.Decoded<T>> firstWhole(
+        List<Types> programs, Taking.Order order, List<byte[]> tuples) {
+      return programs.stream()
+          .flatMap(program -> PastPrograms.ifAccepted(() -> Decoding.now(program, match, tuples)))
+          .map(it -> losingNothing(it, order, tuples))
+          .filter(it -> it.refused().isEmpty())
+          .findFirst();
+    }
+
+    private Decoding.Decoded<T> losingNothing(
+        Decoding.Decoded<T> decoded, Taking.Order order, List<byte[]> tuples) {
+      return Decoding.losingNothing(
+          decoded, tuples, tooWide(types, decoded.type(), order.fit().fields()));
     }
 
     private CompletableFuture<Boolean> handOver(

@@ -256,7 +256,12 @@ final class Taking {
 
   private void look() {
     Futures.then(
-        hint(),
+        // A repeat has its result even if the partitions no longer accept the template.
+        hint()
+            .exceptionallyCompose(failure ->
+                !isUpToDate && Futures.isRefusal(failure, Reason.INVALID)
+                    ? CompletableFuture.completedFuture(OptionalInt.empty())
+                    : CompletableFuture.failedFuture(failure)),
         result,
         hint -> {
           // A repeat must not wait before it has learnt how far the first attempt got.

@@ -237,7 +237,8 @@ final class Types {
     return search(bind(match).type(), match);
   }
 
-  Search search(TupleType type, Match<?> match) {
+  Search search(TupleType type, Match<?> template) {
+    Match<?> match = template.under(schema);
     Optional<Key> key = Optional.ofNullable(match.key).map(given -> key(type, given));
     List<Filter.Equal> fields = new ArrayList<>();
     for (Match.Equal equal : match.fields) {

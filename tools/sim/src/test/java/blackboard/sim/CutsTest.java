@@ -204,6 +204,22 @@ class CutsTest {
     assertThat(script.readAll(Place.class)).isEmpty();
   }
 
+  @Test
+  void aRepeatThatIsRefusedWhileARunCannotBeginGetsItsFirstResultAfterwards() {
+    start(new Errands(true));
+    var place = new Place(PROMPT, 0, 0);
+    long first = script.await(other.once("k").write(place)).version();
+    script.finish();
+    deafenFor(100 * SECONDS);
+    var _ = script.space.freshVersion();
+    script.runFor(4 * SECONDS);
+
+    assertThatThrownBy(() -> script.await(other.once("k").write(place)))
+        .hasMessageContaining("until all have begun run");
+    deafenFor(1);
+    assertThat(script.await(other.once("k").write(place)).version()).isEqualTo(first);
+  }
+
   record Tiered() implements Program {
     @Override
     public void define(Rules rules) {

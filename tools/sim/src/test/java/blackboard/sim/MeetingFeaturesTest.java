@@ -48,7 +48,7 @@ class MeetingFeaturesTest {
 
     assertThat(script.await(script.space.take(PARCELS))).contains(new Narrow.Parcel(1, 3));
     assertThat(failureOf(script, script.space.take(PARCELS))).contains("rolled back");
-    assertThat(failureOf(script, script.space.once("k").take(PARCELS))).contains("repeat the call");
+    assertThat(script.await(script.space.once("k").take(PARCELS))).contains(first);
 
     deploy(script, true);
     assertThat(script.await(script.space.once("k").take(PARCELS))).contains(first);

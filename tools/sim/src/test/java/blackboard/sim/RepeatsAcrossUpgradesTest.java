@@ -15,10 +15,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients have left at a key, when a deploy changes the key or the encoding. */
 class RepeatsAcrossUpgradesTest {
@@ -49,6 +51,17 @@ class RepeatsAcrossUpgradesTest {
 
     private static long spread(long id, long account) {
       return account == 4711 ? id : account;
+    }
+  }
+
+  /** The same as {@link Plain}, with two more types. */
+  static final class Wider implements Program {
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.hashed(Long.class);
+      rules.bag(Plain.Reading.class, ids, Plain.Reading::id);
+      rules.bag(Job.class, ids, Job::id);
+      rules.table(Limit.class, ids, Limit::id);
     }
   }
 
@@ -126,6 +139,51 @@ class RepeatsAcrossUpgradesTest {
     assertThat(Depot.failureOf(script, space.once("new").remove(limit, 0)))
         .hasMessageContaining("its key alone");
     assertThat(script.await(space.readAll(limit))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsGetTheirFirstResultsOnceTheirTypesAreLeftOut(boolean missedTheDeploy) {
+    script = new Script(3, 4, new Wider());
+    Match<Job> jobs = Match.of(Job.class);
+    AsyncSpace idle =
+        script.await(new SimClients("idle", script.world, script.cluster).operator().space("test"));
+    script.await(idle.write(new Job(1, 1)));
+    Function<AsyncSpace, List<?>> calls =
+        space ->
+            List.of(
+                script.await(space.once("any").take(jobs)).orElseThrow(),
+                script.await(space.once("none").take(jobs)),
+                script.await(space.once("write").write(new Job(2, 2), new Limit(1, 1))).version(),
+                script.await(space.once("one").take(jobs.at(2L))).orElseThrow(),
+                script.await(space.once("remove").remove(Match.of(Limit.class).at(1L), 0)));
+    List<?> first = calls.apply(idle);
+    AsyncSpace space = deploy(new Plain());
+
+    assertThat(calls.apply(missedTheDeploy ? idle : space)).isEqualTo(first);
+    assertThat(Depot.failureOf(script, space.once("new").take(jobs)).reason())
+        .isEqualTo(Reason.NOT_FOUND);
+    assertThat(Depot.failureOf(script, space.once("any").take(jobs.at(2L))).reason())
+        .isEqualTo(Reason.NOT_FOUND);
+    assertThat(Depot.failureOf(script, space.once("write").write(new Job(3, 3))).reason())
+        .isEqualTo(Reason.NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60})
+  void aTakeThatStillWaitedWhenItsTypeWasLeftOutIsRefused(int seconds) {
+    script = new Script(3, 4, new Wider());
+    List<Match<Job>> matches = List.of(Match.of(Job.class), Match.of(Job.class).at(1L));
+    for (Match<Job> match : matches) {
+      var _ = script.space.once(match.toString()).take(match, Duration.ofMinutes(1));
+    }
+    script.runFor(Timeline.SECONDS);
+    AsyncSpace space = deploy(new Plain());
+
+    for (Match<Job> match : matches) {
+      var repeat = space.once(match.toString()).take(match, Duration.ofSeconds(seconds));
+      assertThat(Depot.failureOf(script, repeat).reason()).isIn(Reason.INVALID, Reason.NOT_FOUND);
+    }
   }
 
   @Test

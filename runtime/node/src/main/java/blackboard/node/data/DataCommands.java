@@ -215,7 +215,8 @@ public final class DataCommands {
       var printout = new Printout(this);
       Runtime.getRuntime().addShutdownHook(new Thread(printout::stop));
       AsyncSpace from = once.apply(space, "").async();
-      Handover<Record> taken = from.takeFor(where.match(json), limit, lease, wait.time).join();
+      Handover<Record> taken =
+          from.takeFor(where.repeatableMatch(), limit, lease, wait.time).join();
       List<?> lines = lease.isPresent() ? taken.leased() : taken.tuples();
       int shown = printout.print(taken, lines, lease.isEmpty() && taken.canGiveBack());
       // What went back is taken again, in portions that the reader has managed.

@@ -82,6 +82,10 @@ abstract class SpaceCommand implements Callable<Integer> {
       return json.match(type, byName(fields, command), key);
     }
 
+    Match<Record> repeatableMatch() {
+      return TupleJson.repeatableMatch(type, byName(fields, command), key);
+    }
+
     /** The parser's own maps let the last of two values for one field stand for both. */
     static Map<String, String> byName(List<String> pairs, CommandSpec command) {
       Map<String, String> fields = new LinkedHashMap<>();

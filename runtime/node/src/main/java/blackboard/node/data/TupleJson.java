@@ -69,7 +69,7 @@ public final class TupleJson {
 
   public TupleJson(AsyncSpace space) {
     this.space = space;
-    this.mapper = MAPPERS.get(space.schema().program().getClass());
+    this.mapper = mapperOf(space.schema());
   }
 
   /**
@@ -243,14 +243,12 @@ public final class TupleJson {
   }
 
   private Consumer<JsonParser> tupleReader(Schema program, String name, Consumer<Record> each) {
-    TupleType type = program.type(name);
-    if (type == null) throw invalid("the program has no " + name);
-    return tupleReader(program, type, each);
+    return tupleReader(program, typeIn(program, name), each);
   }
 
   private Consumer<JsonParser> tupleReader(Schema program, TupleType type, Consumer<Record> each) {
     String name = type.name();
-    JsonMapper itsMapper = MAPPERS.get(program.program().getClass());
+    JsonMapper itsMapper = mapperOf(program);
     int required = program.layout().types().get(type.id()).required();
     long[] count = {0};
     return parser -> {
@@ -279,7 +277,10 @@ public final class TupleJson {
     Type wanted = definition.question();
     return (Record)
         checked(
-            query, wanted, "", () -> parseValue(query, wanted, () -> mapper.createParser(given)));
+            query,
+            wanted,
+            "",
+            () -> parseValue(mapper, query, wanted, () -> mapper.createParser(given)));
   }
 
   /**
@@ -289,7 +290,12 @@ public final class TupleJson {
    * @param key the key, for a type that computes it
    */
   public Match<Record> match(String name, Map<String, String> fields, Optional<String> key) {
-    TupleType type = space.type(name);
+    return match(mapper, space.type(name), fields, key);
+  }
+
+  private static Match<Record> match(
+      JsonMapper mapper, TupleType type, Map<String, String> fields, Optional<String> key) {
+    String name = type.name();
     Match<Record> match = Match.of(name);
     for (var field : fields.entrySet()) {
       OptionalInt index = type.field(field.getKey());
@@ -301,14 +307,32 @@ public final class TupleJson {
       }
       Type wanted = type.fields().get(index.getAsInt()).getGenericType();
       match =
-          match.where(field.getKey(), value(name + "." + field.getKey(), wanted, field.getValue()));
+          match.where(
+              field.getKey(), value(mapper, name + "." + field.getKey(), wanted, field.getValue()));
     }
     return key.isPresent()
-        ? match.at(value("the key of " + name, type.keyClass(), key.get()))
+        ? match.at(value(mapper, "the key of " + name, type.keyClass(), key.get()))
         : match;
   }
 
-  private Object value(String what, Type wanted, String text) {
+  /** A template as any revision reads it, for a take or a removal that may be a repeat. */
+  public static Match<Record> repeatableMatch(
+      String name, Map<String, String> fields, Optional<String> key) {
+    return Match.ofText(
+        name, program -> match(mapperOf(program), typeIn(program, name), fields, key));
+  }
+
+  private static TupleType typeIn(Schema program, String name) {
+    TupleType type = program.type(name);
+    if (type == null) throw invalid("the program has no " + name);
+    return type;
+  }
+
+  private static JsonMapper mapperOf(Schema program) {
+    return MAPPERS.get(program.program().getClass());
+  }
+
+  private static Object value(JsonMapper mapper, String what, Type wanted, String text) {
     Scalar scalar = Scalar.of(ValueReader.raw(wanted));
     return checked(
         what,
@@ -317,7 +341,7 @@ public final class TupleJson {
         () ->
             scalar != null && scalar.isText()
                 ? scalar.readKey(text)
-                : parseValue(what, wanted, () -> mapper.createParser(text)));
+                : parseValue(mapper, what, wanted, () -> mapper.createParser(text)));
   }
 
   /** The text is quoted if a scalar is wrong. */
@@ -337,7 +361,8 @@ public final class TupleJson {
     }
   }
 
-  private Object parseValue(String what, Type wanted, Supplier<JsonParser> json) {
+  private static Object parseValue(
+      JsonMapper mapper, String what, Type wanted, Supplier<JsonParser> json) {
     try (JsonParser parser = json.get()) {
       if (parser.nextToken() == null) throw new JsonMistake("it is missing");
       Object value = programCode(what, () -> new ValueReader(mapper, parser).value(wanted));

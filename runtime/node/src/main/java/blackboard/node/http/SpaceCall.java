@@ -7,6 +7,7 @@ import blackboard.client.Match;
 import blackboard.node.data.Documents;
 import blackboard.node.data.TupleJson;
 import blackboard.web.Call;
+import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.wire.space.Timings;
 import java.time.Duration;
@@ -30,14 +31,31 @@ record SpaceCall(Call call, AsyncSpace space, TupleJson json, Executor workers) 
   /** Names a computed key. It has an underscore, like every parameter that is not a field. */
   private static final String KEY = "at_key";
 
+  /** May stand before a field's name, and must if that is also the name of an option. */
+  private static final String FIELD = "field.";
+
   /** The template in the query: every parameter but the named ones is a field. */
   Match<Record> match(String... options) {
+    return json.match(call.path("type"), fields(options), call.query(KEY));
+  }
+
+  /** The same for a call that goes through {@link #once}. */
+  Match<Record> matchOnce(String... options) {
+    return call.idempotencyKey().isPresent()
+        ? TupleJson.repeatableMatch(call.path("type"), fields(options), call.query(KEY))
+        : match(options);
+  }
+
+  private Map<String, String> fields(String... options) {
     Map<String, String> fields = new LinkedHashMap<>();
     for (String name : call.parameters().keySet()) {
-      if (!name.equals(KEY) && !Arrays.asList(options).contains(name))
-        fields.put(name, call.query(name).orElseThrow());
+      if (name.equals(KEY) || Arrays.asList(options).contains(name)) continue;
+      String field = name.startsWith(FIELD) ? name.substring(FIELD.length()) : name;
+      if (fields.put(field, call.query(name).orElseThrow()) != null) {
+        throw HttpError.badRequest("give " + field + " only once");
+      }
     }
-    return json.match(call.path("type"), fields, call.query(KEY));
+    return fields;
   }
 
   Duration waiting(long defaultMillis) {

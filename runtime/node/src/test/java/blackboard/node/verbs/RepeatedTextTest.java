@@ -41,6 +41,22 @@ class RepeatedTextTest extends OnCluster {
     }
   }
 
+  public static final class Wider implements Program {
+    record Order(long id, String email, long rank) {}
+
+    record Job(long id, long wait_ms) {}
+
+    record Row(long id) {}
+
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.hashed(Long.class);
+      rules.bag(Wider.Order.class, ids, Wider.Order::id);
+      rules.bag(Job.class, ids, Job::id);
+      rules.table(Row.class, ids, Row::id);
+    }
+  }
+
   private static final String ANN = "{'id':1,'email':'Ann@Example.org'}";
   private static final String NOBODY = "{'id':2,'email':''}";
 
@@ -116,6 +132,49 @@ class RepeatedTextTest extends OnCluster {
     assertThat(cluster.space(name).count(Match.of(Strict.Order.class))).isOne();
   }
 
+  @Test
+  void takesAndRemovalsAfterTheirTypeOrFieldIsLeftOut() throws Exception {
+    cluster.deploy(name, Wider.class, Deployment.withPartitions(PARTITIONS));
+    run(0, "write", "Job", "{'id':1,'wait_ms':0}{'id':2,'wait_ms':0}", "--space", name);
+    run(
+        0,
+        "write",
+        "Order",
+        "{'id':1,'email':'a','rank':1}{'id':2,'email':'b','rank':2}",
+        "--space",
+        name);
+    List<String> first = takeAndRemove();
+    assertThat(first).allMatch(it -> it.matches("(?s)(200 )?\\{.(tuples.:\\[\\{|id|version).*"));
+    assertThat(post("/rollback", "back", "")).startsWith("200");
+
+    assertThat(takeAndRemove()).isEqualTo(first);
+    assertThat(post("/tuples/Job/take", "new", "")).contains("404", "has no tuple type Job");
+    assertThat(post("/tuples/Order/take?rank=1", "new", "")).contains("400", "has no field rank");
+    assertThat(post("new", ANN)).as("a refusal uses no key up").startsWith("200");
+  }
+
+  private List<String> takeAndRemove() throws Exception {
+    return List.of(
+        run(0, "take", "Job", "id=1", "--once", "a", "--space", name),
+        post("/tuples/Job/take", "b", ""),
+        post("/tuples/Order/take?rank=1", "c", ""),
+        post("/tuples/Order/lease?lease_ms=600000", "d", ""),
+        send("DELETE", "/tuples/Row?id=1", "e", ""));
+  }
+
+  @Test
+  void aFieldWithTheNameOfAnOptionNarrowsATakeAndItsRepeat() throws Exception {
+    cluster.deploy(name, Wider.class, Deployment.withPartitions(PARTITIONS));
+    run(0, "write", "Job", "{'id':1,'wait_ms':4}{'id':1,'wait_ms':5}", "--space", name);
+    String take = "/tuples/Job/take?field.wait_ms=5&wait_ms=";
+
+    assertThat(post(take + 4, "a", ""))
+        .contains("\"wait_ms\":5")
+        .isEqualTo(post(take + 9, "a", ""));
+    assertThat(post(take + 4, "b", "")).contains("[]");
+    assertThat(post("/tuples/Job/take?id=2&field.id=1", "c", "")).contains("400", "only once");
+  }
+
   private String leaseAnOrder() {
     cluster.space(name).write(new Lax.Order(3, "c"));
     return cluster
@@ -136,11 +195,15 @@ class RepeatedTextTest extends OnCluster {
   }
 
   private String post(String path, String key, String json) throws Exception {
+    return send("POST", path, key, json);
+  }
+
+  private String send(String method, String path, String key, String json) throws Exception {
     var url = URI.create(nodes.http(1).orElseThrow() + "/v1/spaces/" + name + path);
     var request =
         HttpRequest.newBuilder(url)
             .header("Idempotency-Key", key)
-            .POST(HttpRequest.BodyPublishers.ofString(json.replace('\'', '"')));
+            .method(method, HttpRequest.BodyPublishers.ofString(json.replace('\'', '"')));
     try (var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       var reply = http.send(request.build(), HttpResponse.BodyHandlers.ofString());
       return reply.statusCode() + " " + reply.body();
