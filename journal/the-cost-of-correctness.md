@@ -19,7 +19,6 @@ The host took processor time from both of 0.3.0's worst runs. In the two calmer 
 That is inside 0.3.0's own range, so three runs bound the cost and do not settle it.
 
 Not in these runs: the later fixes of handovers, HTTP takes, merges and CSV. A CSV row took about 330 ns in place of 220, in one rough measurement.
-Relay and the other tiny tasks were not timed.
 
 ## A later build, on a smaller graph
 
@@ -40,3 +39,15 @@ The same again, once [acknowledgements in runs waited for their tier](bugs/task-
 | c55adf9a | 62, 63, 60 | 108, 110, 98 | 10.2, 11.0, 10.1 | 30, 32, 29 | 5.5, 6.4, 5.5 | 10.3, 10.3, 10.2 |
 
 The ranges overlap. The worst pair had a median 7 ms worse, on 0.7 more cores.
+
+## Tiny tasks
+
+`scripts/tiny-tasks.sh lone relay short-hot bank`, alternately, three times each. Every counter and account was exact.
+
+| Build | Relay, million a second | Short-hot | Bank, thousand a second | Lone hop, ms |
+|---|---|---|---|---|
+| e32cf230 | 8.2, 7.0, 8.1 | 3.3, 3.7, 3.7 | 398, 461, 487 | 1.18, 0.91, 0.69 |
+| 4a3eae58 | 8.0, 7.9, 7.2 | 4.0, 3.5, 3.8 | 387, 471, 495 | 1.01, 1.17, 1.13 |
+
+Relay's median is 3% lower, and its worst pair 11%; the ranges overlap. The four rows together took 4% more processor time, which is outside 0.3.0's range.
+A lone hop's median is a quarter longer. It is mostly one sync, and this disk's varied so much that 0.3.0 took up to twice its usual time, so the runs do not settle that.
