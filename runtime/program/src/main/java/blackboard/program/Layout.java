@@ -56,12 +56,12 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
       return own.size() >= required
           && own.size() <= fields.size()
           && IntStream.range(0, own.size())
-              .allMatch(i -> fields.get(i).join(own.get(i)).equals(Optional.of(fields.get(i))));
+              .allMatch(i -> fields.get(i).join(own.get(i)).filter(fields.get(i)::isSame).isPresent());
     }
 
     /** Whether a record with these fields knows all the constants of their enums. */
     public boolean startsWith(List<Field> own) {
-      return own.equals(fields.subList(0, own.size()));
+      return IntStream.range(0, own.size()).allMatch(i -> own.get(i).isSame(fields.get(i)));
     }
 
     /** This type joined with what a new program declares, if no stored tuple would be misread. */
@@ -129,6 +129,10 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
 
   /** A field's name, and the whole structure of its type. */
   public record Field(String name, String type) {
+    boolean isSame(Field other) {
+      return name.equals(other.name) && Shapes.areSame(type, other.type);
+    }
+
     /** The same field with the constants of both, if they differ in nothing else. */
     Optional<Field> join(Field other) {
       return Shapes.join(type, other.type)

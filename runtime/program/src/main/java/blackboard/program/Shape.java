@@ -131,6 +131,7 @@ final class Shape {
     /** A type is spelt out once, and only named after that. */
     private final Map<String, Shape> spelt = new HashMap<>();
 
+    private final Map<String, Integer> namesakes = new HashMap<>();
     private int at;
 
     Parser(String text) {
@@ -161,6 +162,7 @@ final class Shape {
     private Shape compound(String name) {
       var shape = new Shape(Kind.RECORD, name);
       spelt.put(name, shape);
+      spelt.put(name + "#" + namesakes.merge(name, 1, Integer::sum), shape);
       boolean hasFields = false;
       while (!accept(")")) {
         shape.parts.add(type());

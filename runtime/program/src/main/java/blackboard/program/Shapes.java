@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import java.util.regex.Pattern;
 /** Facts about the Java types of tuples and keys. */
 final class Shapes {
   private static final Pattern CONSTANTS = Pattern.compile("[^(),]+");
+  private static final Pattern NUMBER = Pattern.compile("#\\d+");
 
   /** A program may well have a record of its own called Duration. */
   private static final Set<Class<?>> NAMED_IN_FULL =
@@ -35,15 +37,15 @@ final class Shapes {
   private Shapes() {}
 
   /**
-   * A type's whole structure as text. Types with equal texts have the same encoding.
+   * A type's whole structure as text. Types with equal texts have the same encoding. A part is spelt out once, and then named: as {@code Id#2} if it is the second of several with that name.
    *
    * @throws IllegalArgumentException if some part cannot be stored
    */
   static String describe(Type type) {
-    return describe(type, new HashSet<>());
+    return describe(type, new HashMap<>());
   }
 
-  private static String describe(Type type, Set<Type> seen) {
+  private static String describe(Type type, Map<String, List<Type>> seen) {
     Codec.ofType(type); // Refuses what cannot be stored, naming the field.
     if (type instanceof ParameterizedType generic) {
       var arguments = new StringJoiner(", ", describeName(generic.getRawType()) + "<", ">");
@@ -60,9 +62,14 @@ final class Shapes {
       return plain.getName();
     }
     boolean compound = plain.isRecord() || plain.isEnum() || plain.isInterface();
-    if (!compound || !seen.add(plain)) {
+    if (!compound) {
       return plain.getSimpleName();
     }
+    List<Type> namesakes = seen.computeIfAbsent(plain.getSimpleName(), _ -> new ArrayList<>());
+    if (namesakes.contains(plain)) {
+      return plain.getSimpleName() + (namesakes.size() == 1 ? "" : "#" + (namesakes.indexOf(plain) + 1));
+    }
+    namesakes.add(plain);
     var parts = new StringJoiner(plain.isRecord() ? ", " : " | ", plain.getSimpleName() + "(", ")");
     if (plain.isRecord()) {
       for (RecordComponent field : plain.getRecordComponents()) {
@@ -70,7 +77,9 @@ final class Shapes {
       }
     } else if (plain.isEnum()) {
       for (Object constant : plain.getEnumConstants()) {
-        parts.add(((Enum<?>) constant).name());
+        String name = ((Enum<?>) constant).name();
+        // No type has that number, so the constant is not taken for a case of a sealed interface.
+        parts.add(seen.containsKey(name) ? name + "#0" : name);
       }
     } else {
       for (Class<?> permitted : plain.getPermittedSubclasses()) {
@@ -85,6 +94,24 @@ final class Shapes {
    * has its longer list. Empty if they differ in anything else.
    */
   static Optional<String> join(String one, String other) {
+    if (one.contains("#") == other.contains("#")) {
+      return joinConstants(one, other);
+    }
+    String numbered = one.contains("#") ? one : other;
+    return joinConstants(unnumbered(one), unnumbered(other))
+        .map(both -> areSame(both, numbered) ? numbered : both);
+  }
+
+  static boolean areSame(String one, String other) {
+    return one.equals(other) || one.equals(unnumbered(other)) || other.equals(unnumbered(one));
+  }
+
+  /** A description as releases up to 0.3.0 stored it. */
+  private static String unnumbered(String text) {
+    return NUMBER.matcher(text).replaceAll("");
+  }
+
+  private static Optional<String> joinConstants(String one, String other) {
     int at = Arrays.mismatch(one.toCharArray(), other.toCharArray());
     if (at < 0) {
       return Optional.of(one);
@@ -101,7 +128,7 @@ final class Shapes {
         || !CONSTANTS.matcher(longer).region(open + 1, close).matches()) {
       return Optional.empty();
     }
-    return join(shorter.substring(at), longer.substring(close))
+    return joinConstants(shorter.substring(at), longer.substring(close))
         .map(rest -> longer.substring(0, close) + rest);
   }
 

@@ -75,6 +75,39 @@ class AddedFieldsTest {
               List.of(new Bud(), new Fork(new Bud(), List.of(), Colour.RED)),
               Colour.GREEN));
 
+  interface User {
+    record Id(long number) {}
+  }
+
+  interface Shop {
+    record Id(String name, long branch) {}
+  }
+
+  record Parties(User.Id buyer, Shop.Id shop, User.Id payer, Shop.Id payee, long cents) {}
+
+  @Test
+  void aLayoutsTextTellsNamesakesApart() {
+    var shop = new Shop.Id("Corner", 2);
+    var parties = new Parties(new User.Id(1), shop, new User.Id(0), shop, 900);
+    var in = new Input(Codec.of(Parties.class).encode(parties));
+    Shape.parse(Shapes.describe(Parties.class)).skipField(in, false);
+    assertThat(in.remaining()).isZero();
+  }
+
+  enum Growth {
+    Leaf
+  }
+
+  record Plant(Leaf leaf, Growth next, long age) {}
+
+  @Test
+  void aLayoutsTextTellsAConstantFromARecordOfItsName() {
+    var plant = new Plant(new Leaf(1, Colour.RED), Growth.Leaf, 3);
+    var in = new Input(Codec.of(Plant.class).encode(plant));
+    Shape.parse(Shapes.describe(Plant.class)).skipField(in, false);
+    assertThat(in.remaining()).isZero();
+  }
+
   @Test
   void aLayoutsTextIsEnoughToPassOverAnyValue() throws ReflectiveOperationException {
     for (RecordComponent field : Everything.class.getRecordComponents()) {

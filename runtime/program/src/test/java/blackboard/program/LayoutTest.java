@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,40 @@ class LayoutTest {
   private Schema load(String fields, String define, Schema previous) {
     byte[] jar = Sources.jar(folder, "record T(" + fields + ") {} record U(long a) {}", define);
     return Programs.load(jar, previous == null ? null : Layout.decode(previous.layout().encode()));
+  }
+
+  private Layout withPayer(String type, Layout previous) {
+    String records =
+        """
+        interface User { record Id(long number) {} }
+        interface Shop { record Id(long number, long branch) {} }
+        record Parties(User.Id buyer, Shop.Id shop, %s payer) {}
+        record T(Parties parties) {}
+        """;
+    String define = "p.bag(T.class, p.hashed(Long.class), t -> 0L);";
+    return Programs.load(Sources.jar(folder, records.formatted(type), define), previous).layout();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"User.Id, Shop.Id", "Shop.Id, User.Id"})
+  void aFieldCannotBecomeANamesakeOfItsType(String first, String second) {
+    Layout stored = withPayer(first, null);
+    assertThat(withPayer(first, stored)).isEqualTo(stored);
+    assertThatThrownBy(() -> withPayer(second, stored)).hasMessageContaining("cannot change");
+  }
+
+  @Test
+  void aLayoutThatNumbersNoNamesakesStillFitsItsProgram() {
+    Layout.Type now = withPayer("User.Id", null).types().getFirst();
+    var field = new Layout.Field("parties", now.fields().getFirst().type().replace("#1", ""));
+    var old =
+        new Layout.Type(
+            0, "T", now.kind(), now.keys(), now.keyField(), now.keyProbes(),
+            now.rowProbes(), now.fixedWidth(), 1, List.of(field));
+
+    assertThat(old.covers(now.fields())).isTrue();
+    assertThat(withPayer("User.Id", new Layout(false, List.of(old), List.of())).types())
+        .containsExactly(now);
   }
 
   @Test
