@@ -348,7 +348,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Keeps the members with the lowest ids, even if they were being drained, and drains the rest or
+   * Keeps the members that are up, lowest ids first, even if they were being drained, and drains the rest or
    * adds more. Returns when the moves are done.
    */
   public void scale(int nodeCount) {
@@ -357,7 +357,7 @@ public final class LocalCluster implements AutoCloseable {
     List<Member> members =
         map.members().stream()
             .filter(member -> !map.roll().isRemoved(member.id()))
-            .sorted(Comparator.comparing(Member::draining))
+            .sorted(Comparator.comparing((Member it) -> !it.up()).thenComparing(Member::draining))
             .toList();
     List<Member> kept = members.stream().limit(nodeCount).toList();
     var moves = new Moves(probe, progress);

@@ -400,6 +400,18 @@ class ClusterCommandTest {
   }
 
   @Test
+  void scaleLetsADeadNodeGoBeforeALiveOne() {
+    start(4);
+    cluster.kill(1);
+    awaitUp(1, false);
+    CompletableFuture.runAsync(() -> succeed("scale", "--nodes", "3"))
+        .orTimeout(90, TimeUnit.SECONDS)
+        .join();
+    assertThat(cluster.nodes()).containsExactly(2, 3, 4);
+    assertEachArrivedOnce();
+  }
+
+  @Test
   void scaleGoesByTheMembersAndNotByTheFolder() {
     start(3);
     new Moves(cluster.probe(), _ -> {}).drain(List.of(2, 3));
