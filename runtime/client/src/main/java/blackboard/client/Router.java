@@ -180,7 +180,7 @@ final class Router {
       ClusterMap map = directory.known().orElseThrow();
       Optional<Placement> placement = map.placement(errand.group());
       if (placement.isEmpty()) {
-        result.completeExceptionally(new Refused(Reason.NOT_FOUND, "the space has been dropped"));
+        fail(Reason.NOT_FOUND, "the space has been dropped");
         return;
       }
       long now = network.nanos();
