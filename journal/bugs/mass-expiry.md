@@ -8,6 +8,6 @@
 
 **Fix.** A batch returns 16,384, and the next is due at once. One that has run out and not yet returned can no more be completed than before.
 
-**Cost.** The last of many return a few batches later. In a space that works in runs, each run returns that many for each partition.
+**Cost.** The last of many return a few batches later. In a space that works in runs, each run returns that many for each partition. [Released leases are spared](mass-release-outlasts-finish.md).
 
 **Test.** `LongTasksTest.leasesThatRunOutTogetherReturnInSeveralBatches`.

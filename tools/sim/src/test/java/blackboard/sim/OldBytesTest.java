@@ -261,4 +261,47 @@ class OldBytesTest {
     assertThat(table.first()).isEqualTo(first);
     assertThat(table.second()).containsExactly(1, 100);
   }
+
+  record Counting() implements Program {
+    record Histogram(long id, int[] counts) {}
+
+    record Sample(long id) {}
+
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.hashed(Long.class);
+      var histograms = rules.table(Histogram.class, ids, Histogram::id);
+      rules
+          .rule("count", rules.bag(Sample.class, ids, Sample::id))
+          .with(histograms.existing(Sample::id))
+          .fire((_, histogram, _) -> histogram.inPlace().ints(Histogram::counts).set(0, 100));
+    }
+  }
+
+  record Owning() implements Program {
+    record Histogram(long id, @Packed int[] counts, String owner) {}
+
+    @Override
+    public void define(Rules rules) {
+      rules.table(Histogram.class, rules.hashed(Long.class), Histogram::id);
+    }
+  }
+
+  @Test
+  void aRolledBackRuleThatUnpacksARowInPlaceKeepsItsAddedField() {
+    var own = new Script(1, 1, new Counting());
+    var upgraded = own.await(own.clients.upgrade(own.spec, new Owning()));
+    own.runFor(Timeline.SECONDS);
+    own.await(own.space.write(new Owning.Histogram(1, IntStream.range(0, 100).toArray(), "Ann")));
+    var back = own.await(own.clients.upgrade(upgraded, new Counting()));
+    own.runFor(Timeline.SECONDS);
+    own.await(own.space.write(new Counting.Sample(1)));
+    own.finish();
+    own.await(own.clients.upgrade(back, new Owning()));
+    own.runFor(Timeline.SECONDS);
+
+    var row = own.await(own.space.read(Match.of(Owning.Histogram.class))).orElseThrow();
+    assertThat(row.counts()).startsWith(100, 1, 2);
+    assertThat(row.owner()).isEqualTo("Ann");
+  }
 }

@@ -123,6 +123,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
             "a change in place would move a %s to another key or row".formatted(type.name()));
       }
     }
+    keepLackedFields(parcel);
     changeMap().put(row, Optional.of(parcel));
   }
 
@@ -310,14 +311,15 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
     checkKey(row, parcel);
     valueKnown = false;
     endInPlace(parcel.row);
-    AddedFields lacked = type.lackedFields();
-    if (lacked != null) {
-      keep(lacked, parcel);
-    }
+    keepLackedFields(parcel);
   }
 
   /** A program that was rolled back cannot mean to change the fields that it does not know. */
-  private void keep(AddedFields lacked, ParcelView parcel) {
+  private void keepLackedFields(ParcelView parcel) {
+    AddedFields lacked = type.lackedFields();
+    if (lacked == null) {
+      return;
+    }
     Optional<ParcelView> changed = changeOf(parcel.row);
     byte[] replaced =
         changed == null

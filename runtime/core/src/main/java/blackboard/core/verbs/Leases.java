@@ -43,6 +43,8 @@ public final class Leases {
    */
   private static final long COMPLETED = Long.MAX_VALUE;
 
+  private static final long RELEASED = 0;
+
   /** The end of a lease that reached nobody, and so counts as no delivery. */
   private static final long UNDELIVERED = -1;
 
@@ -150,7 +152,7 @@ public final class Leases {
     if (millis > 0) {
       begun.add(new Begun(moveEnd(held, endAfter(millis)), context.clockMillis));
     } else {
-      moveEnd(held, millis == Request.Renew.UNDELIVERED ? UNDELIVERED : 0);
+      moveEnd(held, millis == Request.Renew.UNDELIVERED ? UNDELIVERED : RELEASED);
     }
   }
 
@@ -203,7 +205,7 @@ public final class Leases {
     if (unindexedMillis != Long.MAX_VALUE && rowCount() == 0) {
       unindexedMillis = Long.MAX_VALUE;
     }
-    boolean leftSome = expiredInBatch == MOST_EXPIRED_PER_BATCH;
+    boolean leftSome = expiredInBatch >= MOST_EXPIRED_PER_BATCH;
     expiredInBatch = 0;
     return leftSome;
   }
@@ -233,9 +235,12 @@ public final class Leases {
         TERMS.encode(held.term));
   }
 
-  /** Ends the leases that have run out, and tells of each. */
+  /**
+   * Ends leases that have run out, and tells of each. None that was released is left for later,
+   * since its worker has been told that the tuple is back.
+   */
   void expire(Consumer<Held> returned) {
-    while (nextEndMillis() <= judgedMillis && expiredInBatch < MOST_EXPIRED_PER_BATCH) {
+    while (nextEndMillis() <= judgedMillis && (expiredInBatch < MOST_EXPIRED_PER_BATCH || nextEndMillis() <= RELEASED)) {
       if (firstIndexedMillis() > judgedMillis) {
         indexAll();
         continue;
