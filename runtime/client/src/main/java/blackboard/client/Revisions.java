@@ -41,13 +41,15 @@ final class Revisions {
     long deadlineMillis = partitions.millis() + timeoutMillis;
     return partitions
         .onAll(partition -> await(partitions, partition, spec.revision(), deadlineMillis))
-        .handle((_, failure) -> {
-          if (failure == null) return spec;
-          throw new Unknown(
+        .thenApply(_ -> spec);
+  }
+
+  /** What a deploy says when {@link #await} fails. */
+  static Unknown notInEffect(SpaceSpec spec, Throwable failure) {
+    return new Unknown(
               Reason.UNAVAILABLE,
               "revision %d of %s is saved, and takes effect once this is mended: %s"
                   .formatted(spec.revision(), spec.name(), Futures.cause(failure).getMessage()));
-        });
   }
 
   /** The revision that a space runs. No revision is 0, so this forgoes none. */

@@ -216,12 +216,14 @@ final class NioConnection implements Network.Connection {
   }
 
   private String ended(String how) {
-    return decoder.greeted()
-        ? how
-        : how
-            + " before its greeting; if it has credentials, set "
-            + Credentials.VARIABLE
-            + " to them";
+    if (decoder.greeted()) {
+      return how;
+    }
+    String advice =
+        transport instanceof TlsTransport
+            ? "both ends need the same release, and the same cluster's credentials"
+            : "if it has credentials, set " + Credentials.VARIABLE + " to them";
+    return how + " before its greeting; " + advice;
   }
 
   private void register(SocketChannel socket, int interest) throws IOException {

@@ -169,6 +169,19 @@ class NioNetworkTest {
         }));
   }
 
+  /** An older release hangs up on a newer greeting, at times before it has sent its own. */
+  @Test
+  void aPeerThatHangsUpAfterItsHandshakeMayBeOfAnotherRelease() throws Exception {
+    var sockets = ours.orElseThrow().sslContext().getServerSocketFactory();
+    try (var port = sockets.createServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      send(ours, "127.0.0.1:" + port.getLocalPort(), List.of(new byte[64]));
+      try (Socket caller = port.accept()) {
+        assertThat(caller.getInputStream().read()).isNotNegative();
+      }
+      assertThat(client.heard.take()).asString().contains("release").doesNotContain(Credentials.VARIABLE);
+    }
+  }
+
   @Test
   void onlyTheSameCredentialsGetIn() throws Exception {
     Address address = listen(ours);

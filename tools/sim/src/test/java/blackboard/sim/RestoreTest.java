@@ -83,6 +83,17 @@ class RestoreTest {
       LongStream.range(0, 100).mapToObj(number -> new Note("key " + number % 7, number)).toList();
 
   private Script script;
+
+  @Test
+  void aBackupThatLacksAPartitionSaysSoAndSpeaksOfNoDeploy() {
+    script = new Script(3, 2, new Shop(false, false));
+    var backup = Backup.save(script.clients.operator(), "test", new ByteArrayOutputStream());
+    script.cluster.nodes().stream().skip(1).forEach(SimNode::kill);
+
+    assertThat(Depot.failureOf(script, backup))
+        .hasMessageContaining("not available")
+        .hasMessageNotContaining("is saved");
+  }
   private Client client;
 
   private void start(boolean inRuns) {
