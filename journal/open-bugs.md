@@ -17,6 +17,7 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | `unreadable-file-stops-start` | [A fix was undone](bugs/unreadable-file-stops-start.md), since it could delete a last copy. |
 | `overflow-breaks-class` | [Mended in part](bugs/overflow-breaks-class.md). A probe of the stack works, but is too slow. |
 | `page-expires-in-restart` | [A fix was undone](bugs/page-expires-in-restart.md), since it filled disks. |
+| `zero-write-taken-for-repeat`, `zero-rows-too-large`, `deep-pipeline-hides-hang-up` | Each has a file of its name in [bugs](bugs). No fix was tried. |
 
 ## Without one
 

@@ -326,7 +326,12 @@ public final class Client implements AutoCloseable {
 
   /** Waits until every partition runs a revision or a later one. */
   public CompletableFuture<SpaceSpec> awaitRevision(SpaceSpec spec) {
-    return currentMap().thenCompose(_ -> awaitSwitch(spec).exceptionally(failure -> { throw Revisions.notInEffect(spec, failure); }));
+    return currentMap()
+        .thenCompose(_ ->
+            awaitSwitch(spec)
+                .exceptionally(failure -> {
+                  throw Revisions.notInEffect(spec, failure);
+                }));
   }
 
   /** The same for a revision of a map that this client has. */

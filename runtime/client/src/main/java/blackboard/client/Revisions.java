@@ -47,9 +47,9 @@ final class Revisions {
   /** What a deploy says when {@link #await} fails. */
   static Unknown notInEffect(SpaceSpec spec, Throwable failure) {
     return new Unknown(
-              Reason.UNAVAILABLE,
-              "revision %d of %s is saved, and takes effect once this is mended: %s"
-                  .formatted(spec.revision(), spec.name(), Futures.cause(failure).getMessage()));
+        Reason.UNAVAILABLE,
+        "revision %d of %s is saved, and takes effect once this is mended: %s"
+            .formatted(spec.revision(), spec.name(), Futures.cause(failure).getMessage()));
   }
 
   /** The revision that a space runs. No revision is 0, so this forgoes none. */

@@ -178,7 +178,10 @@ class NioNetworkTest {
       try (Socket caller = port.accept()) {
         assertThat(caller.getInputStream().read()).isNotNegative();
       }
-      assertThat(client.heard.take()).asString().contains("release").doesNotContain(Credentials.VARIABLE);
+      assertThat(client.heard.take())
+          .asString()
+          .contains("release")
+          .doesNotContain(Credentials.VARIABLE);
     }
   }
 

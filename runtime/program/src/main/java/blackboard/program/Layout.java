@@ -56,7 +56,8 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
       return own.size() >= required
           && own.size() <= fields.size()
           && IntStream.range(0, own.size())
-              .allMatch(i -> fields.get(i).join(own.get(i)).filter(fields.get(i)::isSame).isPresent());
+              .allMatch(
+                  i -> fields.get(i).join(own.get(i)).filter(fields.get(i)::isSame).isPresent());
     }
 
     /** Whether a record with these fields knows all the constants of their enums. */

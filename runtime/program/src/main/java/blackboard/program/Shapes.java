@@ -37,7 +37,8 @@ final class Shapes {
   private Shapes() {}
 
   /**
-   * A type's whole structure as text. Types with equal texts have the same encoding. A part is spelt out once, and then named: as {@code Id#2} if it is the second of several with that name.
+   * A type's whole structure as text. Types with equal texts have the same encoding. A part is
+   * spelt out once, and then named: as {@code Id#2} if it is the second of several with that name.
    *
    * @throws IllegalArgumentException if some part cannot be stored
    */
@@ -67,7 +68,8 @@ final class Shapes {
     }
     List<Type> namesakes = seen.computeIfAbsent(plain.getSimpleName(), _ -> new ArrayList<>());
     if (namesakes.contains(plain)) {
-      return plain.getSimpleName() + (namesakes.size() == 1 ? "" : "#" + (namesakes.indexOf(plain) + 1));
+      return plain.getSimpleName()
+          + (namesakes.size() == 1 ? "" : "#" + (namesakes.indexOf(plain) + 1));
     }
     namesakes.add(plain);
     var parts = new StringJoiner(plain.isRecord() ? ", " : " | ", plain.getSimpleName() + "(", ")");

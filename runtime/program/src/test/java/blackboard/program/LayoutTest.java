@@ -48,8 +48,16 @@ class LayoutTest {
     var field = new Layout.Field("parties", now.fields().getFirst().type().replace("#1", ""));
     var old =
         new Layout.Type(
-            0, "T", now.kind(), now.keys(), now.keyField(), now.keyProbes(),
-            now.rowProbes(), now.fixedWidth(), 1, List.of(field));
+            0,
+            "T",
+            now.kind(),
+            now.keys(),
+            now.keyField(),
+            now.keyProbes(),
+            now.rowProbes(),
+            now.fixedWidth(),
+            1,
+            List.of(field));
 
     assertThat(old.covers(now.fields())).isTrue();
     assertThat(withPayer("User.Id", new Layout(false, List.of(old), List.of())).types())

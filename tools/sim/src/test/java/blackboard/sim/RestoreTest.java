@@ -94,6 +94,7 @@ class RestoreTest {
         .hasMessageContaining("not available")
         .hasMessageNotContaining("is saved");
   }
+
   private Client client;
 
   private void start(boolean inRuns) {

@@ -240,7 +240,8 @@ public final class Leases {
    * since its worker has been told that the tuple is back.
    */
   void expire(Consumer<Held> returned) {
-    while (nextEndMillis() <= judgedMillis && (expiredInBatch < MOST_EXPIRED_PER_BATCH || nextEndMillis() <= RELEASED)) {
+    while (nextEndMillis() <= judgedMillis
+        && (expiredInBatch < MOST_EXPIRED_PER_BATCH || nextEndMillis() <= RELEASED)) {
       if (firstIndexedMillis() > judgedMillis) {
         indexAll();
         continue;

@@ -348,8 +348,8 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Keeps the members that are up, lowest ids first, even if they were being drained, and drains the rest or
-   * adds more. Returns when the moves are done.
+   * Keeps the members that are up, lowest ids first, even if they were being drained, and drains
+   * the rest or adds more. Returns when the moves are done.
    */
   public void scale(int nodeCount) {
     checkCount(nodeCount);
