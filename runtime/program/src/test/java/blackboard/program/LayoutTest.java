@@ -29,9 +29,10 @@ class LayoutTest {
         interface Shop { record Id(long number, long branch) {} }
         record Parties(User.Id buyer, Shop.Id shop, %s payer) {}
         record T(Parties parties) {}
-        """;
+        """
+            .formatted(type);
     String define = "p.bag(T.class, p.hashed(Long.class), t -> 0L);";
-    return Programs.load(Sources.jar(folder, records.formatted(type), define), previous).layout();
+    return Programs.load(Sources.jar(folder, records, define), previous).layout();
   }
 
   @ParameterizedTest
