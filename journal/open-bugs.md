@@ -15,6 +15,7 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | `hung-leader-beside-cut`, `services-share-room`, `drain-loses-partition-zero`, `watches-share-48-mib`, `full-follower-stops-writes` | Each has a file of its name in [bugs](bugs), with designs or an unfinished attempt. |
 | `lost-deploy-reuses-types` | A lost deploy's type ids are given out again. [A guard worked, but refused removals that must go ahead](bugs/lost-deploy-reuses-types.md). |
 | `unreadable-file-stops-start` | [A fix was undone](bugs/unreadable-file-stops-start.md), since it could delete a last copy. |
+| `lagging-region-refuses-stale` | [The services hold no run in common](bugs/lagging-region-refuses-stale.md). No design is small. |
 | `overflow-breaks-class` | [Mended in part](bugs/overflow-breaks-class.md). A probe of the stack works, but is too slow. |
 | `page-expires-in-restart` | [A fix was undone](bugs/page-expires-in-restart.md), since it filled disks. |
 | `zero-write-taken-for-repeat`, `zero-rows-too-large`, `deep-pipeline-hides-hang-up` | Each has a file of its name in [bugs](bugs). No fix was tried. |

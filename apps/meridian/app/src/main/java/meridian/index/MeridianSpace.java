@@ -83,8 +83,12 @@ public final class MeridianSpace {
         cluster,
         () -> now(cluster, spec),
         seen -> {
-          byte[] jar = ProgramJar.of(choice.apply(seen).getClass());
-          if (!HexFormat.of().formatHex(Digests.sha256().digest(jar)).equals(seen.program())) {
+          Program rules = choice.apply(seen);
+          byte[] jar = ProgramJar.of(rules.getClass());
+          // A restore on other partitions keeps these rules, but takes their tiers away.
+          boolean addsTiers = rules instanceof MeridianInPlace && !hasTiers(seen);
+          if (addsTiers
+              || !HexFormat.of().formatHex(Digests.sha256().digest(jar)).equals(seen.program())) {
             cluster.deployIfUnchanged(seen, jar);
           }
         });

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import meridian.graph.BadInputException;
 import meridian.rules.Catalog;
 import meridian.rules.IdPage;
@@ -44,10 +45,10 @@ final class Tenure {
   private final long loader = UUID.randomUUID().getLeastSignificantBits();
   private final Permit permit;
 
-  Tenure(Blackboard cluster, Space space, Share share, long[] fingerprint) {
+  Tenure(Blackboard cluster, Space space, Share share, long[] input) {
     this.space = space;
     this.share = share;
-    this.fingerprint = fingerprint;
+    fingerprint = fingerprint(input, space);
     permit = new Permit(cluster, space, this::check);
     if (share.isFirst()) {
       Label label = unfinishedLabel();
@@ -58,10 +59,10 @@ final class Tenure {
   }
 
   /**
-   * Marks a new space as being for loads with this fingerprint. A deploy that was held up may have
-   * found another loader's space, so this leaves any label or graph alone.
+   * Marks a new space as being for loads of this input. A deploy that was held up may have found
+   * another loader's space, so this leaves any label or graph alone.
    */
-  static void label(Blackboard cluster, Space space, long[] fingerprint) {
+  static void label(Blackboard cluster, Space space, long[] input) {
     var permit =
         new Permit(
             cluster,
@@ -70,13 +71,23 @@ final class Tenure {
               throw lost();
             });
     if (Label.of(space).isEmpty() && !isServed(space)) {
-      permit.save(List.of(new Label(fingerprint, 0, false).row()));
+      permit.save(List.of(new Label(fingerprint(input, space), 0, false).row()));
       space.freshVersion();
     }
   }
 
-  static boolean isLabelled(Space space, long[] fingerprint) {
+  static boolean isLabelled(Space space, long[] input) {
+    long[] fingerprint = fingerprint(input, space);
     return Label.of(space).filter(it -> Arrays.equals(it.fingerprint, fingerprint)).isPresent();
+  }
+
+  /**
+   * Adds the count of partitions to the input's fingerprint. The cells' names depend on it, and a
+   * restore may copy the label into a space with another.
+   */
+  private static long[] fingerprint(long[] input, Space space) {
+    return LongStream.concat(LongStream.of(input), LongStream.of(space.spec().partitions()))
+        .toArray();
   }
 
   /** Throws unless this loader may still write. */

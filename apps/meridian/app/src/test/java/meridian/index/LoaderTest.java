@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.client.Backup;
 import blackboard.client.BlackboardException;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
+import blackboard.client.Restore;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
 import blackboard.program.Schema;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,6 +24,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +55,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(120)
 class LoaderTest {
@@ -176,18 +184,44 @@ class LoaderTest {
     assertThat(contents("shared")).isNotEmpty().isEqualTo(contents("alone"));
   }
 
-  @Test
-  void aLoadThatWasCutShortGoesOnWithoutBuildingItsFinishedRegionsAgain() {
-    load(loader("whole"), road(5), Share.ALL, false);
+  private static void loadSecondHalf(String name, Graph graph) {
     Consumer<String> dying =
         step -> {
           if (step.startsWith("building")) {
             throw new IllegalStateException("killed");
           }
         };
-    var first = new Loader(node.client(), "resumed", Deployment.withPartitions(3), dying);
-    assertThatThrownBy(() -> load(first, road(5), new Share(1, 2), false)).hasMessage("killed");
-    load(loader("resumed"), road(5), new Share(2, 2), false);
+    var first = new Loader(node.client(), name, Deployment.withPartitions(3), dying);
+    assertThatThrownBy(() -> load(first, graph, new Share(1, 2), false)).hasMessage("killed");
+    load(loader(name), graph, new Share(2, 2), false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, going on with an unfinished load", "12, dropping an unfinished load"})
+  void aRestoredLoadGoesOnOnlyWithItsCountOfPartitions(
+      int partitions, String step, @TempDir Path folder) throws IOException {
+    String begun = "begun" + partitions;
+    String copy = "copy" + partitions;
+    String direct = "direct" + partitions;
+    loadSecondHalf(begun, road(5));
+    Path backup = folder.resolve("backup");
+    Backup.save(node.client(), begun, backup);
+    Restore.from(backup, node.client(), Optional.of(copy), OptionalInt.of(partitions));
+
+    var deployment = Deployment.withPartitions(partitions);
+    var steps = new CopyOnWriteArrayList<String>();
+    load(new Loader(node.client(), copy, deployment, steps::add), road(5), Share.ALL, false);
+    load(new Loader(node.client(), direct, deployment, _ -> {}), road(5), Share.ALL, false);
+    assertThat(space(copy).count(Match.of(Places.class)))
+        .isEqualTo(space(direct).count(Match.of(Places.class)));
+    assertThat(contents(copy)).isEqualTo(contents(direct));
+    assertThat(steps).contains(step);
+  }
+
+  @Test
+  void aLoadThatWasCutShortGoesOnWithoutBuildingItsFinishedRegionsAgain() {
+    load(loader("whole"), road(5), Share.ALL, false);
+    loadSecondHalf("resumed", road(5));
     assertThatThrownBy(() -> endToEnd("resumed")).isInstanceOf(NotLoadedException.class);
     Space space = space("resumed");
     long saved = space.count(Match.of(Shape.class));

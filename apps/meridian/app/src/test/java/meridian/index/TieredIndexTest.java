@@ -183,11 +183,15 @@ class TieredIndexTest {
     assertThat(MeridianSpace.table(node.client().find("after").orElseThrow()).tiers()).isOne();
 
     Space space = load("after", trial.graph, List.of(), trial.sizes, true, 5);
+    assertThat(MeridianSpace.table(space.spec()).tiers()).isEqualTo(3);
     try (Mirror mirror = space.mirror(16 << 20, RoadIndex.TABLES)) {
       for (int round = 0; round < 8; round++) {
         space.write(trial.change(fresh(mirror)));
         trial.check(fresh(mirror));
       }
+      node.advance(Duration.ofMinutes(12));
+      trial.check(fresh(mirror));
+      assertThat(space.parked(1).tasks()).isEmpty();
     }
   }
 

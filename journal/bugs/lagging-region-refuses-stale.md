@@ -1,0 +1,19 @@
+# In an outage, a regional service that is behind stops routes between regions
+
+**Open.** **Found by** an outside test of the clients, by a model.
+
+**How it shows.** One of two regional services is paused for 15 runs, and the cluster stops before it catches up. For the 100 s that were watched,
+`stale=ok` routes between the regions got 429, 503 or no answer in 10 s, at both services. `tools/known-issues/lagging-region-refuses-stale.py` shows it.
+
+**Cause, by reading.** A route's parts must all come from one run. The healthy service passes the silent one over, and `Agreement.review` lets go of their last common run
+half a second later. The late one can catch up only from the cluster.
+
+**Designs, none built.**
+
+| Design | What it lacks |
+|---|---|
+| Hold the last common run while a service is silent | Its memory has no bound, and a limit only moves the fault. The healthy service would also have to answer from an older run than it already has. |
+| The late service catches up from its neighbours | They do not hold its region's rows. |
+| Join parts from different runs | The route would be right for no run. |
+
+**Also seen,** once, with two of three nodes killed: the late service caught up, yet one of four lookups kept getting that 429. It was not traced.
