@@ -9,6 +9,8 @@ Nothing compared them. A client could be ahead of a partition, which then lost d
 |---|---|---|
 | The client | Each change's id names the newest revision in its map. | If that is past the phase's, `NewerClients` tries each tuple on the phase's program. One that it cannot decode, or with data past its layout, gets "not yet", and the client repeats it. So do a removal or a watch of a new type. |
 | The partition | Versions, pages and explanations name the phase's revision. | `Typing.reading` loads that revision and, if the program differs, makes the read, count or query again. If it cannot be had, the call is unavailable. |
+| The partition, for a take or poll | Events name the phase's revision, and so does the answer to a take that names an older one. | [That revision decodes the tuples](bugs/waiting-take-uses-old-record.md). |
+| The partition, for a write or completion from JSON | The change names the revision that read the text. | It is refused, and [the newer program reads the text](bugs/paused-node-writes-with-old-record.md). |
 
 ## Choices
 
@@ -24,6 +26,7 @@ Nothing compared them. A client could be ahead of a partition, which then lost d
 
 A take, a removal or a watch by a client that has missed a change of a key function still uses the old key, for up to a second after
 its next call. A deploy accepts such a change only if every stored tuple keeps its key. A write is refused in that case, if it reaches the wrong partition.
+In that time the old constructor also makes any record that is a value in the template of such a call.
 
 ## Cost
 

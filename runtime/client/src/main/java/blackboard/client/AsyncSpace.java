@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -157,17 +158,65 @@ public final class AsyncSpace {
 
   /** Refused as {@code BUSY} while the client has too many bytes of unfinished writes. */
   public CompletableFuture<Saved> write(List<? extends Record> tuples) {
-    return write(Request.Write.UNFENCED, tuples, Optional.empty());
+    return write(Request.Write.UNFENCED, tuples, Optional.empty(), keyed(), open.writes::write);
   }
 
   /** Writes the records of a text, by which a repeat under a key is known after a deploy. */
   @Internal
   public CompletableFuture<Saved> writeFrom(Supplier<List<Record>> records, TupleSource text) {
+    return writeFrom(records, text, keyed());
+  }
+
+  private CompletableFuture<Saved> writeFrom(
+      Supplier<List<Record>> records, TupleSource text, Optional<KeyedCall> keyed) {
     try {
-      return write(Request.Write.UNFENCED, records.get(), Optional.of(text));
+      List<Record> given = records.get();
+      Types types = types();
+      List<Record> tuples =
+          given.isEmpty() || types.isOwn(given.getFirst()) ? given : text.under(types.schema);
+      int last = lastFor(types.spec.revision());
+      return readAgainIfPassed(
+          last,
+          write(
+              Request.Write.UNFENCED,
+              tuples,
+              Optional.of(text),
+              keyed.map(call -> call.upTo(last)),
+              (batch, millis) -> open.writes.beginBy(last, batch, millis)),
+          rest -> rest.writeFrom(() -> text.under(schema()), text, keyed));
     } catch (Refused refused) {
-      return keyed().map(call -> KeyedWrite.repeat(call, text, refused)).orElseThrow(() -> refused);
+      return keyed.map(call -> KeyedWrite.repeat(call, text, refused)).orElseThrow(() -> refused);
     }
+  }
+
+  /** The last revision for what one has made of a text. A caller's own program is left alone. */
+  int lastFor(int revision) {
+    return typing.program().equals(open.downloaded) ? revision : Request.Write.UNFENCED;
+  }
+
+  /**
+   * An older constructor may have changed what a text said, so if partitions refuse what it made,
+   * their program reads the text.
+   *
+   * @param again gets the space with what is left of the call's time
+   */
+  <T> CompletableFuture<T> readAgainIfPassed(
+      int lastRevision,
+      CompletableFuture<T> change,
+      Function<AsyncSpace, CompletableFuture<T>> again) {
+    long endMillis = partitions.millis() + timeoutMillis;
+    return change.exceptionallyCompose(failure ->
+        Futures.isRefusal(failure, Reason.INVALID) && partitions.hasPassed(lastRevision)
+            ? typing
+                .atLeast(partitions.enteredRevision())
+                .thenComposeAsync(
+                    _ -> {
+                      long leftMillis = endMillis - partitions.millis();
+                      if (leftMillis <= 0) throw Writes.heldUp();
+                      return again.apply(within(Duration.ofMillis(leftMillis)));
+                    },
+                    client.background)
+            : failedFuture(failure));
   }
 
   /** Throws what a write of this tuple would be refused with before anything is sent. */
@@ -178,12 +227,15 @@ public final class AsyncSpace {
   /** A write that is refused as {@code INVALID} wherever the space has passed this revision. */
   public CompletableFuture<Saved> writeUpTo(int lastRevision, List<? extends Record> tuples) {
     if (lastRevision < 1) throw new IllegalArgumentException("revisions count from 1");
-    return write(lastRevision, tuples, Optional.empty());
+    return write(lastRevision, tuples, Optional.empty(), keyed(), open.writes::write);
   }
 
   private CompletableFuture<Saved> write(
-      int lastRevision, List<? extends Record> tuples, Optional<TupleSource> source) {
-    Optional<KeyedCall> keyed = keyed();
+      int lastRevision,
+      List<? extends Record> tuples,
+      Optional<TupleSource> source,
+      Optional<KeyedCall> keyed,
+      BiFunction<Batch, Long, CompletableFuture<Saved>> unkeyed) {
     // Set only if the program refuses the tuples, which their owner may change after the call.
     var copies = new AtomicReference<List<Record>>(List.of());
     CompletableFuture<Batch> encoded =
@@ -199,7 +251,7 @@ public final class AsyncSpace {
             });
     CompletableFuture<Saved> saved =
         keyed.isEmpty()
-            ? inOrder(encoded.thenApply(batch -> millis -> open.writes.write(batch, millis)))
+            ? inOrder(encoded.thenApply(batch -> millis -> unkeyed.apply(batch, millis)))
             : Futures.either(
                 encoded,
                 batch -> KeyedWrite.of(keyed.get(), batch, source),
@@ -383,18 +435,18 @@ public final class AsyncSpace {
   }
 
   public CompletableFuture<List<String>> complete(List<Completion> completions) {
-    return complete(completions, Optional.empty());
+    return complete(completions, Optional.empty(), Request.Write.UNFENCED);
   }
 
   CompletableFuture<List<String>> complete(
-      List<Completion> completions, Optional<CompletionSource> text) {
+      List<Completion> completions, Optional<CompletionSource> text, int readBy) {
     return typing.typed(
         completions,
         all ->
             all.stream().map(it -> new Completion(it.lease(), Types.copies(it.outputs()))).toList(),
         (types, all) -> {
           Settling settling = Settling.ofCompletions(partitions, types, all);
-          return settingOut(() -> settling.complete(timeoutMillis))
+          return settingOut(() -> settling.complete(readBy, timeoutMillis))
               .thenCompose(lapsed ->
                   new RepeatedCompletion(this, text).stillLapsed(lapsed, settling, types));
         });

@@ -27,6 +27,7 @@ final class Batch {
     final List<Tuple> tuples = new ArrayList<>();
     int bytes;
     long version;
+    boolean isSaved;
 
     Piece(int partition) {
       this.partition = partition;

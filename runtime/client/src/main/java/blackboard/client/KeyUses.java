@@ -74,8 +74,10 @@ final class KeyUses {
   private final boolean homeAlone;
   private final long begunMillis;
   private final long timeoutMillis;
+  private final int lastRevision;
 
-  KeyUses(AsyncSpace space, String key, long begunMillis) {
+  KeyUses(AsyncSpace space, String key, long begunMillis, int lastRevision) {
+    this.lastRevision = lastRevision;
     partitions = space.open.partitions;
     session = new Replay.Content("key").add(key).finish();
     home = partitions.home(session);
@@ -186,19 +188,21 @@ final class KeyUses {
             failedFuture(
                 at.revision() != Request.Write.UNFENCED
                         && Futures.isRefusal(failure, Reason.INVALID)
+                        && !partitions.hasPassed(lastRevision)
                     ? new Outdated()
                     : failure));
   }
 
   private CompletableFuture<FirstUse> send(
       Anchor at, Router.Leader target, byte[] value, int passTo) {
+    int last = value.length == 0 ? Request.Write.UNFENCED : lastRevision;
     return asLookup(
             partitions.changeAs(
                 session,
                 1,
                 at.partition(),
                 target,
-                id -> new Request.Remember(id, value, passTo, at.revision()),
+                id -> new Request.Remember(id, value, passTo, at.revision(), last),
                 begunMillis,
                 leftMillis()))
         .thenApply(first -> FirstUse.decode(((Reply.Remembered) first).value()));

@@ -26,8 +26,18 @@ import java.util.function.ToIntFunction;
  * Begins a call under an idempotency key: finds out what the key was first used for, and refuses
  * any other call. A deploy can change a call's bytes and partitions, so a repeat is worked out with
  * the program of the first attempt.
+ *
+ * @param lastRevision a partition that is past it refuses to note the key's use
  */
-record KeyedCall(AsyncSpace space, String key, long begunMillis) {
+record KeyedCall(AsyncSpace space, String key, long begunMillis, int lastRevision) {
+  KeyedCall(AsyncSpace space, String key, long begunMillis) {
+    this(space, key, begunMillis, Request.Write.UNFENCED);
+  }
+
+  KeyedCall upTo(int revision) {
+    return new KeyedCall(space, key, begunMillis, revision);
+  }
+
   /**
    * A kind of call.
    *
@@ -231,7 +241,7 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
   }
 
   KeyUses uses() {
-    return new KeyUses(space, key, begunMillis);
+    return new KeyUses(space, key, begunMillis, lastRevision);
   }
 
   private Replay replay(Seen seen, Anchor anchor, int stepsAt) {
@@ -242,7 +252,9 @@ record KeyedCall(AsyncSpace space, String key, long begunMillis) {
         seen.first().session(),
         stepsAt,
         begunMillis,
-        () -> new KeyUses(space, key, partitions.millis()).renew(seen, anchor.partition()));
+        () ->
+            new KeyUses(space, key, partitions.millis(), Request.Write.UNFENCED)
+                .renew(seen, anchor.partition()));
   }
 
   private CompletableFuture<Types> programOf(FirstUse first) {

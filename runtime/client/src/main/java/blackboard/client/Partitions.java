@@ -357,8 +357,17 @@ final class Partitions {
   }
 
   private Optional<Router.Setback> judgeRead(Reply reply) {
-    if (reply.revision() > enteredRevision) enteredRevision = reply.revision();
+    noteRevision(reply);
     return judge(reply);
+  }
+
+  private void noteRevision(Reply reply) {
+    if (reply.revision() > enteredRevision) enteredRevision = reply.revision();
+  }
+
+  /** Whether some partition is known to refuse changes with this last revision. */
+  boolean hasPassed(int lastRevision) {
+    return lastRevision != Request.Write.UNFENCED && enteredRevision > lastRevision;
   }
 
   /** The newest revision that a partition has said it runs. Any thread may ask. */
@@ -367,7 +376,12 @@ final class Partitions {
   }
 
   private Optional<Router.Setback> judgeChange(int partition, Reply reply) {
-    if (!(reply instanceof Reply.Redate(RequestId.Moment now))) return judge(reply);
+    noteRevision(reply);
+    if (reply instanceof Reply.Passed(int last, int present)) {
+      String why = "the write was for revision %d, and the space is at %d".formatted(last, present);
+      return judge(new Reply.Refused(Reply.Why.INVALID, why));
+    }
+    if (!(reply instanceof Reply.Redate(RequestId.Moment now, int _))) return judge(reply);
     clocks.put(partition, now);
     return Optional.of(new Router.Setback(Reason.UNAVAILABLE, "", Router.Remedy.AGAIN));
   }

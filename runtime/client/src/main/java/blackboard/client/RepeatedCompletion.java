@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 record RepeatedCompletion(AsyncSpace space, Optional<CompletionSource> text) {
   /** Completes the text. */
   CompletableFuture<List<String>> complete() {
+    int last = space.lastFor(space.types().spec.revision());
     List<Completion> completions;
     try {
       completions = text.orElseThrow().under(Optional.empty());
@@ -34,7 +35,10 @@ record RepeatedCompletion(AsyncSpace space, Optional<CompletionSource> text) {
                   .min(Comparator.comparingInt(List::size))
                   .orElseThrow(() -> refused));
     }
-    return space.complete(completions, text);
+    return space.readAgainIfPassed(
+        last,
+        space.complete(completions, text, last),
+        rest -> new RepeatedCompletion(rest, text).complete());
   }
 
   /** Leaves out the leases that are over because this very call has completed them before. */

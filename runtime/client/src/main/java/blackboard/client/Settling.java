@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
 import blackboard.wire.Envelope;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.Key;
@@ -165,10 +166,24 @@ final class Settling {
   /**
    * On the loop thread. A lease is completed at most once, so the content of a request makes its
    * repeat safe with no key given.
+   *
+   * @param revision as for {@link Writes#beginBy}, or none
    */
-  CompletableFuture<List<String>> complete(long timeoutMillis) {
+  CompletableFuture<List<String>> complete(int revision, long timeoutMillis) {
+    int last = hasOutputs() ? revision : Request.Write.UNFENCED;
+    return completeUpTo(last, timeoutMillis)
+        .exceptionallyCompose(failure ->
+            Futures.cause(failure) instanceof Unknown partly
+                    && partly.reason() == Reason.INVALID
+                    && partitions.hasPassed(last)
+                ? completeUpTo(Request.Write.UNFENCED, timeoutMillis)
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private CompletableFuture<List<String>> completeUpTo(int lastRevision, long timeoutMillis) {
     return lapsed(piece ->
-        byContent(piece, id -> new Request.Complete(id, piece.completions), timeoutMillis));
+        byContent(
+            piece, id -> new Request.Complete(id, piece.completions, lastRevision), timeoutMillis));
   }
 
   /** What {@link #complete} gave, if it has been made whole. On the loop thread. */

@@ -267,7 +267,11 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
       return Futures.either(
           present,
           it -> it.refused().isEmpty() || !typing.followsUpgrades(match) ? present : earlier.get(),
-          _ -> earlier.get());
+          // A program that could not be loaded may be the one that wrote them.
+          failure ->
+              typing.followsUpgrades(match) && !Futures.isRefusal(failure, Reason.NOT_FOUND)
+                  ? present
+                  : earlier.get());
     }
 
     /** With the call's own program, or else the newest that can hold the tuples. */

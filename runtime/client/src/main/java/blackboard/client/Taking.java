@@ -411,7 +411,10 @@ final class Taking {
                   mostBytes,
                   room.isBounded(),
                   replay.isEmpty(),
-                  endMillis - partitions.millis());
+                  endMillis - partitions.millis(),
+                  order.fit().fields() == Fit.ALL_FIELDS
+                      ? Math.max(order.revision(), partitions.enteredRevision())
+                      : Request.Taker.ANY_REVISION);
           return new Request.Take(
               id, order.search().filter(), order.most(), order.leaseMillis(), taker);
         };

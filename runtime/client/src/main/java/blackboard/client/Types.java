@@ -133,6 +133,12 @@ final class Types {
     return new Tuple(binding.type().id(), scratch.toArray());
   }
 
+  boolean isOwn(Record tuple) {
+    if (tuple instanceof Partial(Record whole, int _)) return isOwn(whole);
+    TupleType type = schema.type(tuple.getClass().getSimpleName());
+    return type != null && type.recordClass().isInstance(tuple);
+  }
+
   /** Tuples that share nothing with the caller's, whose list and arrays it may use again. */
   static List<Record> copies(List<? extends Record> tuples) {
     return tuples.stream().map(Types::copy).toList();

@@ -139,18 +139,22 @@ record Typing(OpenSpace open, ProgramCopy program) {
         .thenApply(Decoding.Decoded::orThrow);
   }
 
-  /** For the verbs that wait. */
+  /** For the verbs that wait, whose tuples a later program than their own may have written. */
   <T extends Record> CompletableFuture<Decoding.Decoded<T>> decodeWhole(
       Match<T> match, List<byte[]> encoded) {
-    Types types = types();
-    return followsUpgrades(match)
-        ? Decoding.whole(
-            types,
-            match,
-            encoded,
-            () -> newerThan(types, types.bind(match).type().id()),
-            open.client.background)
-        : Decoding.with(types, match, encoded, open.client.background);
+    Types loaded = types();
+    if (!followsUpgrades(match) || encoded.isEmpty()) {
+      return Decoding.with(loaded, match, encoded, open.client.background);
+    }
+    int entered = open.partitions.enteredRevision();
+    return (entered > loaded.spec.revision() ? atLeast(entered) : completedFuture(loaded))
+        .thenCompose(types ->
+            Decoding.whole(
+                types,
+                match,
+                encoded,
+                () -> newerThan(types, types.bind(match).type().id()),
+                open.client.background));
   }
 
   /** Whether the caller gets the records of whichever program is deployed. */

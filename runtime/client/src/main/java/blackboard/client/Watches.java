@@ -193,7 +193,7 @@ final class Watches {
       int index = bookmark.partition() - cursor.first();
       if (result.isDone()) return;
       if (!events.tuples().isEmpty() && !gathered.containsKey(index) && makeRoom()) {
-        keep(index, new Reply.Events(events.first(), share(events.tuples())));
+        keep(index, new Reply.Events(events.first(), share(events.tuples()), events.revision()));
       }
       heard(bookmark);
     }

@@ -47,10 +47,39 @@ final class Writes {
   }
 
   CompletableFuture<Saved> write(Batch batch, long timeoutMillis) {
+    return outcome(batch, send(batch, batch.lastRevision, timeoutMillis));
+  }
+
+  /**
+   * A write that is refused if all its partitions have passed a revision. If only some have, it
+   * began before that deploy ended, and they get their pieces all the same.
+   */
+  CompletableFuture<Saved> beginBy(int revision, Batch batch, long timeoutMillis) {
+    List<CompletableFuture<Long>> sent = send(batch, revision, timeoutMillis);
+    return Futures.ended(sent)
+        .thenCompose(allSaved ->
+            outcome(
+                batch,
+                !allSaved && partitions.hasPassed(revision) && isPartlyRefused(sent)
+                    ? send(batch, Request.Write.UNFENCED, timeoutMillis)
+                    : sent));
+  }
+
+  private static boolean isPartlyRefused(List<CompletableFuture<Long>> sent) {
+    var failed = sent.stream().filter(CompletableFuture::isCompletedExceptionally).toList();
+    return failed.size() < sent.size()
+        && failed.stream().allMatch(it -> Futures.isRefusal(it.exceptionNow(), Reason.INVALID));
+  }
+
+  private List<CompletableFuture<Long>> send(Batch batch, int lastRevision, long timeoutMillis) {
     List<CompletableFuture<Long>> sent = new ArrayList<>();
     for (List<Batch.Piece> pieces : batch.pieces.values()) {
       CompletableFuture<Long> previous = completedFuture(0L);
       for (Batch.Piece piece : pieces) {
+        if (piece.isSaved) {
+          sent.add(completedFuture(piece.version));
+          continue;
+        }
         var version = new CompletableFuture<Long>();
         // Once a piece has failed, the later ones must not leave a gap behind them.
         Futures.then(previous, version, _ -> {});
@@ -59,16 +88,21 @@ final class Writes {
                 new Turn(
                     piece.tuples,
                     piece.bytes,
-                    batch.lastRevision,
+                    lastRevision,
                     null,
                     partitions.millis(),
                     timeoutMillis,
                     version));
-        sent.add(version.thenApply(saved -> piece.version = saved));
+        sent.add(
+            version.thenApply(saved -> {
+              piece.isSaved = true;
+              piece.version = saved;
+              return saved;
+            }));
         previous = version;
       }
     }
-    return outcome(batch, sent);
+    return sent;
   }
 
   /** Makes some other change after the writes that came before it. */
@@ -205,7 +239,9 @@ final class Writes {
             sendNext();
           },
           failure -> {
-            if (turns.size() > 1 && Futures.isRefusal(failure, Reason.INVALID)) {
+            if (turns.size() > 1
+                && Futures.isRefusal(failure, Reason.INVALID)
+                && !partitions.hasPassed(first.lastRevision())) {
               suspects = turns.size();
               turns.reversed().forEach(waiting::addFirst);
               setAlarm(first.timeoutMillis());

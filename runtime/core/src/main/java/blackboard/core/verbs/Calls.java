@@ -162,7 +162,7 @@ public final class Calls implements Audience {
     stretchBytes = limits.stretchBytes();
     sessions = new Sessions(context);
     leases = new Leases(context);
-    watches = new Watches(context, outgoing, limits, surroundings.memory());
+    watches = new Watches(context, ledger, outgoing, limits, surroundings.memory());
     room = surroundings.room();
     roomCheck = new RoomCheck(context, room, leases);
     inbox = new Inbox(context.store, limits, room);
@@ -225,7 +225,8 @@ public final class Calls implements Audience {
 
   private byte[] redate() {
     return Outgoing.REPLIES.encode(
-        new Reply.Redate(new RequestId.Moment(term, context.clockMillis)));
+        new Reply.Redate(
+            new RequestId.Moment(term, context.clockMillis), ledger.phase().revision()));
   }
 
   public void beginBatch() {
@@ -498,6 +499,11 @@ public final class Calls implements Audience {
 
   /** Answers a change, unless it must wait for a run. */
   private boolean change(Call call, Request.Change change, Turn turn) {
+    int revision = ledger.phase().revision();
+    if (change instanceof Request.Take take && revision > take.taker().revision()) {
+      outgoing.answer(call.caller, redate());
+      return true;
+    }
     byte @Nullable [] known = sessions.replyTo(change.id());
     if (known != null && !sessions.givesWay(known, change)) {
       if (change instanceof Request.Remember same
@@ -512,6 +518,10 @@ public final class Calls implements Audience {
       }
     } else if (mayBeStale(change.id())) {
       outgoing.answer(call.caller, redate());
+    } else if (change.lastRevision() != Request.Write.UNFENCED
+        && revision > change.lastRevision()) {
+      leases.spare(change, call.earliestMillis);
+      outgoing.answerIfLeading(call.caller, new Reply.Passed(change.lastRevision(), revision));
     } else if (change instanceof Request.Take && !mayStillTake(call)) {
       answerOnce(call, change.id(), new Reply.Untaken());
     } else if (mustWaitForRun(change, turn)) {

@@ -150,12 +150,6 @@ record Changes(
   }
 
   private Reply write(Request.Write write, Turn turn) {
-    int revision = ledger.phase().revision();
-    if (write.lastRevision() != Request.Write.UNFENCED && revision > write.lastRevision()) {
-      throw Refusal.invalid(
-          "the write was for revision %d, and the space is at %d"
-              .formatted(write.lastRevision(), revision));
-    }
     refuseIfHeld();
     Engine engine = turn.engine();
     newerClients().checkTuples(write.id(), write.tuples(), engine);

@@ -4,6 +4,7 @@ import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.Context;
 import blackboard.core.engine.Parcel;
 import blackboard.core.engine.Trees;
+import blackboard.core.ledger.Ledger;
 import blackboard.core.ledger.Life;
 import blackboard.core.limits.PartitionLimits;
 import blackboard.core.machine.Caller;
@@ -66,6 +67,7 @@ final class Watches {
 
   private final Account memory;
   private final Context context;
+  private final Ledger ledger;
   private final Store store;
   private final Outgoing outgoing;
   private final long mostAddedBytes;
@@ -118,9 +120,11 @@ final class Watches {
     }
   }
 
-  Watches(Context context, Outgoing outgoing, PartitionLimits limits, Account memory) {
+  Watches(
+      Context context, Ledger ledger, Outgoing outgoing, PartitionLimits limits, Account memory) {
     this.memory = memory;
     this.context = context;
+    this.ledger = ledger;
     this.store = context.store;
     this.outgoing = outgoing;
     mostAddedBytes = limits.batchEventBytes();
@@ -360,7 +364,8 @@ final class Watches {
       outgoing.answer(poll.caller, new Refusal(Reply.Why.EXPIRED, why).reply);
       return true;
     }
-    outgoing.answerIfLeading(poll.caller, new Reply.Events(first, events));
+    outgoing.answerIfLeading(
+        poll.caller, new Reply.Events(first, events, ledger.phase().revision()));
     return true;
   }
 

@@ -84,17 +84,37 @@ public final class DataCommands {
           repeat(space, copy, refused);
           return;
         }
-        List<Record> part = new ArrayList<>();
-        json.tuples(
-            type,
-            Files.newInputStream(copy),
-            tuple -> {
-              part.add(tuple);
-              if (part.size() == PART_TUPLES) savePart(space, part, copy);
-            });
-        savePart(space, part, copy);
+        saveRest(space, copy);
+      } catch (BlackboardException e) {
+        if (saved > 0) note("The first " + saved + " tuples were saved.");
+        throw e;
       } finally {
         Files.delete(copy);
+      }
+    }
+
+    /**
+     * After a deploy it starts a new pass, or the whole input would be read again for each part.
+     */
+    private void saveRest(Space space, Path input) throws IOException {
+      String program = space.spec().program();
+      List<Record> part = new ArrayList<>();
+      long[] index = {-saved};
+      boolean[] outdated = {false};
+      json.tuples(
+          type,
+          Files.newInputStream(input),
+          tuple -> {
+            if (index[0]++ < 0 || outdated[0]) return;
+            part.add(tuple);
+            if (part.size() < PART_TUPLES) return;
+            savePart(space, part, input);
+            outdated[0] = !space.spec().program().equals(program);
+          });
+      if (outdated[0]) {
+        saveRest(space, input);
+      } else {
+        savePart(space, part, input);
       }
     }
 
@@ -132,14 +152,9 @@ public final class DataCommands {
     }
 
     private void save(Space space, Supplier<List<Record>> records, TupleSource source) {
-      try {
-        Saved part = once.apply(space, saved == 0 ? "" : "/" + saved).writeFrom(records, source);
-        version = Math.max(version, part.version());
-        saved += part.versions().length;
-      } catch (BlackboardException e) {
-        if (saved > 0) note("The first " + saved + " tuples were saved.");
-        throw e;
-      }
+      Saved part = once.apply(space, saved == 0 ? "" : "/" + saved).writeFrom(records, source);
+      version = Math.max(version, part.version());
+      saved += part.versions().length;
     }
   }
 

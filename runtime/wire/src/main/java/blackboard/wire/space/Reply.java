@@ -64,13 +64,16 @@ public sealed interface Reply {
   /** The latest step of a call. The number after its own is free for a request that it makes. */
   record Step(long number, byte[] value) implements Reply {}
 
-  /** This copy of a change may have been too long on its way. Send one that names this moment. */
-  record Redate(RequestId.Moment now) implements Reply {}
+  /**
+   * This copy of a change may have been too long on its way, or is a take that has missed a
+   * revision. Send one that names this moment and revision.
+   */
+  record Redate(RequestId.Moment now, int revision) implements Reply {}
 
   /**
    * Encoded tuples, numbered from {@code first}, which may have leapt past the poll's {@code from}.
    */
-  record Events(long first, List<byte[]> tuples) implements Reply {}
+  record Events(long first, List<byte[]> tuples, int revision) implements Reply {}
 
   /** Some matches, and the position after which to go on unless there are no more. */
   record Page(List<Found> found, Optional<Position> next, int revision) implements Reply {}
@@ -177,4 +180,7 @@ public sealed interface Reply {
 
   /** A call got nothing, since the first match has so many bytes, and its caller room for fewer. */
   record TooLarge(int bytes) implements Reply {}
+
+  /** The partition is past the change's last revision. No copy of the change has applied. */
+  record Passed(int lastRevision, int revision) implements Reply {}
 }

@@ -12,14 +12,17 @@ public sealed interface Request {
   /** A change, sent to the leader. It applies once however often it is sent. */
   sealed interface Change extends Request {
     RequestId id();
+
+    /**
+     * Unless this is {@link Write#UNFENCED}, a partition at a later revision that has not made the
+     * change answers {@link Reply.Passed}.
+     */
+    default int lastRevision() {
+      return Write.UNFENCED;
+    }
   }
 
-  /**
-   * Adds tuples to bags and stores rows in tables, all or none. Gets {@link Reply.Saved}.
-   *
-   * @param lastRevision unless it is {@link #UNFENCED}, a partition at a later one refuses the
-   *     write
-   */
+  /** Adds tuples to bags and stores rows in tables, all or none. Gets {@link Reply.Saved}. */
   record Write(RequestId id, List<Tuple> tuples, int lastRevision) implements Change {
     public static final int UNFENCED = 0;
 
@@ -56,7 +59,8 @@ public sealed interface Request {
               Integer.MAX_VALUE,
               false,
               false,
-              Timings.IDEMPOTENCY_MILLIS));
+              Timings.IDEMPOTENCY_MILLIS,
+              Taker.ANY_REVISION));
     }
   }
 
@@ -69,6 +73,8 @@ public sealed interface Request {
    *     gets {@link Reply.TooLarge}
    * @param mayGiveBack whether it wants {@link Reply.Handed} for a take without a lease
    * @param patienceMillis how much longer it waits for the reply
+   * @param revision it will decode with this one or a later. A partition that is past it answers
+   *     {@link Reply.Redate}, since a take's reply is stored and names none.
    */
   record Taker(
       long salt,
@@ -76,7 +82,11 @@ public sealed interface Request {
       int mostBytes,
       boolean hasNoMore,
       boolean mayGiveBack,
-      long patienceMillis) {}
+      long patienceMillis,
+      int revision) {
+    /** For a caller that has chosen its own record. */
+    public static final int ANY_REVISION = Integer.MAX_VALUE;
+  }
 
   /** Under a take's own id: it gets {@link Reply.Untaken}, unless it already has a reply. */
   record Withdraw(RequestId id) implements Change {}
@@ -105,7 +115,11 @@ public sealed interface Request {
       implements Change {}
 
   /** Gets {@link Reply.Saved}, or {@link Reply.Lapsed} if some of the leases no longer stood. */
-  record Complete(RequestId id, List<Completion> completions) implements Change {}
+  record Complete(RequestId id, List<Completion> completions, int lastRevision) implements Change {
+    public Complete(RequestId id, List<Completion> completions) {
+      this(id, completions, Write.UNFENCED);
+    }
+  }
 
   /** Consumes a leased tuple and emits these bag tuples with it. */
   record Completion(Lease lease, List<Tuple> outputs) {}
@@ -144,11 +158,12 @@ public sealed interface Request {
    * @param revision unless it is {@link Write#UNFENCED}, a new value is refused as invalid if a
    *     deploy may have moved tuples since
    */
-  record Remember(RequestId id, byte[] value, int passTo, int revision) implements Change {
+  record Remember(RequestId id, byte[] value, int passTo, int revision, int lastRevision)
+      implements Change {
     public static final int NOBODY = -1;
 
     public Remember(RequestId id, byte[] value) {
-      this(id, value, NOBODY, Write.UNFENCED);
+      this(id, value, NOBODY, Write.UNFENCED, Write.UNFENCED);
     }
   }
 
