@@ -8,7 +8,7 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | Script | Cause, and an idea |
 |---|---|
 | `added-detour-opens-zone` | [A car's phase is kept only within its area](phases-by-area.md). One attempt failed. No fix is exact and fast for any number of joined islands, but a search at lookup time is not ruled out. |
-| `one-way-fork-opens-zone` | It came with [the fix of one-way parts](bugs/one-way-part-cuts-trips.md), which mended 1,483 of 23,602 trips and spoilt 6. `nodesThatNeedZones` puts nodes behind the zone for every car. A fix is drafted, and leaves a narrower case. |
+| `added-segment-opens-one-way-zone` | What [the fix of one-way forks](bugs/one-way-fork-opens-zone.md) left: labels do not hold the junctions that a car remembers, so `Entries` drops them. |
 | `rewriting-run-ends-nodes` | [Mended in part](bugs/rewriting-run-ends-nodes.md). A leader's checkpoint is never weighed. |
 | `small-node-dies` | `Replica.tellSize` passes over partitions of at most 256 KiB, so [they catch up unweighed](bugs/small-node-returns.md). Not tried. |
 | `unloadable-node-keeps-lead` | Only the asking for leads looks at the program. A handover is drafted. |

@@ -15,8 +15,7 @@ that a car could reach through a zone, it can reach by open roads from where it 
 | No network in such a part | Through traffic would take every zone along a one-way road. |
 | A single node as the network | Trips that start beyond it would take the later zones. |
 
-**Cost.** Two searches of the part for each such mouth. A car does not remember its mouth, so a trip that ends at such a node may take a zone that it does not need,
-if the zone meets the road three times or more. A segment that traffic adds into the zone makes a mouth that the load did not know, and a trip that needs it may still have no route.
+**Cost.** Two searches of the part for each such mouth. It let cars take zones that they did not need, which was [mended later](one-way-fork-opens-zone.md). A segment that traffic adds into the zone makes a mouth that the load did not know, and a trip that needs it may still have no route.
 Maps must be loaded again.
 
 **Test.** `RandomZonesTest.nothingIsCutOffWhereNoOpenRoadLeadsBack` and `MapRulesTest.aOneWayRoadKeepsToItselfButItsZonesLeadBack`.

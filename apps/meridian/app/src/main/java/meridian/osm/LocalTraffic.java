@@ -36,7 +36,7 @@ final class LocalTraffic {
    * @param origins the state of {@link Turns} that each is a copy of
    * @param strays those of through traffic that no open road leads back to its network
    */
-  private record Layer(States states, IntArrayList origins, BitSet strays) {}
+  record Layer(States states, IntArrayList origins, BitSet strays) {}
 
   private final Layer last;
   private final States before;
@@ -65,13 +65,16 @@ final class LocalTraffic {
     for (OpenNetworks networks : levels) {
       layer = new LocalTraffic(layer, networks, network).build();
     }
+    for (OpenNetworks networks : levels) {
+      layer = OneWayTraffic.of(layer, turns, networks, network);
+    }
     return layer.states();
   }
 
   private Layer build() {
     int nodeCount = states.count();
     for (int node = 0; node < nodeCount; node++) {
-      boolean leaving = !networks.leadsToOne(node) || moves(node).anyMatch(this::isLocal);
+      boolean leaving = !networks.leadsToOne(node) || before.moves(node).anyMatch(this::isLocal);
       row(leaving ? Role.LEAVING : Role.THROUGH)[node] = node;
       earlierStates.add(node);
     }
@@ -145,7 +148,7 @@ final class LocalTraffic {
 
   /** Whether open roads lead from a node to a network, but not by each of its open segments. */
   private boolean isFork(int node) {
-    return networks.leadsToOne(node) && moves(node).anyMatch(this::strays);
+    return networks.leadsToOne(node) && before.moves(node).anyMatch(this::strays);
   }
 
   private boolean strays(int move) {
@@ -183,10 +186,6 @@ final class LocalTraffic {
     return last.origins().get(earlier);
   }
 
-  private IntStream moves(int earlier) {
-    return IntStream.range(before.firstMove.get(earlier), before.firstMove.get(earlier + 1));
-  }
-
   private boolean isLocal(int move) {
     return local.get(before.segments.get(move));
   }
@@ -196,7 +195,7 @@ final class LocalTraffic {
   }
 
   private void addMoves(int earlier, Role role, boolean intrudes) {
-    for (int move : moves(earlier).toArray()) {
+    for (int move : before.moves(earlier).toArray()) {
       int head = before.heads.get(move);
       Role next;
       if (!networks.isAround(origin(head))) {

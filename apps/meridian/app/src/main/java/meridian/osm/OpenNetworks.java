@@ -42,6 +42,9 @@ final class OpenNetworks {
   /** Also those that it leads to through zones. */
   private final BitSet served;
 
+  /** The states of one-way networks that some cars need a zone to reach, and others may not. */
+  private final BitSet disputed;
+
   private final BitSet nodesFromNetwork = new BitSet();
   private final BitSet servedSegments = new BitSet();
 
@@ -93,7 +96,9 @@ final class OpenNetworks {
     toNetwork = open.reversed().reach(core::get);
     fromNetwork = open.reach(core::get);
     BitSet needy = nodesThatNeedZones(oneWay, links.keeping(this::isInside), open);
-    fromNetwork.andNot(where(state -> needy.get(states.nodes.get(state))));
+    disputed = where(state -> needy.get(states.nodes.get(state)));
+    disputed.and(fromNetwork);
+    fromNetwork.andNot(disputed);
     fromNetwork.stream().forEach(state -> nodesFromNetwork.set(states.nodes.get(state)));
     IntPredicate inward = move -> isInside(move) && !isDeadEnd(tails[move]);
     served = links.keeping(inward).reach(core::get);
@@ -104,7 +109,7 @@ final class OpenNetworks {
 
   /**
    * In a network of one-way streets, the nodes that only a zone leads to from one of its own. They
-   * count as lying behind the zone.
+   * count as lying behind the zone, and {@link OneWayTraffic} shuts out the cars that need none.
    */
   private BitSet nodesThatNeedZones(BitSet oneWay, Links any, Links open) {
     var nodes = new BitSet();
@@ -229,6 +234,10 @@ final class OpenNetworks {
   /** Whether the state is in an area with a network. */
   boolean isAround(int state) {
     return divided.get(state) && areasWithOne.get(area(state));
+  }
+
+  IntStream disputed() {
+    return disputed.stream();
   }
 
   boolean leadsToOne(int state) {

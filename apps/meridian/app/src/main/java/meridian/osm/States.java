@@ -1,6 +1,7 @@
 package meridian.osm;
 
 import com.carrotsearch.hppc.IntArrayList;
+import java.util.stream.IntStream;
 import meridian.graph.Phase;
 
 /**
@@ -54,6 +55,10 @@ final class States {
 
   void finishState() {
     firstMove.add(heads.size());
+  }
+
+  IntStream moves(int state) {
+    return IntStream.range(firstMove.get(state), firstMove.get(state + 1));
   }
 
   Links links() {
