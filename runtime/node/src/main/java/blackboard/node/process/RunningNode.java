@@ -372,7 +372,8 @@ public final class RunningNode implements AutoCloseable {
   private void fail(Throwable failure) {
     // First, since what follows needs memory.
     Fatal.endSoon(failure);
-    ended.completeExceptionally(failure);
+    // Whoever hears of the end may ask at once whether it had served.
     serving.completeExceptionally(failure);
+    ended.completeExceptionally(failure);
   }
 }

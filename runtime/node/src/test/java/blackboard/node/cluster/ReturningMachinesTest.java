@@ -11,12 +11,15 @@ import blackboard.program.Programs;
 import blackboard.wire.control.Member;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -38,6 +41,8 @@ class ReturningMachinesTest {
   private final Queue<String> logged = new ConcurrentLinkedQueue<>();
   private final Probe probe = new Probe(() -> List.of("" + seeds.getFirst()), Optional.empty());
   private final Moves moves = new Moves(probe, _ -> {});
+  private Consumer<String> log = logged::add;
+  private int port;
   private RunningNode first;
 
   @BeforeEach
@@ -78,6 +83,23 @@ class ReturningMachinesTest {
     serve("replacement", 3);
 
     assertThatThrownBy(() -> serve("old", 0)).hasMessageContaining("has run as node 3");
+  }
+
+  /** The command asks that, to tell a user's mistake from a crash. */
+  @Test
+  void whoeverHearsOfAFailedStartSeesThatTheNodeNeverServed() throws IOException {
+    first.close();
+    var listening = new CompletableFuture<Void>();
+    // Its first line comes before it binds its port.
+    log = _ -> listening.join();
+    try (var taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = taken.getLocalPort();
+      RunningNode node = start("first", 0);
+      var neverServed = node.ended().handle((_, _) -> node.serving().isCompletedExceptionally());
+      listening.complete(null);
+
+      assertThat(neverServed.join()).isTrue();
+    }
   }
 
   @Test
@@ -207,7 +229,7 @@ class ReturningMachinesTest {
             id,
             create,
             List.copyOf(seeds),
-            new Address("127.0.0.1", 0),
+            new Address("127.0.0.1", port),
             Optional.empty(),
             "",
             "",
@@ -217,7 +239,7 @@ class ReturningMachinesTest {
             false,
             BRISK,
             Optional.empty());
-    running.add(RunningNode.start(settings, Programs::load, logged::add));
+    running.add(RunningNode.start(settings, Programs::load, log));
     return running.getLast();
   }
 }
