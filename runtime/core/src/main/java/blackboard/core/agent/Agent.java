@@ -38,7 +38,7 @@ import java.util.function.Consumer;
  * also answers the calls that are addressed to the node itself.
  */
 public final class Agent implements Owner {
-  /** A drain waits this long for the node's disk to save a map. */
+  /** A move waits this long for the node's disk to save a map. */
   private static final long MOST_SAVING_MILLIS = 10_000;
 
   /** Changes that do not concern this node reach its disk within this many beats. */
@@ -152,11 +152,13 @@ public final class Agent implements Owner {
     jars.beat();
     replicas.beat();
     savingMillis = saving ? savingMillis + config.tuning().beatMillis() : 0;
-    boolean stuck =
-        draining && (savingMillis > MOST_SAVING_MILLIS || parts.storage().stall().isPresent());
+    // A full disk is reported as full, and all of them may be so at once.
+    boolean overdue =
+        savingMillis > MOST_SAVING_MILLIS && (draining || !parts.storage().hasNoRoomForBlob());
+    boolean stuck = overdue || parts.storage().stall().isPresent();
     meter.beat(map(), stuck);
     if (stuck) {
-      replicas.giveUpLeads(map());
+      replicas.giveUpLeads(map(), draining);
     }
     joinIfNeeded();
 

@@ -421,9 +421,10 @@ final class Replicas {
   }
 
   /** A leader that cannot save a map would never begin the moves which that orders. */
-  void giveUpLeads(ClusterMap unsaved) {
+  void giveUpLeads(ClusterMap unsaved, boolean draining) {
     for (Group group : open.keySet()) {
-      for (int node : unsaved.placement(group).map(Placement::holders).orElse(List.of())) {
+      var moving = unsaved.placement(group).filter(at -> draining || !at.settled());
+      for (int node : moving.map(Placement::holders).orElse(List.of())) {
         if (node != self && host.transfer(group, node)) {
           break;
         }

@@ -100,7 +100,7 @@ final class Planner {
     int wanted =
         replicasWanted.computeIfAbsent(group.space(), space -> Spread.replicasWanted(map, space));
     int size = placement.replicas().size();
-    // A move under way is turned only from a node that is not coming back, or has no room.
+    // A move under way is turned only from a node that is not coming back, or can store nothing.
     int unwanted = first(placement, this::isLost);
     if (unwanted == NOBODY && placement.settled()) {
       unwanted = first(placement, node -> tally.share(node).member.draining());
@@ -166,6 +166,8 @@ final class Planner {
               .map(tally::share)
               .filter(share -> share.member.up() && !tally.lacksCopy(group, share))
               .findFirst();
+    } else if (instead.isEmpty() && room.isStuck(from)) {
+      homeless.add(group);
     }
     instead.ifPresent(to -> tally.replace(group, from.id(), to.id()));
   }

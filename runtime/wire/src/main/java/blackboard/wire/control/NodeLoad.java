@@ -18,7 +18,7 @@ public record NodeLoad(
    * @param capacityBytes the most that both its heap and its disk could take
    * @param full whether it refuses writes, which it may do well below its capacity
    * @param leaving whether it is being drained, and its disk knows that, is full or hangs
-   * @param stuck whether it is being drained, and its disk hangs
+   * @param stuck whether its disk hangs
    */
   public record Holdings(
       long capacityBytes,
