@@ -23,7 +23,7 @@ class OutgrownNodeTest {
       rules -> rules.bag(Box.class, rules.hashed(Long.class), Box::id);
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
+  @ValueSource(ints = {1, 3, 100})
   void itStaysBehindAndSaysSoUntilTheTuplesFit(int partitions) {
     Script script = new Script(3, partitions, STORE, HEAP_BYTES);
     SimNode small = growWithout(script);

@@ -10,7 +10,7 @@ import blackboard.core.raft.Message.ImageOffer;
  * ignores the leader, and to consensus that is no more than lost messages.
  */
 final class Headroom {
-  /** A smaller state is not worth a leader's word. */
+  /** A smaller state is not worth a leader's word to a member that has been keeping up. */
   static final long LITTLE_BYTES = 256 << 10;
 
   private enum State {

@@ -82,6 +82,8 @@ public final class Host implements Network.Receiver {
   private boolean turnEndScheduled;
   private int sinceChoresMillis;
   private long choreCount;
+  private long summedAtChore = -1;
+  private long expectedBytes;
 
   public Host(
       long cluster,
@@ -383,7 +385,7 @@ public final class Host implements Network.Receiver {
                 replica.reviewRoom();
               });
       case PeerMessage.Holds holds ->
-          withReplica(holds.group(), it -> it.weigh(from, holds, roomFor(it)));
+          withReplica(holds.group(), it -> weigh(it, from, holds));
       case PeerMessage.WantsImage(Group group) -> withReplica(group, it -> it.raft.sendImage(from));
       case Reconnected() -> {
         replicas.forEach(replica -> replica.allowances.tellAgain());
@@ -529,10 +531,16 @@ public final class Host implements Network.Receiver {
     }
   }
 
-  /** What the rows of the other replicas leave of the whole account, once those have caught up. */
-  private long roomFor(Replica one) {
-    long allBytes = replicas.stream().mapToLong(Replica::expectedBytes).sum();
-    return memory.limitBytes() - allBytes + one.expectedBytes();
+  /** A replica may have what the others' rows leave of the whole account, once they catch up. */
+  private void weigh(Replica one, int leader, PeerMessage.Holds holds) {
+    // Thousands may be weighed at once, so the sum is not taken anew for each.
+    if (summedAtChore != choreCount) {
+      summedAtChore = choreCount;
+      expectedBytes = replicas.stream().mapToLong(Replica::countExpectedBytes).sum();
+    }
+    expectedBytes -= one.countedBytes();
+    one.weigh(leader, holds, memory.limitBytes() - expectedBytes);
+    expectedBytes += one.countExpectedBytes();
   }
 
   private void withReplica(Group group, Consumer<Replica> action) {

@@ -52,6 +52,7 @@ final class Replica implements Environment {
   private @Nullable ImageReceiver receiver;
   private @Nullable Tenure tenure;
   private Standing reported = new Standing(0, false, false, Members.NONE);
+  private long countedBytes;
   private boolean flushDue;
   private boolean awaitingRoom;
   private boolean checkpointing;
@@ -128,9 +129,15 @@ final class Replica implements Environment {
   }
 
   /** What its rows take, or will once it has caught up. */
-  long expectedBytes() {
-    return Math.max(
+  long countExpectedBytes() {
+    countedBytes = Math.max(
         owner.storedBytes(group), headroom.comingBytes(feed.isRestoring() ? 0 : feed.index()));
+    return countedBytes;
+  }
+
+  /** The result of the last count. */
+  long countedBytes() {
+    return countedBytes;
   }
 
   /** Decides whether to catch up with a leader's state. */
@@ -302,7 +309,7 @@ final class Replica implements Environment {
     boolean isWanted =
         raft.peers().stream()
             .filter(peer -> peer.node() == node && peer.matchIndex() < raft.commitIndex())
-            .anyMatch(peer -> sizeBytes > Headroom.LITTLE_BYTES || !peer.answering());
+            .anyMatch(peer -> sizeBytes > Headroom.LITTLE_BYTES || peer.returning() || !peer.answering());
     if (tenure != null && isWanted) {
       links.send(node, new PeerMessage.Holds(group, raft.commitIndex(), sizeBytes));
     }

@@ -41,8 +41,12 @@ public final class Raft {
 
   private static final Codec<Members> MEMBERS_CODEC = Codec.of(Members.class);
 
-  /** A leader's view of another member. */
-  public record Peer(int node, boolean answering, boolean sure, long matchIndex) {}
+  /**
+   * A leader's view of another member.
+   *
+   * @param returning whether it has lately come back, or the leader has yet to find where it stands
+   */
+  public record Peer(int node, boolean answering, boolean returning, boolean sure, long matchIndex) {}
 
   final int self;
   final Log log;
