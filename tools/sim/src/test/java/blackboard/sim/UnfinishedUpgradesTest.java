@@ -18,6 +18,7 @@ import blackboard.wire.control.ControlRequest;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.List;
+import blackboard.wire.control.NodeRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -298,6 +299,28 @@ class UnfinishedUpgradesTest {
     script.runFor(250 * SECONDS);
     script.cluster.nodes().forEach(node -> node.cannotLoad = new Plain(2)::equals);
     script.runFor(250 * SECONDS);
+    assertFires(1, all());
+  }
+
+  @Test
+  void aLeaderThatCannotLoadTheProgramHandsOver() {
+    startPlain();
+    SimNode small = script.cluster.node(1);
+    small.cannotLoad = _ -> true;
+    restart(_ -> true);
+    Group group =
+        IntStream.range(0, PARTITIONS)
+            .mapToObj(script::partition)
+            .filter(it -> script.placement(it).leader() == 1)
+            .findFirst()
+            .orElseThrow();
+    // As if it had won an election.
+    var wish = new NodeRequest.WantLead(1, List.of(group));
+    var _ = script.clients.operator().node(script.leader(group).address(), wish);
+    assertThat(script.world.timeline().runUntil(
+        () -> script.cluster.leader(group).filter(small::equals).isPresent(), SECONDS)).isTrue();
+    script.runFor(10 * SECONDS);
+    assertThat(script.leader(group)).isNotSameAs(small);
     assertFires(1, all());
   }
 

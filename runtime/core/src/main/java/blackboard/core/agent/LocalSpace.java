@@ -237,6 +237,11 @@ final class LocalSpace implements Surroundings {
     return loaded.filter(program -> program.spec().revision() >= wanted.revision()).isPresent();
   }
 
+  /** Whether the newest program has failed to load, and that of this revision is not here. */
+  boolean cannotRun(int revision) {
+    return problem().isPresent() && loaded.flatMap(it -> it.schemaOf(revision)).isEmpty();
+  }
+
   Optional<String> problem() {
     long now = parts.network().nanos();
     if ((now - jarAskedNanos.orElse(now)) / 1_000_000 > config.tuning().callMillis()) {

@@ -45,6 +45,9 @@ final class Replicas {
   private static final int BEATS_TO_TAKE_ALL = 4;
   private static final int MOST_PRACTISING = 2;
 
+  /** If no replica can load a program its lead goes round, so that must be slow. */
+  private static final int BEATS_PER_OFFER = 5;
+
   private static final class Replica {
     final Machine machine;
     Placement placement;
@@ -333,6 +336,25 @@ final class Replicas {
     }
     if ((++beats > MOST_BEATS_REPLAYING || !isReplaying()) && host.isFitToLead()) {
       askForLeads();
+    }
+    if (beats % BEATS_PER_OFFER == 0) {
+      open.forEach(this::handOverIfUnloadable);
+    }
+  }
+
+  /** An election takes no heed of programs. The heir is drawn, since it may be no better off. */
+  private void handOverIfUnloadable(Group group, Replica replica) {
+    LocalSpace space = spaces.get(group.space());
+    if (space != null
+        && replica.machine instanceof Partition partition
+        && space.cannotRun(partition.revision())) {
+      List<Integer> heirs =
+          leading(group).map(GroupStatus::current).orElse(List.of()).stream()
+              .filter(node -> node != self)
+              .toList();
+      if (!heirs.isEmpty()) {
+        host.transfer(group, heirs.get(parts.random().nextInt(heirs.size())));
+      }
     }
   }
 
