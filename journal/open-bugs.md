@@ -10,8 +10,6 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | `added-detour-opens-zone` | [A car's phase is kept only within its area](phases-by-area.md). One attempt failed. No fix is exact and fast for any number of joined islands, but a search at lookup time is not ruled out. |
 | `added-segment-opens-one-way-zone` | What [the fix of one-way forks](bugs/one-way-fork-opens-zone.md) left: labels do not hold the junctions that a car remembers, so `Entries` drops them. |
 | `rewriting-run-ends-nodes` | [Mended in part](bugs/rewriting-run-ends-nodes.md). A leader's checkpoint is never weighed. |
-| `small-node-dies` | `Replica.tellSize` passes over partitions of at most 256 KiB, so [they catch up unweighed](bugs/small-node-returns.md). Not tried. |
-| `unloadable-node-keeps-lead` | Only the asking for leads looks at the program. A handover is drafted. |
 | `hung-leader-beside-cut`, `services-share-room`, `drain-loses-partition-zero`, `watches-share-48-mib`, `full-follower-stops-writes` | Each has a file of its name in [bugs](bugs), with designs or an unfinished attempt. |
 | `lost-deploy-reuses-types` | A lost deploy's type ids are given out again. [A guard worked, but refused removals that must go ahead](bugs/lost-deploy-reuses-types.md). |
 | `unreadable-file-stops-start` | [A fix was undone](bugs/unreadable-file-stops-start.md), since it could delete a last copy. |

@@ -15,10 +15,10 @@ import blackboard.program.ProgramException;
 import blackboard.program.Schema;
 import blackboard.wire.Group;
 import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.NodeRequest;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.List;
-import blackboard.wire.control.NodeRequest;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -317,8 +317,13 @@ class UnfinishedUpgradesTest {
     // As if it had won an election.
     var wish = new NodeRequest.WantLead(1, List.of(group));
     var _ = script.clients.operator().node(script.leader(group).address(), wish);
-    assertThat(script.world.timeline().runUntil(
-        () -> script.cluster.leader(group).filter(small::equals).isPresent(), SECONDS)).isTrue();
+    assertThat(
+            script
+                .world
+                .timeline()
+                .runUntil(
+                    () -> script.cluster.leader(group).filter(small::equals).isPresent(), SECONDS))
+        .isTrue();
     script.runFor(10 * SECONDS);
     assertThat(script.leader(group)).isNotSameAs(small);
     assertFires(1, all());

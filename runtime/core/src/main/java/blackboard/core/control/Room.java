@@ -55,10 +55,14 @@ final class Room {
             .anyMatch(node -> tally.share(node).member.up() && loads.hasReported(node));
   }
 
-  /** Whether a move may never end, or end in a crash, because a node lacks room or its disk hangs. */
+  /**
+   * Whether a move may never end, or end in a crash, because a node lacks room or its disk hangs.
+   */
   boolean hinders(Group group, Share node) {
     return node.member.up()
-        && (isStuck(node) || isFullFor(group, node) || (!holds(node, 0) && tally.lacksCopy(group, node)));
+        && (isStuck(node)
+            || isFullFor(group, node)
+            || (!holds(node, 0) && tally.lacksCopy(group, node)));
   }
 
   /** Whether a replica is worth the room that it would take, if it is safer there. */

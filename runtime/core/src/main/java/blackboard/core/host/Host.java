@@ -384,8 +384,7 @@ public final class Host implements Network.Receiver {
                 replica.allowances.heard(from, allowance, loop.nanos());
                 replica.reviewRoom();
               });
-      case PeerMessage.Holds holds ->
-          withReplica(holds.group(), it -> weigh(it, from, holds));
+      case PeerMessage.Holds holds -> withReplica(holds.group(), it -> weigh(it, from, holds));
       case PeerMessage.WantsImage(Group group) -> withReplica(group, it -> it.raft.sendImage(from));
       case Reconnected() -> {
         replicas.forEach(replica -> replica.allowances.tellAgain());

@@ -130,8 +130,9 @@ final class Replica implements Environment {
 
   /** What its rows take, or will once it has caught up. */
   long countExpectedBytes() {
-    countedBytes = Math.max(
-        owner.storedBytes(group), headroom.comingBytes(feed.isRestoring() ? 0 : feed.index()));
+    countedBytes =
+        Math.max(
+            owner.storedBytes(group), headroom.comingBytes(feed.isRestoring() ? 0 : feed.index()));
     return countedBytes;
   }
 
@@ -309,7 +310,8 @@ final class Replica implements Environment {
     boolean isWanted =
         raft.peers().stream()
             .filter(peer -> peer.node() == node && peer.matchIndex() < raft.commitIndex())
-            .anyMatch(peer -> sizeBytes > Headroom.LITTLE_BYTES || peer.returning() || !peer.answering());
+            .anyMatch(
+                peer -> sizeBytes > Headroom.LITTLE_BYTES || peer.returning() || !peer.answering());
     if (tenure != null && isWanted) {
       links.send(node, new PeerMessage.Holds(group, raft.commitIndex(), sizeBytes));
     }

@@ -92,7 +92,11 @@ final class Leader {
     return followers.stream()
         .map(each ->
             new Raft.Peer(
-                each.node, isAnswering(each), each.recentReturns > 0 || each.mode != Mode.STREAMING, each.isSure() && each.bootId != 0, each.matchIndex))
+                each.node,
+                isAnswering(each),
+                each.recentReturns > 0 || each.mode != Mode.STREAMING,
+                each.isSure() && each.bootId != 0,
+                each.matchIndex))
         .toList();
   }
 

@@ -46,7 +46,8 @@ public final class Raft {
    *
    * @param returning whether it has lately come back, or the leader has yet to find where it stands
    */
-  public record Peer(int node, boolean answering, boolean returning, boolean sure, long matchIndex) {}
+  public record Peer(
+      int node, boolean answering, boolean returning, boolean sure, long matchIndex) {}
 
   final int self;
   final Log log;
