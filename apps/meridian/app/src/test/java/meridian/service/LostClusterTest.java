@@ -97,7 +97,7 @@ class LostClusterTest {
     LocalCluster cluster = LocalCluster.create(folder.resolve(name), options, _ -> {});
     made.add(cluster);
     cluster.up();
-    Path zip = Path.of(getClass().getResource("/" + ReleasedSpaceTest.NEWEST_FIXTURE).toURI());
+    Path zip = Path.of(getClass().getResource("/" + ReleasedSpaceTest.TIERED_FIXTURE).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
         var client = Blackboard.connect(cluster.address(1))) {
       Restore.from(fixture.getPath("backup"), client, Optional.empty(), OptionalInt.empty());

@@ -41,7 +41,9 @@ class ReleasedSpaceTest {
   private static final String FIXTURE = "loaded-space-1.zip";
 
   /** From 0.3.0, in tiers. */
-  static final String NEWEST_FIXTURE = "loaded-space-3.zip";
+  static final String TIERED_FIXTURE = "loaded-space-3.zip";
+
+  private static final String NEWEST_FIXTURE = "loaded-space-4.zip";
 
   private static final String SPACE = "meridian";
   private static final int SIDE = 45;
@@ -52,7 +54,7 @@ class ReleasedSpaceTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {FIXTURE, NEWEST_FIXTURE})
+  @ValueSource(strings = {FIXTURE, TIERED_FIXTURE, NEWEST_FIXTURE})
   void answersAsTheReleaseDid(String name) throws Exception {
     Path zip = Path.of(getClass().getResource("/" + name).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);

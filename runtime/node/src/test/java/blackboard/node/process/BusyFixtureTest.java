@@ -55,9 +55,9 @@ import org.junit.jupiter.params.provider.FieldSource;
  */
 @Timeout(120)
 class BusyFixtureTest {
-  /** By the format of their partitions: from 0.1.0, 0.2.0 and 0.3.0. */
+  /** By the format of their partitions: from 0.1.0 to 0.4.0. */
   static final List<String> FIXTURES =
-      List.of("busy-node-1.zip", "busy-node-2.zip", "busy-node-3.zip");
+      List.of("busy-node-1.zip", "busy-node-2.zip", "busy-node-3.zip", "busy-node-4.zip");
 
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final int CHAINS = 8;
@@ -144,7 +144,7 @@ class BusyFixtureTest {
 
   @Test
   void aWriteOfWhichItsKeysHomeNeverHeardIsNotAppliedAgainAfterADeploy() throws IOException {
-    unpack(FIXTURES.getLast());
+    unpack("busy-node-3.zip");
     try (Embedded embedded = Embedded.start(folder.resolve("data"))) {
       Space before = embedded.deploy("all", new Paying(), Deployment.DEFAULT);
       Match<Paying.Payment> payments = Match.of(Paying.Payment.class);
