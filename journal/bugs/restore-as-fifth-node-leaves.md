@@ -6,6 +6,8 @@
 
 **Cause.** `Restore` chose five by a map that it had just read, and the node's removal came before its request.
 
-**Open.** Running the restore again should succeed, since it reads a new map.
+**Fix.** If its own choice of five is refused, and a new map has too few nodes, it asks for three and warns as usual.
 
-**Attempt.** If its own choice of five is refused, and a new map has too few nodes, it asks for three and warns as usual. That seed then passes.
+**Cost.** One more reading of the map after such a refusal.
+
+**Test.** `RestoreBesideDrainTest`.

@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /**
  * Makes a new space from a {@link Backup}. It is filled under a name that no client can open, with
@@ -141,13 +142,15 @@ public final class Restore {
           var nothing = new Backup.Summary(name, head.version(), 0, 0);
           return client
               .currentMap()
-              .thenCompose(map ->
-                  start(
-                      client,
-                      head,
-                      name,
-                      partitions(head.spec(), wishes),
-                      replicas(opening.replicas(), map, wishes)))
+              .thenCompose(map -> {
+                int partitions = partitions(head.spec(), wishes);
+                return startOn(
+                    map,
+                    client,
+                    opening.replicas(),
+                    wishes,
+                    replicas -> start(client, head, name, partitions, replicas));
+              })
               .thenCompose(spec ->
                   Attendance.during(
                       client,
@@ -169,6 +172,27 @@ public final class Restore {
                   + " deploy its program again to have them back");
     }
     return count;
+  }
+
+  /** The fifth node may leave between the reading of the map and the request. */
+  private static CompletableFuture<SpaceSpec> startOn(
+      ClusterMap map,
+      Client client,
+      OptionalInt had,
+      Wishes wishes,
+      IntFunction<CompletableFuture<SpaceSpec>> start) {
+    int replicas = replicas(had, map, wishes);
+    var started = start.apply(replicas);
+    if (wishes.replicas().isPresent() || replicas == ClusterMap.USUAL_REPLICAS) return started;
+    return started.exceptionallyCompose(failure ->
+        failure.getCause() instanceof Refused
+            ? client
+                .currentMap()
+                .thenCompose(now ->
+                    now.objectionToReplicas(replicas).isPresent()
+                        ? start.apply(replicas(had, now, wishes))
+                        : failedFuture(failure))
+            : failedFuture(failure));
   }
 
   /** A cluster that is being rebuilt should not have to wait for five nodes. */
