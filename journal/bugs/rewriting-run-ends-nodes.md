@@ -12,7 +12,7 @@
 
 The estimate counts rows that came and went, so a version is weighed exactly before it goes. It never goes between runs, when no other need come.
 
-**Cost.** On such a node a mirror's misses, and so Meridian's `stale=ok` lookups of uncached rows, wait for the run's end. That is less than "at once",
+**Cost.** On such a node a mirror's misses are refused as `EXPIRED`. `view.compute`, and so Meridian's `stale=ok` lookups of uncached rows, wait for the run's end. That is less than "at once",
 and also meets a node that would have come through with over three quarters of its heap live. Making the run wait would stop it for good, since only its end frees the version.
 Halving the quota would refuse data that 0.3.0 holds.
 

@@ -376,8 +376,8 @@ public final class Partition implements Machine {
   }
 
   /**
-   * A run may replace more than the node can hold twice. Readers then wait for its end, so this is
-   * a last resort, and none between runs, when no later version need come.
+   * A run may replace more than the node can hold twice. Readers then have no version until its
+   * end, so this is a last resort, and none between runs, when no later version need come.
    */
   private void shedLastVersions(Store live) {
     Account memory = surroundings.memory();
@@ -388,7 +388,9 @@ public final class Partition implements Machine {
         && versionsToKeepWhenFull() > 0
         && Meta.of(live, spec.firstVersion()).phase().isAdmitted()) {
       double share = live.sizeBytes() / (1.0 + memory.heldBytes(Use.TUPLES));
-      snapshots.keepWithin((long) (roomBytes * share), live);
+      // Divided, or a large space could keep everything by having many partitions.
+      long littleBytes = memory.limitBytes() / 64 / spec.partitions();
+      snapshots.keepWithin(Math.max((long) (roomBytes * share), littleBytes), live);
     }
   }
 

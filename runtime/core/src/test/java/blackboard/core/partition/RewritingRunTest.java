@@ -3,6 +3,7 @@ package blackboard.core.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
+import blackboard.wire.memory.Use;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.util.Arrays;
@@ -39,14 +40,14 @@ class RewritingRunTest {
       };
 
   private final SmallNode node = new SmallNode(PAINTER);
-  private final long firstRun = paint(WALLS, 1, 1);
+  private final long firstRun = paint(node, WALLS, 1, 1);
 
   @Test
   void theLastVersionGivesWayToARunThatReplacesEveryRow() {
     var held = new LongSummaryStatistics();
     node.afterEachStep(() -> held.accept(node.account().heldBytes()));
 
-    assertIsReadable(paint(WALLS, 2, 2));
+    assertIsReadable(paint(node, WALLS, 2, 2));
     assertThat((double) held.getMax() / SmallNode.HEAP_BYTES).isBetween(0.7, 0.8);
   }
 
@@ -54,18 +55,33 @@ class RewritingRunTest {
   void itOutlastsARunThatReplacesAFewRowsVeryOften() {
     node.afterEachStep(() -> assertIsReadable(firstRun, firstRun + 1));
 
-    assertIsReadable(paint(10, 2, 200));
+    assertIsReadable(paint(node, 10, 2, 200));
   }
 
-  private long paint(int walls, int colour, int lastColour) {
+  @Test
+  void aTinyVersionStaysThoughANeighbourFillsTheAccount() {
+    var shared = new SmallNode(PAINTER);
+    long run = paint(shared, 2, 1, 1);
+    shared.account().open(Use.TUPLES).set(SmallNode.HEAP_BYTES / 2);
+    shared.account().open(Use.VERSIONS).set(SmallNode.HEAP_BYTES / 2);
+    shared.afterEachStep(() -> assertHasWalls(shared, 2, run, run + 1));
+
+    assertHasWalls(shared, 2, paint(shared, 2, 2, 2000));
+  }
+
+  private static long paint(SmallNode node, int walls, int colour, int lastColour) {
     var paints = IntStream.range(0, walls).<Record>mapToObj(i -> new Paint(i, colour, lastColour));
     return ((Reply.Saved) node.write(paints.toList())).version();
   }
 
   private void assertIsReadable(long... anyOfRuns) {
+    assertHasWalls(node, WALLS, anyOfRuns);
+  }
+
+  private static void assertHasWalls(SmallNode node, int walls, long... anyOfRuns) {
     assertThat(
             Arrays.stream(anyOfRuns)
                 .mapToObj(run -> node.read(new Request.Count(run, node.all(Wall.class)))))
-        .anyMatch(reply -> reply instanceof Reply.Counted it && it.count() == WALLS);
+        .anyMatch(reply -> reply instanceof Reply.Counted it && it.count() == walls);
   }
 }
