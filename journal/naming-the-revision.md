@@ -26,7 +26,7 @@ Nothing compared them. A client could be ahead of a partition, which then lost d
 
 A take, a removal or a watch by a client that has missed a change of a key function still uses the old key, for up to a second after
 its next call. A deploy accepts such a change only if every stored tuple keeps its key. A write is refused in that case, if it reaches the wrong partition.
-In that time the old constructor also makes any record that is a value in the template of such a call.
+An HTTP template with a record in a field other than the key [asks for the map first](bugs/missed-deploy-takes-other-tuple.md).
 
 ## Cost
 

@@ -189,6 +189,11 @@ public final class AsyncSpace {
     }
   }
 
+  /** A later part of a text whose write has begun, so that no deploy has it read again. */
+  CompletableFuture<Saved> writeMoreFrom(List<Record> records, TupleSource text) {
+    return write(Request.Write.UNFENCED, records, Optional.of(text), keyed(), open.writes::write);
+  }
+
   /** The last revision for what one has made of a text. A caller's own program is left alone. */
   int lastFor(int revision) {
     return typing.program().equals(open.downloaded) ? revision : Request.Write.UNFENCED;

@@ -74,6 +74,12 @@ public final class Space {
     return whenThereIsRoom(() -> async.writeFrom(records, text));
   }
 
+  /** Goes on with a text that {@link #writeFrom} has begun. The records are saved as they are. */
+  @Internal
+  public Saved writeMoreFrom(List<Record> records, TupleSource text) {
+    return whenThereIsRoom(() -> async.writeMoreFrom(records, text));
+  }
+
   private Saved whenThereIsRoom(Supplier<CompletableFuture<Saved>> write) {
     Client client = async.open.client;
     long deadlineNanos = System.nanoTime() + async.timeoutMillis * 1_000_000;

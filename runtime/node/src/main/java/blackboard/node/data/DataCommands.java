@@ -15,6 +15,7 @@ import blackboard.client.Saved;
 import blackboard.client.Space;
 import blackboard.client.TupleSource;
 import blackboard.node.command.CommandException;
+import blackboard.program.Schema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -78,13 +79,15 @@ public final class DataCommands {
         try (OutputStream out = Files.newOutputStream(copy)) {
           System.in.transferTo(out);
         }
+        Schema program = space.async().schema();
         try {
-          json.tuples(type, Files.newInputStream(copy), tuple -> check(space, tuple));
+          String known = space.async().type(type).name();
+          json.tuples(program, known, Files.newInputStream(copy), tuple -> check(space, tuple));
         } catch (BlackboardException.Refused refused) {
           repeat(space, copy, refused);
           return;
         }
-        saveRest(space, copy);
+        saveRest(space, program, copy);
       } catch (BlackboardException e) {
         if (saved > 0) note("The first " + saved + " tuples were saved.");
         throw e;
@@ -94,27 +97,40 @@ public final class DataCommands {
     }
 
     /**
-     * After a deploy it starts a new pass, or the whole input would be read again for each part.
+     * A deploy that the first part meets starts a new pass. Later ones change nothing: the write
+     * began before them, and their programs might refuse its rest.
      */
-    private void saveRest(Space space, Path input) throws IOException {
-      String program = space.spec().program();
+    private void saveRest(Space space, Schema program, Path input) throws IOException {
       List<Record> part = new ArrayList<>();
       long[] index = {-saved};
-      boolean[] outdated = {false};
+      Schema[] reader = {program};
       json.tuples(
+          program,
           type,
           Files.newInputStream(input),
           tuple -> {
-            if (index[0]++ < 0 || outdated[0]) return;
+            if (index[0]++ < 0 || !reader[0].equals(program)) return;
             part.add(tuple);
             if (part.size() < PART_TUPLES) return;
             savePart(space, part, input);
-            outdated[0] = !space.spec().program().equals(program);
+            if (saved == PART_TUPLES) reader[0] = readerOfRest(space, program, input);
           });
-      if (outdated[0]) {
-        saveRest(space, input);
-      } else {
+      if (reader[0].equals(program)) {
         savePart(space, part, input);
+      } else {
+        saveRest(space, reader[0], input);
+      }
+    }
+
+    /** The present program if it accepts the input, or else the one that has. */
+    private Schema readerOfRest(Space space, Schema checked, Path input) {
+      Schema present = space.async().schema();
+      if (present.equals(checked)) return checked;
+      try {
+        json.tuples(present, type, open(input), tuple -> check(space, tuple));
+        return present;
+      } catch (BlackboardException.Refused _) {
+        return checked;
       }
     }
 
@@ -139,7 +155,12 @@ public final class DataCommands {
     }
 
     private void savePart(Space space, List<Record> part, Path input) {
-      save(space, () -> part, json.source(type, () -> open(input), saved, part.size()));
+      TupleSource source = json.source(type, () -> open(input), saved, part.size());
+      if (saved == 0) {
+        save(space, () -> part, source);
+      } else {
+        count(forNextPart(space).writeMoreFrom(part, source));
+      }
       part.clear();
     }
 
@@ -152,7 +173,14 @@ public final class DataCommands {
     }
 
     private void save(Space space, Supplier<List<Record>> records, TupleSource source) {
-      Saved part = once.apply(space, saved == 0 ? "" : "/" + saved).writeFrom(records, source);
+      count(forNextPart(space).writeFrom(records, source));
+    }
+
+    private Space forNextPart(Space space) {
+      return once.apply(space, saved == 0 ? "" : "/" + saved);
+    }
+
+    private void count(Saved part) {
       version = Math.max(version, part.version());
       saved += part.versions().length;
     }

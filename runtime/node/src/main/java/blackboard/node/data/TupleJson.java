@@ -17,9 +17,11 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.io.StringWriter;
+import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -153,6 +155,10 @@ public final class TupleJson {
     values(json, type + " objects", tupleReader(type, each));
   }
 
+  void tuples(Schema program, String type, InputStream json, Consumer<Record> each) {
+    values(json, type + " objects", tupleReader(program, type, each));
+  }
+
   /** The tuples of a text, or as many of them from an index on, as any revision reads them. */
   public TupleSource source(String name, Supplier<InputStream> json, long from, long most) {
     return program -> {
@@ -162,7 +168,7 @@ public final class TupleJson {
           tuple -> {
             if (index[0]++ >= 0 && part.size() < most) part.add(tuple);
           };
-      values(json.get(), name + " objects", tupleReader(program, name, each));
+      tuples(program, name, json.get(), each);
       return part;
     };
   }
@@ -320,6 +326,27 @@ public final class TupleJson {
       String name, Map<String, String> fields, Optional<String> key) {
     return Match.ofText(
         name, program -> match(mapperOf(program), typeIn(program, name), fields, key));
+  }
+
+  /** Whether a constructor of the program may make the value of this field, which is no key. */
+  public boolean holdsRecord(String name, String field) {
+    TupleType type = space.schema().type(name);
+    if (type == null) return false;
+    OptionalInt index = type.field(field);
+    return index.isPresent()
+        && !index.equals(type.keyField())
+        && holdsRecord(type.fields().get(index.getAsInt()).getGenericType());
+  }
+
+  private static boolean holdsRecord(Type type) {
+    return switch (type) {
+      case Class<?> array when array.isArray() -> holdsRecord(array.componentType());
+      case Class<?> plain -> plain.isRecord() || (plain.isInterface() && plain.isSealed());
+      case ParameterizedType generic ->
+          holdsRecord(generic.getRawType())
+              || Arrays.stream(generic.getActualTypeArguments()).anyMatch(it -> holdsRecord(it));
+      default -> true;
+    };
   }
 
   private static TupleType typeIn(Schema program, String name) {

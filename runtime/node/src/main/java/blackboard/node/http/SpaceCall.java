@@ -50,12 +50,23 @@ record SpaceCall(Call call, AsyncSpace space, TupleJson json, Executor workers) 
     Map<String, String> fields = new LinkedHashMap<>();
     for (String name : call.parameters().keySet()) {
       if (name.equals(KEY) || Arrays.asList(options).contains(name)) continue;
-      String field = name.startsWith(FIELD) ? name.substring(FIELD.length()) : name;
+      String field = fieldOf(name);
       if (fields.put(field, call.query(name).orElseThrow()) != null) {
         throw HttpError.badRequest("give " + field + " only once");
       }
     }
     return fields;
+  }
+
+  private static String fieldOf(String parameter) {
+    return parameter.startsWith(FIELD) ? parameter.substring(FIELD.length()) : parameter;
+  }
+
+  static boolean templateHoldsRecord(Call call, TupleJson json) {
+    for (String name : call.parameters().keySet()) {
+      if (json.holdsRecord(call.path("type"), fieldOf(name))) return true;
+    }
+    return false;
   }
 
   Duration waiting(long defaultMillis) {

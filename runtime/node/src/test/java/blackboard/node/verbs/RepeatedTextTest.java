@@ -153,6 +153,21 @@ class RepeatedTextTest extends OnCluster {
     assertThat(post("new", ANN)).as("a refusal uses no key up").startsWith("200");
   }
 
+  @Test
+  void aLongInputIsSavedWholeThoughARollbackLeavesOutItsField() throws Exception {
+    cluster.deploy(name, Wider.class, Deployment.withPartitions(PARTITIONS));
+    var space = cluster.space(name);
+    String input = "{'id':1,'email':'a','rank':1}\n".repeat(600_000);
+    var write =
+        inBackground(() -> runOn(input, 0, "write", "Order", "--once", "a", "--space", name));
+    assertThat(space.read(Match.of("Order").at(1L), LONG)).isPresent();
+    assertThat(post("/rollback", "back", "")).startsWith("200");
+
+    assertThat(write.get()).contains("'saved':600000");
+    assertThat(space.count(Match.of("Order"))).isEqualTo(600_000);
+    cluster.drop(name);
+  }
+
   private List<String> takeAndRemove() throws Exception {
     return List.of(
         run(0, "take", "Job", "id=1", "--once", "a", "--space", name),
