@@ -6,10 +6,10 @@
 
 **Cause.** A deploy first downloads the present jar, to compare the two programs. And a node that waited for a jar reported no failure, so the way around a program that does not load stayed shut.
 
-**Fix.** A deploy of the present jar uses its own copy. A node that has waited 5 s for a jar says so in status, with the remedy. A rollback then replaces the program as it does one that does not load.
+**Fix.** A deploy of the present jar uses its own copy. A node that has waited 5 s for a jar says so in status, with the remedy.
 
-**Cost.** The space waits for the operator. A rollback took 34 s, since it first waits for the lost jar. A space with no other program in its history needs the very jar, or a restore.
+**Cost.** The space waits for the operator, who needs that very program, or a backup.
 
-**On the way.** The first draft let any program replace the lost one. But a partition that has restarted runs nothing, so no stored tuple could have been tried on its key functions. Such a deploy is refused, with the remedy.
+**On the way.** The first draft let any program replace the lost one. But a partition that has restarted runs nothing, so no stored tuple could have been tried on its key functions. Such a deploy is refused, with the remedy. [So is a rollback](rollback-of-lost-jar-moves-keys.md).
 
 **Test.** `LostProgramsTest.aSpaceWhoseJarNobodyHas…` failed without the fix.

@@ -116,30 +116,15 @@ public final class Upgrade {
   /** With a token under which the control group remembers the change. */
   static CompletableFuture<SpaceSpec> to(
       Client client, SpaceSpec old, byte[] jar, Schema next, OptionalLong token) {
-    // After an accepted loss, the caller may have the only copy of the present jar, or nobody any.
+    // After an accepted loss, the caller may have the only copy of the present jar.
     return (nameOf(jar).equals(old.program()) ? client.define(old, jar) : client.download(old))
         .thenApply(present -> new Upgrade(client, old, jar, next, present, token))
         .exceptionallyCompose(failure ->
-            mayDoWithoutPresent(client, old, jar, failure)
-                .thenCompose(may ->
-                    may
+            Futures.isRefusal(failure, Reason.INVALID)
                         ? completedFuture(new Upgrade(client, old, jar, next, null, token))
-                        : failedFuture(failure)))
+                        : failedFuture(failure))
         .thenCompose(
             upgrade -> upgrade.checkRoom().thenCompose(_ -> upgrade.attempt(MOST_ATTEMPTS)));
-  }
-
-  /** Without the present jar no tuple may be judged, so only a rollback can replace a lost one. */
-  private static CompletableFuture<Boolean> mayDoWithoutPresent(
-      Client client, SpaceSpec old, byte[] jar, Throwable failure) {
-    if (!Futures.isRefusal(failure, Reason.NOT_FOUND)) {
-      return completedFuture(Futures.isRefusal(failure, Reason.INVALID));
-    }
-    return client
-        .control(new ControlRequest.GetHistory(old.id()))
-        .thenApply(reply ->
-            ((ControlReply.History) reply)
-                .known().stream().map(SpaceSpec::program).anyMatch(nameOf(jar)::equals));
   }
 
   private CompletableFuture<?> checkRoom() {

@@ -19,7 +19,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The control group loses the entries of some deploys, and goes on from a node's map. */
 class LostProgramsTest {
@@ -60,9 +59,8 @@ class LostProgramsTest {
     assertThat(((ControlReply.Jar) ask(request)).bytes()).isEqualTo(jarOf('C'));
   }
 
-  @ParameterizedTest
-  @ValueSource(chars = {'A', 'B'})
-  void aSpaceWhoseJarNobodyHasIsMendedByARollbackOrByThatJar(char cure) {
+  @Test
+  void aSpaceWhoseJarNobodyHasIsMendedOnlyByThatJar() {
     script.await(script.space.write(new Ask(1)));
     script.finish();
     loseDeploys(
@@ -71,13 +69,20 @@ class LostProgramsTest {
             script.cluster.nodes().stream()
                 .filter(SimNode::isRunning)
                 .forEach(it -> stopWithoutJar(it, 'B')));
-    assertThatThrownBy(() -> deploy('C')).hasMessageContaining("deploy it again, or roll back");
+    assertThatThrownBy(() -> deploy('C')).hasMessageContaining("deploy it again");
+    // No stored tuple could be tried on its key functions.
+    assertThatThrownBy(() -> deploy('A')).hasMessageContaining("deploy it again");
 
-    script.await(script.clients.operator().awaitRevision(deploy(cure)));
+    script.await(script.clients.operator().awaitRevision(deploy('B')));
     script.await(script.space.write(new Ask(2)));
     script.finish();
     assertThat(script.readAll(Answer.class))
-        .containsExactly(new Answer(1, 'A'), new Answer(2, cure));
+        .containsExactly(new Answer(1, 'A'), new Answer(2, 'B'));
+
+    script.await(script.clients.operator().awaitRevision(deploy('A')));
+    script.await(script.space.write(new Ask(3)));
+    script.finish();
+    assertThat(script.readAll(Answer.class)).contains(new Answer(3, 'A'));
   }
 
   private void stopWithoutJar(SimNode node, int letter) {

@@ -247,7 +247,7 @@ final class LocalSpace implements Surroundings {
     if ((now - jarAskedNanos.orElse(now)) / 1_000_000 > config.tuning().callMillis()) {
       return Optional.of(
           wanted.loadFailure()
-              + ": no node has given its jar; if that is lost, deploy it again or roll back");
+              + ": no node has given its jar; if that is lost, deploy it again");
     }
     return Optional.ofNullable(failures.get(wanted.revision()));
   }

@@ -205,7 +205,7 @@ final class ControlLeader {
     return new Refusal(
         Why.NOT_FOUND,
         latest.programsWithoutJar().contains(program)
-            ? "the program's jar was lost with the control group's data; deploy it again, or roll back to another"
+            ? "the program's jar was lost with the control group's data; deploy it again"
             : "no space has program " + program);
   }
 
