@@ -8,6 +8,6 @@
 
 **Fix.** Where several have been spelt, the name has a number: `Id#1`. A stored text without numbers fits the same text with them, so no deployed program is stranded, and takes them from the program as that loads.
 
-**Cost.** None. The first deploy to such a space of 0.3.0 or earlier is still judged by the stored text, which cannot tell the namesakes apart.
+**Cost.** None. Older spaces needed [two](namesake-deploy-blocks-rollback.md) [more](old-enum-keeps-namesakes-confused.md) fixes.
 
 **Test.** `AddedFieldsTest.aLayoutsTextTellsNamesakesApart` and `LayoutTest.aFieldCannotBecomeANamesakeOfItsType`. `aLayoutThatNumbersNoNamesakesStillFitsItsProgram` guards old layouts.

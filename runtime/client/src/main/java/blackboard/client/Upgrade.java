@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.program.Layout;
+import blackboard.program.ProgramException;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.Digests;
@@ -121,16 +122,21 @@ public final class Upgrade {
         .thenApply(present -> new Upgrade(client, old, jar, next, present, token))
         .exceptionallyCompose(failure ->
             Futures.isRefusal(failure, Reason.INVALID)
-                        ? completedFuture(new Upgrade(client, old, jar, next, null, token))
-                        : failedFuture(failure))
-        .thenCompose(
-            upgrade -> upgrade.checkRoom().thenCompose(_ -> upgrade.attempt(MOST_ATTEMPTS)));
+                ? completedFuture(new Upgrade(client, old, jar, next, null, token))
+                : failedFuture(failure))
+        .thenCompose(upgrade ->
+            upgrade.compareWithPresent().thenCompose(_ -> upgrade.attempt(MOST_ATTEMPTS)));
   }
 
-  private CompletableFuture<?> checkRoom() {
-    return present == null
-        ? completedFuture(true)
-        : new ProgramRoom(client, old, present, next).check();
+  private CompletableFuture<?> compareWithPresent() {
+    if (present == null) return completedFuture(true);
+    try {
+      // It tells namesakes apart, as a layout that 0.3.0 stored does not.
+      present.layout().checkFieldsOf(next.layout());
+    } catch (ProgramException e) {
+      throw new Refused(Reason.INVALID, String.valueOf(e.getMessage()));
+    }
+    return new ProgramRoom(client, old, present, next).check();
   }
 
   private CompletableFuture<List<Long>> taskGrowths() {

@@ -166,6 +166,17 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
     }
   }
 
+  /** Throws {@link ProgramException} if a later layout gives one of these fields another type. */
+  public void checkFieldsOf(Layout later) {
+    for (Type type : types) {
+      later
+          .type(type.name)
+          .ifPresent(next -> {
+            var _ = type.joinFields(next.fields);
+          });
+    }
+  }
+
   /** A record's fields as they are stored. */
   public static List<Field> fieldsOf(Class<?> record) {
     return Arrays.stream(record.getRecordComponents())

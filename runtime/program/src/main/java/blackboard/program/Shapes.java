@@ -101,7 +101,15 @@ final class Shapes {
     }
     String numbered = one.contains("#") ? one : other;
     return joinConstants(unnumbered(one), unnumbered(other))
-        .map(both -> areSame(both, numbered) ? numbered : both);
+        .map(both -> withConstantsOf(both, numbered));
+  }
+
+  /** The two differ only in numbers, and in constants just before a closing bracket. */
+  private static String withConstantsOf(String joined, String numbered) {
+    String[] own = numbered.split("\\)", -1);
+    String[] longer = joined.split("\\)", -1);
+    Arrays.setAll(own, i -> own[i] + longer[i].substring(unnumbered(own[i]).length()));
+    return String.join(")", own);
   }
 
   static boolean areSame(String one, String other) {

@@ -95,6 +95,7 @@ class LayoutTest {
           """
           E(A | B);                 E(A | B | C | D);          E(A | B | C | D)
           R(E(A) a, F(X | Y) b);    R(E(A | B) a, F(X) b);     R(E(A | B) a, F(X | Y) b)
+          R(E(A | B) a, I b);       R(E(A) a, I#1 b);          R(E(A | B) a, I#1 b)
           E(A | B);                 E(A | BC);
           E(A | B);                 E(A | C | B);
           E(A | B);                 E(B);

@@ -246,8 +246,7 @@ final class LocalSpace implements Surroundings {
     long now = parts.network().nanos();
     if ((now - jarAskedNanos.orElse(now)) / 1_000_000 > config.tuning().callMillis()) {
       return Optional.of(
-          wanted.loadFailure()
-              + ": no node has given its jar; if that is lost, deploy it again");
+          wanted.loadFailure() + ": no node has given its jar; if that is lost, deploy it again");
     }
     return Optional.ofNullable(failures.get(wanted.revision()));
   }

@@ -22,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,18 +93,33 @@ public final class Leases {
 
   private void indexAll() {
     unindexedMillis = Long.MAX_VALUE;
-    for (int i = Trees.typeOf(context.store.treeCount()); i >= 0; i--) {
-      int type = i;
-      context.store.scan(
-          Trees.leased(type),
-          row -> {
-            var spot = new Spot(type, row.high(), row.low());
-            if (row.row() >= 0) {
-              index(new Held(spot, row.row(), TERMS.decode(row.bytes())));
-            }
+    for (int type = Trees.typeOf(context.store.treeCount()); type >= 0; type--) {
+      scan(
+          firstSpot(type),
+          0,
+          held -> {
+            index(held);
             return true;
           });
     }
+  }
+
+  private static Spot firstSpot(int type) {
+    return new Spot(type, Long.MIN_VALUE, Long.MIN_VALUE);
+  }
+
+  /** Visits a type's leases from a place on, until the visitor says false. */
+  private void scan(Spot from, long fromRow, Predicate<Held> visitor) {
+    context.store.scan(
+        Trees.leased(from.type()),
+        from.high(),
+        from.low(),
+        fromRow,
+        row -> {
+          var spot = new Spot(from.type(), row.high(), row.low());
+          return row.row() < 0
+              || visitor.test(new Held(spot, row.row(), TERMS.decode(row.bytes())));
+        });
   }
 
   public static Content.Leasing stateOf(Store store, int type, Row tuple) {
@@ -240,23 +256,52 @@ public final class Leases {
    * since its worker has been told that the tuple is back.
    */
   void expire(Consumer<Held> returned) {
+    if (unindexedMillis <= RELEASED) {
+      for (int type = Trees.typeOf(context.store.treeCount()); type >= 0; type--) {
+        endReleased(type, returned);
+      }
+      indexAll();
+    }
     while (nextEndMillis() <= judgedMillis
         && (expiredInBatch < MOST_EXPIRED_PER_BATCH || nextEndMillis() <= RELEASED)) {
       if (firstIndexedMillis() > judgedMillis) {
         indexAll();
-        continue;
+      } else {
+        end(byEnd.first(), returned);
       }
-      Held held = byEnd.removeFirst();
-      expiredInBatch++;
-      Spot spot = held.spot;
-      int tree = Trees.leased(spot.type());
-      context.store.remove(tree, spot.high(), spot.low(), held.row);
-      if (held.term.endMillis != UNDELIVERED) {
-        int count = Tuples.deliveries(context.store, spot, held.row) + 1;
-        Tuples.setDeliveries(context.store, spot, held.row, count);
-      }
-      returned.accept(held);
     }
+  }
+
+  /** Passes over the leases once. By way of the index, each 32nd of them would take a pass. */
+  private void endReleased(int type, Consumer<Held> returned) {
+    Spot from = firstSpot(type);
+    long fromRow = 0;
+    while (true) {
+      List<Held> page = new ArrayList<>();
+      scan(
+          from,
+          fromRow,
+          held -> {
+            if (held.term.endMillis <= RELEASED) page.add(held);
+            return page.size() < FEWEST_INDEXED;
+          });
+      if (page.isEmpty()) return;
+      page.forEach(held -> end(held, returned));
+      from = page.getLast().spot;
+      fromRow = page.getLast().row;
+    }
+  }
+
+  private void end(Held held, Consumer<Held> returned) {
+    byEnd.remove(held);
+    expiredInBatch++;
+    Spot spot = held.spot;
+    context.store.remove(Trees.leased(spot.type()), spot.high(), spot.low(), held.row);
+    if (held.term.endMillis != UNDELIVERED) {
+      int count = Tuples.deliveries(context.store, spot, held.row) + 1;
+      Tuples.setDeliveries(context.store, spot, held.row, count);
+    }
+    returned.accept(held);
   }
 
   /** It may be early, if the lease that was next has ended meanwhile. */
