@@ -16,13 +16,17 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | `lagging-region-refuses-stale` | [The services hold no run in common](bugs/lagging-region-refuses-stale.md). No design is small. |
 | `overflow-breaks-class` | [Mended in part](bugs/overflow-breaks-class.md). A probe of the stack works, but is too slow. |
 | `page-expires-in-restart` | [A fix was undone](bugs/page-expires-in-restart.md), since it filled disks. |
-| `zero-write-taken-for-repeat`, `zero-rows-too-large`, `deep-pipeline-hides-hang-up` | Each has a file of its name in [bugs](bugs). No fix was tried. |
+| `zero-write-taken-for-repeat`, `zero-rows-too-large`, `deep-pipeline-hides-hang-up`, `second-one-way-source-opens-zone`, `hung-disk-stops-other-repairs` | Each has a file of its name in [bugs](bugs). No fix was tried. |
+| `repeat-of-long-write-refused` | [The keys of later parts name the rollback's program](bugs/rollback-cuts-long-write.md), which cannot read the text. No fix was tried. |
+| `neighbour-costs-last-version` | It came with the fix of rewriting runs, and is [mended in part](bugs/small-space-loses-last-version.md). Versions are charged by estimates that count rows that came and went. |
+| `mass-release-stalls-partition`, `small-returner-stops-all-writes` | Each came with the fix of a worse bug, and has a file of its name in [bugs](bugs). |
 
 ## Without one
 
 | Bug | Cause, and an idea |
 |---|---|
 | A keyed call of 0.3.0 applies twice | [If 0.3.0 both skipped the key's home and made the moving deploy](bugs/repeat-twice-across-release.md). Its takes are found only through their homes, and a partly saved write may fit two programs. |
+| Keyed calls need the control group | [For 16 minutes after a deploy that holds the space](bugs/jar-from-one-node.md), if the key's home is lost too. |
 | A regrouping lacks room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
 | `repair cell` is parked for its memory | Seen on changed builds only. `CellSize.taskBytes` seems to leave out the old weights and second copies of the children's cliques. |
 
@@ -33,7 +37,8 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 - A timer that a deploy adds may be late by a fiftieth of the tuple's age. A restore resets that age.
 - A rollback from tiers parks backward tasks of a run that has not ended after 30 s.
 - A slow keyless HTTP take is broken off if its tuple is changed meanwhile.
-- A deploy that moves a table's keys is refused for up to an hour after a taker died in mid-take. The manual does not say so yet.
+- A deploy that moves a table's keys is refused for up to an hour after a taker died in mid-take.
+- A node that seems full may drop the last version during a run, and a mirror's misses then expire.
 - In runs, a keyed call waits for its key's home.
 - Above 80 nodes, a detour takes up to 20 s.
 - Meridian refuses origins and added edges by an estimate of up to five times their size.
@@ -47,10 +52,10 @@ In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earl
 | Members | A lone node that goes back twice may reuse its life's number. An old copy of a lone node without `--join` may lead if its peers' dials hang. A repair from a dead source may overfill its target by stale sizes. |
 | Memory | Room for leaders' large answers is shared by all spaces. A log that grew and shrank while a small node was away is replayed through its peak. Very many tiny spaces. Long JDK calls such as `modPow` cannot be stopped. |
 | Engine | "Retry all" lasts as long as a feed outruns its pages. Throughput falls sharply once a remote key passes 256 rows. A large key's `View` cannot be read after its query returns. |
-| Programs | An enum's own `hashCode` behind `Object` escapes `deploy`. A merge that tests for null may keep a loser's added field in a tie. A command cannot name text that holds U+FFFD. |
-| Meridian | A loader that is frozen inside its own deploy may add tiers late. `stale=ok` waits for rows whose version no live replica has. Origins files with notes of two lines can be refused. |
-| Takes | `Sifting` ignores earmarks. A backup may revive a late return that waits behind a removal. |
-| Repeats | A past program that fails to load on one machine, but not for memory, is passed over. No program that `deploy` accepts is known to fail so. |
+| Programs | A node that missed a deploy may build a query's question with the old constructor. A layout may take a sealed interface for an enum. An enum's own `hashCode` behind `Object` escapes `deploy`. A merge that tests for null may keep a loser's added field in a tie. A command cannot name text that holds U+FFFD. |
+| Meridian | Pages of traffic and of reach sets may repeat rows across a release. A loader that is frozen inside its own deploy may add tiers late. `stale=ok` waits for rows whose version no live replica has. Origins files with notes of two lines can be refused. |
+| Takes | A leader without its engine skips `admitRun`, so released leases may miss that run. `Sifting` ignores earmarks. A backup may revive a late return that waits behind a removal. |
+| Repeats | After a drop, a 503 advises a repeat under the same key, but a restored space has no keys. A stalled leader refuses a saved write's repeat. A past program that fails to load on one machine, but not for memory, is passed over. No program that `deploy` accepts is known to fail so. |
 
 ## Tests
 
@@ -60,10 +65,12 @@ In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earl
 | `LostMachineTest` | Its seeds all have quick links. Its bound over a calm run should also meet slow ones. |
 | `MergesAcrossUpgradesTest` | Nothing asserts that some read saw the middle of a deploy. |
 | The simulator's excuses | `Supplied.mayPark`, and an `EXPIRED` that comes too soon. `SerialReplay` trusts any late return that is called void. |
+| The simulator's `Operator` and `Nemesis` | A false "name the rest" could pass when two nodes are lost. A machine that rejoins under a new id counts as repaired too soon. |
 | `CutsTest.newLeadersKnow…`, `ScriptedFaultsTest.aThousandPartitions…` | In runs the first kills only after the heal. The second lets 8 of 12 runs miss the moves. |
 | `RivalReleasesTest`, `RoomTest`, `ControlMachineTest` | No write after the fence; an `Abandon` in place of a release; no restore while jars linger. |
 
 Not yet read by anyone else: the audit's `checks/quitters.py`, `host.Headroom`, and the changes to `RemovalTest`, `OldFoldersTest` and `AcceptedLossTest.remove`.
 
-Nobody but their authors has tried these on real processes: the fixes of late merges, of room for a new merge, of mirrors after a loss, of drains with hung disks, of waits whose callers hang up, of late completions,
-and of requests behind a slow take.
+Nobody but their authors has tried these on real processes: the fixes of room for a new merge, of mirrors after a loss, and of requests behind a slow take. The same goes for the last fixes:
+records in templates, long writes across a rollback, a small space's last version, namesakes in older layouts, the refusal of a rollback from a lost jar, and a restore as the fifth node leaves.
+Nobody else has read the changes to `LostProgramsTest`.

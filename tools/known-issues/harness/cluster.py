@@ -196,7 +196,9 @@ class Cluster:
             raise Harness("no JDK 25")
         with open(self.work + "/Main.java", "w") as f:
             f.write(text)
-        jars = os.path.join(os.path.dirname(self.bin), "..", "lib", "blackboard", "*")
+        # Those of a release, or else of a checkout.
+        home = os.path.dirname(os.path.realpath(self.bin))
+        jars = ":".join(home + at + "/lib/blackboard/*" for at in ("", "/target/builds/current"))
         return subprocess.run(
             [homes[0] + "/bin/java", "-Xmx400m", "-cp", jars, "Main.java", self.seeds, *args],
             cwd=self.work,
