@@ -292,7 +292,16 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
     private Optional<Decoding.Decoded<T>> firstWhole(
         List<Types> programs, Taking.Order order, List<byte[]> tuples) {
       return programs.stream()
-          .flatMap(program -> PastPrograms.ifAccepted(() -> Decoding.now(program, match, tuples)))
+          .flatMap(program ->
+              PastPrograms.ifAccepted(() -> Decoding.now(program, match, tuples))
+                  // Its layout may be from before a field, and not know that the record lacks it.
+                  .filter(it ->
+                      tuples.stream()
+                          .noneMatch(
+                              dataAfter(
+                                  program,
+                                  it.type(),
+                                  it.type().recordClass().getRecordComponents().length))))
           .map(it -> losingNothing(it, order, tuples))
           .filter(it -> it.refused().isEmpty())
           .findFirst();
@@ -428,7 +437,10 @@ record Takes<T extends Record>(AsyncSpace space, Typing typing, boolean keyed, M
    */
   private Predicate<byte[]> tooWide(Types types, TupleType type, int fields) {
     if (fields == Fit.ALL_FIELDS) return type::wouldLoseData;
-    if (!keyed) return _ -> false;
+    return keyed ? dataAfter(types, type, fields) : _ -> false;
+  }
+
+  private static Predicate<byte[]> dataAfter(Types types, TupleType type, int fields) {
     var stored = new AddedFields(types.schema.layout().types().get(type.id()));
     return tuple -> stored.hasDataAfter(fields, tuple);
   }

@@ -55,6 +55,20 @@ class MeetingFeaturesTest {
     assertThat(script.await(script.space.take(PARCELS))).contains(second);
   }
 
+  @Test
+  void norDoesItsRepeatAtAClientThatNeverHeardOfTheField() {
+    Script script = new Script(3, 1, new Narrow(false));
+    var idle =
+        script.await(new SimClients("idle", script.world, script.cluster).operator().space("test"));
+    Wide.Parcel parcel = new Wide.Parcel(1, 1, 7);
+    deploy(script, true);
+    script.await(script.space.write(parcel));
+    assertThat(script.await(script.space.once("k").take(PARCELS))).contains(parcel);
+    deploy(script, false);
+
+    assertThat(script.await(idle.once("k").take(PARCELS))).contains(parcel);
+  }
+
   /** Which disk speed lets the old replica lead before the new map deletes it depends on timing. */
   @ParameterizedTest
   @ValueSource(ints = {1, 20})
