@@ -137,7 +137,7 @@ public final class Coordinator {
           !reports.get(tier).current()
               || question != Signal.NO_QUESTION
               || (standing.tiers() > 1 && !reports.get(tier).isSettledWithinTier())
-              || reports.get(tier).cuts().waiting() == Cuts.Waiting.FOR_BACKLOG
+              || reports.get(tier).cuts().waiting().holdsUpNextCut()
               || endAwaited
               || phase.paused()
               // One that is left in its run may have missed that the cut has passed.

@@ -21,7 +21,12 @@ public record Cuts(Waiting waiting, long closed, long torn) {
     /** Until all have made the cut. */
     FOR_ALL,
     /** Standing still, until all have made the cut and accepted its late chunks. */
-    FOR_LATE_CHUNKS
+    FOR_LATE_CHUNKS;
+
+    /** A leader that lacks the program may stand still although no cut is under way. */
+    boolean holdsUpNextCut() {
+      return this == FOR_BACKLOG || this == FOR_LATE_CHUNKS;
+    }
   }
 
   Cuts plus(Cuts other) {

@@ -61,9 +61,7 @@ final class FreeRunning implements Protocol {
     // Partitions that have stood still, or been overfed meanwhile, first get on with their tasks.
     Waiting waiting = report.cuts().waiting();
     boolean opens =
-        !isUnderWay(next, 0)
-            && wantedVersion >= phase.version()
-            && (waiting == Waiting.NO || waiting == Waiting.FOR_ALL);
+        !isUnderWay(next, 0) && wantedVersion >= phase.version() && !waiting.holdsUpNextCut();
     return opens ? next.with(0, next.first().nextVersion(0)) : next;
   }
 

@@ -18,6 +18,7 @@ final class Conversation {
   int newestRevision = 1;
   boolean endAwaited;
   long nowMillis;
+  long dueMillis;
   List<Signal.Probe> probes;
   private long term = 1;
 
@@ -45,6 +46,7 @@ final class Conversation {
     frontier = coordinator.observe(standing, reports, revision);
     var decision = coordinator.decide(standing, reports, revision, endAwaited, nowMillis);
     standing = decision.standing();
+    dueMillis = decision.dueMillis();
     probes = decision.probes();
     probe = decision.probes().getFirst();
     return standing.phases().stream().map(this::inWords).collect(Collectors.joining(" | "));
@@ -83,6 +85,7 @@ final class Conversation {
     private List<Due> dues = List.of();
     private boolean rulePaused;
     private boolean wantsRun;
+    private Cuts.Waiting waiting = Cuts.Waiting.NO;
     private long torn = -1;
     private long parked;
     private long parkedBefore;
@@ -105,6 +108,11 @@ final class Conversation {
 
     Said withTasksOfStage(int stage) {
       nextStage = stage;
+      return this;
+    }
+
+    Said waiting(Cuts.Waiting how) {
+      waiting = how;
       return this;
     }
 
@@ -171,7 +179,7 @@ final class Conversation {
           parked,
           parkedBefore,
           crossing,
-          new Cuts(Cuts.Waiting.NO, Long.MAX_VALUE, torn),
+          new Cuts(waiting, Long.MAX_VALUE, torn),
           Integer.MAX_VALUE,
           "");
     }

@@ -6,6 +6,8 @@ import static blackboard.core.progress.Conversation.silent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class FreeRunningTest {
   private final Conversation talk = new Conversation(false, 1);
@@ -22,6 +24,21 @@ class FreeRunningTest {
     assertThat(talk.frontier.hasReached(goal)).isFalse();
     talk.hears(busy().withParked(3, 7));
     assertThat(talk.frontier.readable()).isEqualTo(new Ending(0, 3));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FOR_BACKLOG", "FOR_LATE_CHUNKS"})
+  void aPartitionThatHoldsUpTheNextVersionIsAskedAgain(Cuts.Waiting how) {
+    talk.hears(busy());
+    Goal _ = talk.coordinator.fresh(talk.standing);
+    assertThat(talk.hears(busy().waiting(how))).isEqualTo("version 0, closed -1");
+    assertThat(talk.dueMillis).isLessThan(1000);
+
+    // The report that it waits no more is lost.
+    talk.nowMillis = talk.dueMillis;
+    talk.hears(busy().waiting(how));
+    assertThat(talk.probe.again()).isTrue();
+    assertThat(talk.hears(busy())).isEqualTo("version 1, closed -1");
   }
 
   @Test
