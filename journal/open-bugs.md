@@ -19,7 +19,7 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | `zero-write-taken-for-repeat`, `zero-rows-too-large`, `deep-pipeline-hides-hang-up`, `second-one-way-source-opens-zone`, `hung-disk-stops-other-repairs` | Each has a file of its name in [bugs](bugs). No fix was tried. |
 | `repeat-of-long-write-refused` | [The keys of later parts name the rollback's program](bugs/rollback-cuts-long-write.md), which cannot read the text. No fix was tried. |
 | `neighbour-costs-last-version` | It came with the fix of rewriting runs, and is [mended in part](bugs/small-space-loses-last-version.md). Versions are charged by estimates that count rows that came and went. |
-| `mass-release-stalls-partition`, `small-returner-stops-all-writes` | Each came with the fix of a worse bug, and has a file of its name in [bugs](bugs). |
+| `mass-release-stalls-partition`, `small-returner-stops-all-writes`, `replacement-waits-for-hung-disk` | Each came with the fix of a worse bug, and has a file of its name in [bugs](bugs). |
 
 ## Without one
 
@@ -27,6 +27,7 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 |---|---|
 | A keyed call of 0.3.0 applies twice | [If 0.3.0 both skipped the key's home and made the moving deploy](bugs/repeat-twice-across-release.md). Its takes are found only through their homes, and a partly saved write may fit two programs. |
 | Keyed calls need the control group | [For 16 minutes after a deploy that holds the space](bugs/jar-from-one-node.md), if the key's home is lost too. |
+| A late completion gives up early | [A jar is fetched with the default timeout](bugs/patient-completion-gives-up.md). A simulated seed shows it. |
 | A regrouping lacks room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
 | `repair cell` is parked for its memory | Seen on changed builds only. `CellSize.taskBytes` seems to leave out the old weights and second copies of the children's cliques. |
 
@@ -72,5 +73,5 @@ In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earl
 Not yet read by anyone else: the audit's `checks/quitters.py`, `host.Headroom`, and the changes to `RemovalTest`, `OldFoldersTest` and `AcceptedLossTest.remove`.
 
 Nobody but their authors has tried these on real processes: the fixes of room for a new merge, of mirrors after a loss, and of requests behind a slow take. The same goes for the last fixes:
-records in templates, long writes across a rollback, a small space's last version, namesakes in older layouts, the refusal of a rollback from a lost jar, and a restore as the fifth node leaves.
+records in templates, long writes across a rollback, a small space's last version, namesakes in older layouts, the refusal of a rollback from a lost jar, a restore as the fifth node leaves, a keyed take's earlier record, and the lost report.
 Nobody else has read the changes to `LostProgramsTest`.

@@ -48,6 +48,13 @@ class CampaignTest {
     assertThat(campaign.timesReached("fault: power cut all")).isPositive();
   }
 
+  /** A known issue. If this seed stops failing, either that is mended or it needs another seed. */
+  @Test
+  void aPatientCompletionIsExpectedToGiveUpEarly() {
+    assertThat(Campaign.runSeed(70_004_004, Focus.NONE, _ -> {}).report())
+        .contains("a patient call failed", "may have completed it before a deploy");
+  }
+
   @Test
   void aSeedTellsTheSameStoryInAnotherJvm() throws Exception {
     int seeds = 25;
