@@ -40,6 +40,17 @@ The same again, once [acknowledgements in runs waited for their tier](bugs/task-
 
 The ranges overlap. The worst pair had a median 7 ms worse, on 0.7 more cores.
 
+## The release
+
+On 50 million edges, with `--seconds 180 --warm-up 15 --checks 6`. All six runs passed, no request failed, and all 72 checked answers were exact.
+
+| Build | Freshness p50 | p99 | Acknowledgements p99 | Pair lookups p99 | Cores | Processors' wait for the host, s |
+|---|---|---|---|---|---|---|
+| e32cf230 | 89, 91, 93 | 151, 165, 164 | 36, 41, 38 | 5.6, 5.8, 5.8 | 10.3, 10.4, 10.6 | 81, 24, 30 |
+| 32c9e81b | 92, 109, 135 | 155, 191, 242 | 38, 46, 56 | 5.8, 6.7, 7.8 | 10.5, 11.5, 12.6 | 8, 111, 143 |
+
+The mended code was worse in every pair. Its two worst runs also lost the most time to the host, so these runs cannot tell how much of that is the code's.
+
 ## Tiny tasks
 
 `scripts/tiny-tasks.sh lone relay short-hot bank`, alternately, three times each. Every counter and account was exact.
