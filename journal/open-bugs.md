@@ -28,6 +28,7 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | A keyed call of 0.3.0 applies twice | [If 0.3.0 both skipped the key's home and made the moving deploy](bugs/repeat-twice-across-release.md). Its takes are found only through their homes, and a partly saved write may fit two programs. |
 | Keyed calls need the control group | [For 16 minutes after a deploy that holds the space](bugs/jar-from-one-node.md), if the key's home is lost too. |
 | A late completion gives up early | [A jar is fetched with the default timeout](bugs/patient-completion-gives-up.md). A simulated seed shows it. |
+| A removal does not end | [Not diagnosed](bugs/removal-beside-doubted-follower.md). A simulated seed shows it. |
 | A regrouping lacks room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
 | `repair cell` is parked for its memory | Seen on changed builds only. `CellSize.taskBytes` seems to leave out the old weights and second copies of the children's cliques. |
 

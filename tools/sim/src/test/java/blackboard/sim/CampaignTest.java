@@ -55,6 +55,13 @@ class CampaignTest {
         .contains("a patient call failed", "may have completed it before a deploy");
   }
 
+  /** Likewise. */
+  @Test
+  void aRemovalBesideAFollowerInDoubtIsExpectedToHang() {
+    assertThat(Campaign.runSeed(71_011_427, Focus.NONE, _ -> {}).report())
+        .contains("no progress in acting", "its replicas are choosing a leader");
+  }
+
   @Test
   void aSeedTellsTheSameStoryInAnotherJvm() throws Exception {
     int seeds = 25;
