@@ -64,6 +64,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [One gate on growth, and a bound on what tasks hold](one-gate-on-growth.md)
 - [Bounding what readers take](bounding-readers.md)
 - [Room before a reply](room-before-a-reply.md)
+- [The last check of 0.4.0](last-check-of-0.4.md)
 - [The fixes of 0.4.0, one line each](fixes-of-0.4.0.md)
 - [Open bugs and untried leads](open-bugs.md)
 - [What correctness cost the main job](the-cost-of-correctness.md)

@@ -29,6 +29,7 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | Keyed calls need the control group | [For 16 minutes after a deploy that holds the space](bugs/jar-from-one-node.md), if the key's home is lost too. |
 | A late completion gives up early | [A jar is fetched with the default timeout](bugs/patient-completion-gives-up.md). A simulated seed shows it. |
 | A removal does not end | [Not diagnosed](bugs/removal-beside-doubted-follower.md). A simulated seed shows it. |
+| An origin gets 413 on a full node | [Seen by the outside check](last-check-of-0.4.md). Meridian judges by present room, and cannot tell a passing shortage. |
 | A regrouping lacks room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
 | `repair cell` is parked for its memory | Seen on changed builds only. `CellSize.taskBytes` seems to leave out the old weights and second copies of the children's cliques. |
 
