@@ -11,7 +11,7 @@ Most parts ran on 32c9e81b. Two small fixes followed, a16d4dfb and a167a9ad, whi
 | The 25 scripts of 0.2.0's faults, and its cases of maps | 32c9e81b | All hold. |
 | Folders, backups and Meridian spaces of 0.1.0, 0.2.0 and 0.3.0 | 32c9e81b | All open whole: 20,912 tuples from folders, 14,099 from backups, 29 programs, 9 client programs, and 6,075 routes equal to Dijkstra's. |
 | The README's two commands, from a fresh clone | 5b539410 | Both pass. The demo's 910 checked answers were exact; on the busy machine, some of its updates got 429. |
-| The main job | 32c9e81b | Passes three of three, [slower than 0.3.0](the-cost-of-correctness.md#the-release). |
+| The main job | 32c9e81b, and briefly the final code | Passes six of six, [slower than 0.3.0](the-cost-of-correctness.md#the-release). |
 
 ## The simulator
 

@@ -51,6 +51,15 @@ On 50 million edges, with `--seconds 180 --warm-up 15 --checks 6`. All six runs 
 
 The mended code was worse in every pair. Its two worst runs also lost the most time to the host, so these runs cannot tell how much of that is the code's.
 
+The final code, with `--seconds 45`. All six passed, and no checked answer was wrong.
+
+| Build | Freshness p50 | p99 | Acknowledgements p99 | Pair lookups p99 | Cores | Processors' wait for the host, s |
+|---|---|---|---|---|---|---|
+| e32cf230 | 105, 101, 106 | 165, 166, 180 | 38, 39, 43 | 6.1, 6.3, 6.2 | 10.9, 10.8, 11.0 | 16, 17, 3 |
+| 46f060b3 | 109, 120, 100 | 189, 204, 162 | 44, 50, 42 | 6.2, 6.3, 6.0 | 11.4, 12.4, 10.8 | 21, 24, 11 |
+
+By the medians, the p99 is 23 ms worse, on half a core more.
+
 ## Tiny tasks
 
 `scripts/tiny-tasks.sh lone relay short-hot bank`, alternately, three times each. Every counter and account was exact.
