@@ -38,3 +38,6 @@ Both ran on a16d4dfb. Neither saw a lost or doubled tuple, or a wrong answer.
 - **`progress`.** In each run, one scan of a space in runs and one map release took over 240 s, through several faults in a row. The scan's runs advanced all the while. The releases were not traced.
 - **`partial-cut`** missed only the scans of the client that had given up.
 - **`monitoring`** saw nodes that did not answer their own HTTP service in time, and **`rush-rate`** about 20 short seconds between faults. The load may explain both; that was not shown.
+
+A third run, `--faults kill_one,cut_pairs --minutes 3`, had the final code and a less busy machine. It kept 58 of 69, with nine untested. `progress` held, and so did four releases.
+`rush-rate` broke again, and so did `partial-cut`: no scan of that space in runs succeeded during one cut of 15 s. That is untraced, and may be a bug.

@@ -53,6 +53,7 @@ In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earl
 | Part | Suspicion |
 |---|---|
 | Members | A lone node that goes back twice may reuse its life's number. An old copy of a lone node without `--join` may lead if its peers' dials hang. A repair from a dead source may overfill its target by stale sizes. |
+| Cuts | [The outside check](last-check-of-0.4.md) saw no scan of a space in runs succeed during one partial cut. |
 | Memory | Room for leaders' large answers is shared by all spaces. A log that grew and shrank while a small node was away is replayed through its peak. Very many tiny spaces. Long JDK calls such as `modPow` cannot be stopped. |
 | Engine | "Retry all" lasts as long as a feed outruns its pages. Throughput falls sharply once a remote key passes 256 rows. A large key's `View` cannot be read after its query returns. |
 | Programs | A node that missed a deploy may build a query's question with the old constructor. A layout may take a sealed interface for an enum. An enum's own `hashCode` behind `Object` escapes `deploy`. A merge that tests for null may keep a loser's added field in a tie. A command cannot name text that holds U+FFFD. |
