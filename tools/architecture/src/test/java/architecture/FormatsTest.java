@@ -1,17 +1,18 @@
 package architecture;
 
+import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
+import blackboard.wire.codec.Since;
 import com.sun.management.ThreadMXBean;
 import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.domain.ReferencedClassObject;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.nio.file.Files;
@@ -28,31 +29,25 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Records are encoded by the order of their fields and cases, so an innocent edit can change what
- * is stored or sent. This lists every type that the product encodes, and compares the list with the
- * one that is kept for the present versions of the formats.
+ * is stored or sent. This holds every type that the product encodes to the list that 0.4.0 made.
  */
 class FormatsTest {
+  private static final Path LEVEL_4 =
+      Path.of("src/test/resources/formats/files1-partitions4-backups3-connections3-peers4.txt");
+
   private final Map<String, String> shapes = new TreeMap<>();
 
   @Test
-  void noEncodedTypeChangesWithoutANewVersion() throws IOException, ReflectiveOperationException {
-    String name =
-        "files%d-partitions%d-backups%d-connections%d-peers%d.txt"
-            .formatted(
-                constant("core.log.Frames", "VERSION"),
-                constant("core.ledger.EntryHeader", "FORMAT"),
-                constant("client.BackupFile", "FORMAT"),
-                constant("net.FrameDecoder", "VERSION"),
-                constant("core.mesh.Handshake", "VERSION"));
-    Path found =
-        Files.write(Files.createDirectories(Path.of("target")).resolve(name), presentShapes());
+  void theListOfLevel4IsNeverEdited() throws IOException {
+    assertThat(LEVEL_4)
+        .hasDigest("SHA-256", "4934358fd4dc6ce4c75306248febdb1f647b3b68c1fc552612cadd24a9909ad5");
+  }
 
-    assertThat(found)
-        .as(
-            "Only for a new name may the kept list be edited. Any other change needs a new version"
-                + " (docs/formats.md), and then %s kept beside the old list",
-            found.toAbsolutePath())
-        .hasSameTextualContentAs(Path.of("src/test/resources/formats", name));
+  @Test
+  void level4KeepsItsShapesAndAllElseIsMarkedAsLater() throws IOException {
+    assertThat(new ReleasedShapes(Files.readAllLines(LEVEL_4)).differencesFrom(encodedTypes()))
+        .as("Never edit a released record. Add a case, marked @Since(5); see docs/formats.md")
+        .isEmpty();
   }
 
   @Test
@@ -143,13 +138,9 @@ class FormatsTest {
     Stream<String> cases =
         type.isEnum()
             ? Arrays.stream(type.getEnumConstants()).map(Object::toString)
-            : Arrays.stream(type.getPermittedSubclasses()).map(this::describe);
+            : Arrays.stream(type.getPermittedSubclasses())
+                .sorted(comparing(it -> it.isAnnotationPresent(Since.class)))
+                .map(this::describe);
     return cases.collect(joining(" | ", " = ", ""));
-  }
-
-  private static int constant(String owner, String name) throws ReflectiveOperationException {
-    Field field = Class.forName("blackboard." + owner).getDeclaredField(name);
-    field.setAccessible(true);
-    return field.getInt(null);
   }
 }

@@ -2,6 +2,7 @@ package blackboard.wire.codec;
 
 import java.lang.reflect.Type;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -65,6 +66,11 @@ public abstract class Codec<T> {
         .computeIfAbsent(
             new TupleShape(fixedWidth, required, exact),
             _ -> RecordCompiler.compile(record, fixedWidth, required, true, exact));
+  }
+
+  /** The records and enums of a sealed interface, in the order of their numbers. */
+  public static List<Class<?>> casesOf(Class<?> sealed) {
+    return Codecs.casesOf(sealed);
   }
 
   /** Whether {@link #of} writes this record's integers at their full width. */

@@ -6,6 +6,7 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -205,29 +206,39 @@ final class Codecs {
     }
   }
 
+  static List<Class<?>> casesOf(Class<?> sealed) {
+    var found = new ArrayList<Class<?>>();
+    collect(sealed, found);
+    found.sort(Comparator.comparingInt(Codecs::levelOf));
+    return found;
+  }
+
+  private static int levelOf(Class<?> type) {
+    Since since = type.getAnnotation(Since.class);
+    return since == null ? 0 : since.value();
+  }
+
+  private static void collect(Class<?> type, List<Class<?>> found) {
+    if (type.isSealed() && type.isInterface()) {
+      for (var permitted : type.getPermittedSubclasses()) {
+        collect(permitted, found);
+      }
+    } else if (!type.isRecord() && !type.isEnum()) {
+      throw unsupported(type);
+    } else if (!found.contains(type)) {
+      found.add(type);
+    }
+  }
+
   private static final class SealedCodec extends Codec<Object> {
     private final Class<?>[] cases;
     private final Nested[] codecs;
 
     SealedCodec(Class<?> type) {
-      var found = new ArrayList<Class<?>>();
-      collect(type, found);
-      cases = found.toArray(new Class<?>[0]);
+      cases = casesOf(type).toArray(new Class<?>[0]);
       codecs = new Nested[cases.length];
       for (int i = 0; i < cases.length; i++) {
         codecs[i] = new Nested(cases[i]);
-      }
-    }
-
-    private static void collect(Class<?> type, List<Class<?>> found) {
-      if (type.isSealed() && type.isInterface()) {
-        for (var permitted : type.getPermittedSubclasses()) {
-          collect(permitted, found);
-        }
-      } else if (!type.isRecord() && !type.isEnum()) {
-        throw unsupported(type);
-      } else if (!found.contains(type)) {
-        found.add(type);
       }
     }
 

@@ -1,0 +1,26 @@
+package blackboard.wire.codec;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/**
+ * Marks an encoded record, case or enum constant that the last release cannot read. It may be
+ * written only once the cluster has reached its level.
+ *
+ * <p>A marked case is numbered after all the unmarked cases of its sealed type, wherever it is
+ * declared, so it renumbers none of them. A marked constant must be declared last.
+ */
+@Retention(RetentionPolicy.RUNTIME)
+@Target({ElementType.TYPE, ElementType.FIELD})
+public @interface Since {
+  /** The level that introduced it. */
+  int value();
+
+  /**
+   * Whether it may be written at any level. That suits a request which an older process refuses
+   * harmlessly, if its sender copes with the refusal, and the reply that only that request gets.
+   */
+  boolean anyLevel() default false;
+}
