@@ -15,6 +15,7 @@ import blackboard.core.engine.Weights;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.room.Surroundings;
 import blackboard.core.store.Row;
+import blackboard.core.verbs.Outcome.Ready;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
@@ -75,39 +76,39 @@ record Changes(
         || request instanceof Request.Complete;
   }
 
-  Reply make(Request.Change change, Turn turn) {
+  Outcome make(Request.Change change, Turn turn) {
     room.admit(change, turn.engine());
     return switch (change) {
       case Request.Write write -> write(write, turn);
       case Request.Remove remove -> remove(remove, turn);
       case Request.Take take -> take(take, turn);
-      case Request.Withdraw _ -> new Reply.Untaken();
+      case Request.Withdraw _ -> new Ready(new Reply.Untaken());
       case Request.EndHandover end -> endHandover(end, turn);
       case Request.Complete complete -> complete(complete, turn);
-      case Request.Renew renew -> renew(renew, turn.engine());
+      case Request.Renew renew -> new Ready(renew(renew, turn.engine()));
       case Request.Unpark unpark -> unpark(unpark, turn);
       case Request.Import part -> {
         Imports.addAll(part.contents(), context, ledger.phase(), surroundings);
-        yield saved();
+        yield new Ready(saved());
       }
       case Request.ImportPiece piece -> {
         Imports.addPiece(piece.bytes(), context, ledger.phase(), surroundings);
-        yield saved();
+        yield new Ready(saved());
       }
       case Request.Remember remember -> {
         if (remember.value().length == 0) throw Refusal.invalid("nothing is remembered");
         refuseIfLate(remember);
         passOn(remember, turn.engine());
-        yield new Reply.Remembered(remember.value());
+        yield new Ready(new Reply.Remembered(remember.value()));
       }
       case Request.StartWatch start -> {
         newerClients().checkFilter(start.id(), start.filter(), turn.engine());
         watches.start(start.watch(), start.filter(), turn.engine().schema());
-        yield saved();
+        yield new Ready(saved());
       }
       case Request.StopWatch stop -> {
         watches.stop(stop.watch());
-        yield saved();
+        yield new Ready(saved());
       }
     };
   }
@@ -149,7 +150,7 @@ record Changes(
     leases.expire(held -> returned(engine, held.spot(), held.row()));
   }
 
-  private Reply write(Request.Write write, Turn turn) {
+  private Outcome write(Request.Write write, Turn turn) {
     refuseIfHeld();
     Engine engine = turn.engine();
     newerClients().checkTuples(write.id(), write.tuples(), engine);
@@ -159,9 +160,9 @@ record Changes(
       throw busy();
     }
     List<Parcel> parcels = ownParcels(engine, write.tuples());
-    turn.follow(parcels.stream().map(Parcel::spot));
-    needKeys(parcels, turn);
-    return edit(new Edit.Add(parcels), engine);
+    return turn.follow(parcels.stream().map(Parcel::spot))
+        .or(() -> needKeys(parcels, turn))
+        .orElseGet(() -> new Ready(edit(new Edit.Add(parcels), engine)));
   }
 
   private NewerClients newerClients() {
@@ -184,19 +185,20 @@ record Changes(
     return parcels;
   }
 
-  private void needKeys(List<Parcel> parcels, Turn turn) {
-    if (turn.mayMeetReservations()) {
-      turn.need(
-          parcels.stream()
-              .filter(parcel ->
-                  isAheadOfTheSpace()
-                      || isSeenWhole(Search.type(turn.engine().schema(), parcel.type())))
-              .map(Parcel::spot)
-              .collect(Collectors.toCollection(LinkedHashSet::new)));
+  private Optional<Outcome> needKeys(List<Parcel> parcels, Turn turn) {
+    if (!turn.mayMeetReservations()) {
+      return Optional.empty();
     }
+    return turn.need(
+        parcels.stream()
+            .filter(parcel ->
+                isAheadOfTheSpace()
+                    || isSeenWhole(Search.type(turn.engine().schema(), parcel.type())))
+            .map(Parcel::spot)
+            .collect(Collectors.toCollection(LinkedHashSet::new)));
   }
 
-  private Reply remove(Request.Remove remove, Turn turn) {
+  private Outcome remove(Request.Remove remove, Turn turn) {
     newerClients().checkType(remove.id(), remove.type(), turn.engine());
     TupleType type = Search.type(turn.engine().schema(), remove.type());
     if (type.isBag()) {
@@ -207,9 +209,10 @@ record Changes(
       throw busy();
     }
     Spot spot = spot(type, remove.position());
-    turn.follow(Stream.of(spot));
-    turn.need(Set.of(spot));
-    return edit(new Edit.Remove(spot, remove.position().row()), turn.engine());
+    return turn.follow(Stream.of(spot))
+        .or(() -> turn.need(Set.of(spot)))
+        .orElseGet(
+            () -> new Ready(edit(new Edit.Remove(spot, remove.position().row()), turn.engine())));
   }
 
   private Reply edit(Edit edit, Engine engine) {
@@ -231,7 +234,7 @@ record Changes(
     return Math.clamp(free / 128, LEAST_REPLY_BYTES, Math.max(usualBytes, Search.MAX_BYTES));
   }
 
-  private Reply take(Request.Take take, Turn turn) {
+  private Outcome take(Request.Take take, Turn turn) {
     var search = new Search(turn.engine().schema(), take.filter(), true);
     TupleType type = search.type;
     if (take.leaseMillis() > 0 && (!type.isBag() || type.merge() != null)) {
@@ -247,7 +250,13 @@ record Changes(
     // What is taken again has fitted one reply before, and is of no use in part.
     long allowance = search.namesItsTuples() ? Search.MAX_BYTES : replyAllowance(0);
     search.limitTo((int) Math.min(take.taker().mostBytes(), allowance));
-    List<Row> rows = turn.matches(search, context.store, take.most());
+    return turn.withMatches(
+        search, context.store, take.most(), rows -> new Ready(take(take, search, rows, turn)));
+  }
+
+  private Reply take(Request.Take take, Search search, List<Row> matches, Turn turn) {
+    TupleType type = search.type;
+    List<Row> rows = matches;
     if (take.taker().hasNoMore()
         && rows.stream().mapToLong(row -> row.bytes().length).sum() > take.taker().mostBytes()) {
       if (rows.size() == 1) {
@@ -306,12 +315,15 @@ record Changes(
     return new Reply.Handed(handover, tuples);
   }
 
-  private Reply endHandover(Request.EndHandover end, Turn turn) {
+  private Outcome endHandover(Request.EndHandover end, Turn turn) {
     var returns = new Returns(context);
     Handovers handovers = turn.engine().handovers();
     Optional<Handovers.Stored> open = handovers.find(end.handover());
     if (returns.isDue(end, open.isPresent())) {
-      putBack(end, open, turn);
+      Optional<Outcome> wait = putBack(end, open, turn);
+      if (wait.isPresent()) {
+        return wait.get();
+      }
     }
     returns.note(end, open);
     if (end.isWhole()) {
@@ -327,10 +339,12 @@ record Changes(
       handovers.prolong(end.handover());
       earmarks.prolong(end.handover());
     }
-    return saved();
+    return new Ready(saved());
   }
 
-  private void putBack(Request.EndHandover end, Optional<Handovers.Stored> open, Turn turn) {
+  /** Puts the tuples back, or else returns what that must wait for. */
+  private Optional<Outcome> putBack(
+      Request.EndHandover end, Optional<Handovers.Stored> open, Turn turn) {
     Engine engine = turn.engine();
     // A deploy's check waits for the handovers that are open.
     if (open.isEmpty()) {
@@ -344,7 +358,11 @@ record Changes(
     var back = new Edit.PutBack(end.type(), tuples, open.isEmpty(), lapsed);
     if (engine.schema().type(end.type()) != null) {
       Set<Spot> held = Set.copyOf(open.map(Handovers.Stored::spots).orElse(List.of()));
-      needKeys(back.parcels().stream().filter(it -> !held.contains(it.spot())).toList(), turn);
+      Optional<Outcome> wait =
+          needKeys(back.parcels().stream().filter(it -> !held.contains(it.spot())).toList(), turn);
+      if (wait.isPresent()) {
+        return wait;
+      }
     }
     if (open.isEmpty()) {
       // A program that was deployed since may place a row elsewhere.
@@ -355,7 +373,7 @@ record Changes(
         }
       }
       var _ = edit(back, engine);
-      return;
+      return Optional.empty();
     }
     if (Math.max(open.get().version(), ledger.life().start().version()) < ledger.version()) {
       // That version has not closed, and its snapshot must not lack them.
@@ -363,6 +381,7 @@ record Changes(
           Trees.LATE, Trees.LATE_RETURNS, 0, context.newNumber(), Edit.CODEC.encode(back));
     }
     back.make(context, engine);
+    return Optional.empty();
   }
 
   private List<Away> whole(Request.EndHandover end, Schema schema) {
@@ -406,7 +425,7 @@ record Changes(
   }
 
   /** In runs it is saved at once, like a write, so that the run cannot outlast the lease. */
-  private Reply complete(Request.Complete complete, Turn turn) {
+  private Outcome complete(Request.Complete complete, Turn turn) {
     Engine engine = turn.engine();
     List<Lease> named = complete.completions().stream().map(Request.Completion::lease).toList();
     var lapsed = new ArrayList<Integer>();
@@ -418,15 +437,20 @@ record Changes(
         newerClients().checkTuples(complete.id(), each.outputs(), engine);
       }
       admitGrowth(complete, standing, engine);
-      if (turn.mayMeetReservations()) {
-        turn.need(
-            standing.keySet().stream()
-                .map(Leases.Held::spot)
-                .collect(Collectors.toCollection(LinkedHashSet::new)));
-      }
-    } catch (Refusal | Turn.MustQueue delay) {
+    } catch (Refusal refusal) {
       standing.keySet().forEach(leases::keepForNow);
-      throw delay;
+      throw refusal;
+    }
+    Optional<Outcome> wait =
+        turn.mayMeetReservations()
+            ? turn.need(
+                standing.keySet().stream()
+                    .map(Leases.Held::spot)
+                    .collect(Collectors.toCollection(LinkedHashSet::new)))
+            : Optional.empty();
+    if (wait.isPresent()) {
+      standing.keySet().forEach(leases::keepForNow);
+      return wait.get();
     }
     for (int index : standing.values()) {
       complete.completions().get(index).outputs().forEach(it -> outputs.add(output(engine, it)));
@@ -448,7 +472,7 @@ record Changes(
       }
     }
     Reply saved = consumed.isEmpty() ? saved() : edit(new Edit.Complete(consumed, outputs), engine);
-    return lapsed.isEmpty() ? saved : new Reply.Lapsed(lapsed);
+    return new Ready(lapsed.isEmpty() ? saved : new Reply.Lapsed(lapsed));
   }
 
   private void admitOutputs() {
@@ -496,7 +520,7 @@ record Changes(
     return standing;
   }
 
-  private Reply unpark(Request.Unpark unpark, Turn turn) {
+  private Outcome unpark(Request.Unpark unpark, Turn turn) {
     refuseIfHeld();
     Engine engine = turn.engine();
     Layout.Type type = Search.storedType(engine.schema(), unpark.type());
@@ -519,10 +543,14 @@ record Changes(
     if (strays.stream().anyMatch(Optional::isPresent)) {
       admitOutputs();
     }
-    turn.need(
-        rows.stream()
-            .map(row -> new Spot(type.id(), row.high(), row.low()))
-            .collect(Collectors.toCollection(LinkedHashSet::new)));
+    Optional<Outcome> wait =
+        turn.need(
+            rows.stream()
+                .map(row -> new Spot(type.id(), row.high(), row.low()))
+                .collect(Collectors.toCollection(LinkedHashSet::new)));
+    if (wait.isPresent()) {
+      return wait.get();
+    }
     var moved = new ArrayList<Edit.Output>();
     for (int i = 0; i < rows.size(); i++) {
       Row row = rows.get(i);
@@ -544,7 +572,7 @@ record Changes(
       var _ = edit(new Edit.Complete(List.of(), moved), engine);
     }
     long spared = unpark.drop() ? rows.stream().filter(page::isLate).count() : 0;
-    return new Reply.Unparked(rows.size() - spared, page.rest());
+    return new Ready(new Reply.Unparked(rows.size() - spared, page.rest()));
   }
 
   private void retry(Engine engine, TupleType type, Spot spot, long row) {

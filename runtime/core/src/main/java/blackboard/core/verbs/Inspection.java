@@ -41,15 +41,15 @@ public record Inspection(Context context, Engine engine, Phase phase, String wai
         engine.firedInAll());
   }
 
-  /** Adds a stretch's matches to those of the earlier ones. Throws if more are to be looked for. */
-  void explain(Request.Explain explain, Search.Stretch stretch, List<Reply.Explanation> found) {
+  /** Adds a stretch's matches to those of the earlier ones. The reply holds them all. */
+  Outcome explain(Request.Explain explain, Search.Stretch stretch, List<Reply.Explanation> found) {
     var search = new Search(engine.schema(), explain.filter(), false);
     String otherwise = waitsFor.isEmpty() ? "it is about to run" : waitsFor;
     int most = Math.min(explain.most(), MAX_LISTED) - found.size();
     Search.Finds finds = search.first(context.store, stretch, most, _ -> true);
     if (explain.most() == 0 && !finds.rows().isEmpty()) {
       found.add(new Reply.Explanation(Search.bare(finds.rows().getFirst()), List.of()));
-      return;
+      return explained(found);
     }
     for (Row row : finds.rows()) {
       List<String> reasons = engine.explain(Parcel.of(search.type.id(), row), otherwise);
@@ -57,8 +57,13 @@ public record Inspection(Context context, Engine engine, Phase phase, String wai
     }
     long bytes = found.stream().mapToLong(each -> each.tuple().bytes().length).sum();
     if (finds.next().isPresent() && bytes < Search.MAX_BYTES) {
-      throw new Turn.MustGoOn(search, finds.next().get());
+      return new Outcome.SearchesOn(search, finds.next().get());
     }
+    return explained(found);
+  }
+
+  private Outcome explained(List<Reply.Explanation> found) {
+    return new Outcome.Ready(new Reply.Explained(found, phase.revision()));
   }
 
   public Reply parked(Request.ListParked list) {

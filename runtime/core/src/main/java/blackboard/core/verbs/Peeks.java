@@ -13,7 +13,7 @@ import java.util.TreeSet;
 
 /** The reads that wait for a match. They consume nothing, so a dead client's costs no tuple. */
 final class Peeks {
-  private record Waiter(Calls.Call call, Search search, long number) {}
+  private record Waiter(Call call, Search search, long number) {}
 
   /** By key; those without one under their type's {@link #anyKey}. */
   private final Map<Spot, Set<Waiter>> bySpot = new HashMap<>();
@@ -22,11 +22,11 @@ final class Peeks {
       new TreeSet<>(
           Comparator.comparingLong((Waiter waiter) -> waiter.call.deadlineMillis)
               .thenComparingLong(Waiter::number));
-  private final List<Calls.Call> stirred = new ArrayList<>();
+  private final List<Call> stirred = new ArrayList<>();
   private long nextNumber;
   private long sizeBytes;
 
-  void add(Calls.Call call, Search search) {
+  void add(Call call, Search search) {
     var waiter = new Waiter(call, search, nextNumber++);
     bySpot.computeIfAbsent(spot(search), _ -> new LinkedHashSet<>()).add(waiter);
     byDeadline.add(waiter);
@@ -56,11 +56,11 @@ final class Peeks {
   }
 
   /** Removes the reads that may have a match now, or whose wait is over. */
-  List<Calls.Call> takeStirred(long nowMillis) {
+  List<Call> takeStirred(long nowMillis) {
     while (nextDeadlineMillis() <= nowMillis) {
       stir(byDeadline.first());
     }
-    List<Calls.Call> calls = List.copyOf(stirred);
+    List<Call> calls = List.copyOf(stirred);
     stirred.clear();
     return calls;
   }

@@ -65,13 +65,16 @@ final class Sessions {
   /** The same, for the pass that is under way. */
   private long nextRestEndMillis;
 
-  /** Whether a copy is a repeat or a new use of its key depends on how long it was on its way. */
-  static final class MustRedate extends RuntimeException {
-    private static final long serialVersionUID = 1;
+  /** What became of earlier copies of a request. */
+  sealed interface Earlier {
+    /** One of them got this reply. */
+    record Replied(byte[] reply) implements Earlier {}
 
-    MustRedate() {
-      super(null, null, false, false);
-    }
+    /** The request is new. */
+    record None() implements Earlier {}
+
+    /** Whether it is a repeat or a new use of its key depends on how long it was on its way. */
+    record Unclear() implements Earlier {}
   }
 
   Sessions(Context context) {
@@ -80,32 +83,31 @@ final class Sessions {
     this.replyLog = new ReplyLog(store);
   }
 
-  /** The reply that this request got before, or none if it is new. */
-  byte @Nullable [] replyTo(RequestId id) {
+  Earlier earlier(RequestId id) {
     if (id.sequence() < 0 || id.sequence() == LATEST_STEP || id.doneBelow() > id.sequence()) {
       throw Refusal.invalid(
           "request %d cannot be done below %d".formatted(id.sequence(), id.doneBelow()));
     }
     Input stored = read(store, id.session(), id.sequence());
     if (stored != null) {
-      return stored.raw(stored.remaining());
+      return new Earlier.Replied(stored.raw(stored.remaining()));
     }
     ReplyLog.Entry logged = replyLog.find(id);
     if (logged != null) {
       long ageAtCall = context.clockMillis - id.ageMillis() - logged.millis();
       if (ageAtCall <= Timings.KEEP_REPLY_MILLIS) {
-        return logged.reply();
+        return new Earlier.Replied(logged.reply());
       }
       long delayMillis = id.sentAfter().map(it -> context.clockMillis - it.millis()).orElse(0L);
       if (ageAtCall - delayMillis <= Timings.KEEP_REPLY_MILLIS - Timings.CALL_MILLIS) {
-        throw new MustRedate();
+        return new Earlier.Unclear();
       }
     }
     if (id.sequence() < floor(id.session()) || id.ageMillis() > id.mostAgeMillis()) {
       throw new Refusal(
           Reply.Why.EXPIRED, "the request is too old to tell whether it was applied before");
     }
-    return null;
+    return new Earlier.None();
   }
 
   /**
@@ -269,8 +271,8 @@ final class Sessions {
   private Reply.@Nullable Step lastStepOfFormatTwo(Key session) {
     Reply.Step last = null;
     for (long number = 1; number <= (last == null ? 1 : last.number() + 2); number++) {
-      byte[] reply = replyTo(new RequestId(session, number, 0, 0));
-      if (reply != null && Outgoing.REPLIES.decode(reply) instanceof Reply.Remembered step) {
+      if (earlier(new RequestId(session, number, 0, 0)) instanceof Earlier.Replied(byte[] reply)
+          && Outgoing.REPLIES.decode(reply) instanceof Reply.Remembered step) {
         last = new Reply.Step(number, step.value());
       }
     }

@@ -4,10 +4,11 @@ import blackboard.core.engine.Engine;
 import blackboard.core.engine.Spot;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
-import blackboard.wire.space.Position;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -17,45 +18,17 @@ import java.util.stream.Stream;
  * @param held the keys that the call has queued for and now holds
  * @param stretch how far the call may search
  * @param hasFollowed whether the call has waited for the triggers that came before it
+ * @param admitsRun whether the tuples are just as a run left them
  */
-record Turn(Engine engine, Set<Spot> held, Search.Stretch stretch, boolean hasFollowed) {
-  /** Ends a call, before it has changed anything, whose search must go on in a later batch. */
-  static final class MustGoOn extends RuntimeException {
-    final transient Search search;
-    final transient Position after;
+record Turn(
+    Engine engine, Set<Spot> held, Search.Stretch stretch, boolean hasFollowed, boolean admitsRun) {
 
-    MustGoOn(Search search, Position after) {
-      super(null, null, false, false);
-      this.search = search;
-      this.after = after;
-    }
-  }
-
-  /** Ends a call, before it has changed anything, that must first queue for these keys. */
-  static final class MustQueue extends RuntimeException {
-    final transient Set<Spot> spots;
-
-    MustQueue(Set<Spot> spots) {
-      super(null, null, false, false);
-      this.spots = spots;
-    }
-  }
-
-  /** Ends a write, before it has changed anything, that must let older triggers go first. */
-  static final class MustFollow extends RuntimeException {
-    final transient List<Spot> spots;
-
-    MustFollow(List<Spot> spots) {
-      super(null, null, false, false);
-      this.spots = spots;
-    }
-  }
-
-  void follow(Stream<Spot> written) {
+  /** The wait of a write that must let older triggers go first, if it must. */
+  Optional<Outcome> follow(Stream<Spot> written) {
     List<Spot> contested = hasFollowed ? List.of() : engine.contested(written);
-    if (!contested.isEmpty()) {
-      throw new MustFollow(contested);
-    }
+    return contested.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new Outcome.AwaitsTriggers(contested));
   }
 
   /** In runs, clients change tuples only as a run is admitted, when any reservation is void. */
@@ -63,18 +36,26 @@ record Turn(Engine engine, Set<Spot> held, Search.Stretch stretch, boolean hasFo
     return engine.anyReserved() && !engine.schema().inRuns();
   }
 
-  void need(Set<Spot> spots) {
-    if (spots.stream().anyMatch(this::isBlocked)) {
-      throw new MustQueue(spots);
-    }
+  /** The wait of a call that touches these keys, if any of them is reserved. */
+  Optional<Outcome> need(Set<Spot> spots) {
+    return spots.stream().anyMatch(this::isBlocked)
+        ? Optional.of(new Outcome.AwaitsKeys(spots))
+        : Optional.empty();
   }
 
-  /** The first matches at keys that are free. If there are matches only at others, it queues. */
-  List<Row> matches(Search search, Store store, int most) {
+  /**
+   * Goes on with the first matches at keys that are free. If there are matches only at others, the
+   * call queues instead.
+   */
+  Outcome withMatches(Search search, Store store, int most, Function<List<Row>, Outcome> then) {
     int type = search.type.id();
-    search.key.ifPresent(key -> need(Set.of(new Spot(type, key.high(), key.low()))));
-    if (search.namesItsTuples()) {
-      need(search.namedSpots());
+    Optional<Outcome> wait =
+        search
+            .key
+            .flatMap(key -> need(Set.of(new Spot(type, key.high(), key.low()))))
+            .or(() -> search.namesItsTuples() ? need(search.namedSpots()) : Optional.empty());
+    if (wait.isPresent()) {
+      return wait.get();
     }
     var blocked = new ArrayList<Spot>();
     // A table's key is read as one state, and the reader takes the answer to be complete.
@@ -89,12 +70,12 @@ record Turn(Engine engine, Set<Spot> held, Search.Stretch stretch, boolean hasFo
               return !(isBlocked(spot) && blocked.add(spot));
             });
     if (finds.rows().isEmpty() && !blocked.isEmpty()) {
-      throw new MustQueue(Set.of(blocked.getFirst()));
+      return new Outcome.AwaitsKeys(Set.of(blocked.getFirst()));
     }
     if (finds.rows().isEmpty() && finds.next().isPresent()) {
-      throw new MustGoOn(search, finds.next().get());
+      return new Outcome.SearchesOn(search, finds.next().get());
     }
-    return finds.rows();
+    return then.apply(finds.rows());
   }
 
   private boolean isBlocked(Spot spot) {

@@ -12,6 +12,7 @@ import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class SessionsTest {
@@ -31,7 +32,7 @@ class SessionsTest {
       var id = new RequestId(new Key(random.nextInt(100), random.nextInt(100)), i, 0, 0);
       byte[] reply = new byte[random.nextInt(200)];
       random.nextBytes(reply);
-      assertThat(sessions.replyTo(id)).isNull();
+      assertThat(replyTo(id)).isNull();
       sessions.record(id, reply);
       given.add(new Given(id, reply, context.clockMillis));
       sessions.sweep();
@@ -41,9 +42,9 @@ class SessionsTest {
       Given earlier = given.get(random.nextInt(Math.max(0, i - 20_000), i + 1));
       long ageMillis = context.clockMillis - earlier.millis();
       if (ageMillis <= Timings.IDEMPOTENCY_MILLIS) {
-        assertThat(sessions.replyTo(earlier.id())).isEqualTo(earlier.reply());
+        assertThat(replyTo(earlier.id())).isEqualTo(earlier.reply());
       } else if (ageMillis > Timings.IDEMPOTENCY_MILLIS * 3 / 2) {
-        assertThat(sessions.replyTo(earlier.id())).isNull();
+        assertThat(replyTo(earlier.id())).isNull();
       }
     }
     for (int i = 0; i < 10_000; i++) {
@@ -54,14 +55,14 @@ class SessionsTest {
 
     Given first = given.getFirst();
     sessions.record(first.id(), first.reply());
-    assertThat(sessions.replyTo(first.id())).isEqualTo(first.reply());
+    assertThat(replyTo(first.id())).isEqualTo(first.reply());
   }
 
   @Test
   void aKeyedReplyOfFormatOneIsStillFound() {
     context.store.put(Trees.SESSIONS, 5, 6, 1, new byte[] {0, 42});
 
-    assertThat(sessions.replyTo(new RequestId(new Key(5, 6), 1, 0, 0))).containsExactly(42);
+    assertThat(replyTo(new RequestId(new Key(5, 6), 1, 0, 0))).containsExactly(42);
   }
 
   @Test
@@ -73,7 +74,13 @@ class SessionsTest {
     sessions.record(new RequestId(last, 2, 2, 0), new byte[] {3});
     sessions = new Sessions(context);
 
-    assertThat(sessions.replyTo(keyed)).containsExactly(1);
-    assertThat(sessions.replyTo(new RequestId(last, 2, 2, 0))).containsExactly(3);
+    assertThat(replyTo(keyed)).containsExactly(1);
+    assertThat(replyTo(new RequestId(last, 2, 2, 0))).containsExactly(3);
+  }
+
+  private byte @Nullable [] replyTo(RequestId id) {
+    Sessions.Earlier earlier = sessions.earlier(id);
+    assertThat(earlier).isNotInstanceOf(Sessions.Earlier.Unclear.class);
+    return earlier instanceof Sessions.Earlier.Replied(byte[] reply) ? reply : null;
   }
 }

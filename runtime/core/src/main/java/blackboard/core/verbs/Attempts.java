@@ -1,0 +1,244 @@
+package blackboard.core.verbs;
+
+import blackboard.core.channel.Outgoing;
+import blackboard.core.engine.Context;
+import blackboard.core.ledger.Ledger;
+import blackboard.core.room.LeadersRoom;
+import blackboard.core.store.Row;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Tries a client's call once. The call is answered, or the outcome says what it must wait for. */
+final class Attempts {
+  private static final Outcome ANSWERED = new Outcome.Answered();
+
+  private final Context context;
+  private final Ledger ledger;
+  private final Outgoing outgoing;
+  private final LeadersRoom room;
+  private final RoomCheck roomCheck;
+  private final Dating dating;
+  private final Sessions sessions;
+  private final Leases leases;
+  private final Changes changes;
+  private final Earmarks earmarks;
+  private final Peeks peeks;
+  private final Watches watches;
+  private final Supplier<Inspection> inspection;
+  private long replyBytes;
+
+  Attempts(
+      Context context,
+      Ledger ledger,
+      Outgoing outgoing,
+      LeadersRoom room,
+      RoomCheck roomCheck,
+      Dating dating,
+      Sessions sessions,
+      Leases leases,
+      Changes changes,
+      Earmarks earmarks,
+      Peeks peeks,
+      Watches watches,
+      Supplier<Inspection> inspection) {
+    this.context = context;
+    this.ledger = ledger;
+    this.outgoing = outgoing;
+    this.room = room;
+    this.roomCheck = roomCheck;
+    this.dating = dating;
+    this.sessions = sessions;
+    this.leases = leases;
+    this.changes = changes;
+    this.earmarks = earmarks;
+    this.peeks = peeks;
+    this.watches = watches;
+    this.inspection = inspection;
+  }
+
+  /** The bytes of all replies stored so far. A small take can put megabytes into the entry. */
+  long replyBytes() {
+    return replyBytes;
+  }
+
+  /** A reply that is still to be sent has changed nothing, so any present leader may give it. */
+  Outcome attempt(Call call, Turn turn) {
+    try {
+      return switch (call.request) {
+        case Request.Change change -> change(call, change, turn);
+        case Request.Advance advance -> advance(call, advance);
+        case Request.Explain explain -> explain(call, explain, turn);
+        case Request.Peek peek -> peek(call, peek, turn);
+        case Request.PollWatch poll -> {
+          watches.poll(call.caller, poll, call.deadlineMillis);
+          yield ANSWERED;
+        }
+        default -> throw new IllegalStateException("not a call on tuples: " + call.request);
+      };
+    } catch (Refusal refusal) {
+      return new Outcome.Ready(refusal.reply);
+    }
+  }
+
+  private Outcome change(Call call, Request.Change change, Turn turn) {
+    if (change instanceof Request.Take take
+        && ledger.phase().revision() > take.taker().revision()) {
+      return redate(call);
+    }
+    return switch (sessions.earlier(change.id())) {
+      case Sessions.Earlier.Replied(byte[] reply) when !sessions.givesWay(reply, change) ->
+          replay(call, change, reply, turn);
+      case Sessions.Earlier.Replied _, Sessions.Earlier.None _ -> firstCopy(call, change, turn);
+      case Sessions.Earlier.Unclear _ -> {
+        leases.spare(change, call.earliestMillis);
+        yield redate(call);
+      }
+    };
+  }
+
+  private Outcome redate(Call call) {
+    outgoing.answer(call.caller, dating.redate());
+    return ANSWERED;
+  }
+
+  private Outcome replay(Call call, Request.Change change, byte[] known, Turn turn) {
+    if (change instanceof Request.Remember same
+        && Arrays.equals(known, Outgoing.REPLIES.encode(new Reply.Remembered(same.value())))) {
+      changes.passOn(same, turn.engine());
+      sessions.record(same.id(), known);
+    }
+    if (Changes.joinsNextRun(change)) {
+      outgoing.acknowledge(call.caller, known);
+    } else {
+      outgoing.answer(call.caller, known);
+    }
+    return ANSWERED;
+  }
+
+  /** Serves a change of which no copy has a stored reply. */
+  private Outcome firstCopy(Call call, Request.Change change, Turn turn) {
+    if (dating.mayBeStale(change.id())) {
+      return redate(call);
+    }
+    int revision = ledger.phase().revision();
+    if (change.lastRevision() != Request.Write.UNFENCED && revision > change.lastRevision()) {
+      leases.spare(change, call.earliestMillis);
+      return new Outcome.Ready(new Reply.Passed(change.lastRevision(), revision));
+    }
+    if (change instanceof Request.Take && !mayStillTake(call)) {
+      answerOnce(call, change.id(), new Reply.Untaken());
+      return ANSWERED;
+    }
+    if (!turn.admitsRun() && turn.engine().schema().inRuns() && Changes.needsFinishedRun(change)) {
+      return awaitRun(call, change, turn);
+    }
+    long before = unchargedBytes();
+    Outcome outcome = changes.make(change, turn);
+    if (!(outcome instanceof Outcome.Ready(Reply reply))) {
+      return outcome;
+    }
+    answerOnce(call, change.id(), reply);
+    chargeSince(before);
+    return ANSWERED;
+  }
+
+  /**
+   * A take finds its stretch while the runs go on, so that it holds up the next for only that one.
+   * If the match has gone by then it searches on; if it ends with none, its client asks a snapshot.
+   */
+  private Outcome awaitRun(Call call, Request.Change change, Turn turn) {
+    if (call.heldTooLong) {
+      throw new Refusal(
+          Reply.Why.BUSY,
+          "partition %d waits for the present run to end".formatted(context.partition));
+    }
+    if (change instanceof Request.Take take) {
+      var search = new Search(turn.engine().schema(), take.filter(), true);
+      return turn.withMatches(search, context.store, 1, _ -> new Outcome.AwaitsRun());
+    }
+    return new Outcome.AwaitsRun();
+  }
+
+  /** A call that has had a step may have taken tuples, and must be able to end. */
+  private Outcome advance(Call call, Request.Advance advance) {
+    if (!sessions.hasStep(advance.session())) {
+      roomCheck.admitKeyedReply();
+    }
+    long before = unchargedBytes();
+    outgoing.answer(call.caller, sessions.advance(advance));
+    chargeSince(before);
+    return ANSWERED;
+  }
+
+  private long unchargedBytes() {
+    return context.store.sizeBytes() - room.sizeBytes();
+  }
+
+  /** Charges at once for whatever a call has stored beyond what it has charged itself. */
+  private void chargeSince(long unchargedBefore) {
+    room.charge(Math.max(0, unchargedBytes() - unchargedBefore));
+  }
+
+  private boolean mayStillTake(Call call) {
+    return !call.heldTooLong
+        && context.clockMillis <= call.deadlineMillis
+        && !call.caller.isGone()
+        && !call.caller.isSilent();
+  }
+
+  private Outcome explain(Call call, Request.Explain explain, Turn turn) {
+    if (call.searched.isEmpty()) {
+      call.explained = new ArrayList<>();
+    }
+    Outcome outcome = inspection.get().explain(explain, turn.stretch(), call.explained);
+    if (!(outcome instanceof Outcome.Ready(Reply reply))) {
+      return outcome;
+    }
+    outgoing.answer(call.caller, reply);
+    return ANSWERED;
+  }
+
+  private void answerOnce(Call call, RequestId id, Reply reply) {
+    byte[] bytes = Outgoing.REPLIES.encode(reply);
+    if (call.request instanceof Request.Take take && reply instanceof Reply.Delivered) {
+      sessions.recordTaken(take, bytes);
+    } else {
+      sessions.record(id, bytes);
+    }
+    replyBytes += bytes.length;
+    if (Changes.joinsNextRun(call.request)) {
+      outgoing.acknowledge(call.caller, bytes);
+    } else {
+      outgoing.answer(call.caller, reply, bytes);
+    }
+  }
+
+  private Outcome peek(Call call, Request.Peek peek, Turn turn) {
+    var search = new Search(turn.engine().schema(), peek.filter(), peek.takeable());
+    peek.fit().ifPresent(search::narrowTo);
+    earmarks.hideFrom(search);
+    if (!peek.takeable() && !peek.bare()) search.limitTo(Request.Peek.WHOLE_BYTES);
+    return turn.withMatches(
+        search, context.store, peek.most(), rows -> found(call, peek, search, rows));
+  }
+
+  private Outcome found(Call call, Request.Peek peek, Search search, List<Row> rows) {
+    // A read that was overtaken must not wait; its empty answer makes the client ask again.
+    if (rows.isEmpty() && !call.overtaken && context.clockMillis < call.deadlineMillis) {
+      call.searched = Optional.empty();
+      peeks.add(call, search);
+      return ANSWERED;
+    }
+    return new Outcome.Ready(
+        new Reply.Page(
+            rows.stream().map(peek.bare() ? Search::bare : Search::found).toList(),
+            Optional.empty(),
+            ledger.phase().revision()));
+  }
+}

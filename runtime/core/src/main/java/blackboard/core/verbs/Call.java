@@ -1,0 +1,45 @@
+package blackboard.core.verbs;
+
+import blackboard.core.machine.Caller;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.Timings;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** One call. Two with the same request are still two. */
+final class Call {
+  final Caller caller;
+  final Request request;
+  final long sizeBytes;
+
+  /** The soonest that it can have reached this node. It may have lain there for a whole batch. */
+  long earliestMillis;
+
+  /** When its wait ends. A take has none, and takes nothing after this. */
+  final long deadlineMillis;
+
+  /** How far its search has come. */
+  Optional<Position> searched = Optional.empty();
+
+  /** Its template, while it is among the {@link LongSearches} and may go on to wait. */
+  @Nullable Search search;
+
+  /** Whether a match may have arrived among the tuples that it had already passed. */
+  boolean overtaken;
+
+  /** Whether it has queued for as long as it may. */
+  boolean heldTooLong;
+
+  /** What an explain has found in its earlier stretches. */
+  List<Reply.Explanation> explained = List.of();
+
+  Call(Caller caller, Request request, long sizeBytes, long arrivedMillis, long waitMillis) {
+    this.caller = caller;
+    this.request = request;
+    this.sizeBytes = sizeBytes;
+    this.deadlineMillis = arrivedMillis + Math.clamp(waitMillis, 0, Timings.MAX_WAIT_MILLIS);
+  }
+}
