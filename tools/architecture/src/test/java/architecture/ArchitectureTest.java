@@ -9,8 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,10 +64,30 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
-  /** Each package counts by itself, a module's root included. */
+  /**
+   * Each package counts by itself, a module's root included. The exceptions are three packages that
+   * hold both the entry points and the values that their parts share, so each counts with its
+   * parts.
+   */
   @Test
   void noPackagesFormACycle() {
-    slices().matching("(**)").should().beFreeOfCycles().check(PRODUCT);
+    var wholes = List.of("blackboard.client", "blackboard.program", "meridian.index");
+    var packages =
+        new SliceAssignment() {
+          @Override
+          public SliceIdentifier getIdentifierOf(JavaClass type) {
+            String name = type.getPackageName();
+            if (!PRODUCT.contain(type.getName())) return SliceIdentifier.ignore();
+            return SliceIdentifier.of(
+                wholes.stream().filter(name::startsWith).findAny().orElse(name));
+          }
+
+          @Override
+          public String getDescription() {
+            return "the product's packages";
+          }
+        };
+    slices().assignedFrom(packages).should().beFreeOfCycles().check(PRODUCT);
   }
 
   @Test

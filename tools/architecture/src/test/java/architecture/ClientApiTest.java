@@ -35,7 +35,7 @@ class ClientApiTest {
   private static boolean showsInternals(JavaMember member) {
     return member.getAllInvolvedRawTypes().stream()
         .anyMatch(type ->
-            type.getName().matches("blackboard\\.(wire|program)\\..*")
+            type.getName().matches("blackboard\\.(wire|program|client\\.[a-z]+)\\..*")
                 || (type.getPackageName().equals("blackboard.client") && !isForUsers(type)));
   }
 }

@@ -77,7 +77,7 @@ class SampleBytesTest {
     var post = new PeerMessage.Post(GROUP, new Group(3, 1), 4, 5, 6, BODY);
     var entries = List.of(new Entry(7, 1, BODY), new Entry(7, 0, new byte[2048]));
     var append = new Message.Append(7, 200, 6, 199, 2, 9, true, false, entries);
-    Object batch = make("blackboard.core.mesh", "Batch");
+    Object batch = make("blackboard.core.mesh", "PeerFrame");
     call(batch, "add", new PeerMessage.ForReplica(GROUP, append));
     call(batch, "add", post);
     call(batch, "add", new PeerMessage.Relayed(8, post));

@@ -5,6 +5,27 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.idempotency.IdempotentCall;
+import blackboard.client.idempotency.IdempotentRemoval;
+import blackboard.client.idempotency.IdempotentWrite;
+import blackboard.client.idempotency.RepeatedCompletion;
+import blackboard.client.idempotency.Replay;
+import blackboard.client.reads.Inspection;
+import blackboard.client.reads.Query;
+import blackboard.client.reads.Tokens;
+import blackboard.client.takes.Handover;
+import blackboard.client.takes.Settling;
+import blackboard.client.takes.Takes;
+import blackboard.client.transport.Futures;
+import blackboard.client.transport.Partitions;
+import blackboard.client.typing.ProgramCopy;
+import blackboard.client.typing.ResolvedMatch;
+import blackboard.client.typing.TableKey;
+import blackboard.client.typing.Types;
+import blackboard.client.typing.Typing;
+import blackboard.client.writes.CallOrder;
+import blackboard.client.writes.WriteBatch;
+import blackboard.client.writes.Writes;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.space.Found;
@@ -39,9 +60,9 @@ public final class AsyncSpace {
   private static final int SCAN_PAGE = 10_000;
   private static final long MAX_MILLIS = Duration.ofDays(3650).toMillis();
 
-  final OpenSpace open;
-  final long timeoutMillis;
-  final ReplyRoom room;
+  @Internal public final OpenSpace open;
+  @Internal public final long timeoutMillis;
+  @Internal public final ReplyRoom room;
   final Typing typing;
   private final Optional<String> idempotencyKey;
   private final Runnable beforeChange;
@@ -119,7 +140,8 @@ public final class AsyncSpace {
   }
 
   /** Starts a change on the network's thread. */
-  <T> CompletableFuture<T> settingOut(Supplier<CompletableFuture<T>> change) {
+  @Internal
+  public <T> CompletableFuture<T> settingOut(Supplier<CompletableFuture<T>> change) {
     long endMillis = partitions.millis() + Math.max(timeoutMillis, Timings.CALL_MILLIS);
     return client.onLoop(() -> {
       beforeChange.run();
@@ -128,18 +150,21 @@ public final class AsyncSpace {
     });
   }
 
-  Types types() {
+  @Internal
+  public Types types() {
     return typing.types();
   }
 
   /** The deployed program, past a revision. A caller's own copy stays what it is. */
-  CompletableFuture<Types> deployedAfter(int revision) {
+  @Internal
+  public CompletableFuture<Types> deployedAfter(int revision) {
     return typing.atLeast(revision + 1).thenCompose(it -> open.downloaded.at(it.spec));
   }
 
   /** A call that begins now, if there is an idempotency key. */
-  Optional<KeyedCall> keyed() {
-    return idempotencyKey.map(key -> new KeyedCall(this, key, partitions.millis()));
+  @Internal
+  public Optional<IdempotentCall> keyed() {
+    return idempotencyKey.map(key -> new IdempotentCall(this, key, partitions.millis()));
   }
 
   /** Runs a call on the network's thread, under the idempotency key if there is one. */
@@ -168,7 +193,7 @@ public final class AsyncSpace {
   }
 
   private CompletableFuture<Saved> writeFrom(
-      Supplier<List<Record>> records, TupleSource text, Optional<KeyedCall> keyed) {
+      Supplier<List<Record>> records, TupleSource text, Optional<IdempotentCall> keyed) {
     try {
       List<Record> given = records.get();
       Types types = types();
@@ -185,7 +210,9 @@ public final class AsyncSpace {
               (batch, millis) -> open.writes.beginBy(last, batch, millis)),
           rest -> rest.writeFrom(() -> text.under(schema()), text, keyed));
     } catch (Refused refused) {
-      return keyed.map(call -> KeyedWrite.repeat(call, text, refused)).orElseThrow(() -> refused);
+      return keyed
+          .map(call -> IdempotentWrite.repeat(call, text, refused))
+          .orElseThrow(() -> refused);
     }
   }
 
@@ -195,7 +222,8 @@ public final class AsyncSpace {
   }
 
   /** The last revision for what one has made of a text. A caller's own program is left alone. */
-  int lastFor(int revision) {
+  @Internal
+  public int lastFor(int revision) {
     return typing.program().equals(open.downloaded) ? revision : Request.Write.UNFENCED;
   }
 
@@ -205,7 +233,8 @@ public final class AsyncSpace {
    *
    * @param again gets the space with what is left of the call's time
    */
-  <T> CompletableFuture<T> readAgainIfPassed(
+  @Internal
+  public <T> CompletableFuture<T> readAgainIfPassed(
       int lastRevision,
       CompletableFuture<T> change,
       Function<AsyncSpace, CompletableFuture<T>> again) {
@@ -239,13 +268,13 @@ public final class AsyncSpace {
       int lastRevision,
       List<? extends Record> tuples,
       Optional<TupleSource> source,
-      Optional<KeyedCall> keyed,
-      BiFunction<Batch, Long, CompletableFuture<Saved>> unkeyed) {
+      Optional<IdempotentCall> keyed,
+      BiFunction<WriteBatch, Long, CompletableFuture<Saved>> unkeyed) {
     // Set only if the program refuses the tuples, which their owner may change after the call.
     var copies = new AtomicReference<List<Record>>(List.of());
-    CompletableFuture<Batch> encoded =
+    CompletableFuture<WriteBatch> encoded =
         typing
-            .<List<? extends Record>, Batch>typed(
+            .<List<? extends Record>, WriteBatch>typed(
                 tuples,
                 all -> copies.updateAndGet(_ -> Types.copies(all)),
                 (types, all) -> completedFuture(types.batch(all)))
@@ -259,11 +288,11 @@ public final class AsyncSpace {
             ? inOrder(encoded.thenApply(batch -> millis -> unkeyed.apply(batch, millis)))
             : Futures.either(
                 encoded,
-                batch -> KeyedWrite.of(keyed.get(), batch, source),
+                batch -> IdempotentWrite.of(keyed.get(), batch, source),
                 failure ->
                     copies.get().isEmpty()
                         ? failedFuture(failure)
-                        : KeyedWrite.repeatIfRefused(
+                        : IdempotentWrite.repeatIfRefused(
                             keyed.get(), source.orElse(_ -> copies.get()), lastRevision, failure));
     return saved
         .whenComplete((_, _) ->
@@ -287,8 +316,8 @@ public final class AsyncSpace {
   }
 
   public CompletableFuture<Long> remove(Match<?> key, long row) {
-    Optional<KeyedCall> keyed = keyed();
-    if (keyed.isPresent()) return new KeyedRemoval(keyed.get(), key, row).make(typing);
+    Optional<IdempotentCall> keyed = keyed();
+    if (keyed.isPresent()) return new IdempotentRemoval(keyed.get(), key, row).make(typing);
     return inOrder(
         typing
             .typed(types -> completedFuture(TableKey.of(types, key)))
@@ -304,7 +333,7 @@ public final class AsyncSpace {
     var result = new CompletableFuture<Optional<T>>();
     Futures.pipe(
         typing.typed(types -> {
-          Search search = types.search(match);
+          ResolvedMatch search = types.search(match);
           boolean needsSnapshot = types.needsSnapshot(match);
           long waitMillis = millis(wait);
           CompletableFuture<Optional<T>> read =
@@ -327,7 +356,7 @@ public final class AsyncSpace {
   public <T extends Record> CompletableFuture<Page<T>> page(
       Match<T> match, int most, Optional<String> cursor) {
     return typing.reading(types -> {
-      Search search = types.search(match);
+      ResolvedMatch search = types.search(match);
       requireCount(most);
       Optional<Tokens.ScanCursor> from =
           cursor.map(text -> Tokens.read(text, Tokens.ScanCursor.class, "a cursor", partitions));
@@ -390,7 +419,7 @@ public final class AsyncSpace {
 
   public CompletableFuture<Long> count(Match<?> match) {
     return typing.reading(types -> {
-      Search search = types.search(match);
+      ResolvedMatch search = types.search(match);
       return client.onLoop(() -> open.reads.count(search, timeoutMillis));
     });
   }
@@ -443,7 +472,8 @@ public final class AsyncSpace {
     return complete(completions, Optional.empty(), Request.Write.UNFENCED);
   }
 
-  CompletableFuture<List<String>> complete(
+  @Internal
+  public CompletableFuture<List<String>> complete(
       List<Completion> completions, Optional<CompletionSource> text, int readBy) {
     return typing.typed(
         completions,
@@ -490,7 +520,7 @@ public final class AsyncSpace {
 
   public CompletableFuture<String> watch(Match<?> match) {
     return typing.typed(types -> {
-      Search search = types.search(match);
+      ResolvedMatch search = types.search(match);
       CompletableFuture<String> started =
           client
               .onLoop(() -> open.watches.start(search, timeoutMillis))
@@ -625,7 +655,8 @@ public final class AsyncSpace {
     return found.stream().map(Found::bytes).toList();
   }
 
-  static void requireCount(int most) {
+  @Internal
+  public static void requireCount(int most) {
     if (most < 1 || most > MAX_PAGE) {
       throw new Refused(
           Reason.INVALID, "ask for 1 to " + MAX_PAGE + " tuples at a time, not " + most);
@@ -633,12 +664,14 @@ public final class AsyncSpace {
   }
 
   /** Only partitions add this to a clock, so it may be millions of years. */
-  static long leaseMillis(Duration lease) {
+  @Internal
+  public static long leaseMillis(Duration lease) {
     return Math.clamp(TimeUnit.MILLISECONDS.convert(lease), 0, Timings.MAX_LEASE_MILLIS);
   }
 
   /** Clamped so that sums of times cannot overflow, even in nanoseconds. */
-  static long millis(Duration duration) {
+  @Internal
+  public static long millis(Duration duration) {
     return duration.compareTo(Duration.ofMillis(MAX_MILLIS)) > 0
         ? MAX_MILLIS
         : Math.max(0, duration.toMillis());

@@ -4,6 +4,13 @@ import blackboard.api.Program;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
+import blackboard.client.deploy.Dropping;
+import blackboard.client.deploy.NodeRoom;
+import blackboard.client.deploy.RevisionWait;
+import blackboard.client.deploy.Upgrade;
+import blackboard.client.idempotency.IdempotentCall;
+import blackboard.client.idempotency.Replay;
+import blackboard.client.transport.Futures;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
 import blackboard.net.Fatal;
@@ -183,7 +190,7 @@ public final class Blackboard implements AutoCloseable {
     Optional<SpaceSpec> existing = currentMap().space(name).map(ClusterMap.Space::spec);
     if (existing.isEmpty()) {
       byte[] layout = check(jar, null).layout().encode();
-      Futures.await(Revisions.tryOnNodes(client, currentMap(), jar, layout));
+      Futures.await(RevisionWait.tryOnNodes(client, currentMap(), jar, layout));
       int partitions = options.partitions().orElse(0);
       int replicas = options.replicas().orElse(ClusterMap.USUAL_REPLICAS);
       Futures.await(NodeRoom.forPartitions(client, partitions, replicas));
@@ -297,7 +304,7 @@ public final class Blackboard implements AutoCloseable {
       if (history.stream()
           .filter(it -> revision.equals(OptionalInt.of(it.revision())))
           .anyMatch(it -> !it.program().equals(done.get().program()))) {
-        throw KeyedCall.different(key.orElseThrow());
+        throw IdempotentCall.different(key.orElseThrow());
       }
       return SpaceInfo.of(Futures.await(client.awaitRevision(done.get())));
     }

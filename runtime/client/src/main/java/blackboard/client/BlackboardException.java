@@ -48,7 +48,8 @@ public abstract sealed class BlackboardException extends RuntimeException {
       this(reason, message, false);
     }
 
-    Refused(Reason reason, String message, boolean isLocal) {
+    @Internal
+    public Refused(Reason reason, String message, boolean isLocal) {
       super(reason, message);
       this.isLocal = isLocal;
     }

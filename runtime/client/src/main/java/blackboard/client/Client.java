@@ -6,6 +6,16 @@ import blackboard.api.Program;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
+import blackboard.client.deploy.RevisionWait;
+import blackboard.client.takes.OpenTakes;
+import blackboard.client.transport.Futures;
+import blackboard.client.transport.MapCache;
+import blackboard.client.transport.NameConfirmations;
+import blackboard.client.transport.NodeConnections;
+import blackboard.client.transport.Partitions;
+import blackboard.client.transport.Router;
+import blackboard.client.typing.JarSearch;
+import blackboard.client.typing.ProgramCopy;
 import blackboard.program.Layout;
 import blackboard.program.ProgramException;
 import blackboard.program.Schema;
@@ -59,17 +69,17 @@ public final class Client implements AutoCloseable {
   /** How long a name waits for the control group before the nodes themselves are asked. */
   private static final Duration CONFIRM = Duration.ofSeconds(1);
 
-  final Network network;
-  final Executor background;
-  final Settings settings;
-  final RandomGenerator random;
+  public final Network network;
+  public final Executor background;
+  public final Settings settings;
+  public final RandomGenerator random;
   final AtomicLong pendingBytes = new AtomicLong();
-  final OpenTakes takes = new OpenTakes();
+  public final OpenTakes takes = new OpenTakes();
 
   private final BiFunction<byte[], Layout, Schema> loader;
-  private final Links links;
-  private final Directory directory;
-  private final Confirmations confirmations;
+  private final NodeConnections links;
+  private final MapCache directory;
+  private final NameConfirmations confirmations;
   private final Router router;
   private final Map<Integer, OpenSpace> spaces = new HashMap<>();
   private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
@@ -94,10 +104,11 @@ public final class Client implements AutoCloseable {
     this.background = background;
     this.loader = loader;
     this.settings = settings;
-    this.links = new Links(network, settings.silenceMillis());
-    this.directory = new Directory(network, links, seeds, this::mapChanged);
+    this.links = new NodeConnections(network, settings.silenceMillis());
+    this.directory = new MapCache(network, links, seeds, this::mapChanged);
     this.confirmations =
-        new Confirmations(network, directory, () -> control(new ControlRequest.GetMap(), CONFIRM));
+        new NameConfirmations(
+            network, directory, () -> control(new ControlRequest.GetMap(), CONFIRM));
     this.router = new Router(network, links, directory, confirmations, random);
   }
 
@@ -107,7 +118,8 @@ public final class Client implements AutoCloseable {
   }
 
   /** Starts a call on the network's thread. */
-  @SuppressWarnings("UndefinedEquals") // Futures are told apart by identity.
+  @SuppressWarnings("UndefinedEquals")
+  public // Futures are told apart by identity.
   <T> CompletableFuture<T> onLoop(Supplier<CompletableFuture<T>> call) {
     var result = new CompletableFuture<T>();
     unfinished.add(result);
@@ -130,11 +142,11 @@ public final class Client implements AutoCloseable {
     return links.isDisplaced();
   }
 
-  boolean isClosed() {
+  public boolean isClosed() {
     return closed;
   }
 
-  Optional<SpaceSpec> knownSpec(int space) {
+  public Optional<SpaceSpec> knownSpec(int space) {
     return directory.known().flatMap(map -> map.space(space)).map(ClusterMap.Space::spec);
   }
 
@@ -199,7 +211,7 @@ public final class Client implements AutoCloseable {
   }
 
   /** On the network's thread. */
-  OpenSpace open(SpaceSpec spec) {
+  public OpenSpace open(SpaceSpec spec) {
     return spaces.computeIfAbsent(
         spec.id(),
         _ -> new OpenSpace(this, new Partitions(network, random, router, directory, spec)));
@@ -216,7 +228,7 @@ public final class Client implements AutoCloseable {
         .thenApply(map -> specIn(map, name));
   }
 
-  static SpaceSpec specIn(ClusterMap map, String name) {
+  public static SpaceSpec specIn(ClusterMap map, String name) {
     return map.space(name)
         .orElseThrow(() -> {
           List<String> names = map.specs().stream().map(SpaceSpec::name).toList();
@@ -229,12 +241,12 @@ public final class Client implements AutoCloseable {
         .spec();
   }
 
-  CompletableFuture<Schema> download(SpaceSpec spec) {
+  public CompletableFuture<Schema> download(SpaceSpec spec) {
     return jar(spec).thenCompose(jar -> define(spec, jar));
   }
 
   /** Defines a jar's program on the layout of a revision. */
-  CompletableFuture<Schema> define(SpaceSpec spec, byte[] jar) {
+  public CompletableFuture<Schema> define(SpaceSpec spec, byte[] jar) {
     return define(spec, () -> loader.apply(jar, Layout.decode(spec.layout())));
   }
 
@@ -301,7 +313,7 @@ public final class Client implements AutoCloseable {
   public CompletableFuture<NodeReply> node(String address, NodeRequest request) {
     byte[] body = Codec.of(NodeRequest.class).encode(request);
     return onLoop(() -> {
-      var outcome = new CompletableFuture<Links.Outcome>();
+      var outcome = new CompletableFuture<NodeConnections.Outcome>();
       long deadlineNanos = network.nanos() + settings.timeoutMillis() * 1_000_000;
       links.callByAnyWay(
           address,
@@ -310,10 +322,12 @@ public final class Client implements AutoCloseable {
           outcome::complete);
       return outcome.thenApply(ended ->
           switch (ended) {
-            case Links.Answered(byte[] answer) -> Codec.of(NodeReply.class).decode(answer);
-            case Links.Redirected(int _, String reason, boolean _) -> new NodeReply.Refused(reason);
-            case Links.Unread(boolean _, String reason) -> new NodeReply.Refused(reason);
-            case Links.Lost(boolean _, String reason) ->
+            case NodeConnections.Answered(byte[] answer) ->
+                Codec.of(NodeReply.class).decode(answer);
+            case NodeConnections.Redirected(int _, String reason, boolean _) ->
+                new NodeReply.Refused(reason);
+            case NodeConnections.Unread(boolean _, String reason) -> new NodeReply.Refused(reason);
+            case NodeConnections.Lost(boolean _, String reason) ->
                 throw new Refused(Reason.UNAVAILABLE, address + ": " + reason);
           });
     });
@@ -330,7 +344,7 @@ public final class Client implements AutoCloseable {
         .thenCompose(_ ->
             awaitSwitch(spec)
                 .exceptionally(failure -> {
-                  throw Revisions.notInEffect(spec, failure);
+                  throw RevisionWait.notInEffect(spec, failure);
                 }));
   }
 
@@ -338,7 +352,7 @@ public final class Client implements AutoCloseable {
   CompletableFuture<SpaceSpec> awaitSwitch(SpaceSpec spec) {
     // Every node loads the program, and a space with many partitions may have many on one machine.
     long millis = settings.timeoutMillis() + 200L * spec.partitions();
-    return onLoop(() -> Revisions.await(open(spec).partitions, spec, millis));
+    return onLoop(() -> RevisionWait.await(open(spec).partitions, spec, millis));
   }
 
   /**

@@ -1,5 +1,6 @@
 package blackboard.client;
 
+import blackboard.client.mirror.KeyRows;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongToIntFunction;

@@ -4,6 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
+import blackboard.client.mirror.Inflow;
+import blackboard.client.mirror.Stride;
+import blackboard.client.mirror.Subscription;
+import blackboard.client.transport.Futures;
 import blackboard.wire.space.Push;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;

@@ -22,16 +22,18 @@ public final class Match<T extends Record> {
   /** Field names by the class of the method reference, since reading one takes microseconds. */
   private static final Map<Class<?>, String> FIELD_NAMES = new ConcurrentHashMap<>();
 
-  record Equal(String field, Object value) {}
+  @Internal
+  public record Equal(String field, Object value) {}
 
   /** The partitions from {@code first} to before {@code end}. */
-  record Span(int first, int end) {}
+  @Internal
+  public record Span(int first, int end) {}
 
-  final String typeName;
-  final Class<T> resultType;
-  final List<Equal> fields;
-  final @Nullable Object key;
-  final @Nullable Span span;
+  @Internal public final String typeName;
+  @Internal public final Class<T> resultType;
+  @Internal public final List<Equal> fields;
+  @Internal public final @Nullable Object key;
+  @Internal public final @Nullable Span span;
   private final @Nullable Function<Schema, Match<T>> text;
 
   private Match(String typeName, Class<T> resultType, List<Equal> fields, @Nullable Object key) {
@@ -78,7 +80,8 @@ public final class Match<T extends Record> {
     return new Match<>(type, Record.class, List.of(), null, null, text);
   }
 
-  Match<T> under(Schema program) {
+  @Internal
+  public Match<T> under(Schema program) {
     return text == null ? this : text.apply(program);
   }
 

@@ -4,6 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.mirror.LateRows;
+import blackboard.client.transport.Deadlines;
+import blackboard.client.transport.Futures;
+import blackboard.client.typing.Types;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import java.time.Duration;
@@ -70,7 +74,7 @@ public final class Mirror implements AutoCloseable {
   private volatile String trouble = "";
   private volatile Reply.Version announced = new Reply.Version(-1, 0);
   private volatile @Nullable Following following;
-  private volatile Shelf[] shelves = {};
+  private volatile DigestCache[] shelves = {};
 
   /** On the loop thread. */
   private Mirror(AsyncSpace space, long maxBytes, List<Types.Binding> bindings, Executor waking) {
@@ -275,25 +279,25 @@ public final class Mirror implements AutoCloseable {
     Futures.pipe(Futures.guarded(() -> completedFuture(latest())), waiter);
   }
 
-  Shelf shelf(Digest.Recipe<?> recipe) {
-    Shelf known = knownShelf(recipe);
+  DigestCache shelf(Digest.Recipe<?> recipe) {
+    DigestCache known = knownShelf(recipe);
     return known != null ? known : addShelf(recipe);
   }
 
   @SuppressWarnings("ReferenceEquality") // A recipe's functions cannot be compared.
-  private @Nullable Shelf knownShelf(Digest.Recipe<?> recipe) {
-    for (Shelf shelf : shelves) {
+  private @Nullable DigestCache knownShelf(Digest.Recipe<?> recipe) {
+    for (DigestCache shelf : shelves) {
       if (shelf.recipe == recipe) return shelf;
     }
     return null;
   }
 
-  private synchronized Shelf addShelf(Digest.Recipe<?> recipe) {
-    Shelf known = knownShelf(recipe);
+  private synchronized DigestCache addShelf(Digest.Recipe<?> recipe) {
+    DigestCache known = knownShelf(recipe);
     if (known != null) return known;
-    var shelf = new Shelf(recipe);
+    var shelf = new DigestCache(recipe);
     for (Class<?> table : recipe.tables()) tables[indexOf(table)].shelves.add(shelf);
-    Shelf[] more = Arrays.copyOf(shelves, shelves.length + 1);
+    DigestCache[] more = Arrays.copyOf(shelves, shelves.length + 1);
     more[shelves.length] = shelf;
     shelves = more;
     return shelf;

@@ -4,6 +4,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.mirror.Guests;
+import blackboard.client.mirror.KeyRows;
+import blackboard.client.mirror.LateChanges;
+import blackboard.client.mirror.Patching;
+import blackboard.client.mirror.RowsByKey;
+import blackboard.client.mirror.Stride;
+import blackboard.client.transport.Futures;
+import blackboard.client.typing.Decoding;
+import blackboard.client.typing.Types;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -80,7 +89,7 @@ final class MirrorTable {
   private final AtomicLong weightBytes = new AtomicLong();
 
   /** Those whose digests are made from this table's rows. */
-  final List<Shelf> shelves = new CopyOnWriteArrayList<>();
+  final List<DigestCache> shelves = new CopyOnWriteArrayList<>();
 
   MirrorTable(Mirror mirror, int index, OpenSpace open, Types.Binding binding) {
     this.index = index;
@@ -398,7 +407,7 @@ final class MirrorTable {
   private void unfollow(KeyRows<Object> rows) {
     if (!rows.followed) return;
     rows.followed = false;
-    for (Shelf shelf : shelves) shelf.forget(rows.key().high());
+    for (DigestCache shelf : shelves) shelf.forget(rows.key().high());
   }
 
   /** Evicts guests last read in or before a second, oldest first, until so few bytes are left. */

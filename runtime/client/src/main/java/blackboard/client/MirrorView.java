@@ -6,6 +6,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import blackboard.api.View;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.mirror.KeyRows;
+import blackboard.client.transport.Futures;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import java.time.Duration;
@@ -123,12 +125,12 @@ public final class MirrorView {
    */
   @SuppressWarnings("unchecked") // The shelf holds only what this recipe has made.
   public <D extends Digest> @Nullable D digest(Digest.Recipe<D> recipe, long key) {
-    Shelf shelf = mirror.shelf(recipe);
+    DigestCache shelf = mirror.shelf(recipe);
     Digest kept = shelf.find(key, version(), mirror.second);
     return (D) (kept != null ? kept : makeDigest(shelf, key));
   }
 
-  private @Nullable Digest makeDigest(Shelf shelf, long key) {
+  private @Nullable Digest makeDigest(DigestCache shelf, long key) {
     List<KeyRows<Object>> sources = new ArrayList<>(2);
     for (Class<?> table : shelf.recipe.tables()) {
       int index = mirror.indexOf(table);

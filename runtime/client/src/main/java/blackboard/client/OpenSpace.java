@@ -1,22 +1,33 @@
 package blackboard.client;
 
+import blackboard.client.deploy.RevisionWait;
+import blackboard.client.idempotency.PastPrograms;
+import blackboard.client.reads.Hints;
+import blackboard.client.reads.Reads;
+import blackboard.client.reads.Watches;
+import blackboard.client.transport.Partitions;
+import blackboard.client.typing.ProgramCopy;
+import blackboard.client.writes.CallOrder;
+import blackboard.client.writes.Writes;
+
 /** What one client keeps about one space, whichever classes its callers use for the tuples. */
-final class OpenSpace {
-  final Client client;
-  final Partitions partitions;
+@Internal
+public final class OpenSpace {
+  public final Client client;
+  public final Partitions partitions;
   final CallOrder order;
   final Writes writes;
-  final Reads reads;
-  final Hints hints;
+  public final Reads reads;
+  public final Hints hints;
   final Watches watches;
 
   /** The deployed program, once somebody has asked for it. */
-  final ProgramCopy downloaded;
+  public final ProgramCopy downloaded;
 
-  final PastPrograms past;
+  public final PastPrograms past;
 
   /** Up to this revision, no keyed call can repeat one of 0.3.0 that has moved. On the loop. */
-  int noOldCallsUpTo = 1;
+  public int noOldCallsUpTo = 1;
 
   OpenSpace(Client client, Partitions partitions) {
     this.client = client;
@@ -27,7 +38,8 @@ final class OpenSpace {
     this.hints = new Hints(partitions, reads);
     this.watches = new Watches(partitions);
     this.downloaded =
-        new ProgramCopy(client::download, () -> client.onLoop(() -> Revisions.running(partitions)));
+        new ProgramCopy(
+            client::download, () -> client.onLoop(() -> RevisionWait.running(partitions)));
     this.past = new PastPrograms(client, partitions);
   }
 }

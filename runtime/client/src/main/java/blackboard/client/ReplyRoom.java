@@ -14,16 +14,16 @@ import org.jspecify.annotations.Nullable;
  */
 @Internal
 public final class ReplyRoom implements AutoCloseable {
-  static final int PAGE_BYTES = 8 << 20;
+  public static final int PAGE_BYTES = 8 << 20;
 
   /** For a program's own calls. */
-  static final ReplyRoom UNBOUNDED = new ReplyRoom(PAGE_BYTES);
+  public static final ReplyRoom UNBOUNDED = new ReplyRoom(PAGE_BYTES);
 
   /** A tuple is held as it came, as a record, and twice as text while that is being written. */
   private static final int COPIES = 4;
 
   /** What a tuple costs in memory besides its bytes. */
-  static final int TUPLE_BYTES = 100;
+  public static final int TUPLE_BYTES = 100;
 
   private static final int LEAST_PAGE_BYTES = 64 << 10;
 
@@ -69,25 +69,25 @@ public final class ReplyRoom implements AutoCloseable {
     closed = true;
   }
 
-  boolean isBounded() {
+  public boolean isBounded() {
     return charge != null;
   }
 
-  int pageBytes() {
+  public int pageBytes() {
     return pageBytes;
   }
 
   /** For a page that is read ahead, which outlives the call. Only a few small ones are. */
-  ReplyRoom forLater() {
+  public ReplyRoom forLater() {
     return new ReplyRoom(pageBytes);
   }
 
   /** Charges for tuples that are about to be decoded and written out. */
-  void takeForTuples(int count, long bytes) {
+  public void takeForTuples(int count, long bytes) {
     take(COPIES * (bytes + (long) TUPLE_BYTES * count));
   }
 
-  void take(long bytes) {
+  public void take(long bytes) {
     if (charge == null) return;
     synchronized (this) {
       usedBytes += bytes;
@@ -98,12 +98,12 @@ public final class ReplyRoom implements AutoCloseable {
     throw noRoom();
   }
 
-  static Refused noRoom() {
+  public static Refused noRoom() {
     return new Refused(Reason.BUSY, "other replies have taken the memory for this one; retry soon");
   }
 
   /** For what a call could do without. It leaves half of the room to others. */
-  synchronized boolean takeIfSpare(long bytes) {
+  public synchronized boolean takeIfSpare(long bytes) {
     if (memory == null || charge == null || closed) return true;
     long more = usedBytes + bytes - FREE_BYTES - charge.bytes();
     boolean isSpare = memory.freeBytes() - more >= memory.readersRoomBytes() / 2;
@@ -113,7 +113,7 @@ public final class ReplyRoom implements AutoCloseable {
   }
 
   /** Lets the call use again what it has taken. It stays charged. */
-  synchronized void release(long bytes) {
+  public synchronized void release(long bytes) {
     if (charge != null) usedBytes -= bytes;
   }
 
@@ -124,7 +124,7 @@ public final class ReplyRoom implements AutoCloseable {
    * @param knownBytes the size of the tuple that is next, if an earlier attempt has shown it
    * @return how many bytes of tuples it may bring; 0 if the known tuple has no room yet
    */
-  synchronized int offerForTake(int knownBytes, int mostBytes) {
+  public synchronized int offerForTake(int knownBytes, int mostBytes) {
     if (memory == null || charge == null || closed) return Math.max(knownBytes, mostBytes);
     long spare = memory.freeBytes() - memory.readersRoomBytes() / 2;
     long guess = Math.min(mostBytes, spare / (8 * COPIES));
@@ -136,12 +136,12 @@ public final class ReplyRoom implements AutoCloseable {
   }
 
   /** Gives back what was set aside for a take, but for what it has brought. */
-  synchronized void settleTake(long broughtBytes) {
+  public synchronized void settleTake(long broughtBytes) {
     if (charge != null && !closed) charge.set(Math.max(0, COPIES * broughtBytes - FREE_BYTES));
   }
 
   /** Charges what a query may allocate before it is weighed. */
-  Charge takeForQuery(long bytes) {
+  public Charge takeForQuery(long bytes) {
     Charge working = (memory == null ? new Account(0) : memory).open(Use.QUERIES);
     if (memory == null || working.tryAdd(bytes)) return working;
     synchronized (this) {

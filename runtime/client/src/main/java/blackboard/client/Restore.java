@@ -7,6 +7,13 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
+import blackboard.client.backup.BackupFile;
+import blackboard.client.backup.BackupParts;
+import blackboard.client.deploy.NodeRoom;
+import blackboard.client.deploy.RevisionWait;
+import blackboard.client.transport.Futures;
+import blackboard.client.transport.KeepAlive;
+import blackboard.client.writes.WriteBatch;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.control.ClusterMap;
@@ -152,7 +159,7 @@ public final class Restore {
                     replicas -> start(client, head, name, partitions, replicas));
               })
               .thenCompose(spec ->
-                  Attendance.during(
+                  KeepAlive.during(
                       client,
                       spec.id(),
                       () ->
@@ -249,7 +256,7 @@ public final class Restore {
             client.onLoop(() -> {
               var restore = new Restore(client.open(spec), file, schema, nothing);
               long millis = client.settings.timeoutMillis() + 200L * spec.partitions();
-              return Revisions.awaitLeaders(restore.open.partitions, millis)
+              return RevisionWait.awaitLeaders(restore.open.partitions, millis)
                   .thenCompose(_ -> restore.copyRest());
             }));
   }
@@ -349,10 +356,10 @@ public final class Restore {
 
   private static List<List<Content>> pieces(List<Content> contents) {
     List<List<Content>> pieces = new ArrayList<>();
-    long bytes = Batch.PIECE_BYTES;
+    long bytes = WriteBatch.PIECE_BYTES;
     for (Content content : contents) {
       int size = content.bytes().length + TUPLE_OVERHEAD_BYTES;
-      if (bytes + size > Batch.PIECE_BYTES) {
+      if (bytes + size > WriteBatch.PIECE_BYTES) {
         pieces.add(new ArrayList<>());
         bytes = 0;
       }

@@ -2,6 +2,7 @@ package blackboard.client;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.transport.Futures;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.backup.BackupFile;
+import blackboard.client.reads.Tokens;
+import blackboard.client.transport.MapCache;
+import blackboard.client.transport.Partitions;
+import blackboard.client.transport.RouterTest;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.Key;
@@ -29,7 +34,7 @@ class DamagedTextAndFilesTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
   private Partitions partitions() {
-    var directory = new Directory(null, null, List.of("1"), _ -> {});
+    var directory = new MapCache(null, null, List.of("1"), _ -> {});
     directory.learn(RouterTest.map(1, List.of(SPEC)));
     return new Partitions(null, random, null, directory, SPEC);
   }

@@ -22,7 +22,7 @@ final class TlsTransport implements Transport {
    * When TLS changes its keys, the library reads no further until it has written its answer. Two
    * ends with full sockets would wait for each other, so it is never told that a socket is full.
    */
-  private final Overflow overflow;
+  private final BufferedSocket overflow;
 
   private final TlsBuffers buffers;
 
@@ -30,7 +30,7 @@ final class TlsTransport implements Transport {
       SocketChannel socket, Credentials credentials, boolean accepted, TlsBuffers buffers) {
     this.buffers = buffers;
     SSLContext context = credentials.sslContext();
-    this.overflow = new Overflow(socket);
+    this.overflow = new BufferedSocket(socket);
     this.channel =
         accepted
             ? ServerTlsChannel.newBuilder(overflow, context)

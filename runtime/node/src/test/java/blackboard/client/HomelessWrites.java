@@ -1,5 +1,10 @@
 package blackboard.client;
 
+import blackboard.client.idempotency.IdempotentCall;
+import blackboard.client.idempotency.IdempotentWrite;
+import blackboard.client.idempotency.Replay;
+import blackboard.client.transport.Partitions;
+import blackboard.client.writes.WriteBatch;
 import blackboard.wire.space.Key;
 import java.util.List;
 
@@ -10,10 +15,11 @@ public final class HomelessWrites {
   public static void write(Space space, String key, Record tuple) {
     AsyncSpace async = space.async();
     Partitions partitions = async.open.partitions;
-    Batch batch = async.types().batch(List.of(tuple));
+    WriteBatch batch = async.types().batch(List.of(tuple));
     Key session = batch.content().add(key).finish();
     var replay = new Replay(partitions, key, session, 0, partitions.millis(), () -> {});
-    var write = new KeyedWrite(new KeyedCall(async, key, partitions.millis()), replay, batch);
+    var write =
+        new IdempotentWrite(new IdempotentCall(async, key, partitions.millis()), replay, batch);
     async.settingOut(write::send).join();
   }
 }

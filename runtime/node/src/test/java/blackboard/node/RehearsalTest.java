@@ -8,6 +8,6 @@ class RehearsalTest {
   /** The launcher hides its output, so a failure would only make every command slower. */
   @Test
   void everyRehearsedCommandSucceeds() {
-    assertThatNoException().isThrownBy(() -> Rehearsal.main(new String[0]));
+    assertThatNoException().isThrownBy(() -> CommandWarmup.main(new String[0]));
   }
 }

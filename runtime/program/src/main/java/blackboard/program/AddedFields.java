@@ -12,12 +12,12 @@ import java.util.stream.IntStream;
  * last field that its writer knew, so they show which fields it cannot have meant to change.
  */
 public final class AddedFields {
-  private final List<Shape> shapes;
+  private final List<FieldShape> shapes;
   private final boolean fixedWidth;
   private final int required;
 
   public AddedFields(Layout.Type type) {
-    shapes = type.fields().stream().map(field -> Shape.parse(field.type())).toList();
+    shapes = type.fields().stream().map(field -> FieldShape.parse(field.type())).toList();
     fixedWidth = type.fixedWidth();
     required = type.required();
   }

@@ -6,6 +6,16 @@ import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
 import blackboard.api.Program;
+import blackboard.program.budget.Budget;
+import blackboard.program.budget.HeapGauge;
+import blackboard.program.budget.Hoarding;
+import blackboard.program.budget.Reserve;
+import blackboard.program.budget.Watchdog;
+import blackboard.program.bytecode.Callbacks;
+import blackboard.program.bytecode.MemberRef;
+import blackboard.program.bytecode.ProgramCode;
+import blackboard.program.bytecode.ValueFlow;
+import blackboard.program.standins.StandIns;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassHierarchyResolver.ClassHierarchyInfo;
@@ -53,7 +63,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Checks {
   /** One larger array could leave the node's other threads without memory. */
-  private static final long MAX_ARRAY_BYTES = Heap.BYTES / 4;
+  private static final long MAX_ARRAY_BYTES = HeapGauge.BYTES / 4;
 
   private static final int GUESSED_BYTES = 512;
   private static final int ARRAY_HEADER_BYTES = 16;
@@ -123,7 +133,7 @@ public final class Checks {
   }
 
   private static void allocating(int bytes) {
-    if (Heap.IS_SMALL) {
+    if (HeapGauge.IS_SMALL) {
       Watchdog.allocating(bytes);
     } else if (Reserve.isSpent()) {
       Watchdog.reserveIsSpent();
@@ -223,7 +233,7 @@ public final class Checks {
         case NewReferenceArrayInstruction _ -> checkLength(to.bipush(bytes(TypeKind.REFERENCE)));
         case NewMultiArrayInstruction array when roomy -> checkLengths(to, array, body.maxLocals());
         default -> {
-          if (Flow.targets(element).stream().anyMatch(passed::contains)) {
+          if (ValueFlow.targets(element).stream().anyMatch(passed::contains)) {
             to.invokedynamic(CHECK);
           }
         }
@@ -245,7 +255,8 @@ public final class Checks {
   /** Such a function has the checks for each element of the stream that it makes. */
   private static boolean isOwnLambda(@Nullable Instruction instruction) {
     return instruction instanceof InvokeDynamicInstruction
-        && Member.usedBy(instruction).stream().anyMatch(body -> body.name().startsWith("lambda$"));
+        && MemberRef.usedBy(instruction).stream()
+            .anyMatch(body -> body.name().startsWith("lambda$"));
   }
 
   private static Optional<CodeElement> firstLine(CodeAttribute body) {

@@ -1,5 +1,6 @@
 package blackboard.program;
 
+import blackboard.program.bytecode.ProgramCode;
 import blackboard.wire.Digests;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.FieldModel;

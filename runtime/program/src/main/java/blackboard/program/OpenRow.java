@@ -191,7 +191,7 @@ public final class OpenRow implements InPlace<Object> {
         beforeChange.run();
         changed = true;
       }
-      newer = Scratch.current().used(count);
+      newer = ScratchArrays.current().used(count);
       marks = new long[Math.ceilDiv(count, Long.SIZE)];
     }
 

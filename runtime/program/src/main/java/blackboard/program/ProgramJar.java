@@ -1,6 +1,7 @@
 package blackboard.program;
 
 import blackboard.api.Program;
+import blackboard.program.bytecode.ProgramCode;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,6 +1,7 @@
 package blackboard.program;
 
 import blackboard.api.Program;
+import blackboard.program.budget.Budget;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -14,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * normally does nothing, so the JIT compiler removes the checks entirely; changing its target
  * throws that compiled code away, even in the middle of a loop.
  */
-final class ProgramLoader extends ClassLoader {
+public final class ProgramLoader extends ClassLoader {
   private static final AtomicLong COUNT = new AtomicLong();
   private static final MethodHandle NOTHING =
       MethodHandles.empty(MethodType.methodType(void.class));
@@ -30,7 +31,7 @@ final class ProgramLoader extends ClassLoader {
    * @param classes by internal name
    * @param earlyEdition whether they were deployed by 0.3.0 or before
    */
-  ProgramLoader(Map<String, byte[]> classes, boolean earlyEdition) {
+  public ProgramLoader(Map<String, byte[]> classes, boolean earlyEdition) {
     super("program-" + COUNT.incrementAndGet(), Program.class.getClassLoader());
     this.classes = classes;
     this.earlyEdition = earlyEdition;
@@ -49,11 +50,11 @@ final class ProgramLoader extends ClassLoader {
     }
   }
 
-  Optional<byte[]> classFile(String internalName) {
+  public Optional<byte[]> classFile(String internalName) {
     return Optional.ofNullable(classes.get(internalName));
   }
 
-  synchronized void setChecking(boolean on) {
+  public synchronized void setChecking(boolean on) {
     if (on == checking) {
       return;
     }

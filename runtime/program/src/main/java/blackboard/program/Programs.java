@@ -1,6 +1,16 @@
 package blackboard.program;
 
 import blackboard.api.Program;
+import blackboard.program.budget.Budget;
+import blackboard.program.budget.HeapGauge;
+import blackboard.program.budget.Watchdog;
+import blackboard.program.bytecode.JdkClasses;
+import blackboard.program.bytecode.ProgramCode;
+import blackboard.program.purity.IdentityHashes;
+import blackboard.program.purity.Initializers;
+import blackboard.program.purity.Purity;
+import blackboard.program.standins.Hashes;
+import blackboard.program.standins.Portable;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.InvocationTargetException;
 import java.util.LinkedHashSet;
@@ -74,7 +84,7 @@ public final class Programs {
     Map<String, byte[]> classes =
         readingClasses(() -> {
           Purity.check(code);
-          return Checks.insert(code, Heap.IS_SMALL);
+          return Checks.insert(code, HeapGauge.IS_SMALL);
         });
     var order = new LinkedHashSet<String>();
     if (!code.isEarlyEdition()) {

@@ -1,6 +1,7 @@
 package blackboard.program;
 
 import blackboard.api.Out;
+import blackboard.program.gates.Gates;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;

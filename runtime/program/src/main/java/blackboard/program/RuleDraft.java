@@ -4,6 +4,8 @@ import blackboard.api.Out;
 import blackboard.api.Rule;
 import blackboard.api.Template;
 import blackboard.program.InputDef.Kind;
+import blackboard.program.gates.Gates;
+import blackboard.program.gates.TestSite;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,7 +18,8 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A rule while it is being declared. The inner classes give it a typed face for each arity. */
-@SuppressWarnings("unchecked") // The compiler checked the program's types against the public API.
+@SuppressWarnings("unchecked")
+public // The compiler checked the program's types against the public API.
 final class RuleDraft implements Rule<Object> {
   private static final Duration LONGEST_WAIT = Duration.ofDays(3650);
 

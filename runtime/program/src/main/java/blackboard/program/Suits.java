@@ -1,9 +1,10 @@
 package blackboard.program;
 
+import blackboard.program.gates.TestSite;
 import java.util.function.BiPredicate;
 
 /** The test of a {@code take}, and where the program wrote it. */
-record Suits(BiPredicate<Object, Object> test, TestSite site)
+public record Suits(BiPredicate<Object, Object> test, TestSite site)
     implements BiPredicate<Object, Object> {
   @Override
   public boolean test(Object trigger, Object tuple) {

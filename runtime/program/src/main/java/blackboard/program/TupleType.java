@@ -8,6 +8,8 @@ import blackboard.api.Table;
 import blackboard.api.Template;
 import blackboard.api.View;
 import blackboard.program.InputDef.Kind;
+import blackboard.program.budget.Budget;
+import blackboard.program.gates.TestSite;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Key;

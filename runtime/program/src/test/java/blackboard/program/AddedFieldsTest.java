@@ -90,7 +90,7 @@ class AddedFieldsTest {
     var shop = new Shop.Id("Corner", 2);
     var parties = new Parties(new User.Id(1), shop, new User.Id(0), shop, 900);
     var in = new Input(Codec.of(Parties.class).encode(parties));
-    Shape.parse(Shapes.describe(Parties.class)).skipField(in, false);
+    FieldShape.parse(Shapes.describe(Parties.class)).skipField(in, false);
     assertThat(in.remaining()).isZero();
   }
 
@@ -104,7 +104,7 @@ class AddedFieldsTest {
   void aLayoutsTextTellsAConstantFromARecordOfItsName() {
     var plant = new Plant(new Leaf(1, Colour.RED), Growth.Leaf, 3);
     var in = new Input(Codec.of(Plant.class).encode(plant));
-    Shape.parse(Shapes.describe(Plant.class)).skipField(in, false);
+    FieldShape.parse(Shapes.describe(Plant.class)).skipField(in, false);
     assertThat(in.remaining()).isZero();
   }
 
@@ -113,11 +113,11 @@ class AddedFieldsTest {
     for (RecordComponent field : Everything.class.getRecordComponents()) {
       Object value = field.getAccessor().invoke(SAMPLE);
       var in = new Input(Codec.ofType(field.getGenericType()).encode(value));
-      Shape.parse(Shapes.describe(field.getGenericType())).skipField(in, false);
+      FieldShape.parse(Shapes.describe(field.getGenericType())).skipField(in, false);
       assertThat(in.remaining()).as(field.getName()).isZero();
     }
     var whole = new Input(Codec.of(Everything.class).encode(SAMPLE));
-    Shape.parse(Shapes.describe(Everything.class)).skipField(whole, false);
+    FieldShape.parse(Shapes.describe(Everything.class)).skipField(whole, false);
     assertThat(whole.remaining()).isZero();
   }
 }

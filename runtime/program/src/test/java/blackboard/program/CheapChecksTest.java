@@ -2,6 +2,9 @@ package blackboard.program;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.program.bytecode.MemberRef;
+import blackboard.program.bytecode.ProgramCode;
+import blackboard.program.standins.Ranges;
 import java.lang.classfile.ClassFile;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,8 +37,8 @@ class CheapChecksTest {
         .stream()
         .filter(method -> method.methodName().equalsString("f"))
         .flatMap(method -> ProgramCode.instructions(method).stream())
-        .flatMap(instruction -> Member.usedBy(instruction).stream())
-        .map(Member::name)
+        .flatMap(instruction -> MemberRef.usedBy(instruction).stream())
+        .map(MemberRef::name)
         .filter(List.of("allocating", "checked")::contains)
         .toList();
   }

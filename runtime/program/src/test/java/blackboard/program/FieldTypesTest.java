@@ -101,7 +101,8 @@ class FieldTypesTest {
   @Test
   void aLayoutAloneCanPassOverEachField() {
     var in = new Input(CODEC.encode(ALL));
-    Layout.fieldsOf(All.class).forEach(field -> Shape.parse(field.type()).skipField(in, false));
+    Layout.fieldsOf(All.class)
+        .forEach(field -> FieldShape.parse(field.type()).skipField(in, false));
     assertThat(in.remaining()).isZero();
   }
 

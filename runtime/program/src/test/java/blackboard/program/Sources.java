@@ -1,17 +1,18 @@
 package blackboard.program;
 
+import blackboard.program.budget.Budget;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Small programs from text. Their members are on line 2, and their declarations on line 4. */
-final class Sources {
+public final class Sources {
   static final String BAG = "var jobs = p.bag(Job.class, p.hashed(Long.class), Job::id); ";
 
   private Sources() {}
 
-  static byte[] jar(Path folder, String members, String define) {
+  public static byte[] jar(Path folder, String members, String define) {
     String text =
         """
         import blackboard.api.*; import java.util.*; import java.util.function.*; import java.util.stream.*;
@@ -30,7 +31,7 @@ final class Sources {
   }
 
   /** A program with one rule, whose trigger {@code j} is a {@code Job(long id)}. */
-  static byte[] rule(Path folder, String members, String setup, String body) {
+  public static byte[] rule(Path folder, String members, String setup, String body) {
     return jar(
         folder,
         "record Job(long id) {} " + members,
@@ -38,7 +39,7 @@ final class Sources {
   }
 
   /** Runs the first rule once, as the engine does. */
-  static void run(Schema schema) {
+  public static void run(Schema schema) {
     RuleDef rule = schema.rules().getFirst();
     Object trigger = rule.trigger().codec().decode(new byte[] {2});
     Budget.current().begin();

@@ -96,7 +96,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private final Routes routes;
   private final Guard guard;
   private final Capacity capacity;
-  private final Door.Guest guest;
+  private final ConnectionLimit.Guest guest;
   private final Supplier<EventLoop> seat;
   private final boolean secure;
   private final int maxBodyBytes;
@@ -142,7 +142,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       WebServer.Options options,
       AtomicLong room,
       Capacity capacity,
-      Door.Guest guest,
+      ConnectionLimit.Guest guest,
       Supplier<EventLoop> seat) {
     this.seat = seat;
     this.capacity = capacity;
@@ -183,7 +183,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     guest.busy();
     pausedNanos = guest.pausedFromNow();
     requests++;
-    HttpError fault = Protocol.fault(head);
+    HttpError fault = HttpRules.fault(head);
     if (fault != null) {
       refuse(context, head, fault, false);
       return;
@@ -193,7 +193,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       refuse(context, head, HttpError.busy("too many requests are pipelined; retry soon"), false);
       return;
     }
-    Protocol.splitWholeUrl(head);
+    HttpRules.splitWholeUrl(head);
     HttpError refusal = guard.refusal(head.headers());
     if (refusal == null && HttpUtil.getContentLength(head, 0L) > maxBodyBytes) refusal = tooLarge();
     boolean asksFirst = HttpUtil.is100ContinueExpected(head);
@@ -218,7 +218,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private void gather(ChannelHandlerContext context, HttpRequest head, HttpContent content) {
     if (content.decoderResult().isFailure()) {
-      refuse(context, head, Protocol.malformed(content.decoderResult().cause()), false);
+      refuse(context, head, HttpRules.malformed(content.decoderResult().cause()), false);
       return;
     }
     ByteBuf bytes = content.content();
@@ -404,7 +404,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private void write(ChannelHandlerContext context, Exchange exchange) {
     repliedNanos = System.nanoTime();
     settle(exchange);
-    var response = Protocol.reply(exchange.request, exchange.response(), exchange.keepAlive);
+    var response = HttpRules.reply(exchange.request, exchange.response(), exchange.keepAlive);
     Charge charge = exchange.caller.charge();
     CompletableFuture<Boolean> sent = exchange.caller.sent();
     if (exchange.keepAlive && charge.bytes() == 0 && sent.getNumberOfDependents() == 0) {
@@ -417,7 +417,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     var _ =
         (mayEnd == null
                 ? context.write(response)
-                : Ending.write(context, response, mayEnd, exchange.caller.catchUp()))
+                : HeldReplyEnd.write(context, response, mayEnd, exchange.caller.catchUp()))
             .addListener(written -> {
               sent.complete(written.isSuccess());
               charge.close();
@@ -487,7 +487,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
         && isAtRest(context.channel())) {
       context.pipeline().remove(IdleStateHandler.class);
       moving = true;
-      Handover.move(
+      ConnectionMover.move(
           context.channel(),
           wanted,
           () -> {

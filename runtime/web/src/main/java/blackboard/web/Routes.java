@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which handler answers which method and path. A segment written {@code {name}} matches any. A
- * route accepts only the parameters and the body that its {@link Takes} names.
+ * route accepts only the parameters and the body that its {@link RouteInput} names.
  */
 public final class Routes {
   /** Answers a call. It runs on a thread that serves many connections, so it must not block. */
@@ -49,34 +49,34 @@ public final class Routes {
   private Function<Throwable, @Nullable HttpError> translation = _ -> null;
 
   public Routes get(String pattern, Handler handler) {
-    return get(pattern, Takes.NOTHING, handler);
+    return get(pattern, RouteInput.NOTHING, handler);
   }
 
-  public Routes get(String pattern, Takes takes, Handler handler) {
+  public Routes get(String pattern, RouteInput takes, Handler handler) {
     return add(HttpMethod.GET, pattern, takes, handler);
   }
 
   public Routes post(String pattern, Handler handler) {
-    return post(pattern, Takes.NOTHING, handler);
+    return post(pattern, RouteInput.NOTHING, handler);
   }
 
-  public Routes post(String pattern, Takes takes, Handler handler) {
+  public Routes post(String pattern, RouteInput takes, Handler handler) {
     return add(HttpMethod.POST, pattern, takes, handler);
   }
 
   public Routes put(String pattern, Handler handler) {
-    return put(pattern, Takes.NOTHING, handler);
+    return put(pattern, RouteInput.NOTHING, handler);
   }
 
-  public Routes put(String pattern, Takes takes, Handler handler) {
+  public Routes put(String pattern, RouteInput takes, Handler handler) {
     return add(HttpMethod.PUT, pattern, takes, handler);
   }
 
   public Routes delete(String pattern, Handler handler) {
-    return delete(pattern, Takes.NOTHING, handler);
+    return delete(pattern, RouteInput.NOTHING, handler);
   }
 
-  public Routes delete(String pattern, Takes takes, Handler handler) {
+  public Routes delete(String pattern, RouteInput takes, Handler handler) {
     return add(HttpMethod.DELETE, pattern, takes, handler);
   }
 
@@ -88,7 +88,7 @@ public final class Routes {
     return this;
   }
 
-  private Routes add(HttpMethod method, String pattern, Takes takes, Handler handler) {
+  private Routes add(HttpMethod method, String pattern, RouteInput takes, Handler handler) {
     Handler checked =
         call -> {
           takes.check(call);

@@ -2,7 +2,10 @@ package blackboard.web;
 
 import java.util.Arrays;
 
-/** How many threads a {@link Crew} keeps at work. It adds them at once, and rests them slowly. */
+/**
+ * How many threads a {@link ThreadAssignment} keeps at work. It adds them at once, and rests them
+ * slowly.
+ */
 final class Staffing {
   /** The share of its time that a thread is to be busy, at most, on average. */
   private static final double AIM = 0.6;

@@ -68,7 +68,7 @@ public final class WebServer implements AutoCloseable {
      */
     private final EventLoopGroup greeters;
 
-    final Crew crew;
+    final ThreadAssignment crew;
     private volatile boolean closed;
 
     public Threads(int workerCount, Capacity capacity) {
@@ -80,7 +80,7 @@ public final class WebServer implements AutoCloseable {
       this.capacity = capacity;
       workers = group(workerCount, "http");
       greeters = group(Math.max(1, workerCount / 2), "http-accept");
-      crew = new Crew(workers, greeters.next());
+      crew = new ThreadAssignment(workers, greeters.next());
     }
 
     /** How many of the threads serve busy connections now. */
@@ -160,7 +160,7 @@ public final class WebServer implements AutoCloseable {
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1))
-            .handler(new Door(threads.capacity, threads.clock))
+            .handler(new ConnectionLimit(threads.capacity, threads.clock))
             .childHandler(pipeline(options, routes, threads))
             .bind(address)
             .awaitUninterruptibly();
@@ -178,8 +178,8 @@ public final class WebServer implements AutoCloseable {
     var room = new AtomicLong((long) BODIES_HELD * options.maxBodyBytes());
     var decoding =
         new HttpDecoderConfig()
-            .setMaxInitialLineLength(Protocol.MAX_HEAD_BYTES)
-            .setMaxHeaderSize(Protocol.MAX_HEAD_BYTES)
+            .setMaxInitialLineLength(HttpRules.MAX_HEAD_BYTES)
+            .setMaxHeaderSize(HttpRules.MAX_HEAD_BYTES)
             .setMaxChunkSize(1 << 20);
     Consumer<Channel> serve =
         channel ->
@@ -193,7 +193,7 @@ public final class WebServer implements AutoCloseable {
                         options,
                         room,
                         threads.capacity,
-                        channel.attr(Door.GUEST).get(),
+                        channel.attr(ConnectionLimit.GUEST).get(),
                         threads.crew.seat(channel.eventLoop())));
     return new ChannelInitializer<>() {
       @Override
@@ -202,7 +202,7 @@ public final class WebServer implements AutoCloseable {
           SSLEngine engine = options.security().get().tls().createSSLEngine();
           engine.setUseClientMode(false);
           var tls = new SslHandler(engine);
-          channel.pipeline().addLast(tls, new Handover(threads.workers, serve));
+          channel.pipeline().addLast(tls, new ConnectionMover(threads.workers, serve));
           // A client that closes TLS has hung up, though it may keep TCP open. This goes round the
           // handler, which would first send the rest of a reply that nobody reads.
           ChannelHandlerContext beneath = channel.pipeline().context(tls);

@@ -44,7 +44,7 @@ class CapacityTest {
               })
           .get(
               "/large",
-              Takes.parameters("wait_ms"),
+              RouteInput.parameters("wait_ms"),
               call ->
                   call.reserve(
                           LARGE, Duration.ofMillis(call.number("wait_ms", 0, 60_000).orElse(0)))

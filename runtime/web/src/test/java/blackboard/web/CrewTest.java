@@ -65,7 +65,7 @@ class CrewTest {
         new Routes()
             .get(
                 "/",
-                Takes.parameters("n"),
+                RouteInput.parameters("n"),
                 call -> {
                   int n = (int) call.number("n", 0, Integer.MAX_VALUE).orElseThrow();
                   String padding = " ".repeat(n % 50 == 0 ? 300_000 : n % 5 == 0 ? 15_000 : 0);
@@ -89,8 +89,8 @@ class CrewTest {
   }
 
   /** Returns the threads that answered. */
-  private static Set<String> converse(int port, Optional<Credentials> credentials, Crew crew)
-      throws IOException {
+  private static Set<String> converse(
+      int port, Optional<Credentials> credentials, ThreadAssignment crew) throws IOException {
     SocketFactory factory =
         credentials
             .<SocketFactory>map(known -> known.sslContext().getSocketFactory())

@@ -52,7 +52,7 @@ class WebServerTest {
           .get("/slow", _ -> slow)
           .post(
               "/slow",
-              Takes.BODY,
+              RouteInput.BODY,
               _ -> {
                 slowWrites.release();
                 return slow;
@@ -65,11 +65,13 @@ class WebServerTest {
           .get("/visit", _ -> Response.json(visited.complete(true)).now())
           .get("/writes", _ -> Response.json("saw " + writes.get()).now())
           .get("/echo/{word}", call -> Response.json(call.path("word")).now())
-          .get("/query", Takes.ANY_PARAMETERS, call -> Response.json(call.parameters()).now())
-          .post("/size", Takes.BODY, call -> Response.json(call.body().length).now())
+          .get("/query", RouteInput.ANY_PARAMETERS, call -> Response.json(call.parameters()).now())
+          .post("/size", RouteInput.BODY, call -> Response.json(call.body().length).now())
           .get("/release", _ -> Response.json(slow.complete(Response.json("first"))).now())
           .post(
-              "/write", Takes.parameters("a"), _ -> Response.json(writes.incrementAndGet()).now());
+              "/write",
+              RouteInput.parameters("a"),
+              _ -> Response.json(writes.incrementAndGet()).now());
   private WebServer server;
 
   @BeforeEach
@@ -230,7 +232,7 @@ class WebServerTest {
   @Test
   void aRequestThatCouldBeMisreadIsRefusedWithItsOwnStatus() throws IOException {
     String post = "POST /write HTTP/1.1\r\nHost: localhost\r\n";
-    String tooLong = "x".repeat(Protocol.MAX_HEAD_BYTES);
+    String tooLong = "x".repeat(HttpRules.MAX_HEAD_BYTES);
     var statuses =
         Map.of(
             "POST /write HTTP/1.1\r\n\r\n",
@@ -283,7 +285,7 @@ class WebServerTest {
                 options,
                 room,
                 Capacity.alone(),
-                new Door.Guest(new Pauses(() -> 0), 0),
+                new ConnectionLimit.Guest(new Pauses(() -> 0), 0),
                 new EmbeddedChannel()::eventLoop));
     String cut = request("POST /write", "xxx?").replace("?", "");
     channel.writeInbound(Unpooled.copiedBuffer(cut, UTF_8));

@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import meridian.check.Answer;
-import meridian.check.History;
+import meridian.check.TrafficHistory;
 import meridian.graph.Origin;
 import meridian.service.ServiceClient;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,7 @@ public final class Bench {
 
   private final Subject subject;
   private final List<ServiceClient> services;
-  private final Plan plan;
+  private final LoadPlan plan;
   private final Meter meter;
   private final Consumer<String> progress;
   private final List<LookupLane> lookupLanes = new ArrayList<>();
@@ -63,12 +63,12 @@ public final class Bench {
   private boolean byRegion;
   private @Nullable Fleet fleet;
 
-  private record Held(History history, List<Origin> origins, long run, long edges) {}
+  private record Held(TrafficHistory history, List<Origin> origins, long run, long edges) {}
 
   public Bench(
       Subject subject,
       List<ServiceClient> services,
-      Plan plan,
+      LoadPlan plan,
       Meter meter,
       Consumer<String> progress) {
     this.subject = subject;
@@ -79,9 +79,9 @@ public final class Bench {
   }
 
   /** The cluster is needed for the plan's kills and joins. */
-  public Report run(Optional<LocalCluster> cluster) throws InterruptedException {
+  public BenchReport run(Optional<CommandedCluster> cluster) throws InterruptedException {
     Held start = held == null || plan.reset() ? askServices() : held;
-    History history = start.history();
+    TrafficHistory history = start.history();
     // The first stream may take long to make, and must not take that from the warm-up.
     if (plan.updatesPerSecond() > 0) {
       var _ = subject.workload().traffic(0);
@@ -93,7 +93,7 @@ public final class Bench {
     }
     // Traffic that repeated an earlier run's, or another driver's, would change nothing.
     long seed = plan.checks() == 0 ? ThreadLocalRandom.current().nextLong() : start.run() * 1000;
-    Plan own = fleet == null ? plan : plan.ofFirst(fleet.count);
+    LoadPlan own = fleet == null ? plan : plan.ofFirst(fleet.count);
     Balancer balancer = balancer();
     if (fleet != null) {
       fleet.begin(own.lookupsAlone(), byRegion, progress);
@@ -117,17 +117,17 @@ public final class Bench {
             .filter(answer -> answer.run() <= knownRun)
             .toList();
     if (Samples.needVolleys(subject.vertexCount())) {
-      var unchecked = new Report.Check(0, List.of(), true);
-      Report early =
-          Report.of(start.edges(), shared, traffic, delays, meter, otherCores, unchecked);
+      var unchecked = new BenchReport.Check(0, List.of(), true);
+      BenchReport early =
+          BenchReport.of(start.edges(), shared, traffic, delays, meter, otherCores, unchecked);
       new ReportPrinter(early, System.err).delays();
       progress.accept(
           "%,d of the answers to check cross the country".formatted(volleys.join().size()));
     }
     progress.accept("Checking %,d answers against Dijkstra".formatted(answers.size()));
     var check =
-        new Report.Check(answers.size(), history.faults(answers), knownRun == Long.MAX_VALUE);
-    return Report.of(start.edges(), shared, traffic, delays, meter, otherCores, check);
+        new BenchReport.Check(answers.size(), history.faults(answers), knownRun == Long.MAX_VALUE);
+    return BenchReport.of(start.edges(), shared, traffic, delays, meter, otherCores, check);
   }
 
   /** Sends a share of the lookups for the first driver of a {@link Fleet}, which reports them. */
@@ -170,7 +170,7 @@ public final class Bench {
   }
 
   /** A benchmark to run after this one, which need not ask what traffic this one has left. */
-  public Bench next(Plan nextPlan, Meter nextMeter) {
+  public Bench next(LoadPlan nextPlan, Meter nextMeter) {
     var next = new Bench(subject, services, nextPlan, nextMeter, progress);
     next.held = held;
     next.byRegion = byRegion;
@@ -218,7 +218,7 @@ public final class Bench {
       Shared shared,
       List<Origin> origins,
       long seed,
-      Optional<LocalCluster> cluster,
+      Optional<CommandedCluster> cluster,
       boolean inFleet)
       throws InterruptedException {
     double lookups = shared.plan.lookupsPerSecond();
@@ -273,7 +273,7 @@ public final class Bench {
     return CompletableFuture.runAsync(
         () ->
             plan.events().stream()
-                .filter(event -> event.kind() == Plan.Event.Kind.FLOOD)
+                .filter(event -> event.kind() == LoadPlan.Event.Kind.FLOOD)
                 .forEach(event ->
                     new Flood(services, clock, trivialLookup(subject.anyId()))
                         .run(event.second(), progress)),

@@ -6,7 +6,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /** Kills and adds nodes of a local cluster at the plan's moments. */
-record Faults(LocalCluster cluster, Plan plan, Clock clock, Consumer<String> progress) {
+record Faults(CommandedCluster cluster, LoadPlan plan, Clock clock, Consumer<String> progress) {
   /** Starting the command that finds the victim takes a moment, so it is done ahead. */
   private static final int LEAD_SECONDS = 10;
 
@@ -19,7 +19,7 @@ record Faults(LocalCluster cluster, Plan plan, Clock clock, Consumer<String> pro
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private void cause(Plan.Event event) {
+  private void cause(LoadPlan.Event event) {
     clock.sleepUntil(event.second() - LEAD_SECONDS);
     switch (event.kind()) {
       case KILL -> kill(event.second());
@@ -35,9 +35,9 @@ record Faults(LocalCluster cluster, Plan plan, Clock clock, Consumer<String> pro
   }
 
   private void kill(int second) {
-    List<LocalCluster.Node> running =
+    List<CommandedCluster.Node> running =
         cluster.nodes().stream().filter(node -> node.process().isPresent()).toList();
-    LocalCluster.Node victim = running.get(ThreadLocalRandom.current().nextInt(running.size()));
+    CommandedCluster.Node victim = running.get(ThreadLocalRandom.current().nextInt(running.size()));
     clock.sleepUntil(second);
     victim.process().ifPresent(ProcessHandle::destroyForcibly);
     progress.accept("Killed node " + victim.id() + " with SIGKILL");

@@ -5,8 +5,8 @@ import blackboard.net.Credentials;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
+import blackboard.web.RouteInput;
 import blackboard.web.Routes;
-import blackboard.web.Takes;
 import blackboard.web.WebServer;
 import java.io.IOException;
 import java.util.List;
@@ -39,12 +39,12 @@ public final class Fleet implements AutoCloseable {
   private static final int RESULT_SECONDS = 120;
 
   /** A driver's share of the lookups. */
-  record Order(Plan plan, boolean byRegion, long startsInNanos) {}
+  record Order(LoadPlan plan, boolean byRegion, long startsInNanos) {}
 
   /** What it measured. */
   record Result(LookupDelays.Packed delays, Map<Integer, String> refusals, double cores) {}
 
-  private record Start(Plan plan, boolean byRegion, long nanos) {}
+  private record Start(LoadPlan plan, boolean byRegion, long nanos) {}
 
   /** Of drivers, with this one. */
   final int count;
@@ -57,7 +57,7 @@ public final class Fleet implements AutoCloseable {
   /** Listens for the others. */
   public Fleet(int count, Address address, Optional<Credentials> credentials) throws IOException {
     this.count = count;
-    Takes driver = Takes.parameters("driver");
+    RouteInput driver = RouteInput.parameters("driver");
     server =
         WebServer.start(
             new WebServer.Options(
@@ -95,7 +95,8 @@ public final class Fleet implements AutoCloseable {
   }
 
   /** Waits for the others, and returns as they all begin their share. */
-  void begin(Plan share, boolean byRegion, Consumer<String> progress) throws InterruptedException {
+  void begin(LoadPlan share, boolean byRegion, Consumer<String> progress)
+      throws InterruptedException {
     progress.accept("Waiting for %d more drivers".formatted(count - 1));
     await(() -> joined.size() == count - 1, JOIN_SECONDS, "joined");
     start = new Start(share, byRegion, System.nanoTime() + NOTICE_NANOS);

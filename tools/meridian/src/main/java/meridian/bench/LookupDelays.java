@@ -21,13 +21,13 @@ final class LookupDelays {
   private final Map<Lookup.Kind, Latencies> byKind = new EnumMap<>(Lookup.Kind.class);
   private final Map<Integer, Latencies> byService = new TreeMap<>();
   private final Latencies ofWarmUp = new Latencies();
-  final Timeline timeline;
+  final DelaysBySecond timeline;
 
   /** How long after it was due each lookup was sent, which is part of its delay. */
   final Latencies lateness = new Latencies();
 
   LookupDelays(int seconds) {
-    timeline = new Timeline(seconds);
+    timeline = new DelaysBySecond(seconds);
   }
 
   /** The warm-up's go where nobody reads them, so that this code is compiled before it counts. */

@@ -75,9 +75,9 @@ final class LookupLane {
         .post(
             "/v1/routes?stale=ok",
             "none",
-            Batch.request(batch.stream().map(Due::lookup).toList()),
+            RoutesBody.request(batch.stream().map(Due::lookup).toList()),
             (status, body) -> {
-              List<byte[]> routes = status == 200 ? Batch.routes(body) : List.of();
+              List<byte[]> routes = status == 200 ? RoutesBody.routes(body) : List.of();
               for (int i = 0; i < batch.size(); i++) {
                 Due one = batch.get(i);
                 if (i < routes.size()) {

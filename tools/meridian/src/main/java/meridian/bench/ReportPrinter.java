@@ -9,7 +9,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Prints a report for people or for programs. */
-public record ReportPrinter(Report report, PrintStream out) {
+public record ReportPrinter(BenchReport report, PrintStream out) {
   private static final int MAIN_JOB_EDGES = 49_000_000;
   private static final int MAIN_JOB_SECONDS = 600;
   private static final int MAX_FAULTS_SHOWN = 10;
@@ -28,7 +28,7 @@ public record ReportPrinter(Report report, PrintStream out) {
 
   public void timeline() {
     out.println("second  updates fresh p99   ack p99  lookups       p99     p99.9     worst");
-    for (Report.Second second : report.timeline()) {
+    for (BenchReport.Second second : report.timeline()) {
       out.printf(
           "%6d %,8d %9s %9s %,8d %9s %9s %9s%n",
           second.second(),
@@ -63,19 +63,19 @@ public record ReportPrinter(Report report, PrintStream out) {
       row("sent to service " + (i + 1), services.get(i));
     }
     row("driver's own delay", report.driverLateness());
-    for (Report.Aftermath event : report.events()) {
+    for (BenchReport.Aftermath event : report.events()) {
       out.printf(
           "%s at %d s: freshness under 1 s %s; in the next %d s:%n",
           event.event(),
           event.second(),
           event.recoverySeconds() == 0 ? "throughout" : "after " + event.recoverySeconds() + " s",
-          Math.max(Report.AFTERMATH_SECONDS, event.recoverySeconds()));
+          Math.max(BenchReport.AFTERMATH_SECONDS, event.recoverySeconds()));
       row("  freshness", event.freshness());
       row("  lookups", event.lookups());
     }
-    Report.Calm calm = report.betweenEvents();
+    BenchReport.Calm calm = report.betweenEvents();
     if (calm != null && calm.lookups().count() > 0) {
-      out.printf("without the %d s after each event:%n", Report.Calm.SECONDS_LEFT_OUT);
+      out.printf("without the %d s after each event:%n", BenchReport.Calm.SECONDS_LEFT_OUT);
       row("  freshness", calm.freshness());
       row("  acknowledgements", calm.acknowledgements());
       row("  lookups", calm.lookups());

@@ -4,12 +4,12 @@ import com.carrotsearch.hppc.LongIntHashMap;
 import com.carrotsearch.hppc.cursors.LongIntCursor;
 import java.util.Comparator;
 import java.util.List;
-import meridian.check.History;
+import meridian.check.TrafficHistory;
 
 /** What became of all the updates, once their lanes have stopped. Delays count for each row. */
 final class SentTraffic {
-  final Timeline acknowledgements;
-  final Timeline freshness;
+  final DelaysBySecond acknowledgements;
+  final DelaysBySecond freshness;
 
   /** From saved until shown, for the rows saved in the measured time. It grows with a backlog. */
   final Latencies applying = new Latencies();
@@ -19,8 +19,8 @@ final class SentTraffic {
 
   SentTraffic(Shared shared, List<TrafficLane> lanes) {
     this.shared = shared;
-    acknowledgements = new Timeline(shared.plan.seconds());
-    freshness = new Timeline(shared.plan.seconds());
+    acknowledgements = new DelaysBySecond(shared.plan.seconds());
+    freshness = new DelaysBySecond(shared.plan.seconds());
     requests =
         lanes.stream()
             .flatMap(lane -> lane.requests.stream())
@@ -55,7 +55,7 @@ final class SentTraffic {
    * Adds the saved rows to a history, and returns the last run whose rows are all known, which is
    * any run unless a request was never acknowledged.
    */
-  long recordInto(History history) {
+  long recordInto(TrafficHistory history) {
     long known = Long.MAX_VALUE;
     for (TrafficRequest request : requests) {
       if (request.runs.length < request.edges.length) {

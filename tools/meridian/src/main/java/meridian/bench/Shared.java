@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /** What the threads of one benchmark have in common. */
 final class Shared {
-  final Plan plan;
+  final LoadPlan plan;
   final Balancer balancer;
   final Clock clock;
   final Samples samples;
@@ -28,7 +28,7 @@ final class Shared {
   /** The first reply seen with each status other than 200. */
   final Map<Integer, String> refusals = new ConcurrentSkipListMap<>();
 
-  Shared(Plan plan, Balancer balancer, int serviceCount, int vertexCount) {
+  Shared(LoadPlan plan, Balancer balancer, int serviceCount, int vertexCount) {
     this.balancer = balancer;
     this.plan = plan;
     samples = new Samples(plan.checks(), vertexCount);

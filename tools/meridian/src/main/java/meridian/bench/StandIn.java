@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.web.Call;
 import blackboard.web.Response;
+import blackboard.web.RouteInput;
 import blackboard.web.Routes;
-import blackboard.web.Takes;
 import blackboard.web.WebServer;
 import java.io.IOException;
 import java.util.List;
@@ -26,12 +26,12 @@ final class StandIn {
     return WebServer.start(
         new WebServer.Options("127.0.0.1", 0, THREADS, 8 << 20, Optional.empty()),
         new Routes()
-            .get("/v1/route", Takes.ANY_PARAMETERS, _ -> Response.encodedJson(ROUTE).now())
+            .get("/v1/route", RouteInput.ANY_PARAMETERS, _ -> Response.encodedJson(ROUTE).now())
             .post(
                 "/v1/routes",
-                Takes.ANY_PARAMETERS.andBody(),
+                RouteInput.ANY_PARAMETERS.andBody(),
                 _ -> Response.encodedJson(NO_ROUTES).now())
-            .post("/v1/traffic", Takes.BODY, call -> receipt(call).now()));
+            .post("/v1/traffic", RouteInput.BODY, call -> receipt(call).now()));
   }
 
   private static Response receipt(Call call) {

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import meridian.check.History;
+import meridian.check.TrafficHistory;
 import meridian.graph.BadInputException;
 import meridian.graph.Origin;
 import meridian.graph.TrafficCsv;
@@ -36,7 +36,7 @@ final class StartingState {
    * Each edge's weight, in a run that every service has reached. Added edges are closed first. A
    * plan that checks nothing and resets nothing gets the loaded weights.
    */
-  History history(Plan plan, boolean untouched) {
+  TrafficHistory history(LoadPlan plan, boolean untouched) {
     boolean reset = plan.reset();
     long vertices = service.get("/v1/status").path("vertices").asLong();
     if (vertices != subject.vertexCount()) {
@@ -45,7 +45,7 @@ final class StartingState {
               .formatted(vertices, subject.vertexCount()));
     }
     awaitWarmCaches();
-    History history = subject.histories().get();
+    TrafficHistory history = subject.histories().get();
     List<TrafficRow> undo = new ArrayList<>();
     int kept = 0;
     boolean asks = reset || (plan.checks() > 0 && !untouched);

@@ -4,7 +4,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import meridian.check.BlockHistory;
 import meridian.check.GraphHistory;
-import meridian.check.History;
+import meridian.check.TrafficHistory;
 import meridian.generate.CountryParts;
 import meridian.generate.Workload;
 import meridian.graph.Graph;
@@ -14,7 +14,8 @@ import meridian.graph.Graph;
  *
  * @param histories makes one that has no rows yet
  */
-public record Subject(int vertexCount, long anyId, Workload workload, Supplier<History> histories) {
+public record Subject(
+    int vertexCount, long anyId, Workload workload, Supplier<TrafficHistory> histories) {
   public static Subject of(Graph graph, Workload workload) {
     return new Subject(
         graph.vertexCount(), graph.ids()[0], workload, () -> new GraphHistory(graph));

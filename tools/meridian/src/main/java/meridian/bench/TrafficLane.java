@@ -154,7 +154,7 @@ final class TrafficLane {
   }
 
   /** Once the lane has stopped: records the updates that it never sent as failed. */
-  void measureUnsent(Timeline timeline) {
+  void measureUnsent(DelaysBySecond timeline) {
     for (double second = due; second < shared.plan.seconds(); second = after(second)) {
       timeline.add(second, Double.POSITIVE_INFINITY, rowsPerRequest);
     }

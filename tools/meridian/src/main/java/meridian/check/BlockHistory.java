@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * The history of a graph that is never held whole. It names an edge by its tail and its head. A
  * search draws each block as it gets there, and gives it the weights of the answer's run.
  */
-public final class BlockHistory implements History {
+public final class BlockHistory implements TrafficHistory {
   private static final int MAX_THREADS = 16;
   private static final int LARGEST_POCKET = 20_000;
   private static final int[] NONE = {};

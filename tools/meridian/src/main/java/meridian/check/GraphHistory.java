@@ -13,7 +13,7 @@ import meridian.graph.SplitMap;
 import meridian.graph.TrafficRow;
 
 /** The history of a graph that is held whole. It names an edge by its number. */
-public final class GraphHistory implements History {
+public final class GraphHistory implements TrafficHistory {
   private static final int MAX_THREADS = 12;
 
   private final Graph graph;

@@ -17,19 +17,19 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import meridian.bench.Bench;
+import meridian.bench.BenchReport;
+import meridian.bench.CommandedCluster;
 import meridian.bench.Fleet;
-import meridian.bench.LocalCluster;
+import meridian.bench.LoadPlan;
+import meridian.bench.LoadPlan.Event;
 import meridian.bench.Meter;
-import meridian.bench.Plan;
-import meridian.bench.Plan.Event;
-import meridian.bench.Report;
 import meridian.bench.ReportPrinter;
 import meridian.bench.Subject;
 import meridian.command.ClusterOptions;
 import meridian.command.Flags;
 import meridian.command.GraphOptions;
-import meridian.command.Heap;
-import meridian.command.Progress;
+import meridian.command.OldCollections;
+import meridian.command.StepPrinter;
 import meridian.generate.CountryParts;
 import meridian.generate.Lookup;
 import meridian.generate.Workload;
@@ -199,28 +199,28 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Optional<LocalCluster> local =
+    Optional<CommandedCluster> local =
         Optional.ofNullable(cluster.address)
             .map(Path::of)
             .filter(Files::isDirectory)
-            .map(LocalCluster::new);
+            .map(CommandedCluster::new);
     if (local.isEmpty() && kills.size() + joins.size() > 0) {
       throw new BadInputException("--kill-at and --join-at need --cluster, as a folder");
     }
-    List<Plan> plans = rates.stream().map(this::plan).toList();
+    List<LoadPlan> plans = rates.stream().map(this::plan).toList();
     var services = urls.stream().map(url -> new ServiceClient(url, cluster.credentials())).toList();
     // Several drivers mean a graph so large that they had better prepare while it is loaded.
     if (first == null && drivers == 1) {
       services.forEach(service -> service.get("/v1/status"));
     }
-    var progress = new Progress();
-    Heap.follow(() -> 0);
+    var progress = new StepPrinter();
+    OldCollections.follow(() -> 0);
     if (first != null) {
       var leader = new ServiceClient(first, cluster.credentials());
       Bench.assist(subject(progress, 0), services, leader, progress);
       return 0;
     }
-    List<Report> reports = new ArrayList<>();
+    List<BenchReport> reports = new ArrayList<>();
     try (Fleet fleet = fleet(progress);
         Blackboard connected = cluster.address == null ? null : cluster.connect()) {
       Supplier<Meter> meter =
@@ -229,7 +229,7 @@ public final class BenchCommand implements Callable<Integer> {
       Subject subject = subject(progress, Collections.max(rates));
       awaitStart();
       Bench bench = null;
-      for (Plan plan : plans) {
+      for (LoadPlan plan : plans) {
         bench =
             bench == null
                 ? new Bench(subject, services, plan, firstMeter, progress)
@@ -244,10 +244,10 @@ public final class BenchCommand implements Callable<Integer> {
     if (reports.stream().anyMatch(report -> !report.check().wrong().isEmpty())) {
       return 1;
     }
-    return reports.stream().allMatch(Report::passed) ? 0 : MISSED_LIMIT;
+    return reports.stream().allMatch(BenchReport::passed) ? 0 : MISSED_LIMIT;
   }
 
-  private @Nullable Fleet fleet(Progress progress) throws IOException {
+  private @Nullable Fleet fleet(StepPrinter progress) throws IOException {
     if (Flags.within("--drivers", drivers, 1, 256) == 1) {
       return null;
     }
@@ -259,7 +259,7 @@ public final class BenchCommand implements Callable<Integer> {
     return fleet;
   }
 
-  private Subject subject(Progress progress, long rate) {
+  private Subject subject(StepPrinter progress, long rate) {
     long rowBytes = rate * seconds * 24;
     if (graphs.made(file).orElse(null) instanceof CountryParts country) {
       Subject subject = Subject.of(country, seed, progress);
@@ -267,11 +267,11 @@ public final class BenchCommand implements Callable<Integer> {
         progress.accept("Drawing stretches of road");
         var _ = subject.workload().traffic(0);
       }
-      Heap.prepare(country.vertexCount() * 2L + rowBytes);
+      OldCollections.prepare(country.vertexCount() * 2L + rowBytes);
       return subject;
     }
     Graph graph = graphs.read(file, progress);
-    Heap.prepare(graph.edgeCount() * 30L + rowBytes);
+    OldCollections.prepare(graph.edgeCount() * 30L + rowBytes);
     return Subject.of(graph, Workload.of(graph, seed));
   }
 
@@ -286,7 +286,7 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private void print(Report report) {
+  private void print(BenchReport report) {
     var printer = new ReportPrinter(report, System.out);
     if (json) {
       printer.json(timeline);
@@ -299,7 +299,7 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private Plan plan(long rate) {
+  private LoadPlan plan(long rate) {
     int length = Flags.within("--seconds", seconds, 1, 7200);
     var events = new ArrayList<Event>();
     add(events, Event.Kind.BURST, "--burst-at", bursts);
@@ -309,7 +309,7 @@ public final class BenchCommand implements Callable<Integer> {
     add(events, Event.Kind.JOIN, "--join-at", joins);
     add(events, Event.Kind.MARK, "--mark-at", marks);
     events.sort(Comparator.comparingInt(Event::second));
-    return new Plan(
+    return new LoadPlan(
         Flags.within("--rate", rate, 0, 10_000_000),
         Flags.within(
             "--lookups", lookups == null ? Math.ceilDiv(rate * 5, 4) : lookups, 1, 1_250_000),

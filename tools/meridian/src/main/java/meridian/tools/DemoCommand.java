@@ -11,20 +11,20 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import meridian.bench.Bench;
-import meridian.bench.LocalCluster;
+import meridian.bench.BenchReport;
+import meridian.bench.CommandedCluster;
+import meridian.bench.LoadPlan;
 import meridian.bench.Meter;
-import meridian.bench.Plan;
-import meridian.bench.Report;
 import meridian.bench.ReportPrinter;
 import meridian.bench.Subject;
 import meridian.command.ClusterOptions;
 import meridian.command.Flags;
-import meridian.command.Progress;
+import meridian.command.StepPrinter;
 import meridian.generate.Country;
 import meridian.generate.Workload;
 import meridian.graph.BadInputException;
 import meridian.graph.Graph;
-import meridian.index.Loader;
+import meridian.index.load.Loader;
 import meridian.service.Service;
 import meridian.service.ServiceClient;
 import picocli.CommandLine.Command;
@@ -45,17 +45,17 @@ public final class DemoCommand implements Callable<Integer> {
       description = "Of traffic. Default: ${DEFAULT-VALUE}.")
   private long seconds = 25;
 
-  private final Progress progress = new Progress();
+  private final StepPrinter progress = new StepPrinter();
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     int length = Flags.within("--seconds", seconds, 5, 3600);
     Path folder = Files.createTempDirectory("meridian-demo-");
-    var cluster = new LocalCluster(folder.resolve("cluster"));
+    var cluster = new CommandedCluster(folder.resolve("cluster"));
     // The hook cleans up after an interrupt or a failure.
     var cleaner = new Thread(() -> cleanUp(cluster, folder));
     Runtime.getRuntime().addShutdownHook(cleaner);
-    Report report = run(cluster, length);
+    BenchReport report = run(cluster, length);
     Runtime.getRuntime().removeShutdownHook(cleaner);
     cleanUp(cluster, folder);
     System.out.println();
@@ -69,7 +69,8 @@ public final class DemoCommand implements Callable<Integer> {
     return report.check().exact() ? 0 : 1;
   }
 
-  private Report run(LocalCluster cluster, int length) throws IOException, InterruptedException {
+  private BenchReport run(CommandedCluster cluster, int length)
+      throws IOException, InterruptedException {
     boolean small = Runtime.getRuntime().availableProcessors() < 8;
     int rate = small ? 200 : 1000;
     progress.accept("Starting " + NODES + " nodes in " + cluster.folder());
@@ -84,9 +85,9 @@ public final class DemoCommand implements Callable<Integer> {
           .load(graph, workload.origins(), false);
       try (var service = new Service(connected, space, Service.Options.privately(true), _ -> {})) {
         var services = List.of(new ServiceClient(service.url(), Optional.empty()));
-        var kill = new Plan.Event(Plan.Event.Kind.KILL, length / 4);
+        var kill = new LoadPlan.Event(LoadPlan.Event.Kind.KILL, length / 4);
         var plan =
-            new Plan(
+            new LoadPlan(
                 rate,
                 rate * 1.25,
                 1,
@@ -104,7 +105,7 @@ public final class DemoCommand implements Callable<Integer> {
     }
   }
 
-  private void cleanUp(LocalCluster cluster, Path folder) {
+  private void cleanUp(CommandedCluster cluster, Path folder) {
     progress.accept("Stopping the nodes and removing their folder");
     try {
       if (Files.exists(cluster.folder())) {

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import meridian.command.Flags;
 import meridian.command.GraphOptions;
-import meridian.command.Progress;
+import meridian.command.StepPrinter;
 import meridian.generate.Country;
 import meridian.generate.CountryParts;
 import meridian.generate.LookupStream;
@@ -81,7 +81,7 @@ public final class GenerateCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Flags.within("--updates", updates, 0, Integer.MAX_VALUE);
     Flags.within("--lookups", lookups, 0, Integer.MAX_VALUE);
-    var progress = new Progress();
+    var progress = new StepPrinter();
     Workload workload;
     String size;
     if (given != null && graphs.made(given).orElse(null) instanceof CountryParts country) {
@@ -102,7 +102,7 @@ public final class GenerateCommand implements Callable<Integer> {
     return 0;
   }
 
-  private Graph draw(Progress progress) throws IOException {
+  private Graph draw(StepPrinter progress) throws IOException {
     int size = Flags.within("--edges", edges, Country.MIN_EDGES, MOST_EDGES_TO_WRITE);
     int hubCount = Flags.within("--hubs", hubs, 0, 16);
     int hubSize =

@@ -2,7 +2,7 @@ package meridian.tools;
 
 import java.nio.file.Path;
 import meridian.command.GraphOptions;
-import meridian.command.Progress;
+import meridian.command.StepPrinter;
 import meridian.generate.Statistics;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,6 +23,6 @@ public final class StatsCommand implements Runnable {
 
   @Override
   public void run() {
-    Statistics.print(graphs.read(file, new Progress()), command.commandLine().getOut());
+    Statistics.print(graphs.read(file, new StepPrinter()), command.commandLine().getOut());
   }
 }

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** The road 1-2-3 takes 20 and the bypass 1-3 takes 25. Run 5 closes 2-3, and run 8 resets it. */
 class HistoryTest {
-  static Stream<History> histories() {
+  static Stream<TrafficHistory> histories() {
     var edges = new EdgeList(3);
     edges.add(0, 1, 10);
     edges.add(1, 2, 10);
@@ -35,7 +35,7 @@ class HistoryTest {
         .map(HistoryTest::withRows);
   }
 
-  private static History withRows(History history) {
+  private static TrafficHistory withRows(TrafficHistory history) {
     history.add(5, history.edge(2, 3), 1);
     history.add(5, history.edge(2, 3), TrafficRow.CLOSED);
     history.add(8, history.edge(2, 3), TrafficRow.RESET);
@@ -83,7 +83,7 @@ class HistoryTest {
 
   @ParameterizedTest
   @MethodSource("histories")
-  void acceptsAnswersThatAreRightForTheirRuns(History history) {
+  void acceptsAnswersThatAreRightForTheirRuns(TrafficHistory history) {
     var answers =
         List.of(
             trip(9, 20, 1, 2, 3),
@@ -98,7 +98,7 @@ class HistoryTest {
 
   @ParameterizedTest
   @MethodSource("histories")
-  void catchesEachKindOfWrongAnswer(History history) {
+  void catchesEachKindOfWrongAnswer(TrafficHistory history) {
     var answers =
         List.of(
             trip(5, 20, 1, 2, 3),

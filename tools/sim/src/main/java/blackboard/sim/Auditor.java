@@ -56,9 +56,9 @@ final class Auditor {
   private record Reader(Caller caller, byte[] request, Truth truth) implements Caller {
     @Override
     public void answer(byte[] body) {
-      if (Snapshots.REPLIES.decode(body) instanceof Reply.Refused refused
+      if (ReplicaSnapshots.REPLIES.decode(body) instanceof Reply.Refused refused
           && refused.why() == Reply.Why.DROPPED
-          && Snapshots.REQUESTS.decode(request) instanceof Request.Fetch fetch) {
+          && ReplicaSnapshots.REQUESTS.decode(request) instanceof Request.Fetch fetch) {
         truth.dropped.add(fetch.version());
       }
       caller.answer(body);
@@ -155,7 +155,8 @@ final class Auditor {
 
     private void require(boolean holds, String otherwise) {
       if (!holds) {
-        throw new Failure(group + " on " + node + " at entry " + position + ": " + otherwise);
+        throw new SimulationFailure(
+            group + " on " + node + " at entry " + position + ": " + otherwise);
       }
     }
 

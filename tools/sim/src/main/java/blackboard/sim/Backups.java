@@ -6,8 +6,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import blackboard.check.Session;
 import blackboard.client.Backup;
 import blackboard.client.BlackboardException.Refused;
-import blackboard.client.Dropping;
 import blackboard.client.Restore;
+import blackboard.client.deploy.Dropping;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.util.Optional;
@@ -50,7 +50,7 @@ record Backups(World world, SimClients clients) {
           return exists(name)
               .thenCompose(exists -> {
                 if (exists && !mayExist) {
-                  throw new Failure("a restore was refused, and left its space", failure);
+                  throw new SimulationFailure("a restore was refused, and left its space", failure);
                 }
                 return exists
                     ? completedFuture(true)

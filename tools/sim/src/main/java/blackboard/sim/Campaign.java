@@ -100,10 +100,10 @@ final class Campaign {
     totals
         .counts()
         .forEach((what, times) -> {
-          if (!what.startsWith(Pairs.PREFIX)) {
+          if (!what.startsWith(FeaturePairs.PREFIX)) {
             table.append("%,15d %,9d  %s\n".formatted(times, seedsReaching.of(what), what));
           }
         });
-    return table + Pairs.table(totals);
+    return table + FeaturePairs.table(totals);
   }
 }

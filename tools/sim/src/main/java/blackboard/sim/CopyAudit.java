@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
  * Backs up the busy space in mid-storm, and restores it beside itself. By its trace, the copy must
  * have begun with exactly the tuples that the replicas hold at the backup's version.
  */
-record CopyAudit(World world, SimClients clients, Session session, Snapshots snapshots) {
+record CopyAudit(World world, SimClients clients, Session session, ReplicaSnapshots snapshots) {
   private static final String COPY = "copy";
 
   private record Stored(int type, ByteBuffer bytes) {}
@@ -47,7 +47,7 @@ record CopyAudit(World world, SimClients clients, Session session, Snapshots sna
           try {
             truth = truthAt(file.version());
             queues = queuesAt(file.version());
-          } catch (Snapshots.UnavailableException _) {
+          } catch (ReplicaSnapshots.UnavailableException _) {
             return completedFuture(true);
           }
           return backups

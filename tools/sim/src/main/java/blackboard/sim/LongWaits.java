@@ -88,7 +88,8 @@ final class LongWaits {
                 .thenCompose(_ -> session.complete(leased.orElseThrow(), List.of())))
         .thenAccept(inTime -> {
           if (!inTime) {
-            throw new Failure("a lease of four minutes was refused as over after one at most");
+            throw new SimulationFailure(
+                "a lease of four minutes was refused as over after one at most");
           }
         });
   }

@@ -58,7 +58,7 @@ final class MirrorAudit {
   private final Dice dice;
   private final SimClients clients;
   private final Session session;
-  private final Snapshots snapshots;
+  private final ReplicaSnapshots snapshots;
   private final List<TupleType> types;
   private final List<TupleType> tables;
   private final Duration timeout;
@@ -76,7 +76,7 @@ final class MirrorAudit {
       World world,
       SimClients clients,
       Session session,
-      Snapshots snapshots,
+      ReplicaSnapshots snapshots,
       List<TupleType> types) {
     this.world = world;
     this.dice = world.dice();
@@ -142,7 +142,9 @@ final class MirrorAudit {
             .handle((next, _) -> Optional.ofNullable(next)),
         next -> {
           if (!stopped) {
-            follow(mirror, next.orElseThrow(() -> new Failure("the mirror stopped following")));
+            follow(
+                mirror,
+                next.orElseThrow(() -> new SimulationFailure("the mirror stopped following")));
           }
         });
   }
@@ -163,7 +165,7 @@ final class MirrorAudit {
         }
       }
       checkParked(view);
-    } catch (Snapshots.UnavailableException _) {
+    } catch (ReplicaSnapshots.UnavailableException _) {
       world.coverage().count("mirror: no replica had a view's version");
       return;
     }
@@ -293,7 +295,8 @@ final class MirrorAudit {
                     view.get().version() >= acknowledged,
                     () -> "a fresh view was older than a write to version " + acknowledged);
               } else if (!stopped && millis < waitMillis) {
-                throw new Failure("a wait of %d ms ended after %d".formatted(waitMillis, millis));
+                throw new SimulationFailure(
+                    "a wait of %d ms ended after %d".formatted(waitMillis, millis));
               }
               world.coverage().count(view.isPresent() ? "mirror: fresh" : "mirror: wait ran out");
               return stopped ? completedFuture(true) : clients.sleep(dice.spread(50, 2000));

@@ -7,7 +7,7 @@ import blackboard.api.Program;
 import blackboard.check.Session;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Client;
-import blackboard.client.Upgrade;
+import blackboard.client.deploy.Upgrade;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.control.ControlReply;
@@ -47,7 +47,7 @@ final class SimClients {
             name,
             world,
             thrown -> {
-              throw new Failure("a client crashed", thrown);
+              throw new SimulationFailure("a client crashed", thrown);
             });
     // Nodes that have yet to join are listed too, since all the first ones may go.
     List<String> seeds =
@@ -143,10 +143,10 @@ final class SimClients {
   /** Runs the simulation until a call ends, which it must do soon. */
   <T> T await(CompletableFuture<T> call, Supplier<String> doing) {
     if (!world.timeline().runUntil(call::isDone, PROGRESS_NANOS)) {
-      throw new Failure("no progress in " + doing.get() + cluster.describe());
+      throw new SimulationFailure("no progress in " + doing.get() + cluster.describe());
     }
     if (call.isCompletedExceptionally()) {
-      throw new Failure("a call failed in " + doing.get(), call.exceptionNow());
+      throw new SimulationFailure("a call failed in " + doing.get(), call.exceptionNow());
     }
     return call.resultNow();
   }

@@ -76,7 +76,8 @@ final class SimCluster {
   void assign(int id, SimNode machine) {
     SimNode owner = byId.computeIfAbsent(id, _ -> machine);
     if (!owner.equals(machine)) {
-      throw new Failure(machine.address() + " was given the id " + id + " of " + owner.address());
+      throw new SimulationFailure(
+          machine.address() + " was given the id " + id + " of " + owner.address());
     }
     machine.noteId(id);
   }
@@ -218,7 +219,7 @@ final class SimCluster {
     long end = world.timeline().nanos() + limitNanos;
     for (var last = complaint.get(); last.isPresent(); last = complaint.get()) {
       if (world.timeline().nanos() >= end) {
-        throw new Failure("no progress towards " + goal + ": " + last.get() + describe());
+        throw new SimulationFailure("no progress towards " + goal + ": " + last.get() + describe());
       }
       world.timeline().runFor(LOOK_NANOS);
     }
@@ -235,7 +236,8 @@ final class SimCluster {
                   .distinct()
                   .count();
           if (states != 1) {
-            throw new Failure("the replicas of " + group + " differ after the same entries");
+            throw new SimulationFailure(
+                "the replicas of " + group + " differ after the same entries");
           }
         });
   }

@@ -61,7 +61,7 @@ final class SimNode {
   /** Hears why the node has stopped for good, which only a test may expect. */
   Consumer<String> whenItGivesUp =
       message -> {
-        throw new Failure(this + " gave up: " + message);
+        throw new SimulationFailure(this + " gave up: " + message);
       };
 
   private String address;
@@ -337,7 +337,7 @@ final class SimNode {
       throw new SimProcess.Death();
     }
     if (memory.heldBytes(Use.TUPLES) > memory.limitBytes()) {
-      throw new Failure(
+      throw new SimulationFailure(
           "%s holds %d bytes of tuples, and its budget is %d"
               .formatted(this, memory.heldBytes(Use.TUPLES), memory.limitBytes()));
     }
@@ -346,7 +346,7 @@ final class SimNode {
   /** Once a node serves, a wait on its loop thread would stop its beats. */
   private void requireOffLoop() {
     if (serving && process().isOnLoop()) {
-      throw new Failure(this + " waited for its disk on the loop thread");
+      throw new SimulationFailure(this + " waited for its disk on the loop thread");
     }
   }
 
@@ -419,7 +419,7 @@ final class SimNode {
         return;
       }
     }
-    throw new Failure(this + " crashed", thrown);
+    throw new SimulationFailure(this + " crashed", thrown);
   }
 
   @Override
@@ -432,7 +432,7 @@ final class SimNode {
     public void serving(int given) {
       world.note(SimNode.this + " serves");
       if (given != id && !cluster.picksIds()) {
-        throw new Failure(SimNode.this + " was given the id " + given);
+        throw new SimulationFailure(SimNode.this + " was given the id " + given);
       }
       if (!isSpare) {
         cluster.assign(given, SimNode.this);
@@ -447,7 +447,7 @@ final class SimNode {
     @Override
     public void left() {
       if (!cluster.wasDrained(id)) {
-        throw new Failure(SimNode.this + " left the cluster without being drained");
+        throw new SimulationFailure(SimNode.this + " left the cluster without being drained");
       }
       world.coverage().count("control: a drained node left");
       left = true;

@@ -155,7 +155,9 @@ final class Simulation {
     return simulation;
   }
 
-  /** Returns the checkers' verdict, or throws a {@link Failure} if it never gets that far. */
+  /**
+   * Returns the checkers' verdict, or throws a {@link SimulationFailure} if it never gets that far.
+   */
   Verdict run() {
     // A copy from the cluster's first moments says that its node is a group's only voter.
     world
@@ -233,7 +235,7 @@ final class Simulation {
   /** A second, short storm, in which another space takes the finished one's name. */
   private void succeed(Running running) {
     var succession =
-        new Succession(
+        new SpaceReplacement(
             world, clients, running.session, running.spec, running.trial.revisions().getLast());
     clients.await(succession.prepare(), () -> "backing up the finished space");
     nemesis.rage(plan.faults, Math.min(plan.faultGapNanos, SECONDS / 2));
@@ -247,11 +249,11 @@ final class Simulation {
 
   private CompletableFuture<?> grow(Session session) {
     return plan.stormNanos < 10 * SECONDS && world.dice().chance(0.1)
-        ? Growth.run(world, clients, session)
+        ? GrowingRecords.run(world, clients, session)
         : completedFuture(true);
   }
 
-  private CompletableFuture<?> copy(Session session, Snapshots snapshots) {
+  private CompletableFuture<?> copy(Session session, ReplicaSnapshots snapshots) {
     return plan.workload.traced() && world.dice().chance(0.2)
         ? session
             .rest(world.dice().nextLong(plan.stormNanos / MILLIS))
@@ -265,7 +267,7 @@ final class Simulation {
       clients.await(running.stopped, running.trial::state);
       world.note("the clients have stopped");
       return clients.await(running.trial.finish(), running.trial::state).get();
-    } catch (Failure stall) {
+    } catch (SimulationFailure stall) {
       Verdict soFar = running.trial.judgeUnfinished();
       world.note("the verdict on the history so far:\n" + soFar);
       if (soFar.passed()) {
@@ -284,7 +286,7 @@ final class Simulation {
                 .open(SPACE)
                 .thenApply(session -> {
                   Trial trial = new Trial(plan.workload, session, plan.pauseMillis);
-                  Snapshots snapshots = new Snapshots(cluster, spec);
+                  ReplicaSnapshots snapshots = new ReplicaSnapshots(cluster, spec);
                   audit(new SnapshotAudit(world, snapshots, trial.revisions(), session), session);
                   var mirror =
                       new MirrorAudit(
@@ -337,7 +339,7 @@ final class Simulation {
     }
     coverage.add(
         "tiers: gained, and runs came apart", reached.contains(Feature.RUNS_APART) ? 1 : 0);
-    Pairs.count(coverage, reached, session.any().schema().inRuns());
+    FeaturePairs.count(coverage, reached, session.any().schema().inRuns());
     for (Promise promise : Promise.values()) {
       coverage.add("checks of promise " + promise.number(), verdict.checked(promise));
     }

@@ -35,13 +35,13 @@ final class SnapshotAudit {
   private record Snapshot(long version, Map<Shelf, Map<Position, ByteBuffer>> rows) {}
 
   private final World world;
-  private final Snapshots snapshots;
+  private final ReplicaSnapshots snapshots;
   private final SpaceSpec spec;
   private final List<Schema> revisions;
   private final Session session;
   private Optional<Snapshot> last = Optional.empty();
 
-  SnapshotAudit(World world, Snapshots snapshots, List<Schema> revisions, Session session) {
+  SnapshotAudit(World world, ReplicaSnapshots snapshots, List<Schema> revisions, Session session) {
     this.world = world;
     this.snapshots = snapshots;
     this.spec = snapshots.spec();
@@ -74,7 +74,7 @@ final class SnapshotAudit {
       Optional<Snapshot> older = last;
       last = Optional.of(snapshot);
       older.ifPresent(it -> checkChanges(it, snapshot));
-    } catch (Snapshots.UnavailableException _) {
+    } catch (ReplicaSnapshots.UnavailableException _) {
       world.coverage().count("snapshots: no replica had the version");
     }
   }
@@ -84,7 +84,7 @@ final class SnapshotAudit {
       for (TupleType type : revisions.getLast().types()) {
         Shelf shelf = new Shelf(partition, type.id());
         if (!type.isBag() && !follow(shelf, older, newer.version).equals(newer.rows.get(shelf))) {
-          throw new Failure(
+          throw new SimulationFailure(
               "the changes of %s from version %d do not give %d"
                   .formatted(shelf, older.version, newer.version));
         }
@@ -102,7 +102,7 @@ final class SnapshotAudit {
               version, version, since, shelf.type, List.of(key), rest.get().row(), mostBytes);
       // Whether a row comes as a patch depends on what the replica still has, so any one is asked.
       byte[] reply = world.dice().pick(snapshots.ask(shelf.partition, fetch));
-      var page = (Reply.Fetched) Snapshots.REPLIES.decode(reply);
+      var page = (Reply.Fetched) ReplicaSnapshots.REPLIES.decode(reply);
       rows.addAll(page.keys().getFirst());
       rest = page.rest();
     }

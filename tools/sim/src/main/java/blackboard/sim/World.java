@@ -32,7 +32,7 @@ record World(
                 0,
                 () -> {
                   if (failure != null) {
-                    throw new Failure("a call failed", failure);
+                    throw new SimulationFailure("a call failed", failure);
                   }
                   next.accept(value);
                 }));

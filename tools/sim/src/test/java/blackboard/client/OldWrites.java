@@ -1,5 +1,8 @@
 package blackboard.client;
 
+import blackboard.client.idempotency.Replay;
+import blackboard.client.transport.Partitions;
+import blackboard.client.writes.WriteBatch;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
@@ -18,12 +21,12 @@ public record OldWrites(AsyncSpace space, String key, Record tuple) {
   }
 
   public CompletableFuture<Reply> write() {
-    Batch batch = batch();
+    WriteBatch batch = batch();
     int partition = batch.pieces.keySet().iterator().next();
     return send(session(), partition, id -> new Request.Write(id, batch.tuples()));
   }
 
-  private Batch batch() {
+  private WriteBatch batch() {
     return space.types().batch(List.of(tuple));
   }
 

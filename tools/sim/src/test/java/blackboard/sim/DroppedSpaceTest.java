@@ -56,8 +56,8 @@ class DroppedSpaceTest {
   private static boolean canPin(Machine replica, long version) {
     List<Reply> replies = new ArrayList<>();
     replica.read(
-        reply -> replies.add(Snapshots.REPLIES.decode(reply)),
-        Snapshots.REQUESTS.encode(new Request.Pin(version, 1, 60_000)));
+        reply -> replies.add(ReplicaSnapshots.REPLIES.decode(reply)),
+        ReplicaSnapshots.REQUESTS.encode(new Request.Pin(version, 1, 60_000)));
     return !(replies.getFirst() instanceof Reply.Refused);
   }
 }

@@ -10,7 +10,7 @@ import blackboard.api.Rules;
 import blackboard.client.Backup;
 import blackboard.client.Match;
 import blackboard.client.Restore;
-import blackboard.client.Upgrade;
+import blackboard.client.deploy.Upgrade;
 import blackboard.core.room.Quota;
 import blackboard.program.Layout;
 import blackboard.program.Schema;

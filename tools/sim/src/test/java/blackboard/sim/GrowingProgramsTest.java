@@ -6,7 +6,7 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Client;
 import blackboard.client.Match;
-import blackboard.client.Upgrade;
+import blackboard.client.deploy.Upgrade;
 import blackboard.core.limits.Limits;
 import blackboard.program.Layout;
 import blackboard.program.Schema;

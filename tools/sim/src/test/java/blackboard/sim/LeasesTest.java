@@ -12,7 +12,7 @@ import blackboard.client.Client;
 import blackboard.client.Completion;
 import blackboard.client.Leased;
 import blackboard.client.Match;
-import blackboard.client.Upgrade;
+import blackboard.client.deploy.Upgrade;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.limits.Limits;
 import blackboard.core.machine.Machine;

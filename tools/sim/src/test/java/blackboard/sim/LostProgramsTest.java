@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
-import blackboard.client.Upgrade;
-import blackboard.core.control.Changes;
+import blackboard.client.deploy.Upgrade;
+import blackboard.core.control.OperatorChanges;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.Group;
@@ -88,7 +88,8 @@ class LostProgramsTest {
   private void stopWithoutJar(SimNode node, int letter) {
     node.kill();
     var files = new TreeMap<>(node.disk.copy());
-    assertThat(files.keySet().removeIf(it -> it.endsWith(Changes.nameOf(jarOf(letter))))).isTrue();
+    assertThat(files.keySet().removeIf(it -> it.endsWith(OperatorChanges.nameOf(jarOf(letter)))))
+        .isTrue();
     node.disk.restore(files);
   }
 

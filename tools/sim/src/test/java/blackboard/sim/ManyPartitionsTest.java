@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Client;
 import blackboard.client.Match;
-import blackboard.client.NodeRoom;
+import blackboard.client.deploy.NodeRoom;
 import blackboard.core.limits.Limits;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Machine;

@@ -4,8 +4,8 @@ import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
-import blackboard.client.Dropping;
 import blackboard.client.Match;
+import blackboard.client.deploy.Dropping;
 import blackboard.sim.GrowingProgram.Bump;
 import blackboard.sim.GrowingProgram.Narrow;
 import blackboard.sim.GrowingProgram.Wide;

@@ -63,7 +63,7 @@ class PlantedBugsTest {
       long each = seed;
       Throwable hang = catchThrowable(() -> run(each, drawnWith(Fault.ISOLATE), bug));
       if (hang != null) {
-        assertThat(hang).isInstanceOf(Failure.class).hasMessageContaining("no progress");
+        assertThat(hang).isInstanceOf(SimulationFailure.class).hasMessageContaining("no progress");
         assertThat(run(seed, drawnWith(Fault.ISOLATE), (_, machine) -> machine).passed()).isTrue();
         if (hang.getMessage().contains("tuples are on their way between partitions")) return;
       }

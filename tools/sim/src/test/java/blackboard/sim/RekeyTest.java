@@ -11,7 +11,7 @@ import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Client;
 import blackboard.client.Match;
 import blackboard.client.SpaceInfo;
-import blackboard.client.Upgrade;
+import blackboard.client.deploy.Upgrade;
 import blackboard.program.Layout;
 import blackboard.program.ProgramException;
 import blackboard.program.Schema;

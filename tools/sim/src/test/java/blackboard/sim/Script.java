@@ -118,7 +118,7 @@ final class Script {
   /** Returns at the instant at which the client hears "finished". */
   void finish() {
     if (!await(space.await(Duration.ofSeconds(50))).finished()) {
-      throw new Failure("the space did not finish" + cluster.describe());
+      throw new SimulationFailure("the space did not finish" + cluster.describe());
     }
   }
 

@@ -9,7 +9,7 @@ import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Client;
 import blackboard.client.Match;
-import blackboard.client.Upgrade;
+import blackboard.client.deploy.Upgrade;
 import blackboard.program.Layout;
 import blackboard.program.ProgramException;
 import blackboard.program.Schema;

@@ -27,7 +27,7 @@ public final class GraphOptions {
     return coordinates != null;
   }
 
-  public Graph read(Path file, Progress progress) {
+  public Graph read(Path file, StepPrinter progress) {
     if (made(file).isPresent()) {
       throw new BadInputException("this command needs a file, which meridian generate writes");
     }
@@ -50,11 +50,11 @@ public final class GraphOptions {
   }
 
   /** Only a map is read into the heap. */
-  GraphParts parts(Path file, Columns columns, Progress progress) {
+  GraphParts parts(Path file, Columns columns, StepPrinter progress) {
     return made(file).orElseGet(() -> stored(file, columns, progress));
   }
 
-  private GraphParts stored(Path file, Columns columns, Progress progress) {
+  private GraphParts stored(Path file, Columns columns, StepPrinter progress) {
     if (isMap(file)) {
       return StoredParts.of(read(file, progress), StoredParts.BLOCK_SIZE, columns);
     }

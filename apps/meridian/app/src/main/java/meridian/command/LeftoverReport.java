@@ -19,7 +19,7 @@ import meridian.graph.BadInputException;
 import meridian.graph.InputFiles;
 import meridian.graph.TrafficCsv;
 import meridian.graph.TrafficRow;
-import meridian.index.Leftovers;
+import meridian.index.release.Leftovers;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -15,9 +15,9 @@ import meridian.graph.Numbers;
 import meridian.graph.Origin;
 import meridian.graph.OriginsCsv;
 import meridian.graph.StoredParts;
-import meridian.index.Loader;
-import meridian.index.ServedGraph;
-import meridian.index.Share;
+import meridian.index.build.Share;
+import meridian.index.load.Loader;
+import meridian.index.release.ServedGraph;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -108,7 +108,7 @@ public final class LoadCommand implements Runnable {
       throw new BadInputException("--scratch must name a folder, and " + scratch + " is none");
     }
     var columns = new Columns(scratch);
-    var progress = new Progress();
+    var progress = new StepPrinter();
     try (Blackboard connected = cluster.connect()) {
       var loader = new Loader(connected, cluster.space, deployment, progress);
       if (replace) {
@@ -147,7 +147,7 @@ public final class LoadCommand implements Runnable {
     }
   }
 
-  private List<Origin> origins(GraphParts graph, Progress progress) {
+  private List<Origin> origins(GraphParts graph, StepPrinter progress) {
     List<Origin> origins =
         originsFile == null
             ? List.of()

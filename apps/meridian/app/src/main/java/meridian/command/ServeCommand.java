@@ -80,7 +80,7 @@ public final class ServeCommand implements Callable<Integer> {
         .map(text -> Region.parse(text, Optional.ofNullable(advertise), checked));
   }
 
-  private long cacheBytes(Progress log) {
+  private long cacheBytes(StepPrinter log) {
     long heapBytes = Runtime.getRuntime().maxMemory();
     long mostBytes = Service.Options.mostCacheBytes();
     if (cacheMib == null) {
@@ -100,7 +100,7 @@ public final class ServeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var log = new Progress();
+    var log = new StepPrinter();
     var options =
         new Service.Options(
             host,
@@ -113,7 +113,7 @@ public final class ServeCommand implements Callable<Integer> {
             cluster.credentials(),
             region());
     Fatal.arm("meridian");
-    var memory = new Service.Memory(Heap::follow, Heap::prepare);
+    var memory = new Service.Memory(OldCollections::follow, OldCollections::prepare);
     try (Blackboard connected = cluster.connect();
         var service = new Service(connected, cluster.space, options, log, memory)) {
       System.out.println("Serving on " + service.url());

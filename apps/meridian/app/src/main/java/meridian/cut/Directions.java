@@ -14,7 +14,7 @@ final class Directions {
    *
    * @param inside a vertex of the region's largest component
    */
-  static List<Supplier<int[]>> of(Region region, int inside) {
+  static List<Supplier<int[]>> of(Subgraph region, int inside) {
     int size = region.size();
     if (region.hasCoordinates()) {
       int[] x = region.x();
@@ -41,7 +41,7 @@ final class Directions {
     };
   }
 
-  private static int[] hops(Region region, int from) {
+  private static int[] hops(Subgraph region, int from) {
     int[] hops = new int[region.size()];
     region.flood(from, hops, new int[region.size()], 0);
     return hops;

@@ -39,7 +39,7 @@ public final class Dissection {
 
   /** Cuts the first {@code count} vertices, and ignores the others. */
   public Piece of(Graph graph, int count) {
-    Region whole = Region.of(graph, Graph.HUB_DEGREE);
+    Subgraph whole = Subgraph.of(graph, Graph.HUB_DEGREE);
     int[] hubs =
         IntStream.range(0, count)
             .filter(v -> whole.degree(v) >= Graph.HUB_DEGREE)
@@ -54,7 +54,7 @@ public final class Dissection {
   }
 
   /** All but the hubs, breadth first: a file's own order may scatter neighbours over memory. */
-  private static int[] neighboursTogether(Region whole, int count, int[] hubs) {
+  private static int[] neighboursTogether(Subgraph whole, int count, int[] hubs) {
     int[] hops = new int[whole.size()];
     Arrays.stream(hubs).forEach(hub -> hops[hub] = 1);
     Arrays.fill(hops, count, hops.length, 1);
@@ -67,7 +67,7 @@ public final class Dissection {
     return order;
   }
 
-  private Piece dissect(Region region) {
+  private Piece dissect(Subgraph region) {
     if (region.size() <= leafSize) {
       placed.accept(region.size());
       return new Piece(region.vertices(), List.of(), region.size());
@@ -75,7 +75,7 @@ public final class Dissection {
     return divide(region, cut(region));
   }
 
-  private Piece divide(Region region, Cut cut) {
+  private Piece divide(Subgraph region, Cut cut) {
     placed.accept(cut.middle().length);
     Stream<int[]> sides = List.of(cut.left(), cut.right()).stream();
     List<Piece> children =
@@ -86,7 +86,7 @@ public final class Dissection {
     return new Piece(region.outside(cut.middle()), children, region.size());
   }
 
-  private Cut cut(Region region) {
+  private Cut cut(Subgraph region) {
     int size = region.size();
     int[] hops = new int[size];
     int[] order = new int[size];
@@ -126,7 +126,7 @@ public final class Dissection {
     return new Cut(left.toArray(), new int[0], right.toArray());
   }
 
-  private static Cut leastCut(Region region, List<Supplier<int[]>> directions) {
+  private static Cut leastCut(Subgraph region, List<Supplier<int[]>> directions) {
     if (region.size() >= LARGE) {
       return directions.parallelStream()
           .map(direction -> new Flow(region, direction.get()).cut(Double.MAX_VALUE).orElseThrow())

@@ -27,7 +27,7 @@ public record Excerpt(Graph graph, int members, int[] vertices) {
   /** What is kept of a vertex of the rim, so that its block need not be read. */
   public record Post(long id, int x, int y) {}
 
-  public static Excerpt of(Overview overview, Territory territory, Rim rim) {
+  public static Excerpt of(Overview overview, VertexSet territory, Rim rim) {
     return new Reader(overview, territory, rim).read();
   }
 
@@ -46,7 +46,7 @@ public record Excerpt(Graph graph, int members, int[] vertices) {
     private static final int BLOCKS_AT_ONCE = 64;
 
     final Overview overview;
-    final Territory territory;
+    final VertexSet territory;
     final Rim rim;
     final EdgeList edges;
     final IntArrayList vertices;
@@ -56,7 +56,7 @@ public record Excerpt(Graph graph, int members, int[] vertices) {
     final IntIntHashMap rimNumbers = new IntIntHashMap();
     final int[] offsets;
 
-    Reader(Overview overview, Territory territory, Rim rim) {
+    Reader(Overview overview, VertexSet territory, Rim rim) {
       this.overview = overview;
       this.territory = territory;
       this.rim = rim;

@@ -47,7 +47,7 @@ final class Flow {
   private int round;
   private int paths;
 
-  Flow(Region region, int[] positions) {
+  Flow(Subgraph region, int[] positions) {
     this(region.first(), region.neighbours(), positions, new byte[region.size()]);
     markEnds();
   }

@@ -37,14 +37,14 @@ public final class Strip {
   private static final int LANE_VERTICES = 100_000;
 
   /** A territory in three, with no edge between the left and the right. */
-  public record Sides(Territory left, int[] middle, Territory right) {
+  public record Sides(VertexSet left, int[] middle, VertexSet right) {
     public double cost() {
       return Cut.cost(middle.length, left.size(), right.size());
     }
   }
 
   private final Overview overview;
-  private final Territory territory;
+  private final VertexSet territory;
   private final IntBinaryOperator direction;
 
   /** For each slot, its end of the flow, or 0 in the strip. */
@@ -57,7 +57,7 @@ public final class Strip {
   private final IntIntHashMap portalNumbers = new IntIntHashMap();
   private final IntArrayList portals = new IntArrayList();
 
-  private Strip(Overview overview, Territory territory, IntBinaryOperator direction) {
+  private Strip(Overview overview, VertexSet territory, IntBinaryOperator direction) {
     this.overview = overview;
     this.territory = territory;
     this.direction = direction;
@@ -72,7 +72,7 @@ public final class Strip {
 
   /** Empty if it is sure to cost more than {@code toBeat}. The territory must touch two blocks. */
   public static Optional<Sides> cut(
-      Overview overview, Territory territory, IntBinaryOperator direction, double toBeat) {
+      Overview overview, VertexSet territory, IntBinaryOperator direction, double toBeat) {
     var strip = new Strip(overview, territory, direction);
     Flow flow = strip.flow();
     int count = Math.clamp(strip.inside / LANE_VERTICES, 1, Byte.MAX_VALUE);
@@ -82,11 +82,11 @@ public final class Strip {
   }
 
   /** The heap that one cut takes. */
-  public static long bytes(Territory territory) {
+  public static long bytes(VertexSet territory) {
     return (long) BYTES_PER_VERTEX * width(territory);
   }
 
-  private static int width(Territory territory) {
+  private static int width(VertexSet territory) {
     double share = (1 - 2 * Flow.END_SHARE) * territory.size();
     return (int) Math.min(share, Math.min(WIDTH * Math.sqrt(territory.size()), MOST_VERTICES));
   }
@@ -140,11 +140,11 @@ public final class Strip {
       right.put(block, halves[1]);
     }
     int[] middle = Arrays.stream(cut.middle()).map(this::outside).toArray();
-    Territory cutOut = Territory.of(overview.parts(), middle);
+    VertexSet cutOut = VertexSet.of(overview.parts(), middle);
     return new Sides(
-        new Territory(overview.parts(), left).without(cutOut),
+        new VertexSet(overview.parts(), left).without(cutOut),
         middle,
-        new Territory(overview.parts(), right).without(cutOut));
+        new VertexSet(overview.parts(), right).without(cutOut));
   }
 
   /** Shares the strip's blocks out along its length. The ends' vertices go with the nearest. */

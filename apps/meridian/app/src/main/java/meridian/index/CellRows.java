@@ -12,31 +12,31 @@ import meridian.rules.Weights;
  * record to its part would be a wait for memory, and from here the processor can wait for all at
  * once.
  */
-final class CellRows extends Digest {
+public final class CellRows extends Digest {
   static final Recipe<CellRows> RECIPE =
       new Recipe<>(
           List.of(Shape.class, Weights.class),
           key -> Names.number(Names.cellAt(key)),
           rows -> new CellRows((Shape) rows.get(0), (Weights) rows.get(1)));
 
-  final Shape shape;
-  final Weights weights;
-  final long cell;
-  final long parent;
-  final boolean open;
-  final int own;
-  final int real;
-  final int size;
-  final int arcCount;
-  final long[] vertices;
-  final int[] natives;
-  final long[] childCells;
-  final int[] childStart;
-  final int[] childVertices;
-  final int[] start;
-  final int[] headAt;
-  final int[] heads;
-  final boolean[] joined;
+  public final Shape shape;
+  public final Weights weights;
+  public final long cell;
+  public final long parent;
+  public final boolean open;
+  public final int own;
+  public final int real;
+  public final int size;
+  public final int arcCount;
+  public final long[] vertices;
+  public final int[] natives;
+  public final long[] childCells;
+  public final int[] childStart;
+  public final int[] childVertices;
+  public final int[] start;
+  public final int[] headAt;
+  public final int[] heads;
+  public final boolean[] joined;
 
   /** Empty if the times are wide. */
   private final int[] up;
@@ -67,7 +67,7 @@ final class CellRows extends Digest {
   }
 
   /** Where the vertices of a group that are lower than {@code limit} end. */
-  int groupEnd(int group, int limit) {
+  public int groupEnd(int group, int limit) {
     int end = group + 1;
     while (end < limit && joined[end]) {
       end++;
@@ -75,11 +75,11 @@ final class CellRows extends Digest {
     return end;
   }
 
-  Times times(boolean forward) {
+  public Times times(boolean forward) {
     return forward ? weights.up() : weights.down();
   }
 
-  int[] narrowTimes(boolean forward) {
+  public int[] narrowTimes(boolean forward) {
     return forward ? up : down;
   }
 }

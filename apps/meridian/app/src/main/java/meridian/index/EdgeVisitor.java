@@ -6,7 +6,7 @@ import meridian.rules.Weights;
 /**
  * Sees the graph's own edges, by the names of their ends. A weight of -1 means closed or absent.
  */
-interface EdgeVisitor {
+public interface EdgeVisitor {
   void edge(long from, long to, int weight, int loaded);
 
   /** Shows each edge of one cell that was loaded or is open now. */

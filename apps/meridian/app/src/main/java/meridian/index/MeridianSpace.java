@@ -55,11 +55,11 @@ public final class MeridianSpace {
     return table(spec).shares().size() == MeridianWithDoors.TIERS;
   }
 
-  static PartitionTable table(SpaceInfo spec) {
+  public static PartitionTable table(SpaceInfo spec) {
     return Layout.decode(spec.layout()).table(spec.partitions());
   }
 
-  static Program rules(SpaceInfo spec) {
+  public static Program rules(SpaceInfo spec) {
     PartitionTable table = table(spec);
     return switch (table.shares().size()) {
       case 1 -> new Meridian();
@@ -69,7 +69,7 @@ public final class MeridianSpace {
     };
   }
 
-  static boolean hasTiers(SpaceInfo spec) {
+  public static boolean hasTiers(SpaceInfo spec) {
     return table(spec).shares().size() > 1;
   }
 
@@ -78,7 +78,8 @@ public final class MeridianSpace {
    * new ones afresh. It chooses again if another changes the space first: rules that were chosen
    * earlier could take its new tiers away.
    */
-  static void deploy(Blackboard cluster, SpaceInfo spec, Function<SpaceInfo, Program> choice) {
+  public static void deploy(
+      Blackboard cluster, SpaceInfo spec, Function<SpaceInfo, Program> choice) {
     change(
         cluster,
         () -> now(cluster, spec),
@@ -99,7 +100,7 @@ public final class MeridianSpace {
    *
    * @param check throws if a later loader has had its say
    */
-  static void replicate(Blackboard cluster, SpaceInfo spec, int replicas, Runnable check) {
+  public static void replicate(Blackboard cluster, SpaceInfo spec, int replicas, Runnable check) {
     change(
         cluster,
         () -> {

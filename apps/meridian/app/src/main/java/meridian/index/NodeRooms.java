@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import meridian.index.traffic.IndexGrowth;
 import meridian.rules.Names;
 
 /** The room that a space's nodes have for it, as each last said. Any thread may use it. */
@@ -39,7 +40,7 @@ public final class NodeRooms {
     this.table = MeridianSpace.table(space);
   }
 
-  static CompletableFuture<Optional<NodeStatus>> status(Client client, Member member) {
+  public static CompletableFuture<Optional<NodeStatus>> status(Client client, Member member) {
     return client
         .node(member.address(), new NodeRequest.GetStatus())
         .handle((reply, _) ->
@@ -91,7 +92,7 @@ public final class NodeRooms {
   }
 
   /** Why the run that makes some growth might not finish, in words for a user. */
-  public Optional<String> shortage(Growth growth) {
+  public Optional<String> shortage(IndexGrowth growth) {
     if (growth.overgrowsACell()) {
       return Optional.of("a cell of the index would be too large for one task");
     }

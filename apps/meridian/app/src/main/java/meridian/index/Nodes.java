@@ -3,6 +3,9 @@ package meridian.index;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import meridian.graph.Copy;
+import meridian.index.build.Register;
+import meridian.index.region.Directory;
+import meridian.index.traffic.Segment;
 import meridian.rules.Catalog;
 import meridian.rules.Names;
 import meridian.rules.Shape;
@@ -12,22 +15,22 @@ import org.jspecify.annotations.Nullable;
  * From the input file's ids to the names of vertices. A map's node may have copies, which follow it
  * among the natives of its cell.
  */
-record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
+public record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
   /** A map's catalog begins with an empty page for this id, which marks it without another read. */
-  static final long MAP_MARK = -1;
+  public static final long MAP_MARK = -1;
 
   private static final long UNKNOWN = -1;
 
-  boolean isMap() {
+  public boolean isMap() {
     return isMap(catalog);
   }
 
-  static boolean isMap(Catalog catalog) {
+  public static boolean isMap(Catalog catalog) {
     return catalog.firstIds().length > 0 && catalog.firstIds()[0] == MAP_MARK;
   }
 
   /** The vertex where trips to an id end. */
-  long end(long id) {
+  public long end(long id) {
     long vertex = find(id);
     if (vertex == UNKNOWN) {
       throw NotFoundException.vertex(id);
@@ -36,7 +39,7 @@ record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
   }
 
   /** The vertex where trips from an id begin. */
-  long start(long id) {
+  public long start(long id) {
     return isMap() ? copies(end(id))[0] : end(id);
   }
 
@@ -86,7 +89,7 @@ record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
   }
 
   /** The name of the vertex with an id, or a negative number. */
-  long find(long id) {
+  public long find(long id) {
     int number = pageOf(catalog, id);
     if (number < 0) {
       return UNKNOWN;

@@ -2,7 +2,7 @@ package meridian.index;
 
 /** The space holds no graph, or only part of one. */
 public final class NotLoadedException extends RuntimeException {
-  NotLoadedException() {
+  public NotLoadedException() {
     super("no graph is loaded yet; run 'meridian load', or wait for it to finish");
   }
 }

@@ -22,6 +22,25 @@ import meridian.graph.BadInputException;
 import meridian.graph.Copy;
 import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
+import meridian.index.position.Atlas;
+import meridian.index.position.Box;
+import meridian.index.position.Located;
+import meridian.index.position.Snap;
+import meridian.index.position.Trips;
+import meridian.index.region.Errand;
+import meridian.index.region.Errands;
+import meridian.index.region.Far;
+import meridian.index.search.Frontier;
+import meridian.index.search.KeptClimbs;
+import meridian.index.search.LongSearchException;
+import meridian.index.search.Reach;
+import meridian.index.search.Search;
+import meridian.index.search.SearchRoom;
+import meridian.index.traffic.ChangePage;
+import meridian.index.traffic.IndexGrowth;
+import meridian.index.traffic.Segment;
+import meridian.index.traffic.TrafficBatch;
+import meridian.index.traffic.TrafficRows;
 import meridian.rules.AddedEdges;
 import meridian.rules.Catalog;
 import meridian.rules.Clique;
@@ -66,7 +85,7 @@ public final class RoadIndex {
   private final Nodes nodes;
   private final long mostWork;
 
-  RoadIndex(Tables tables) {
+  public RoadIndex(Tables tables) {
     this(tables, Catalog.KEY, Long.MAX_VALUE);
   }
 
@@ -287,8 +306,8 @@ public final class RoadIndex {
   }
 
   /** How the index will widen for a batch's new edges and origins. */
-  public Growth growth(TrafficBatch batch) {
-    return Growth.of(tables, batch);
+  public IndexGrowth growth(TrafficBatch batch) {
+    return IndexGrowth.of(tables, batch);
   }
 
   public boolean hasVertex(long id) {
@@ -315,7 +334,7 @@ public final class RoadIndex {
     return removal(origin, catalog.map());
   }
 
-  static Record removal(String origin, long map) {
+  public static Record removal(String origin, long map) {
     return new Define(new Standing(source(origin, map), origin, new long[0], new long[0], -1), map);
   }
 
@@ -340,7 +359,7 @@ public final class RoadIndex {
   }
 
   /** Whether an origin belongs to this map. */
-  static boolean isOf(long map, Standing origin) {
+  public static boolean isOf(long map, Standing origin) {
     return origin.source() == source(origin.name(), map);
   }
 
@@ -349,12 +368,12 @@ public final class RoadIndex {
     return atlas().map(Atlas::bounds);
   }
 
-  public Optional<Spot> spot(long vertex) {
+  public Optional<Located> spot(long vertex) {
     long name = nodes.end(vertex);
     return atlas().map(atlas -> atlas.spot(name));
   }
 
-  public Optional<Spot> nearest(int longitude, int latitude) {
+  public Optional<Located> nearest(int longitude, int latitude) {
     return atlas().map(atlas -> atlas.nearest(longitude, latitude));
   }
 
@@ -409,7 +428,7 @@ public final class RoadIndex {
     return Optional.of(new Atlas(tables, catalog.root())).filter(Atlas::hasCoordinates);
   }
 
-  static Standing standing(Origin origin, LongUnaryOperator names, long map) {
+  public static Standing standing(Origin origin, LongUnaryOperator names, long map) {
     if (origin.vertices().length == 0 || origin.vertices().length > MAX_MEMBERS) {
       throw new BadInputException(
           "origin %s has %d vertices; it needs from 1 to %d"
@@ -424,7 +443,7 @@ public final class RoadIndex {
         origin.limit().orElse(-1));
   }
 
-  static Origin origin(Standing standing) {
+  public static Origin origin(Standing standing) {
     OptionalLong limit =
         standing.limit() < 0 ? OptionalLong.empty() : OptionalLong.of(standing.limit());
     return new Origin(standing.name(), standing.ids().clone(), limit);

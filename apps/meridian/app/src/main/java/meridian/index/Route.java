@@ -9,7 +9,7 @@ package meridian.index;
 public record Route(long time, long[] path) {
   public static final long UNREACHABLE = -1;
 
-  static final Route NONE = new Route(UNREACHABLE, new long[0]);
+  public static final Route NONE = new Route(UNREACHABLE, new long[0]);
 
   public boolean reachable() {
     return time != UNREACHABLE;

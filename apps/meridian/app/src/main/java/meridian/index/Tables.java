@@ -3,6 +3,12 @@ package meridian.index;
 import blackboard.client.MirrorView;
 import java.util.Arrays;
 import meridian.graph.Copy;
+import meridian.index.region.Borrowing;
+import meridian.index.region.Directory;
+import meridian.index.region.Far;
+import meridian.index.region.Territory;
+import meridian.index.search.KeptClimbs;
+import meridian.index.traffic.Segment;
 import meridian.rules.Catalog;
 import meridian.rules.Clique;
 import meridian.rules.IdPage;
@@ -14,7 +20,7 @@ import meridian.rules.Weights;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one finished run. They are shared, so nobody may change them. */
-interface Tables {
+public interface Tables {
   <R extends Record> @Nullable R get(Class<R> table, long key);
 
   /** A cell's copy of the clique of one of its children. */

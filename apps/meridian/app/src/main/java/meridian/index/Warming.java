@@ -15,6 +15,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import meridian.graph.Copy;
+import meridian.index.region.Directory;
+import meridian.index.region.Far;
 import meridian.rules.Catalog;
 import meridian.rules.IdPage;
 import meridian.rules.Shape;

@@ -14,9 +14,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import meridian.graph.BadInputException;
-import meridian.index.Far;
 import meridian.index.NotFoundException;
 import meridian.index.RoadIndex;
+import meridian.index.region.Far;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
@@ -57,10 +57,10 @@ final class Batches {
 
   private record Failure(String error, @Nullable String message) {}
 
-  private final Link link;
+  private final SpaceLink link;
   private final LongAdder count;
 
-  Batches(Link link, LongAdder count) {
+  Batches(SpaceLink link, LongAdder count) {
     this.link = link;
     this.count = count;
   }

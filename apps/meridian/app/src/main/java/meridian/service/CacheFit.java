@@ -1,7 +1,7 @@
 package meridian.service;
 
 import java.util.Optional;
-import meridian.index.Directory;
+import meridian.index.region.Directory;
 import meridian.rules.Catalog;
 
 /** Says when a service's cache cannot hold its share of the index, and what would. */

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import meridian.index.RoadIndex;
 import meridian.index.Route;
-import meridian.index.Snap;
+import meridian.index.position.Snap;
 
 /**
  * Where a request's places are on the graph. Each position is at the nearest road, unless that

@@ -11,8 +11,8 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import meridian.index.Growth;
 import meridian.index.NodeRooms;
+import meridian.index.traffic.IndexGrowth;
 
 /**
  * Lets in new edges and origins only if the nodes have room for their run. A run that stops for
@@ -46,10 +46,10 @@ final class GrowthBudget {
 
   /** The room of one request. */
   static final class Taken implements Verdict {
-    private final Growth growth;
+    private final IndexGrowth growth;
     private volatile long run = Long.MAX_VALUE;
 
-    private Taken(Growth growth) {
+    private Taken(IndexGrowth growth) {
       this.growth = growth;
     }
 
@@ -78,7 +78,7 @@ final class GrowthBudget {
   }
 
   /** Takes room for growth that was worked out at a run. It waits only if there is some. */
-  CompletableFuture<Verdict> take(Growth growth, long run) {
+  CompletableFuture<Verdict> take(IndexGrowth growth, long run) {
     if (growth.isNone()) {
       return completedFuture(new Taken(growth));
     }
@@ -98,7 +98,7 @@ final class GrowthBudget {
     return look.answered();
   }
 
-  private synchronized Verdict judge(Growth growth, long run) {
+  private synchronized Verdict judge(IndexGrowth growth, long run) {
     Optional<String> shortage = nodes.shortage(growth);
     if (shortage.isPresent()) {
       return new Refused(
@@ -106,7 +106,7 @@ final class GrowthBudget {
               "there is no room for these new edges or origins: %s. Reset or delete others, add nodes or memory, or put the edges in the graph's file and run 'meridian load --replace'"
                   .formatted(shortage.get())));
     }
-    List<Growth> unseen =
+    List<IndexGrowth> unseen =
         taken.stream().filter(one -> one.run > run).map(one -> one.growth).toList();
     if (run < forgottenRun || nodes.shortage(growth.after(unseen)).isPresent()) {
       return new Crowded();
@@ -115,7 +115,7 @@ final class GrowthBudget {
   }
 
   /** Counts growth that has been let in already. */
-  Taken add(Growth growth, long run) {
+  Taken add(IndexGrowth growth, long run) {
     var more = new Taken(growth);
     if (!growth.isNone()) {
       synchronized (this) {

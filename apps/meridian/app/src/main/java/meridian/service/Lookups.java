@@ -11,8 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import meridian.index.RoadIndex;
 import meridian.index.Route;
-import meridian.index.Snap;
-import meridian.index.Spot;
+import meridian.index.position.Located;
+import meridian.index.position.Snap;
 import org.jspecify.annotations.Nullable;
 
 /** Routes and tables of times. */
@@ -45,10 +45,10 @@ final class Lookups {
     }
   }
 
-  private final Link link;
+  private final SpaceLink link;
   final LongAdder count = new LongAdder();
 
-  Lookups(Link link) {
+  Lookups(SpaceLink link) {
     this.link = link;
   }
 
@@ -101,8 +101,8 @@ final class Lookups {
   }
 
   /** A path's positions, with its ends moved to where they lie along their segments. */
-  private static List<Spot> line(RoadIndex index, long[] path, @Nullable Snap from, Snap to) {
-    Spot[] line = new Spot[path.length];
+  private static List<Located> line(RoadIndex index, long[] path, @Nullable Snap from, Snap to) {
+    Located[] line = new Located[path.length];
     Arrays.setAll(line, i -> index.spot(path[i]).orElseThrow(Place::noCoordinates));
     if (from != null && !from.isNode()) {
       line[0] = from.at();

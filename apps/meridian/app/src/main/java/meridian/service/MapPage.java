@@ -3,14 +3,14 @@ package meridian.service;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
+import blackboard.web.RouteInput;
 import blackboard.web.Routes;
-import blackboard.web.Takes;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import meridian.index.Box;
 import meridian.index.Road;
 import meridian.index.RoadIndex;
+import meridian.index.position.Box;
 
 /** The map's files, and the roads that it draws. */
 final class MapPage {
@@ -18,7 +18,7 @@ final class MapPage {
 
   private MapPage() {}
 
-  static void addTo(Routes routes, Link link) {
+  static void addTo(Routes routes, SpaceLink link) {
     serve(routes, "/", "map.html");
     serve(routes, "/map.css", "map.css");
     serve(routes, "/map.js", "map.js");
@@ -27,10 +27,10 @@ final class MapPage {
 
   private static void serve(Routes routes, String path, String file) {
     Response response = Response.page(MapPage.class, file);
-    routes.get(path, Takes.ANY_PARAMETERS, _ -> response.now());
+    routes.get(path, RouteInput.ANY_PARAMETERS, _ -> response.now());
   }
 
-  private static CompletableFuture<Response> roads(Call call, Link link) {
+  private static CompletableFuture<Response> roads(Call call, SpaceLink link) {
     String[] sides = Place.required(call, "box").split(",", -1);
     if (sides.length != 4) {
       throw HttpError.badRequest("box must be WEST,SOUTH,EAST,NORTH in degrees");

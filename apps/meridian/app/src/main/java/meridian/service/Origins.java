@@ -26,7 +26,7 @@ import meridian.graph.Origin;
 import meridian.graph.OriginsCsv;
 import meridian.index.ReachPage;
 import meridian.index.RoadIndex;
-import meridian.index.TrafficBatch;
+import meridian.index.traffic.TrafficBatch;
 
 /** Adds, removes and lists origins, and pages through what one reaches. */
 final class Origins implements AutoCloseable {
@@ -43,10 +43,10 @@ final class Origins implements AutoCloseable {
   private static final Executor AFTER_A_PAUSE =
       CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS);
 
-  private final Link link;
+  private final SpaceLink link;
   private final KeptSets kept;
 
-  Origins(Link link) {
+  Origins(SpaceLink link) {
     this.link = link;
     long bytes = Math.min(KEPT_BYTES, link.memory().readersLimitBytes() / 4);
     kept = new KeptSets(link.memory().open(Use.PINS), bytes, Columns.TEMPORARY.folder());

@@ -3,9 +3,9 @@ package meridian.service;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import meridian.graph.Numbers;
-import meridian.index.Box;
 import meridian.index.RoadIndex;
-import meridian.index.Snap;
+import meridian.index.position.Box;
+import meridian.index.position.Snap;
 
 /** One end of a trip as a request names it: a vertex id, or {@code longitude,latitude}. */
 sealed interface Place {

@@ -20,10 +20,10 @@ import meridian.rules.Steer;
 final class Recall {
   private static final int PAST_REVISION = 1;
 
-  private final Link.Open open;
+  private final SpaceLink.Open open;
   private final AsyncSpace keyed;
 
-  Recall(Link.Open open, AsyncSpace keyed) {
+  Recall(SpaceLink.Open open, AsyncSpace keyed) {
     this.open = open;
     this.keyed = keyed;
   }

@@ -10,10 +10,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import meridian.index.Directory;
-import meridian.index.Far;
-import meridian.index.RegionPlan;
 import meridian.index.RoadIndex;
+import meridian.index.region.Directory;
+import meridian.index.region.Far;
+import meridian.index.region.RegionPlan;
 
 /** Tells clients and load balancers which service is best for a place. */
 final class RegionList {
@@ -24,7 +24,7 @@ final class RegionList {
   /**
    * A service that holds the whole map lists no regions, and is as good for one place as another.
    */
-  static CompletableFuture<Response> get(Call call, Link link) {
+  static CompletableFuture<Response> get(Call call, SpaceLink link) {
     Optional<Place> place = call.query("at").map(Place::parse);
     Regions regions = link.regions();
     return regions == null

@@ -21,9 +21,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
-import meridian.index.Far;
-import meridian.index.RegionPlan;
 import meridian.index.RoadIndex;
+import meridian.index.region.Far;
+import meridian.index.region.RegionPlan;
 import org.jspecify.annotations.Nullable;
 
 /**

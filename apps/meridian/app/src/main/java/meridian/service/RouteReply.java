@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import blackboard.web.Response;
 import java.util.List;
 import meridian.index.Route;
-import meridian.index.Snap;
-import meridian.index.Spot;
+import meridian.index.position.Located;
+import meridian.index.position.Snap;
 import org.jspecify.annotations.Nullable;
 
 /** It holds only numbers, and is sent so often that it is put together by hand. */
@@ -48,7 +48,7 @@ final class RouteReply {
     }
   }
 
-  void line(List<Spot> line, boolean geometry) {
+  void line(List<Located> line, boolean geometry) {
     double metres = 0;
     for (int i = 1; i < line.size(); i++) {
       metres += line.get(i - 1).metresTo(line.get(i).longitude(), line.get(i).latitude());
@@ -56,7 +56,7 @@ final class RouteReply {
     json.append(",\"length\":").append(rounded(metres));
     if (geometry) {
       json.append(",\"geometry\":[");
-      for (Spot spot : line) {
+      for (Located spot : line) {
         position(spot);
         json.append(',');
       }
@@ -64,7 +64,7 @@ final class RouteReply {
     }
   }
 
-  private void position(Spot spot) {
+  private void position(Located spot) {
     json.append('[').append(spot.longitude() / 1e6).append(',');
     json.append(spot.latitude() / 1e6).append(']');
   }

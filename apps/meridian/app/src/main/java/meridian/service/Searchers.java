@@ -9,8 +9,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import meridian.index.LongSearchException;
 import meridian.index.RoadIndex;
+import meridian.index.search.LongSearchException;
 import org.jspecify.annotations.Nullable;
 
 /**

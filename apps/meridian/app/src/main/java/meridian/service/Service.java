@@ -8,8 +8,8 @@ import blackboard.web.Capacity;
 import blackboard.web.HttpError;
 import blackboard.web.Metrics;
 import blackboard.web.Response;
+import blackboard.web.RouteInput;
 import blackboard.web.Routes;
-import blackboard.web.Takes;
 import blackboard.web.WebServer;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
@@ -29,10 +29,10 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import meridian.graph.BadInputException;
-import meridian.index.Box;
 import meridian.index.NotFoundException;
 import meridian.index.NotLoadedException;
 import meridian.index.RoadIndex;
+import meridian.index.position.Box;
 import org.jspecify.annotations.Nullable;
 
 /** Meridian over HTTP. It holds only a cache, so any number may run, and any may be killed. */
@@ -40,7 +40,7 @@ public final class Service implements AutoCloseable {
   private static final int MAX_BODY_BYTES = 8 << 20;
 
   /** The parameters by which a read chooses its run. */
-  static final Takes AT_A_RUN = Takes.parameters("stale", "min_run", "wait_ms");
+  static final RouteInput AT_A_RUN = RouteInput.parameters("stale", "min_run", "wait_ms");
 
   /**
    * How to serve.
@@ -99,7 +99,7 @@ public final class Service implements AutoCloseable {
   private final Options options;
   private final Capacity capacity;
   private final WebServer.Threads threads;
-  private final Link link;
+  private final SpaceLink link;
   private final Lookups lookups;
   private final Traffic traffic;
   private final Origins origins;
@@ -117,13 +117,13 @@ public final class Service implements AutoCloseable {
     capacity = new Capacity(Account.forHeap(Runtime.getRuntime().maxMemory()), 3, log);
     threads = new WebServer.Threads(options.threads(), capacity);
     link =
-        new Link(
+        new SpaceLink(
             cluster,
             space,
             options,
             capacity.memory(),
             log,
-            new Link.Preparation(this::rehearse, memory.prepare()));
+            new SpaceLink.Preparation(this::rehearse, memory.prepare()));
     lookups = new Lookups(link);
     traffic = new Traffic(link);
     origins = new Origins(link);
@@ -149,11 +149,11 @@ public final class Service implements AutoCloseable {
 
   /** Gives way as soon as a real lookup comes. */
   private void rehearse(List<String> origins, Future<Long> filled) {
-    var unsaved = new Traffic(link, Rehearsal::pretendToSave);
+    var unsaved = new Traffic(link, ServiceWarmup::pretendToSave);
     long realLookups = lookups.count.sum();
     String loopback = InetAddress.getLoopbackAddress().getHostAddress();
     try (WebServer stage = listen(loopback, 0, routes(new Lookups(link), unsaved))) {
-      new Rehearsal(link, origins, filled, options.credentials(), stage.port())
+      new ServiceWarmup(link, origins, filled, options.credentials(), stage.port())
           .run(Math.ceilDiv(options.threads(), 3), () -> lookups.count.sum() == realLookups);
     } catch (IOException _) {
       // The service works without it, only more slowly at first.
@@ -174,7 +174,7 @@ public final class Service implements AutoCloseable {
             "/v1/routes",
             AT_A_RUN.and("radius").andBody(),
             new Batches(link, lookups.count)::routes)
-        .post("/v1/traffic", Takes.BODY.and("add"), traffic::postWeights)
+        .post("/v1/traffic", RouteInput.BODY.and("add"), traffic::postWeights)
         .get("/v1/status", _ -> link.latest().compute(this::status))
         .translating(Service::translate);
   }
@@ -182,16 +182,16 @@ public final class Service implements AutoCloseable {
   private Routes routes() {
     Routes routes =
         routes(lookups, traffic)
-            .post("/v1/speeds", Takes.BODY, traffic::postSpeeds)
+            .post("/v1/speeds", RouteInput.BODY, traffic::postSpeeds)
             .get("/v1/traffic", AT_A_RUN.and("start"), traffic::changes)
             .get("/v1/table", AT_A_RUN.and("from", "to", "radius"), lookups::table)
             .get(
                 "/v1/reach",
                 AT_A_RUN.and("origin", "page_size", "start", "run", "place"),
                 origins::reach)
-            .get("/v1/regions", Takes.parameters("at"), call -> RegionList.get(call, link))
+            .get("/v1/regions", RouteInput.parameters("at"), call -> RegionList.get(call, link))
             .get("/v1/origins", origins::list)
-            .post("/v1/origins", Takes.BODY, origins::define)
+            .post("/v1/origins", RouteInput.BODY, origins::define)
             .delete("/v1/origins/{name}", origins::remove)
             .get("/health", _ -> Response.json(Map.of("healthy", true)).now())
             .get("/ready", _ -> ready())

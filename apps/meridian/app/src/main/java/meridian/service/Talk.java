@@ -2,7 +2,7 @@ package meridian.service;
 
 import blackboard.wire.codec.Codec;
 import java.util.Optional;
-import meridian.index.Errand;
+import meridian.index.region.Errand;
 
 /** A frame between two regional services. The one that asks opens the connection. */
 sealed interface Talk {

@@ -18,11 +18,11 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import meridian.graph.TrafficCsv;
 import meridian.graph.TrafficRow;
-import meridian.index.ChangePage;
 import meridian.index.RoadIndex;
-import meridian.index.TrafficBatch;
-import meridian.index.TrafficBatch.Remark;
-import meridian.index.TrafficRows;
+import meridian.index.traffic.ChangePage;
+import meridian.index.traffic.TrafficBatch;
+import meridian.index.traffic.TrafficBatch.Remark;
+import meridian.index.traffic.TrafficRows;
 import org.jspecify.annotations.Nullable;
 
 /** Takes traffic in, and lists what it has changed. */
@@ -43,15 +43,15 @@ final class Traffic {
         InputStream body, Consumer<String> warnings, RoadIndex index, TrafficRows rows);
   }
 
-  private final Link link;
+  private final SpaceLink link;
   private final Writer.Saver saver;
   final LongAdder savedRows = new LongAdder();
 
-  Traffic(Link link) {
+  Traffic(SpaceLink link) {
     this(link, AsyncSpace::write);
   }
 
-  Traffic(Link link, Writer.Saver saver) {
+  Traffic(SpaceLink link, Writer.Saver saver) {
     this.link = link;
     this.saver = saver;
   }

@@ -18,11 +18,11 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import meridian.graph.BadInputException;
-import meridian.index.Growth;
 import meridian.index.NotFoundException;
 import meridian.index.RoadIndex;
-import meridian.index.TrafficBatch;
-import meridian.index.TrafficBatch.Remark;
+import meridian.index.traffic.IndexGrowth;
+import meridian.index.traffic.TrafficBatch;
+import meridian.index.traffic.TrafficBatch.Remark;
 import meridian.rules.Releases;
 import meridian.rules.Steer;
 import org.jspecify.annotations.Nullable;
@@ -88,12 +88,12 @@ final class Writer {
       @Nullable TrafficBatch batch,
       @Nullable MirrorView draftOf,
       long safeUntil,
-      Growth growth,
+      IndexGrowth growth,
       long run) {}
 
-  private record Judged(TrafficBatch batch, Growth growth) {}
+  private record Judged(TrafficBatch batch, IndexGrowth growth) {}
 
-  private final Link.Open open;
+  private final SpaceLink.Open open;
   private final Optional<String> key;
   private final Translator translator;
   private final Runner runner;
@@ -106,7 +106,12 @@ final class Writer {
   private final List<Remark> warnings = new ArrayList<>();
   private int waits;
 
-  Writer(Link.Open open, Optional<String> key, Translator translator, Runner runner, Saver saver) {
+  Writer(
+      SpaceLink.Open open,
+      Optional<String> key,
+      Translator translator,
+      Runner runner,
+      Saver saver) {
     this.open = open;
     this.key = key;
     this.translator = translator;
@@ -134,7 +139,7 @@ final class Writer {
             ifTaken(view, old.map()),
             null,
             old.lastRun(),
-            Growth.NONE,
+            IndexGrowth.NONE,
             view.version());
       }
     }
@@ -145,7 +150,7 @@ final class Writer {
     if (draft != null
         && RoadIndex.addedEdges(view) < MOST_EDGES_FOR_DRAFTS
         && open.budget().beginDraft(draft.newEdges(), view.version())) {
-      return new Attempt(map, true, draft, view, safeUntil, Growth.NONE, view.version());
+      return new Attempt(map, true, draft, view, safeUntil, IndexGrowth.NONE, view.version());
     }
     TrafficBatch batch = translator.translate(index, this::isLeft);
     return new Attempt(map, true, batch, null, safeUntil, index.growth(batch), view.version());
@@ -156,7 +161,7 @@ final class Writer {
     RoadIndex served = RoadIndex.of(view);
     if (served.catalog().map() != map) {
       return new Judged(
-          translator.translate(RoadIndex.ofSpare(view, map), this::isLeft), Growth.NONE);
+          translator.translate(RoadIndex.ofSpare(view, map), this::isLeft), IndexGrowth.NONE);
     }
     TrafficBatch batch = translator.translate(served, this::isLeft);
     return new Judged(batch, served.growth(batch));

@@ -10,6 +10,8 @@ import meridian.generate.Country;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
+import meridian.index.build.CellTree;
+import meridian.index.traffic.TrafficBatch;
 import meridian.rules.Change;
 import meridian.rules.Define;
 import meridian.rules.Edit;

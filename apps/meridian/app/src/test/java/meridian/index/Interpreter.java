@@ -9,7 +9,7 @@ import blackboard.program.InputDef;
 import blackboard.program.OpenRow;
 import blackboard.program.RuleDef;
 import blackboard.program.Schema;
-import blackboard.program.Scratch;
+import blackboard.program.ScratchArrays;
 import blackboard.program.TupleType;
 import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.Patch;
@@ -38,6 +38,12 @@ import meridian.graph.GraphParts;
 import meridian.graph.Origin;
 import meridian.graph.Pace;
 import meridian.graph.StoredParts;
+import meridian.index.build.Assembly;
+import meridian.index.build.CellTree;
+import meridian.index.build.Depot;
+import meridian.index.build.Register;
+import meridian.index.build.Share;
+import meridian.index.search.KeptClimbs;
 import meridian.rules.Clique;
 import meridian.rules.Meridian;
 import meridian.rules.Names;
@@ -48,7 +54,7 @@ import org.jspecify.annotations.Nullable;
  * Runs Meridian's rules on one thread with no cluster. Rows are kept as bytes, so a task that
  * changes an array without storing it loses the change, as it would on a cluster.
  */
-class Interpreter implements Tables {
+public class Interpreter implements Tables {
   static final int PARTITIONS = Integer.getInteger("partitions", 16);
 
   private static final Schema SCHEMA = Schema.of(new Meridian(), null);
@@ -75,7 +81,7 @@ class Interpreter implements Tables {
   private final Map<Row, OpenRow> open = new HashMap<>();
 
   /** Loads a graph as the loader would. */
-  void load(Graph graph, List<Origin> origins, CellTree.Sizes sizes) {
+  public void load(Graph graph, List<Origin> origins, CellTree.Sizes sizes) {
     GraphParts parts = StoredParts.of(graph, sizes.blockSize(), Columns.TEMPORARY);
     var overview = new Overview(parts, new Pace(_ -> {}, "", 0));
     Depot depot =
@@ -92,7 +98,7 @@ class Interpreter implements Tables {
     write(new Assembly(plan, register, depot, _ -> {}).build(0).orElseThrow());
   }
 
-  void write(Record tuple) {
+  public void write(Record tuple) {
     TupleType type = SCHEMA.type(tuple.getClass());
     if (type.isBag()) {
       send(-1, type, tuple);
@@ -125,7 +131,7 @@ class Interpreter implements Tables {
   }
 
   /** Fires tasks by stage and priority, as a cluster does, until none is left. */
-  void runInStages() {
+  public void runInStages() {
     var ready = new TreeMap<long[], At>(Arrays::compare);
     do {
       while (!travelling.isEmpty()) {
@@ -218,7 +224,7 @@ class Interpreter implements Tables {
               @Override
               public int[] scratch(int leastLength, int value) {
                 longestScratch = Math.max(longestScratch, leastLength);
-                return Scratch.current().filled(leastLength, value);
+                return ScratchArrays.current().filled(leastLength, value);
               }
 
               @Override
@@ -240,7 +246,7 @@ class Interpreter implements Tables {
     open.forEach((row, edited) -> patches.put(row, edited.isChanged() ? edited.patch() : null));
     long took = THREADS.getCurrentThreadCpuTime() - began;
     open.clear();
-    Scratch.current().reclaim();
+    ScratchArrays.current().reclaim();
     patches.forEach((row, patch) -> {
       if (patch != null) {
         store(row, Patch.apply(rows.get(row), patch));

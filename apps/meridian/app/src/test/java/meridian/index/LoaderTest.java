@@ -39,6 +39,15 @@ import meridian.graph.Origin;
 import meridian.graph.Pace;
 import meridian.graph.StoredParts;
 import meridian.graph.TrafficRow;
+import meridian.index.build.CellTree;
+import meridian.index.build.Share;
+import meridian.index.load.Loader;
+import meridian.index.load.TrialRuns;
+import meridian.index.load.Upload;
+import meridian.index.region.Errand;
+import meridian.index.region.Territory;
+import meridian.index.release.Leftovers;
+import meridian.index.release.ReleaseRoom;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Clique;
@@ -312,7 +321,8 @@ class LoaderTest {
   @Test
   void aMapThatWouldFillANodeIsRefused() {
     loader("roomy").load(road(1), List.of(), false);
-    var headroom = new Headroom(node.client().client(), space("roomy").spec(), OptionalInt.empty());
+    var headroom =
+        new ReleaseRoom(node.client().client(), space("roomy").spec(), OptionalInt.empty());
     headroom.requireRoomFor(2000);
     assertThatThrownBy(() -> headroom.requireRoomFor(1L << 40))
         .hasMessageContainingAll("does not fit", "node 1");
@@ -322,7 +332,7 @@ class LoaderTest {
   void batchesThatWouldFillANodeAreRefusedBeforeItHasThem() {
     loader("filling").load(road(1), List.of(), false);
     var headroom =
-        new Headroom(node.client().client(), space("filling").spec(), OptionalInt.empty());
+        new ReleaseRoom(node.client().client(), space("filling").spec(), OptionalInt.empty());
     long bytes = 8 << 20;
     for (int saved = 0; saved < 100; saved++) {
       headroom.admit(bytes, () -> CompletableFuture.completedFuture(true)).join();

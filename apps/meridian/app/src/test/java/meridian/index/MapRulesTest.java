@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import meridian.graph.TrafficRow;
+import meridian.index.build.CellTree;
+import meridian.index.position.Snap;
 import meridian.osm.MapText;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

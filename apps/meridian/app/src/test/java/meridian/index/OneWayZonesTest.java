@@ -7,6 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import meridian.index.build.CellTree;
+import meridian.index.position.Located;
+import meridian.index.position.Snap;
 import meridian.osm.MapText;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,7 +114,7 @@ class OneWayZonesTest {
         String tag = street.local() ? "access=" + zoneAccess : "oneway=yes";
         text.way(way, "highway=road," + tag, street.from(), street.to());
         if (!tag.equals("access=no")) {
-          ends.add(new Snap(new Spot(0, 0, 0), 0, street.from(), street.to(), 0.5, true));
+          ends.add(new Snap(new Located(0, 0, 0), 0, street.from(), street.to(), 0.5, true));
         }
         for (int next = 0; obstacles && next < streets.size(); next++) {
           if (streets.get(next).from() == street.to() && random.nextInt(6) == 0) {

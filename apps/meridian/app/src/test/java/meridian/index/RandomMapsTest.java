@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
+import meridian.index.build.CellTree;
+import meridian.index.position.Snap;
 import meridian.osm.MapText;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import meridian.graph.TrafficRow;
+import meridian.index.build.CellTree;
 import meridian.osm.MapText;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -23,6 +23,12 @@ import meridian.graph.GraphParts;
 import meridian.graph.Pace;
 import meridian.graph.StoredParts;
 import meridian.graph.TrafficRow;
+import meridian.index.build.Assembly;
+import meridian.index.build.Share;
+import meridian.index.load.LoadRight;
+import meridian.index.load.Loader;
+import meridian.index.release.Leftovers;
+import meridian.index.release.ServedGraph;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Edit;
@@ -65,12 +71,12 @@ class RivalLoadersTest {
       cluster.deploy(SPACE, Meridian.class, Deployment.withPartitions(3));
       Space space = cluster.space(SPACE, new Meridian());
       long[] graph = {1};
-      Tenure.label(cluster, space, graph);
-      var suspended = new Tenure(cluster, space, new Share(1, 2), graph);
-      var second = new Tenure(cluster, space, new Share(2, 2), graph);
+      LoadRight.label(cluster, space, graph);
+      var suspended = new LoadRight(cluster, space, new Share(1, 2), graph);
+      var second = new LoadRight(cluster, space, new Share(2, 2), graph);
       suspended.write(page(1)).join();
 
-      var successor = new Tenure(cluster, space, new Share(1, 2), graph);
+      var successor = new LoadRight(cluster, space, new Share(1, 2), graph);
       assertThatThrownBy(suspended.write(page(2))::join).hasMessageContaining("its work over");
       second.write(page(3)).join();
       successor.close();
@@ -116,8 +122,8 @@ class RivalLoadersTest {
           step -> {
             if (step.equals(Assembly.BUILDING)) {
               Space space = cluster.space(SPACE, new Meridian());
-              Tenure.label(cluster, space, other);
-              assertThatThrownBy(() -> new Tenure(cluster, space, Share.ALL, other))
+              LoadRight.label(cluster, space, other);
+              assertThatThrownBy(() -> new LoadRight(cluster, space, Share.ALL, other))
                   .hasMessageContaining("its work over");
             }
           };

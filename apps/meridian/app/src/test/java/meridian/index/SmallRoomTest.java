@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import meridian.index.search.KeptClimbs;
+import meridian.index.search.ManyToMany;
 import org.junit.jupiter.api.Test;
 
 /** Lookups are the same when they may keep little or nothing. */

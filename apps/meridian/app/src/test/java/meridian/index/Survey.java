@@ -21,6 +21,8 @@ import meridian.graph.Dimacs;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
+import meridian.index.build.CellTree;
+import meridian.index.search.KeptClimbs;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Names;

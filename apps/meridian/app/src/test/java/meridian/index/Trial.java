@@ -16,6 +16,8 @@ import meridian.graph.EdgeList;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
+import meridian.index.build.CellTree;
+import meridian.index.traffic.ChangePage;
 
 /** A small awkward graph from a seed, changes to it, and checks of every kind of answer. */
 final class Trial {

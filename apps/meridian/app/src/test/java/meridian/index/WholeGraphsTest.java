@@ -23,6 +23,7 @@ import meridian.graph.EdgeList;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
+import meridian.index.build.CellTree;
 import meridian.rules.Catalog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -15,6 +15,7 @@ import meridian.graph.EdgeList;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
+import meridian.index.build.CellTree;
 import meridian.rules.Shape;
 import meridian.rules.Weights;
 import org.junit.jupiter.params.ParameterizedTest;

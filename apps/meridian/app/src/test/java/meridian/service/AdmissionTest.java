@@ -7,8 +7,8 @@ import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.node.Embedded;
 import blackboard.web.Response;
+import blackboard.web.RouteInput;
 import blackboard.web.Routes;
-import blackboard.web.Takes;
 import blackboard.web.WebServer;
 import blackboard.wire.memory.Account;
 import java.net.URI;
@@ -23,8 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import meridian.index.Graphs;
-import meridian.index.Loader;
 import meridian.index.RoadIndex;
+import meridian.index.load.Loader;
 import meridian.rules.Meridian;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -114,7 +114,7 @@ class AdmissionTest {
         new Routes()
             .post(
                 "/",
-                Takes.BODY,
+                RouteInput.BODY,
                 call -> {
                   CompletableFuture<Response> reply = admission.admit(call, () -> healed);
                   waiting.release();

@@ -37,13 +37,13 @@ import meridian.graph.Graph;
 import meridian.graph.Origin;
 import meridian.graph.StoredParts;
 import meridian.graph.TrafficRow;
-import meridian.index.Leftovers;
-import meridian.index.Loader;
 import meridian.index.MeridianSpace;
 import meridian.index.NodeRooms;
 import meridian.index.RoadIndex;
-import meridian.index.ServedGraph;
-import meridian.index.Share;
+import meridian.index.build.Share;
+import meridian.index.load.Loader;
+import meridian.index.release.Leftovers;
+import meridian.index.release.ServedGraph;
 import meridian.osm.MapText;
 import meridian.osm.OpenStreetMap;
 import meridian.rules.Catalog;
@@ -487,7 +487,7 @@ class ReleaseTest {
                   .thenCompose(_ -> to.write(tuples));
       Writer.Outcome outcome =
           new Writer(
-                  new Link.Open(
+                  new SpaceLink.Open(
                       space,
                       mirror,
                       backlog,

@@ -24,7 +24,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import meridian.graph.Dimacs;
 import meridian.graph.Graph;
-import meridian.index.Loader;
+import meridian.index.load.Loader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;

@@ -25,10 +25,10 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import meridian.graph.Graph;
 import meridian.index.Graphs;
-import meridian.index.Growth;
-import meridian.index.Loader;
 import meridian.index.MeridianSpace;
 import meridian.index.NodeRooms;
+import meridian.index.load.Loader;
+import meridian.index.traffic.IndexGrowth;
 import meridian.rules.Meridian;
 import meridian.rules.Names;
 import meridian.rules.Places;
@@ -156,13 +156,13 @@ class RoomTest {
     serve(Graphs.grid(3), 1);
     var nodes = new NodeRooms(node.client().client(), node.client().find("map").orElseThrow());
     var budget = new GrowthBudget(nodes);
-    var small = new Growth(Map.of(), 100);
+    var small = new IndexGrowth(Map.of(), 100);
     for (int run = 1; run < 200; run++) {
       budget.add(small, run).shownIn(run + 1);
     }
     assertThat(budget.take(small, 1).join()).isInstanceOf(GrowthBudget.Taken.class);
 
-    budget.add(new Growth(Map.of(), 1L << 50), 1).shownIn(2);
+    budget.add(new IndexGrowth(Map.of(), 1L << 50), 1).shownIn(2);
     assertThat(budget.take(small, 1).join()).isInstanceOf(GrowthBudget.Crowded.class);
   }
 
@@ -251,7 +251,7 @@ class RoomTest {
     var rooms = new NodeRooms(node.client().client(), map());
     var budget = new GrowthBudget(rooms);
     // Growth makes the budget ask the nodes, and wait for them.
-    var taken = (GrowthBudget.Taken) budget.take(new Growth(Map.of(), 1), 1).join();
+    var taken = (GrowthBudget.Taken) budget.take(new IndexGrowth(Map.of(), 1), 1).join();
     taken.shownIn(2);
     assertThat(budget.beginDraft(1, 1)).isFalse();
 

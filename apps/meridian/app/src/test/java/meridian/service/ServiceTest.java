@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import meridian.bench.LocalCluster;
+import meridian.bench.CommandedCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -292,7 +292,7 @@ class ServiceTest {
   @Test
   void withoutAMajorityOnlyStaleLookupsAreAnswered() {
     assertThat(route("from=1&to=3")).endsWith("time:200");
-    for (LocalCluster.Node node : shell.cluster.nodes().subList(0, 2)) {
+    for (CommandedCluster.Node node : shell.cluster.nodes().subList(0, 2)) {
       node.process().orElseThrow().destroyForcibly();
       node.process().orElseThrow().onExit().join();
     }

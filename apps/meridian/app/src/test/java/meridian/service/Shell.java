@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import meridian.bench.LocalCluster;
+import meridian.bench.CommandedCluster;
 
 /** A cluster of real processes in a folder, and the {@code meridian} command run in that folder. */
 final class Shell implements AutoCloseable {
@@ -19,13 +19,13 @@ final class Shell implements AutoCloseable {
 
   record Served(Process process, URI url) {}
 
-  final LocalCluster cluster;
+  final CommandedCluster cluster;
   private final Path folder;
   private final List<Process> services = new ArrayList<>();
 
   Shell(Path folder) {
     this.folder = folder;
-    cluster = new LocalCluster(folder.resolve("c"));
+    cluster = new CommandedCluster(folder.resolve("c"));
     cluster.create(3);
   }
 

@@ -1,7 +1,7 @@
 package blackboard.core.agent;
 
-import blackboard.core.control.Changes;
 import blackboard.core.control.MapHistory;
+import blackboard.core.control.OperatorChanges;
 import blackboard.core.control.Tree;
 import blackboard.core.host.Host;
 import blackboard.core.host.Owner;
@@ -50,7 +50,7 @@ public final class Agent implements Owner {
   private final NodeParts parts;
   private final MapHistory history;
   private final Host host;
-  private final Calls calls;
+  private final AgentCalls calls;
   private final MapFeed feed;
   private final Jars jars;
   private final LoadMeter meter;
@@ -102,7 +102,7 @@ public final class Agent implements Owner {
             config.limits(),
             parts.memory(),
             this);
-    calls = new Calls(host, config.tuning());
+    calls = new AgentCalls(host, config.tuning());
     feed =
         new MapFeed(this::incarnation, config, parts, calls, history, this::mapChanged, this::heed);
     jars = new Jars(parts.storage(), calls, this::anyPeer);
@@ -467,7 +467,8 @@ public final class Agent implements Owner {
                       jar.<NodeReply>map(NodeReply.Jar::new)
                           .orElse(new NodeReply.Refused("node " + self + " lacks that program"))));
       // A second copy may not fit beside the first, and going back to it needs none.
-      case NodeRequest.TryProgram trial when replicas.hasLoaded(Changes.nameOf(trial.jar())) ->
+      case NodeRequest.TryProgram trial
+          when replicas.hasLoaded(OperatorChanges.nameOf(trial.jar())) ->
           answer(caller, new NodeReply.Noted());
       case NodeRequest.TryProgram(byte[] jar, byte[] layout) ->
           LocalSpace.define(
@@ -484,7 +485,7 @@ public final class Agent implements Owner {
       case NodeRequest.Follow follow -> follow(caller, follow);
       case NodeRequest.Introduce question -> answer(caller, verdict(question, incarnation, map()));
       case NodeRequest.WantLead(int node, List<Group> groups) -> {
-        replicas.handOver(node, groups);
+        replicas.transferLeads(node, groups);
         answer(caller, new NodeReply.Noted());
       }
       case NodeRequest.Forward forward when forward.request().isReport() && caller.isClient() ->

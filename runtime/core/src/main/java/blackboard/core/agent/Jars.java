@@ -1,6 +1,6 @@
 package blackboard.core.agent;
 
-import blackboard.core.control.Changes;
+import blackboard.core.control.OperatorChanges;
 import blackboard.core.control.Tree;
 import blackboard.core.log.Storage;
 import blackboard.wire.control.ClusterMap;
@@ -25,7 +25,7 @@ final class Jars {
   private static final String PREFIX = "program-";
 
   private final Storage storage;
-  private final Calls calls;
+  private final AgentCalls calls;
 
   private final IntSupplier anyPeer;
   private final TreeSet<String> wanted = new TreeSet<>();
@@ -34,7 +34,7 @@ final class Jars {
   /** The wanted jars that are missing, each with whoever waits for it. */
   private final TreeMap<String, List<Consumer<Optional<byte[]>>>> missing = new TreeMap<>();
 
-  Jars(Storage storage, Calls calls, IntSupplier anyPeer) {
+  Jars(Storage storage, AgentCalls calls, IntSupplier anyPeer) {
     this.storage = storage;
     this.calls = calls;
 
@@ -141,7 +141,8 @@ final class Jars {
         node,
         new NodeRequest.GetJar(program),
         reply -> {
-          if (reply instanceof NodeReply.Jar(byte[] jar) && Changes.nameOf(jar).equals(program)) {
+          if (reply instanceof NodeReply.Jar(byte[] jar)
+              && OperatorChanges.nameOf(jar).equals(program)) {
             then.accept(jar);
           } else {
             otherwise.run();
@@ -154,7 +155,7 @@ final class Jars {
         new ControlRequest.GetJar(program),
         reply -> {
           if (reply instanceof ControlReply.Jar(byte[] jar)
-              && Changes.nameOf(jar).equals(program)) {
+              && OperatorChanges.nameOf(jar).equals(program)) {
             then.accept(jar);
           } else {
             otherwise.run();

@@ -46,7 +46,7 @@ final class LoadMeter {
   private final NodeConfig config;
   private final NodeParts parts;
   private final Host host;
-  private final Calls calls;
+  private final AgentCalls calls;
   private final TreeMap<Group, Gauge> gauges = new TreeMap<>();
   final Overload overload;
   private long readAtNanos;
@@ -58,7 +58,7 @@ final class LoadMeter {
   private boolean leaving;
   private boolean stuck;
 
-  LoadMeter(int self, NodeConfig config, NodeParts parts, Host host, Calls calls) {
+  LoadMeter(int self, NodeConfig config, NodeParts parts, Host host, AgentCalls calls) {
     this.self = self;
     this.config = config;
     this.parts = parts;

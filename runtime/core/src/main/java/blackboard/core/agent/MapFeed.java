@@ -45,7 +45,7 @@ final class MapFeed {
   private final Consumer<NodeReply.Verdict> dismissed;
   private final NodeConfig config;
   private final NodeParts parts;
-  private final Calls calls;
+  private final AgentCalls calls;
   private final MapHistory history;
   private final Runnable changed;
   private final Silence silence = new Silence();
@@ -69,7 +69,7 @@ final class MapFeed {
       Supplier<Incarnation> incarnation,
       NodeConfig config,
       NodeParts parts,
-      Calls calls,
+      AgentCalls calls,
       MapHistory history,
       Runnable changed,
       Consumer<NodeReply.Verdict> dismissed) {

@@ -63,7 +63,7 @@ final class Replicas {
   private final NodeConfig config;
   private final NodeParts parts;
   private final Host host;
-  private final Calls calls;
+  private final AgentCalls calls;
   private final Jars jars;
   private final Turnover turnover;
   private final LoadMeter meter;
@@ -89,7 +89,7 @@ final class Replicas {
       NodeConfig config,
       NodeParts parts,
       Host host,
-      Calls calls,
+      AgentCalls calls,
       Jars jars,
       LoadMeter meter,
       MapFeed feed) {
@@ -338,12 +338,12 @@ final class Replicas {
       askForLeads();
     }
     if (beats % BEATS_PER_OFFER == 0) {
-      open.forEach(this::handOverIfUnloadable);
+      open.forEach(this::transferLeadIfUnloadable);
     }
   }
 
   /** An election takes no heed of programs. The heir is drawn, since it may be no better off. */
-  private void handOverIfUnloadable(Group group, Replica replica) {
+  private void transferLeadIfUnloadable(Group group, Replica replica) {
     LocalSpace space = spaces.get(group.space());
     if (space != null
         && replica.machine instanceof Partition partition
@@ -431,7 +431,7 @@ final class Replicas {
     return space == null || space.isReady();
   }
 
-  void handOver(int node, List<Group> groups) {
+  void transferLeads(int node, List<Group> groups) {
     for (Group group : groups) {
       Replica replica = open.get(group);
       if (replica != null

@@ -1,8 +1,8 @@
 package blackboard.core.channel;
 
-import blackboard.core.engine.Letter;
-import blackboard.core.engine.Parcel;
-import blackboard.core.engine.ParcelView;
+import blackboard.core.engine.tuples.Letter;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.ParcelView;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;

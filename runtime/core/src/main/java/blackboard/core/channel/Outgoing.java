@@ -2,7 +2,7 @@ package blackboard.core.channel;
 
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
-import blackboard.core.progress.Peers;
+import blackboard.core.progress.OtherLeaders;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Signal;
 import blackboard.wire.Group;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * All that a batch says to others. It is kept until the batch's entry is proposed, and the host
  * then keeps it until that entry commits: nothing uncommitted leaves a leader.
  */
-public final class Outgoing implements Peers {
+public final class Outgoing implements OtherLeaders {
   public static final Codec<Message.Mail> MAIL = Codec.of(Message.Mail.class);
   public static final Codec<Reply> REPLIES = Codec.of(Reply.class);
 

@@ -1,9 +1,9 @@
 package blackboard.core.channel;
 
-import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
-import blackboard.core.engine.Letter;
-import blackboard.core.engine.Trees;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Letter;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.progress.Due;
 import blackboard.core.room.Pressure;
@@ -54,7 +54,7 @@ public final class Receivers {
   private final Context context;
   private final Ledger ledger;
   private final Outgoing outgoing;
-  private final Pace pace;
+  private final ChannelPace pace;
   private final Doorstep doorstep;
   private final long ackBytes;
   private final long enoughBytes;
@@ -104,7 +104,7 @@ public final class Receivers {
       Context context,
       Ledger ledger,
       Outgoing outgoing,
-      Pace pace,
+      ChannelPace pace,
       Doorstep doorstep,
       long channelBytes) {
     this.context = context;

@@ -1,12 +1,12 @@
 package blackboard.core.channel;
 
-import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
-import blackboard.core.engine.Foresight;
-import blackboard.core.engine.Letter;
-import blackboard.core.engine.ParcelView;
-import blackboard.core.engine.Post;
-import blackboard.core.engine.Trees;
+import blackboard.core.engine.StagePredictor;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Letter;
+import blackboard.core.engine.tuples.ParcelView;
+import blackboard.core.engine.tuples.Post;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.progress.Due;
 import blackboard.core.room.Pressure;
@@ -62,7 +62,7 @@ public final class Senders implements Post {
   private final Set<Sender> patient = new LinkedHashSet<>();
 
   private final Set<Sender> unposted = new LinkedHashSet<>();
-  private @Nullable Foresight foresight;
+  private @Nullable StagePredictor foresight;
   private long nextPokeMillis = Long.MAX_VALUE;
   private long unacknowledgedParcels;
   private boolean hasRoom = true;
@@ -127,7 +127,9 @@ public final class Senders implements Post {
     sender.unsealedParcels++;
     if (sender.stage > ledger.phase().stage() && !isInLaterTier(partition)) {
       sender.stage =
-          foresight == null ? Foresight.AT_ONCE : Math.min(sender.stage, foresight.stageOf(parcel));
+          foresight == null
+              ? StagePredictor.AT_ONCE
+              : Math.min(sender.stage, foresight.stageOf(parcel));
     }
     if (parcels.size() >= CHUNK_BYTES) {
       seal(sender, parcels);
@@ -166,7 +168,7 @@ public final class Senders implements Post {
    * @param withinQuota whether this partition is within its own quota
    * @param foresight that of the program whose stages are running, if there is one
    */
-  public void beginBatch(boolean withinQuota, @Nullable Foresight foresight) {
+  public void beginBatch(boolean withinQuota, @Nullable StagePredictor foresight) {
     hasRoom = withinQuota;
     this.foresight = foresight;
   }

@@ -1,10 +1,10 @@
 package blackboard.core.channel;
 
-import blackboard.core.engine.DeadRounds;
-import blackboard.core.engine.Letter;
-import blackboard.core.engine.Parcel;
-import blackboard.core.engine.ParcelView;
-import blackboard.core.engine.Trees;
+import blackboard.core.engine.reservations.DeadRounds;
+import blackboard.core.engine.tuples.Letter;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.ParcelView;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;

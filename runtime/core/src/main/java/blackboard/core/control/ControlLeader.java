@@ -118,7 +118,7 @@ final class ControlLeader {
   }
 
   private void announceTerm() {
-    Draft draft = new Draft(latest.map());
+    MapDraft draft = new MapDraft(latest.map());
     draft.edit(new MapDelta.NewTerm(leadership.term()));
     propose(draft, Optional.empty(), Optional.empty());
   }
@@ -142,20 +142,20 @@ final class ControlLeader {
       answer(
           caller,
           new ControlReply.Refused(Why.INVALID, "unreadable request: " + malformed.getMessage()));
-    } catch (Refusal refusal) {
+    } catch (ControlRefusal refusal) {
       confirm(caller, refusal.reply());
     }
   }
 
-  private void handle(Caller caller, ControlRequest request) throws Refusal {
+  private void handle(Caller caller, ControlRequest request) throws ControlRefusal {
     if (request.isReport() && caller.isClient()) {
-      throw new Refusal(Why.INVALID, "only a node may report that");
+      throw new ControlRefusal(Why.INVALID, "only a node may report that");
     }
     switch (request) {
       case ControlRequest.Change change -> change(caller, change);
       case ControlRequest.GetMap _ -> confirm(caller, new ControlReply.Current(latest.map()));
       case ControlRequest.GetHistory(int space) -> {
-        Changes.spec(latest.map(), space);
+        OperatorChanges.spec(latest.map(), space);
         confirm(caller, new ControlReply.History(latest.historyOf(space)));
       }
       case ControlRequest.GetReceipt(long token) ->
@@ -163,7 +163,7 @@ final class ControlLeader {
               caller,
               latest
                   .replyTo(token)
-                  .orElseThrow(() -> new Refusal(Why.NOT_FOUND, "no such change")));
+                  .orElseThrow(() -> new ControlRefusal(Why.NOT_FOUND, "no such change")));
       case ControlRequest.GetJar(String program) -> {
         Jar jar = latest.jar(program).orElseThrow(() -> noJar(program));
         answer(caller, new ControlReply.Jar(jar.bytes()));
@@ -201,8 +201,8 @@ final class ControlLeader {
     }
   }
 
-  private Refusal noJar(String program) {
-    return new Refusal(
+  private ControlRefusal noJar(String program) {
+    return new ControlRefusal(
         Why.NOT_FOUND,
         latest.programsWithoutJar().contains(program)
             ? "the program's jar was lost with the control group's data; deploy it again"
@@ -213,24 +213,24 @@ final class ControlLeader {
    * The group cannot simply take the node back, whose replica may hold commits that the group has
    * since overwritten. Other groups may still need it, so it is not shut out at once.
    */
-  private void finishRemoving(int node, ControlRequest.GroupEpoch by) throws Refusal {
+  private void finishRemoving(int node, ControlRequest.GroupEpoch by) throws ControlRefusal {
     ClusterMap map = latest.map();
     if (!map.roll().isRemoved(node)
         && map.placement(by.group())
             .filter(at -> at.epoch() == by.epoch() && at.replicas().contains(node))
             .isPresent()) {
-      Draft draft = new Draft(map);
-      Changes.remove(List.of(node), false, draft);
+      MapDraft draft = new MapDraft(map);
+      OperatorChanges.remove(List.of(node), false, draft);
       propose(draft, Optional.empty(), Optional.empty());
       mustPlan = true;
     }
   }
 
-  private void change(Caller caller, ControlRequest.Change change) throws Refusal {
+  private void change(Caller caller, ControlRequest.Change change) throws ControlRefusal {
     ControlReply reply = latest.replyTo(change.token()).orElse(null);
     if (reply == null) {
-      Draft draft = new Draft(latest.map());
-      Changes.Outcome outcome = Changes.decide(change, draft, loads);
+      MapDraft draft = new MapDraft(latest.map());
+      OperatorChanges.Outcome outcome = OperatorChanges.decide(change, draft, loads);
       reply = outcome.reply();
       Optional<Jar> newJar = outcome.jar().filter(jar -> !latest.everyReplicaHas(jar.program()));
       propose(draft, newJar, Optional.of(new Receipt(change.token(), reply)));
@@ -239,9 +239,10 @@ final class ControlLeader {
     leadership.answerAfterCommit(caller, REPLIES.encode(reply));
   }
 
-  private void follow(Caller caller, NodeRequest.Follow follow) throws Refusal {
+  private void follow(Caller caller, NodeRequest.Follow follow) throws ControlRefusal {
     if (follow.cluster() != latest.map().cluster()) {
-      throw new Refusal(Why.INVALID, "node " + follow.node() + " belongs to another cluster");
+      throw new ControlRefusal(
+          Why.INVALID, "node " + follow.node() + " belongs to another cluster");
     }
     membership.heard(follow, latest.map());
     if (follow.have() < published.map().version()) {
@@ -267,7 +268,8 @@ final class ControlLeader {
       lingering.due(latest.history(), now).forEach(it -> propose(it, latest.apply(it)));
       lostJars
           .beat(latest)
-          .ifPresent(jar -> propose(new Draft(latest.map()), Optional.of(jar), Optional.empty()));
+          .ifPresent(
+              jar -> propose(new MapDraft(latest.map()), Optional.of(jar), Optional.empty()));
       mustPlan |= membership.beat(latest.map());
       mustPlan |= loads.beat(latest.map()) || !balanced;
     }
@@ -280,8 +282,8 @@ final class ControlLeader {
     return Math.max(1, (due ? Math.min(nextRoundMillis, nextBeatMillis) : nextBeatMillis) - now);
   }
 
-  private void edit(Consumer<Draft> editor) {
-    Draft draft = new Draft(latest.map());
+  private void edit(Consumer<MapDraft> editor) {
+    MapDraft draft = new MapDraft(latest.map());
     editor.accept(draft);
     if (!draft.isEmpty()) {
       propose(draft, Optional.empty(), Optional.empty());
@@ -291,14 +293,14 @@ final class ControlLeader {
 
   /** Turns what nodes have reported, and the moves that follow from it, into one entry. */
   private void round() {
-    Draft draft = new Draft(latest.map());
+    MapDraft draft = new MapDraft(latest.map());
     record Admitted(Joiner joiner, int node) {}
     List<Admitted> admitted = new ArrayList<>();
     membership.markSuspectsDown(draft);
     for (Joiner joiner : joiners) {
       try {
         admitted.add(new Admitted(joiner, membership.admit(joiner.join(), draft)));
-      } catch (Refusal refusal) {
+      } catch (ControlRefusal refusal) {
         confirm(joiner.caller(), refusal.reply());
       }
     }
@@ -326,7 +328,7 @@ final class ControlLeader {
     }
   }
 
-  private void finishMoves(Draft draft) {
+  private void finishMoves(MapDraft draft) {
     ClusterMap map = draft.map();
     for (ControlRequest.GroupEpoch report : settled.stream().distinct().toList()) {
       Placement was = map.placement(report.group()).orElse(null);
@@ -338,7 +340,7 @@ final class ControlLeader {
     settled.clear();
   }
 
-  private void propose(Draft draft, Optional<Jar> jar, Optional<Receipt> receipt) {
+  private void propose(MapDraft draft, Optional<Jar> jar, Optional<Receipt> receipt) {
     var change = new Changed(draft.delta(), jar, receipt);
     propose(change, latest.apply(change));
   }

@@ -40,7 +40,7 @@ final class LeaderBalance {
   }
 
   /** Passes leadership among the replicas that groups already have, which copies no data. */
-  void handOver() {
+  void transferLeads() {
     List<Share> nodes = new ArrayList<>(tally.takers());
     long lightest = nodes.stream().mapToLong(Share::weight).min().orElse(0);
     boolean moved = true;
@@ -114,7 +114,7 @@ final class LeaderBalance {
           && weight(group) >= leastWeight) {
         for (int node : placement.replicas()) {
           Share to = tally.share(node);
-          if (to != from && to.moves == 0 && Spread.canTake(to.member)) {
+          if (to != from && to.moves == 0 && ReplicaSpread.canTake(to.member)) {
             steps.add(new Step(group, to, before));
           }
         }

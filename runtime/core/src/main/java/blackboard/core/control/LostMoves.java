@@ -34,7 +34,7 @@ public final class LostMoves {
   }
 
   /** Takes a leader's word, though a move that was ordered since the loss keeps its target. */
-  static void adopt(ControlRequest.Elsewhere word, Draft draft) {
+  static void adopt(ControlRequest.Elsewhere word, MapDraft draft) {
     ClusterMap map = draft.map();
     Placement old = map.placement(word.group()).orElse(null);
     List<Integer> found = word.nodes().stream().filter(id -> map.member(id).isPresent()).toList();
@@ -52,7 +52,7 @@ public final class LostMoves {
    * Has each group whose majority was removed reach an epoch of this era among its survivors. That
    * fences the replicas which lost moves have made, before their nodes can be given the group anew.
    */
-  static void keepToSurvivors(Draft draft) {
+  static void keepToSurvivors(MapDraft draft) {
     ClusterMap map = draft.map();
     map.forEachGroup((group, at) -> {
       List<Integer> rest = at.holders().stream().filter(id -> !map.roll().isRemoved(id)).toList();

@@ -108,7 +108,7 @@ final class Membership {
     return beats >= steadyAtBeat;
   }
 
-  void markSuspectsDown(Draft draft) {
+  void markSuspectsDown(MapDraft draft) {
     ClusterMap map = draft.map();
     for (int node : suspects) {
       map.member(node).ifPresent(m -> draft.edit(new MapDelta.PutMember(m.withUp(false))));
@@ -117,11 +117,12 @@ final class Membership {
   }
 
   /** Adds or updates a member, and returns its id. */
-  int admit(ControlRequest.Join join, Draft draft) throws Refusal {
+  int admit(ControlRequest.Join join, MapDraft draft) throws ControlRefusal {
     ClusterMap map = draft.map();
     String address = join.profile().address();
     if (join.node() < 0 || (join.cluster() != 0 && join.cluster() != map.cluster())) {
-      throw new Refusal(Why.INVALID, "the data folder at " + address + " is another cluster's");
+      throw new ControlRefusal(
+          Why.INVALID, "the data folder at " + address + " is another cluster's");
     }
     Optional<Member> atAddress =
         map.members().stream()
@@ -132,16 +133,17 @@ final class Membership {
     int id = join.node() != 0 ? join.node() : atAddress.map(Member::id).orElse(lastNode + 1);
     Member old = map.member(id).orElse(null);
     if (join.cluster() != 0 && (old == null || map.roll().since(id) != join.since())) {
-      throw new Refusal(Why.NOT_FOUND, "the data folder at " + address + " has left the cluster");
+      throw new ControlRefusal(
+          Why.NOT_FOUND, "the data folder at " + address + " has left the cluster");
     }
     // A request can outlast its node's drain. Admitting it would make a member with no process.
     if (old == null && join.mapVersion() < lastLeftVersion) {
-      throw new Refusal(Why.NOT_YET, "its map is from before the members last changed");
+      throw new ControlRefusal(Why.NOT_YET, "its map is from before the members last changed");
     }
     // A cluster's only node is the one that is deciding this, so it answers nowhere else.
     boolean alone = join.cluster() != 0 && map.members().size() == 1;
     if (old != null && old.up() && !old.address().equals(address) && !alone) {
-      throw new Refusal(
+      throw new ControlRefusal(
           Why.NOT_YET,
           "node %d still answers at %s; stop it, or give this node another id"
               .formatted(id, old.address()));
@@ -174,7 +176,7 @@ final class Membership {
    * Removes the members that hold nothing, and are leaving or long gone. One that is up must first
    * know that it is leaving, or it would join again as a node that had been forgotten.
    */
-  void release(Draft draft, IntPredicate knowsItIsLeaving) {
+  void release(MapDraft draft, IntPredicate knowsItIsLeaving) {
     ClusterMap map = draft.map();
     Set<Integer> holders = new HashSet<>();
     map.forEachGroup((_, placement) -> holders.addAll(placement.holders()));

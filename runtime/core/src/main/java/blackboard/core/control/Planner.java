@@ -47,7 +47,7 @@ final class Planner {
   private final boolean oneFailureDomain;
   private final Map<String, Member> onePerZone = new TreeMap<>();
 
-  Planner(Draft draft, Tuning tuning, IntPredicate isDead, Loads loads) {
+  Planner(MapDraft draft, Tuning tuning, IntPredicate isDead, Loads loads) {
     this.loads = loads;
     this.isDead = isDead;
     tally = new Tally(draft, loads);
@@ -79,7 +79,7 @@ final class Planner {
       }
       evenOutReplicas();
       var leaders = new LeaderBalance(tally, loads);
-      leaders.handOver();
+      leaders.transferLeads();
       leaders.moveHottest(this::mayReplace);
     }
   }
@@ -98,7 +98,8 @@ final class Planner {
       return;
     }
     int wanted =
-        replicasWanted.computeIfAbsent(group.space(), space -> Spread.replicasWanted(map, space));
+        replicasWanted.computeIfAbsent(
+            group.space(), space -> ReplicaSpread.replicasWanted(map, space));
     int size = placement.replicas().size();
     // A move under way is turned only from a node that is not coming back, or can store nothing.
     int unwanted = first(placement, this::isLost);
@@ -221,7 +222,7 @@ final class Planner {
     Set<Integer> partners = partners(others);
     return candidates.stream()
         .min(
-            Comparator.<Share>comparingInt(share -> Spread.overlap(others, share.member))
+            Comparator.<Share>comparingInt(share -> ReplicaSpread.overlap(others, share.member))
                 .thenComparingDouble(share -> room.crowding(group, share))
                 .thenComparing(
                     share -> !tally.pairs(group).allows(placement.replicas(), replaced, share.id()))
@@ -254,15 +255,16 @@ final class Planner {
     }
     for (int node : placement.replicas().reversed()) {
       List<Member> others = tally.others(placement, node);
-      int overlap = Spread.overlap(others, tally.share(node).member);
+      int overlap = ReplicaSpread.overlap(others, tally.share(node).member);
       // Or every round would try every node for every replica.
       if (onePerZone.values().stream()
-          .allMatch(any -> Spread.zoneOverlap(others, any) >= overlap)) {
+          .allMatch(any -> ReplicaSpread.zoneOverlap(others, any) >= overlap)) {
         continue;
       }
       List<Share> better =
           outsiders(placement)
-              .filter(to -> Spread.overlap(others, to.member) < overlap && room.fitsWell(group, to))
+              .filter(to ->
+                  ReplicaSpread.overlap(others, to.member) < overlap && room.fitsWell(group, to))
               .toList();
       if (!better.isEmpty()) {
         bestNewcomer(group, node, better).ifPresent(to -> tally.replace(group, node, to.id()));
@@ -275,7 +277,8 @@ final class Planner {
   private boolean isFree(Placement placement) {
     return placement.settled()
         && hasTurns(placement)
-        && placement.replicas().stream().allMatch(n -> Spread.canTake(tally.share(n).member));
+        && placement.replicas().stream()
+            .allMatch(n -> ReplicaSpread.canTake(tally.share(n).member));
   }
 
   private boolean mayReplace(Group group, Share from, Share to) {
@@ -285,7 +288,7 @@ final class Planner {
     }
     List<Member> others = tally.others(placement, from.id());
     return room.allows(group, from, to)
-        && Spread.overlap(others, to.member) <= Spread.overlap(others, from.member);
+        && ReplicaSpread.overlap(others, to.member) <= ReplicaSpread.overlap(others, from.member);
   }
 
   private boolean mayBalance(Group group, Share from, Share to) {

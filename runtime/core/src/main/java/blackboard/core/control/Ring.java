@@ -46,7 +46,7 @@ final class Ring {
    */
   Ring(ClusterMap map, int replicasWanted, IntPredicate isFull) {
     this.map = map;
-    List<Member> takers = map.members().stream().filter(Spread::canTake).toList();
+    List<Member> takers = map.members().stream().filter(ReplicaSpread::canTake).toList();
     List<Member> roomy = takers.stream().filter(member -> !isFull.test(member.id())).toList();
     boolean enough = roomy.size() >= replicasWanted;
     leftOut = takers.stream().filter(member -> enough && isFull.test(member.id())).toList();
@@ -91,7 +91,7 @@ final class Ring {
     Shape best = least;
     int leastExcess = Integer.MAX_VALUE;
     for (Shape shape : EnumSet.range(least, Shape.MIXED)) {
-      var pairs = new Pairs(partitions, size());
+      var pairs = new SharedPartitions(partitions, size());
       place(partitions, shape).forEach(each -> pairs.count(each.replicas(), 1));
       if (pairs.excess() == 0) {
         return shape;
@@ -145,7 +145,7 @@ final class Ring {
       int least = Integer.MAX_VALUE;
       for (int i = 1; i < size(); i++) {
         Member candidate = nodes.get((position + i) % size());
-        int overlap = 2 * Spread.overlap(set, candidate) + (skipsSecond && i == 2 ? 1 : 0);
+        int overlap = 2 * ReplicaSpread.overlap(set, candidate) + (skipsSecond && i == 2 ? 1 : 0);
         if (overlap < least && !set.contains(candidate)) {
           least = overlap;
           best = candidate;
@@ -153,7 +153,7 @@ final class Ring {
       }
       for (int i = 0; i < leftOut.size(); i++) {
         Member candidate = leftOut.get((position + i) % leftOut.size());
-        if (Spread.overlap(set, candidate) < Spread.overlap(set, best)
+        if (ReplicaSpread.overlap(set, candidate) < ReplicaSpread.overlap(set, best)
             && !set.contains(candidate)) {
           best = candidate;
         }

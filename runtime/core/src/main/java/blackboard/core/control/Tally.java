@@ -73,15 +73,15 @@ final class Tally {
     }
   }
 
-  private final Draft draft;
+  private final MapDraft draft;
   private final Loads loads;
   private final Map<Group, Long> sizes;
   private final Map<Integer, Share> shares = new HashMap<>();
   private final List<Share> takers = new ArrayList<>();
-  private final Map<Integer, Pairs> pairsBySpace = new HashMap<>();
+  private final Map<Integer, SharedPartitions> pairsBySpace = new HashMap<>();
   private final TreeMap<Group, Placement> placements = new TreeMap<>();
 
-  Tally(Draft draft, Loads loads) {
+  Tally(MapDraft draft, Loads loads) {
     this.draft = draft;
     this.loads = loads;
     sizes = loads.sizes(draft.map());
@@ -91,17 +91,17 @@ final class Tally {
       long capacityBytes = loads.holdings(member.id()).capacityBytes();
       Share share = new Share(member, capacityBytes, Math.max(1, fewestCores));
       shares.put(member.id(), share);
-      if (Spread.canTake(member)) {
+      if (ReplicaSpread.canTake(member)) {
         takers.add(share);
       }
     }
-    pairsBySpace.put(Group.CONTROL.space(), new Pairs(1, takers.size()));
+    pairsBySpace.put(Group.CONTROL.space(), new SharedPartitions(1, takers.size()));
     draft
         .map()
         .spaces()
         .forEach(space ->
             pairsBySpace.put(
-                space.spec().id(), new Pairs(space.partitions().size(), takers.size())));
+                space.spec().id(), new SharedPartitions(space.partitions().size(), takers.size())));
     draft.map().forEachGroup(placements::put);
     placements.forEach((group, placement) -> count(group, placement, 1));
   }
@@ -160,7 +160,7 @@ final class Tally {
   }
 
   /** Those of the group's space. */
-  Pairs pairs(Group group) {
+  SharedPartitions pairs(Group group) {
     return Objects.requireNonNull(pairsBySpace.get(group.space()));
   }
 
@@ -203,7 +203,7 @@ final class Tally {
     replaceAndLead(group, from, to);
     if (old.leader() == from) {
       old.replicas().stream()
-          .filter(node -> node != from && Spread.canTake(share(node).member))
+          .filter(node -> node != from && ReplicaSpread.canTake(share(node).member))
           .min(Comparator.comparingLong(node -> share(node).weightWith(loads.work(group))))
           .ifPresent(node -> lead(group, node));
     }

@@ -23,7 +23,7 @@ final class Unattended {
     silentMillis.remove(space);
   }
 
-  void beat(Draft draft, long beatMillis) {
+  void beat(MapDraft draft, long beatMillis) {
     ClusterMap map = draft.map();
     silentMillis.keySet().removeIf(id -> map.space(id).isEmpty());
     for (ClusterMap.Space space : map.spaces()) {
@@ -32,7 +32,7 @@ final class Unattended {
         silentMillis.remove(spec.id());
       } else if (silentMillis.merge(spec.id(), beatMillis, Long::sum)
           > (spec.isRestoring() ? RESTORE_MILLIS : HOLD_MILLIS)) {
-        Changes.undo(spec, draft);
+        OperatorChanges.undo(spec, draft);
         silentMillis.remove(spec.id());
       }
     }

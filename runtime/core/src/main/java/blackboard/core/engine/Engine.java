@@ -1,5 +1,39 @@
 package blackboard.core.engine;
 
+import blackboard.core.engine.execution.Emissions;
+import blackboard.core.engine.execution.RuleCounters;
+import blackboard.core.engine.execution.Runner;
+import blackboard.core.engine.execution.TaskTurns;
+import blackboard.core.engine.execution.Throttle;
+import blackboard.core.engine.matching.Crowds;
+import blackboard.core.engine.matching.Explainer;
+import blackboard.core.engine.matching.Intake;
+import blackboard.core.engine.matching.Matcher;
+import blackboard.core.engine.reservations.Handovers;
+import blackboard.core.engine.reservations.LentChanges;
+import blackboard.core.engine.reservations.Locks;
+import blackboard.core.engine.reservations.Reservations;
+import blackboard.core.engine.reservations.Rounds;
+import blackboard.core.engine.scheduling.Agenda;
+import blackboard.core.engine.scheduling.Blocked;
+import blackboard.core.engine.scheduling.Fences;
+import blackboard.core.engine.scheduling.Lanes;
+import blackboard.core.engine.scheduling.Need;
+import blackboard.core.engine.scheduling.Task;
+import blackboard.core.engine.scheduling.TaskMemory;
+import blackboard.core.engine.scheduling.UnindexedWaiters;
+import blackboard.core.engine.scheduling.UntriedTasks;
+import blackboard.core.engine.tuples.Audience;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.GrowthAllowance;
+import blackboard.core.engine.tuples.Letter;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.ParcelView;
+import blackboard.core.engine.tuples.Post;
+import blackboard.core.engine.tuples.Spot;
+import blackboard.core.engine.tuples.TupleOverheads;
+import blackboard.core.engine.tuples.Tuples;
+import blackboard.core.engine.tuples.TypePlan;
 import blackboard.program.Schema;
 import blackboard.wire.codec.Input;
 import blackboard.wire.space.Away;
@@ -23,25 +57,25 @@ public final class Engine {
   private final Context context;
   private final Post post;
   private final Audience audience;
-  private final Plan plan;
+  private final TypePlan plan;
   private final Locks locks = new Locks();
   private final Agenda agenda;
   private final Lanes lanes;
   private final Fences fences;
   private final Crowds crowds;
   private final Blocked blocked;
-  private final Dozers dozers;
+  private final UnindexedWaiters dozers;
   private final Handovers handovers;
   private final Reservations reservations;
   private final Rounds rounds;
   private final Matcher matcher;
   private final Runner runner;
-  private final Tally tally;
+  private final RuleCounters tally;
   private final Intake intake;
   private final Throttle throttle;
   private final TaskMemory memory;
-  private final Overflow overflow;
-  private final Turns turns;
+  private final UntriedTasks overflow;
+  private final TaskTurns turns;
 
   private boolean mayStartTasks;
 
@@ -57,25 +91,25 @@ public final class Engine {
   public Engine(
       Context context,
       Post post,
-      Room room,
+      GrowthAllowance room,
       Schema schema,
       List<String> pausedRules,
       Audience audience) {
     this.context = context;
     this.post = post;
     this.audience = audience;
-    plan = new Plan(schema, pausedRules);
+    plan = new TypePlan(schema, pausedRules);
     memory = new TaskMemory(room, context.partition, schema.rules().size());
     agenda = new Agenda(schema.rules().size(), this::isCurrent, memory);
-    overflow = new Overflow(memory, agenda, schema.rules().size());
+    overflow = new UntriedTasks(memory, agenda, schema.rules().size());
     lanes = agenda.lanes;
     fences = new Fences(context, plan, agenda, overflow);
     crowds = new Crowds(context, agenda, schema.rules().size(), memory, this::noLongerWaitedOn);
     blocked = crowds.blocked;
-    dozers = new Dozers(context, agenda, blocked, memory, post);
+    dozers = new UnindexedWaiters(context, agenda, blocked, memory, post);
     handovers = new Handovers(context, locks, schema.inRuns(), this::addAgain);
     reservations = new Reservations(context, schema, locks, post);
-    tally = new Tally(context.store, schema, new Emissions(schema));
+    tally = new RuleCounters(context.store, schema, new Emissions(schema));
     matcher =
         new Matcher(
             context, plan, agenda, crowds, dozers, locks, reservations, handovers, audience, room);
@@ -83,7 +117,8 @@ public final class Engine {
     throttle = new Throttle(context, plan, post, room, agenda, intake);
     runner =
         new Runner(context, plan, agenda, crowds, locks, matcher, intake, post, tally, throttle);
-    turns = new Turns(context, plan, agenda, overflow, crowds, dozers, locks, post, runner, memory);
+    turns =
+        new TaskTurns(context, plan, agenda, overflow, crowds, dozers, locks, post, runner, memory);
     rounds = turns.rounds;
   }
 
@@ -91,7 +126,7 @@ public final class Engine {
     return plan.schema;
   }
 
-  public Weights weights() {
+  public TupleOverheads weights() {
     return plan.weights;
   }
 
@@ -139,7 +174,7 @@ public final class Engine {
   public boolean missesTakenTuple() {
     boolean tasksWait = !blocked.isEmpty() || !crowds.isEmpty() || reservations.hasWakes();
     return handovers.anyOfType(type -> {
-      Plan.Role role = plan.role(type);
+      TypePlan.Role role = plan.role(type);
       return role != null && (role.triggers() || (role.shared() && tasksWait));
     });
   }
@@ -175,7 +210,7 @@ public final class Engine {
 
   /** Tells the engine that a task at a key is no longer parked, which may free those behind it. */
   public void unparked(Spot spot) {
-    Plan.Role role = plan.role(spot.type());
+    TypePlan.Role role = plan.role(spot.type());
     if (role != null && role.type().keepsOrder()) {
       audience.freed(spot);
     }
@@ -494,7 +529,7 @@ public final class Engine {
   }
 
   /** How many tasks wait for their time or their stage, whether or not their triggers still do. */
-  int postponedCount() {
+  public int postponedCount() {
     return agenda.postponedCount();
   }
 

@@ -1,6 +1,6 @@
 package blackboard.core.health;
 
-import blackboard.core.control.Spread;
+import blackboard.core.control.ReplicaSpread;
 import blackboard.core.host.GroupStatus;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
@@ -115,7 +115,8 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
     Map<Integer, Integer> wanted = new TreeMap<>();
     wanted.put(
         Group.CONTROL.space(),
-        Math.min(ClusterMap.USUAL_REPLICAS, Spread.replicasWanted(map, Group.CONTROL.space())));
+        Math.min(
+            ClusterMap.USUAL_REPLICAS, ReplicaSpread.replicasWanted(map, Group.CONTROL.space())));
     // An idle group shows no lag, so its leader cannot know of these.
     List<Integer> stalled =
         nodes.values().stream()
@@ -132,7 +133,7 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
                 replicas.getOrDefault(group, new TreeMap<>()),
                 stalled,
                 wanted.computeIfAbsent(
-                    group.space(), space -> Spread.replicasWanted(map, space)))));
+                    group.space(), space -> ReplicaSpread.replicasWanted(map, space)))));
     return new Health(map, nodes, groups);
   }
 

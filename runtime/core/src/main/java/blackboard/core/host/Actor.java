@@ -62,11 +62,11 @@ final class Actor {
     threads = shared.threads();
     waitingBytes = shared.waitingBytes();
     this.machine = machine;
-    turn = new Turn(space, machine::isUrgent, loop.stopOnFailure(this::takeTurn));
+    turn = new WorkerTurn(space, machine::isUrgent, loop.stopOnFailure(this::takeTurn));
     handOverLater =
         () -> {
           handOverDue = false;
-          handOver();
+          deliverGathered();
         };
   }
 
@@ -123,14 +123,14 @@ final class Actor {
    */
   void flush() {
     if (gatheredBytes > 0) {
-      handOver();
+      deliverGathered();
     } else if (!gathered.isEmpty() && !handOverDue) {
       handOverDue = true;
       loop.network().execute(handOverLater);
     }
   }
 
-  private void handOver() {
+  private void deliverGathered() {
     if (gathered.isEmpty()) {
       return;
     }
@@ -170,7 +170,7 @@ final class Actor {
     if (isAtRest) {
       discardMachine();
     }
-    handOver();
+    deliverGathered();
   }
 
   private void discardMachine() {

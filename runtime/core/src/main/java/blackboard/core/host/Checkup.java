@@ -2,9 +2,9 @@ package blackboard.core.host;
 
 import blackboard.core.limits.HostTimings;
 import blackboard.core.log.Storage;
+import blackboard.core.mesh.Durations;
 import blackboard.core.mesh.Links;
 import blackboard.core.mesh.Loop;
-import blackboard.core.mesh.Samples;
 import blackboard.core.mesh.Vitals;
 import java.util.List;
 import java.util.Optional;
@@ -44,7 +44,7 @@ final class Checkup {
   private final Storage storage;
   private final Owner owner;
   private final Limp limp = new Limp();
-  private final Samples syncs = new Samples();
+  private final Durations syncs = new Durations();
   private boolean syncing;
   private long syncNanos;
   private int lastSyncMillis;

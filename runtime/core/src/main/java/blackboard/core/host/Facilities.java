@@ -27,7 +27,7 @@ record Facilities(
     Storage storage,
     Owner owner,
     Links links,
-    Router router,
+    LeaderRouter router,
     Checkup checkup,
     AtomicLong waitingBytes,
     Retention.Budget retained,

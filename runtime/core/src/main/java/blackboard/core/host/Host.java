@@ -67,7 +67,7 @@ public final class Host implements Network.Receiver {
   private final Owner owner;
   private final Links links;
   private final Detours detours;
-  private final Router router;
+  private final LeaderRouter router;
   private final Facilities shared;
   private final Account memory;
   private final Charge entries;
@@ -105,7 +105,7 @@ public final class Host implements Network.Receiver {
     entries = memory.open(Use.ENTRIES);
     links = new Links(cluster, node, address, loop, random, limits, owner, new FromLinks());
     detours = new Detours(node, links, owner);
-    router = new Router(node, owner, links, detours, this::replica);
+    router = new LeaderRouter(node, owner, links, detours, this::replica);
     shared =
         new Facilities(
             node,
@@ -243,7 +243,7 @@ public final class Host implements Network.Receiver {
   /** Starts to hand a group's leadership over. False unless this node leads and that one can. */
   public boolean transfer(Group group, int to) {
     Replica replica = replica(group);
-    return replica != null && replica.raft.handOver(to);
+    return replica != null && replica.raft.transferLead(to);
   }
 
   /**
@@ -398,7 +398,7 @@ public final class Host implements Network.Receiver {
   private void serve(Call.Origin origin, Envelope envelope) {
     switch (envelope) {
       case ToLeader(long id, long _, Group group, byte[] body) ->
-          serve(group, new Call(loop::execute, origin, id), Gate::call, body);
+          serve(group, new Call(loop::execute, origin, id), ReplicaGate::call, body);
       case ToReplica(long id, long _, Group group, byte[] body, boolean movable) ->
           serve(
               group,
@@ -426,7 +426,7 @@ public final class Host implements Network.Receiver {
   }
 
   private interface Entrance {
-    void admit(Gate gate, Call call, byte[] body);
+    void admit(ReplicaGate gate, Call call, byte[] body);
   }
 
   private void serve(Group group, Call call, Entrance entrance, byte[] body) {
@@ -508,7 +508,7 @@ public final class Host implements Network.Receiver {
               .sorted(Comparator.comparing(node -> handed.getOrDefault(node, 0)))
               .toList();
       for (int node : takers) {
-        if (replica.raft.handOver(node)) {
+        if (replica.raft.transferLead(node)) {
           handed.merge(node, 1, Integer::sum);
           break;
         }

@@ -28,7 +28,7 @@ final class NodeCalls {
   private final int self;
   private final Loop loop;
   private final Owner owner;
-  private final Router router;
+  private final LeaderRouter router;
   private final Detours detours;
   private final Call.Server server;
   private final RandomGenerator random;
@@ -42,7 +42,7 @@ final class NodeCalls {
       int self,
       Loop loop,
       Owner owner,
-      Router router,
+      LeaderRouter router,
       Detours detours,
       Call.Server server,
       RandomGenerator random) {

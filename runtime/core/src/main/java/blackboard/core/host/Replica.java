@@ -42,7 +42,7 @@ final class Replica implements Environment {
   private final StoredLog log;
   final Raft raft;
   final Actor actor;
-  final Gate gate;
+  final ReplicaGate gate;
   private final Feed feed;
   private final Retention retention;
   final Allowances allowances = new Allowances();
@@ -70,7 +70,7 @@ final class Replica implements Environment {
     Members base = stored.checkpoint().map(each -> MEMBERS.decode(each.meta())).orElse(founders);
     raft = new Raft(self, log, base, limits.windowBytes(), this);
     actor = new Actor(shared, group.space(), machine);
-    gate = new Gate(shared, this, machine, actor);
+    gate = new ReplicaGate(shared, this, machine, actor);
     feed = new Feed(shared, this, log, machine, actor);
     retention = new Retention(shared.retained(), stored);
   }

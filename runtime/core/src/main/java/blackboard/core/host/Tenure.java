@@ -34,7 +34,7 @@ final class Tenure implements Leadership {
 
   private final Loop loop;
   private final Limits limits;
-  private final Router router;
+  private final LeaderRouter router;
   private final Replica replica;
   private final long term;
   private final Runnable flushReplica;

@@ -6,7 +6,7 @@ import java.util.concurrent.Executor;
 /**
  * Where work that is too slow for the loop thread runs.
  *
- * @param workers run the machines, and must leave no {@link Turn} waiting for ever
+ * @param workers run the machines, and must leave no {@link WorkerTurn} waiting for ever
  * @param readers run {@link Machine#read}
  * @param background cuts images into pieces
  */

@@ -1,16 +1,16 @@
 package blackboard.core.ledger;
 
-import blackboard.core.engine.Context;
-import blackboard.core.engine.Trees;
-import blackboard.core.engine.Tuples;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.limits.SkippedVersions;
 import blackboard.core.progress.Balance;
-import blackboard.core.progress.Crossing;
 import blackboard.core.progress.Due;
 import blackboard.core.progress.Ending;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Report;
 import blackboard.core.progress.Standing;
+import blackboard.core.progress.TierCrossing;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.PartitionTable;
 import java.util.ArrayList;
@@ -265,8 +265,8 @@ public final class Ledger {
     return new Standing(phases, endings);
   }
 
-  public Crossing crossing(boolean wantsJoint) {
-    return new Crossing(crossing, wantsJoint);
+  public TierCrossing crossing(boolean wantsJoint) {
+    return new TierCrossing(crossing, wantsJoint);
   }
 
   public List<Due> dues() {

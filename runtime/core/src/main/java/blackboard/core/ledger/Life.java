@@ -1,6 +1,6 @@
 package blackboard.core.ledger;
 
-import blackboard.core.engine.Trees;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.progress.Phase;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;

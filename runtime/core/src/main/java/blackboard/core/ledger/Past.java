@@ -1,7 +1,7 @@
 package blackboard.core.ledger;
 
-import blackboard.core.engine.Trees;
-import blackboard.core.engine.Tuples;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.progress.Balance;
 import blackboard.core.progress.Due;
 import blackboard.core.progress.Ending;

@@ -45,7 +45,7 @@ final class Link implements Network.Receiver {
   private final Limits limits;
   private final Rhythm rhythm;
   private final Hiccups hiccups = new Hiccups();
-  private final Batch batch = new Batch();
+  private final PeerFrame batch = new PeerFrame();
   private @Nullable Connection outbound;
   private @Nullable Connection inbound;
 
@@ -87,7 +87,7 @@ final class Link implements Network.Receiver {
   /** The peer's clock less this node's, as its last beat made it seem; 0 before the first. */
   private long peerAheadNanos;
 
-  private final Samples roundTrips = new Samples();
+  private final Durations roundTrips = new Durations();
   private Vitals vitals = Vitals.UNKNOWN;
 
   Link(int node, Links links, Limits limits, Rhythm rhythm) {

@@ -352,7 +352,7 @@ public final class Links implements Detours.Direct {
   private void receive(Link link, Connection from, ByteBuffer frame) {
     List<PeerMessage> messages;
     try {
-      messages = Batch.read(frame);
+      messages = PeerFrame.read(frame);
     } catch (MalformedException e) {
       note("closed a connection from " + link + ": " + e.getMessage());
       from.close();

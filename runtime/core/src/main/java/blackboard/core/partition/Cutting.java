@@ -2,8 +2,8 @@ package blackboard.core.partition;
 
 import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Outgoing.Keeping;
-import blackboard.core.engine.Context;
-import blackboard.core.engine.Trees;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.progress.Cuts;
 import blackboard.core.progress.Cuts.Waiting;
 import blackboard.core.progress.Phase;

@@ -1,7 +1,7 @@
 package blackboard.core.partition;
 
-import blackboard.core.engine.Context;
-import blackboard.core.engine.Trees;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.progress.Phase;
 import blackboard.core.room.Surroundings.Loaded;
 import blackboard.program.Schema;

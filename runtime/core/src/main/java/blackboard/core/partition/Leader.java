@@ -1,28 +1,28 @@
 package blackboard.core.partition;
 
+import blackboard.core.channel.ChannelPace;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
-import blackboard.core.channel.Pace;
 import blackboard.core.channel.Receivers;
 import blackboard.core.channel.Senders;
-import blackboard.core.engine.Ages;
-import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
-import blackboard.core.engine.Foresight;
-import blackboard.core.engine.Handovers;
-import blackboard.core.engine.Trees;
-import blackboard.core.engine.Tuples;
-import blackboard.core.engine.Weights;
+import blackboard.core.engine.StagePredictor;
+import blackboard.core.engine.reservations.Handovers;
+import blackboard.core.engine.tuples.Ages;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.TupleOverheads;
+import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.limits.PartitionLimits;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
 import blackboard.core.progress.Balance;
-import blackboard.core.progress.Crossing;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Report;
 import blackboard.core.progress.Signal;
 import blackboard.core.progress.Standing;
+import blackboard.core.progress.TierCrossing;
 import blackboard.core.room.LeadersRoom;
 import blackboard.core.room.LeadersSurroundings;
 import blackboard.core.room.Remedy;
@@ -31,7 +31,7 @@ import blackboard.core.room.Surroundings.Code;
 import blackboard.core.room.Surroundings.Loaded;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Calls;
-import blackboard.core.verbs.Inspection;
+import blackboard.core.verbs.LeaderInspection;
 import blackboard.core.verbs.Refusal;
 import blackboard.core.verbs.Returns;
 import blackboard.program.Schema;
@@ -70,16 +70,16 @@ final class Leader {
   private final Surroundings surroundings;
   private final LeadersRoom room;
   private final long term;
-  private final Log log;
+  private final UncommittedEntries log;
   private final Tiering tiering;
   private final Joining joining;
   private final Context context;
   private final Ledger ledger;
   private final Ages ages;
   private final Outgoing outgoing;
-  private final Pace pace;
+  private final ChannelPace pace;
   private final Senders senders;
-  private final Admission admission;
+  private final RunAdmission admission;
   private final Receivers receivers;
   private final Calls calls;
   private final Returns returns;
@@ -90,7 +90,7 @@ final class Leader {
   private final Cutting cutting;
   private final long zeroNanos;
   private @Nullable Engine engine;
-  private @Nullable Foresight foresight;
+  private @Nullable StagePredictor foresight;
   private int engineRevision;
   private long loggedMillis;
   private long busyNanos;
@@ -103,7 +103,7 @@ final class Leader {
       SpaceSpec spec,
       LeadersSurroundings surroundings,
       Leadership leadership,
-      Log log) {
+      UncommittedEntries log) {
     this.surroundings = surroundings;
     room = surroundings.room();
     this.term = leadership.term();
@@ -119,8 +119,8 @@ final class Leader {
     loggedMillis = context.clockMillis;
     outgoing = new Outgoing(leadership, group.space(), ledger.life().number());
     long channelBytes = surroundings.limits().channelBytes();
-    pace = new Pace(surroundings.limits().unpacedChannels());
-    admission = new Admission(context, ledger);
+    pace = new ChannelPace(surroundings.limits().unpacedChannels());
+    admission = new RunAdmission(context, ledger);
     receivers = new Receivers(context, ledger, outgoing, pace, admission, channelBytes);
     senders = new Senders(context, ledger, outgoing, receivers, channelBytes);
     calls =
@@ -337,7 +337,7 @@ final class Leader {
    * What the tuples that it has under way may take on any one node, where each has three copies.
    */
   long comingBytes() {
-    return senders.unacknowledgedParcels() * Weights.USUAL_BYTES * 3;
+    return senders.unacknowledgedParcels() * TupleOverheads.USUAL_BYTES * 3;
   }
 
   /** Which rule can make no progress for lack of room, and why. */
@@ -373,7 +373,7 @@ final class Leader {
     engineRevision = code.spec().revision();
     var next = new Engine(context, senders, room, schema, pausedRules, calls);
     engine = next;
-    foresight = schema.inRuns() ? new Foresight(schema, pausedRules) : null;
+    foresight = schema.inRuns() ? new StagePredictor(schema, pausedRules) : null;
     context.revision = engineRevision;
     ages.use(schema);
     calls.use(next);
@@ -532,7 +532,7 @@ final class Leader {
         wantsRun,
         parked,
         ledger.parkedBefore(),
-        context.table.tiers() == 1 ? Crossing.NONE : crossing(current),
+        context.table.tiers() == 1 ? TierCrossing.NONE : crossing(current),
         cutting.report(current != null && receivers.isOverfed(current)),
         tracker.readyFor(loaded.map(it -> it.spec().revision()).orElse(0)),
         waitsFor);
@@ -545,7 +545,7 @@ final class Leader {
         : ledger.late();
   }
 
-  private Crossing crossing(@Nullable Engine current) {
+  private TierCrossing crossing(@Nullable Engine current) {
     Optional<Schema> schema = Optional.ofNullable(current).map(Engine::schema);
     return ledger.crossing(joining.isWished() || tiering.wantsJoint(ledger.phase(), schema));
   }
@@ -636,7 +636,7 @@ final class Leader {
     return surroundings.program().orElseThrow(Refusal::noProgram);
   }
 
-  private Inspection inspection() {
+  private LeaderInspection inspection() {
     Engine current = currentEngine();
     if (current == null) {
       throw Refusal.noProgram();
@@ -648,6 +648,6 @@ final class Leader {
                   + " must have its majority and the program, so see cluster status")
               .formatted(context.partition);
     }
-    return new Inspection(context, current, ledger.phase(), waitsFor);
+    return new LeaderInspection(context, current, ledger.phase(), waitsFor);
   }
 }

@@ -1,8 +1,8 @@
 package blackboard.core.partition;
 
 import blackboard.core.channel.Receivers;
-import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
+import blackboard.core.engine.tuples.Context;
 import blackboard.core.progress.Due;
 import blackboard.core.progress.Phase;
 import java.util.List;

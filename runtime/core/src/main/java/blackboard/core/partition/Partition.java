@@ -2,9 +2,9 @@ package blackboard.core.partition;
 
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
-import blackboard.core.engine.Trees;
-import blackboard.core.engine.Tuples;
-import blackboard.core.engine.Weights;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.TupleOverheads;
+import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.ledger.Meta;
 import blackboard.core.ledger.Regrouped;
@@ -65,7 +65,7 @@ public final class Partition implements Machine {
   public record Load(
       long busyNanos, long backlog, long parked, long sizeBytes, Optional<String> stall) {}
 
-  private record Term(Leadership leadership, Log log, Revival revival) {}
+  private record Term(Leadership leadership, UncommittedEntries log, Revival revival) {}
 
   private final Group group;
   private final SpaceSpec spec;
@@ -82,12 +82,12 @@ public final class Partition implements Machine {
   private @Nullable Leader leader;
 
   private @Nullable Schema weighed;
-  private @Nullable Weights weights;
+  private @Nullable TupleOverheads weights;
   private volatile boolean practiceWanted;
   private volatile boolean urgent;
   private volatile int revision;
   private volatile long storedBytes;
-  private @Nullable Practice practice;
+  private @Nullable JitWarmup practice;
   private long earlierBusyNanos;
   private long trimNanos;
   private boolean mayTrimLater;
@@ -161,7 +161,7 @@ public final class Partition implements Machine {
     snapshots.forgetAll();
   }
 
-  /** Asks for a {@link Practice}, from the next step on. Any thread may call this. */
+  /** Asks for a {@link JitWarmup}, from the next step on. Any thread may call this. */
   public void practise() {
     practiceWanted = true;
   }
@@ -183,7 +183,7 @@ public final class Partition implements Machine {
     practiceWanted = false;
     practice = null;
     askForRunningRevision();
-    var log = new Log(leadership, committed.store());
+    var log = new UncommittedEntries(leadership, committed.store());
     term = new Term(leadership, log, new Revival(group, spec, surroundings, leadership, log));
     startLeaderIfRevived(term);
   }
@@ -209,7 +209,7 @@ public final class Partition implements Machine {
 
   @Override
   public void committed() {
-    Log.Proposal proposal = Objects.requireNonNull(term).log.committed();
+    UncommittedEntries.Proposal proposal = Objects.requireNonNull(term).log.committed();
     moveTo(new EntryHeader(proposal.phase()));
     committed.replace(proposal.state());
   }
@@ -400,7 +400,7 @@ public final class Partition implements Machine {
     if (schema != null && schema != weighed) {
       weighed = schema;
       snapshots.allowAhead(schema.layout().table(spec.partitions()).runsAhead(group.partition()));
-      weights = new Weights(schema);
+      weights = new TupleOverheads(schema);
     }
     return store.heapBytes(surroundings.memory().regionBytes()) + taskBytes(store);
   }
@@ -417,7 +417,7 @@ public final class Partition implements Machine {
   private long stepPractice() {
     if (practiceWanted) {
       practiceWanted = false;
-      practice = new Practice(group, spec, surroundings);
+      practice = new JitWarmup(group, spec, surroundings);
     }
     if (practice == null || practice.isOver()) {
       practice = null;

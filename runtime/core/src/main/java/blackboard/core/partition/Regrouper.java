@@ -1,6 +1,6 @@
 package blackboard.core.partition;
 
-import blackboard.core.engine.Context;
+import blackboard.core.engine.tuples.Context;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.ledger.Regrouped;
 import blackboard.core.room.LeadersRoom;

@@ -3,7 +3,7 @@ package blackboard.core.partition;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Splice;
-import blackboard.core.engine.Context;
+import blackboard.core.engine.tuples.Context;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.ledger.Life;
 import blackboard.core.ledger.Life.Step;
@@ -42,7 +42,7 @@ final class Revival {
   private final SpaceSpec spec;
   private final Surroundings surroundings;
   private final Leadership leadership;
-  private final Log log;
+  private final UncommittedEntries log;
 
   /** The answers of the present step, by partition. */
   private final Map<Integer, Message.Mail> answers = new TreeMap<>();
@@ -53,7 +53,12 @@ final class Revival {
   /** A partition's newest state, ready to be changed. */
   private record State(Store store, Context context, Ledger ledger) {}
 
-  Revival(Group group, SpaceSpec spec, Surroundings surroundings, Leadership leadership, Log log) {
+  Revival(
+      Group group,
+      SpaceSpec spec,
+      Surroundings surroundings,
+      Leadership leadership,
+      UncommittedEntries log) {
     this.group = group;
     this.spec = spec;
     this.surroundings = surroundings;

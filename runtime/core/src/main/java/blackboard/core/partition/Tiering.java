@@ -1,6 +1,6 @@
 package blackboard.core.partition;
 
-import blackboard.core.engine.Trees;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.Meta;
 import blackboard.core.progress.Phase;
 import blackboard.core.room.Surroundings.Loaded;

@@ -2,8 +2,8 @@ package blackboard.core.partition;
 
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
-import blackboard.core.engine.Context;
-import blackboard.core.engine.Handovers;
+import blackboard.core.engine.reservations.Handovers;
+import blackboard.core.engine.tuples.Context;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.machine.Caller;
 import blackboard.core.progress.Coordinator;
@@ -32,7 +32,7 @@ final class Tracker {
   private static final long MIN_WAIT_MILLIS = 250;
 
   private final Context context;
-  private final Log log;
+  private final UncommittedEntries log;
   private final Ledger ledger;
   private final Outgoing outgoing;
   private final Revisions revisions;
@@ -69,7 +69,12 @@ final class Tracker {
   private Reporter.@Nullable Heard lastOwn;
 
   Tracker(
-      Context context, Ledger ledger, Log log, Outgoing outgoing, Revisions revisions, long term) {
+      Context context,
+      Ledger ledger,
+      UncommittedEntries log,
+      Outgoing outgoing,
+      Revisions revisions,
+      long term) {
     this.revisions = revisions;
     this.log = log;
     this.context = context;

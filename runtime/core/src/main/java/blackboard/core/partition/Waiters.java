@@ -2,8 +2,8 @@ package blackboard.core.partition;
 
 import blackboard.core.channel.Outgoing;
 import blackboard.core.machine.Caller;
-import blackboard.core.progress.Frontier;
 import blackboard.core.progress.Goal;
+import blackboard.core.progress.KnownProgress;
 import blackboard.core.verbs.Refusal;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -22,7 +22,7 @@ final class Waiters {
   private final List<Waiter> waiters = new ArrayList<>();
 
   /** None of the waiters has reached this one. */
-  private @Nullable Frontier judged;
+  private @Nullable KnownProgress judged;
 
   private long nextDeadlineMillis = Long.MAX_VALUE;
   private boolean endAwaited;
@@ -49,7 +49,7 @@ final class Waiters {
 
   /** Answers those whose goal is reached or whose time is up. */
   void answer(
-      Frontier frontier,
+      KnownProgress frontier,
       long cleanSince,
       long parkedNow,
       int revision,

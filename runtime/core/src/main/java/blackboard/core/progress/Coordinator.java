@@ -15,7 +15,7 @@ import java.util.Optional;
  * It has at most one version that is left and not closed, and is never ahead of the tier before.
  */
 public final class Coordinator {
-  private final Protocol protocol;
+  private final SpaceProtocol protocol;
   private final Announcer announcer;
   private final Switching switching;
   private final long repeatMillis;
@@ -55,7 +55,7 @@ public final class Coordinator {
     LAPSED_HOLD
   }
 
-  private Coordinator(Protocol protocol, int partitions, Standing standing, long nowMillis) {
+  private Coordinator(SpaceProtocol protocol, int partitions, Standing standing, long nowMillis) {
     this.protocol = protocol;
     // Asking again costs every partition a message, and a large space is slower to answer.
     repeatMillis = Reporter.REPEAT_MILLIS + partitions / 4;
@@ -93,7 +93,7 @@ public final class Coordinator {
   }
 
   /** What the reports prove. */
-  public Frontier observe(Standing standing, List<Report> reports, Revision newest) {
+  public KnownProgress observe(Standing standing, List<Report> reports, Revision newest) {
     announcer.judge(standing, reports);
     Ending readable = announcer.readable(standing);
     Phase phase = standing.first();
@@ -105,8 +105,8 @@ public final class Coordinator {
             && report.isSettled()
             && !report.rulePaused();
     return finished
-        ? new Frontier(readable, question, report.parked())
-        : new Frontier(readable, Signal.NO_QUESTION, 0);
+        ? new KnownProgress(readable, question, report.parked())
+        : new KnownProgress(readable, Signal.NO_QUESTION, 0);
   }
 
   /** No readable version from this one on is torn. */

@@ -9,7 +9,7 @@ import java.util.Optional;
  * when the chunks that were sent in it have all arrived. The end is found by a numbered question,
  * for which nothing is logged.
  */
-final class FreeRunning implements Protocol {
+final class FreeRunning implements SpaceProtocol {
   private long wantedVersion = -1;
   private long lastQuestion;
   private long wantedQuestion;

@@ -14,7 +14,7 @@ import java.util.Optional;
  * Openings opening} names the chunks to wait for. So the serial order is by run, then by tier. A
  * <i>joint</i> run is admitted, staged and ended by all tiers at once, with no other run open.
  */
-final class InRuns implements Protocol {
+final class InRuns implements SpaceProtocol {
   private final Spacing spacing;
   private final Openings openings;
   private long wantedRun;

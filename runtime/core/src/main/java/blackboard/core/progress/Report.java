@@ -33,7 +33,7 @@ public record Report(
     boolean wantsRun,
     long parked,
     long parkedBefore,
-    Crossing crossing,
+    TierCrossing crossing,
     Cuts cuts,
     int loaded,
     String waitsFor) {
@@ -51,7 +51,7 @@ public record Report(
         wantsRun,
         0,
         0,
-        Crossing.NONE,
+        TierCrossing.NONE,
         Cuts.OF_NOBODY,
         0,
         waitsFor);
@@ -70,7 +70,7 @@ public record Report(
         false,
         0,
         0,
-        Crossing.NONE,
+        TierCrossing.NONE,
         Cuts.OF_NOBODY,
         Integer.MAX_VALUE,
         "");

@@ -74,7 +74,7 @@ public final class Reporter {
 
   private final int partition;
   private final long term;
-  private final Peers peers;
+  private final OtherLeaders peers;
   private final int parent;
   private final int firstChild;
   private final int fanOut;
@@ -106,7 +106,7 @@ public final class Reporter {
    *
    * @param partition 0, or one of the tier's
    */
-  public Reporter(int partition, PartitionTable table, int tier, long term, Peers peers) {
+  public Reporter(int partition, PartitionTable table, int tier, long term, OtherLeaders peers) {
     this.term = term;
     this.partition = partition;
     this.peers = peers;

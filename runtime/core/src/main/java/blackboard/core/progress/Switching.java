@@ -21,7 +21,7 @@ final class Switching {
   /** For the tasks whose waiting may have been what held up the drain. */
   private static final long REST_MILLIS = 1000;
 
-  private final Protocol protocol;
+  private final SpaceProtocol protocol;
   private final boolean isFreeRunning;
 
   /** Reports may be of any age, so only their answers to this show that all partitions work. */
@@ -35,7 +35,7 @@ final class Switching {
 
   private long restEndMillis;
 
-  Switching(Protocol protocol, long nowMillis) {
+  Switching(SpaceProtocol protocol, long nowMillis) {
     this.protocol = protocol;
     isFreeRunning = protocol instanceof FreeRunning;
     beginPause(nowMillis);

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's consensus. It owns the term, the vote, the members and the commit index, and is at
- * any time a {@link Leader}, a {@link Follower} of a known leader, or in {@link Elections}.
+ * any time a {@link RaftLeader}, a {@link Follower} of a known leader, or in {@link Elections}.
  *
  * <p>Events only change state; {@link #flush} then sends what they made due, so a burst of events
  * costs one message to each peer. Nothing is sent while a change of term or vote is not durable.
@@ -57,7 +57,7 @@ public final class Raft {
   private final Elections elections;
   private final MembersHistory history;
   private final Durability durability;
-  private @Nullable Leader leader;
+  private @Nullable RaftLeader leader;
   private @Nullable Follower follower;
 
   private long commitIndex;
@@ -298,9 +298,9 @@ public final class Raft {
     observe(Eras.firstTermAfter(term));
   }
 
-  public boolean handOver(int node) {
+  public boolean transferLead(int node) {
     environment.flushSoon();
-    return leader != null && isEstablished() && leader.handOver(node);
+    return leader != null && isEstablished() && leader.transferLead(node);
   }
 
   /**
@@ -484,7 +484,7 @@ public final class Raft {
   void lead(List<? extends Seat> electors) {
     elections.leaderFound();
     followedEra = Eras.of(term());
-    leader = new Leader(this, environment, windowBytes, electors);
+    leader = new RaftLeader(this, environment, windowBytes, electors);
     // A term's first entry repeats the members, so a replica that joins empty learns them.
     propose(new Steering(this, leader).named());
   }
@@ -610,7 +610,7 @@ public final class Raft {
     history.trim(log.checkpointIndex());
   }
 
-  private void steer(Leader leading) {
+  private void steer(RaftLeader leading) {
     if (steering && commitIndex >= history.latestIndex() && !leading.isHandingOver()) {
       new Steering(this, leading).next(wantedEpoch, wantedVoters).ifPresent(this::propose);
       steering = !members().atRest();

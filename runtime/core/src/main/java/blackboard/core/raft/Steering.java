@@ -13,14 +13,14 @@ import java.util.Optional;
  */
 final class Steering {
   private final Raft raft;
-  private final Leader leader;
+  private final RaftLeader leader;
   private final Members current;
   private final List<Member> all = new ArrayList<>();
   private final long reachedEpoch;
   private long epoch;
   private List<Integer> target;
 
-  Steering(Raft raft, Leader leader) {
+  Steering(Raft raft, RaftLeader leader) {
     this.raft = raft;
     this.leader = leader;
     current = raft.members();
@@ -29,7 +29,7 @@ final class Steering {
     Members committed = raft.membersAt(raft.commitIndex());
     reachedEpoch = Math.max(current.reachedEpoch(), committed.settled() ? committed.epoch() : -1);
     for (Member member : current.all()) {
-      Progress progress = progress(member.node());
+      MemberProgress progress = progress(member.node());
       // A supplanted id is never named again: its folder would count towards its own naming.
       long bootId = progress.claimsSure ? member.bootId() : progress.bootId;
       all.add(new Member(member.node(), member.voter(), bootId));
@@ -65,7 +65,7 @@ final class Steering {
             && reachedEpoch == current.reachedEpoch()
             && target.equals(current.target());
     if (same && !target.contains(raft.self) && current.learners().isEmpty()) {
-      handOver();
+      transferLead();
     }
     return same ? Optional.empty() : Optional.of(named());
   }
@@ -96,24 +96,25 @@ final class Steering {
     if (node == raft.self || target.contains(node)) {
       return false;
     }
-    List<Progress> rest = leader.members().stream().filter(other -> other.node != node).toList();
+    List<MemberProgress> rest =
+        leader.members().stream().filter(other -> other.node != node).toList();
     return Seat.quorumValue(rest, other -> leader.keepsUp(other) ? 1 : 0) == 1;
   }
 
   /**
    * To the voter of longest standing: one that is new or has just returned may still be loading.
    */
-  private void handOver() {
+  private void transferLead() {
     List<Integer> voters = new ArrayList<>(current.voters());
     voters.sort(Comparator.comparing(node -> progress(node).recentReturns > 0));
     for (int node : voters) {
-      if (target.contains(node) && leader.handOver(node)) {
+      if (target.contains(node) && leader.transferLead(node)) {
         return;
       }
     }
   }
 
-  private Progress progress(int node) {
+  private MemberProgress progress(int node) {
     return leader.members().stream().filter(each -> each.node == node).findFirst().orElseThrow();
   }
 }

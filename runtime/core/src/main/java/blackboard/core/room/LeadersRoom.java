@@ -1,6 +1,6 @@
 package blackboard.core.room;
 
-import blackboard.core.engine.Room;
+import blackboard.core.engine.tuples.GrowthAllowance;
 import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Leadership;
 import blackboard.wire.memory.Account;
@@ -8,7 +8,7 @@ import blackboard.wire.memory.Use;
 import java.util.Optional;
 
 /** A follower cannot refuse an entry, so a leader has only the room that all its replicas have. */
-public final class LeadersRoom implements Room {
+public final class LeadersRoom implements GrowthAllowance {
   /** How far a call may grow a partition. */
   public enum Level {
     QUOTA,

@@ -1,8 +1,8 @@
 package blackboard.core.room;
 
 import blackboard.core.limits.PartitionLimits;
-import blackboard.program.Budget;
 import blackboard.program.Schema;
+import blackboard.program.budget.Budget;
 import blackboard.wire.memory.Account;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Map;

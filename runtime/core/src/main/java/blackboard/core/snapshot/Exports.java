@@ -1,11 +1,11 @@
 package blackboard.core.snapshot;
 
-import blackboard.core.engine.Failure;
-import blackboard.core.engine.Handovers;
-import blackboard.core.engine.Parcel;
-import blackboard.core.engine.Spot;
-import blackboard.core.engine.Trees;
-import blackboard.core.engine.Tuples;
+import blackboard.core.engine.reservations.Handovers;
+import blackboard.core.engine.tuples.Failure;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.Spot;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.ledger.Meta;
 import blackboard.core.ledger.Regrouped;
 import blackboard.core.room.Surroundings;

@@ -1,13 +1,13 @@
 package blackboard.core.snapshot;
 
 import blackboard.core.channel.Chunk;
-import blackboard.core.engine.Handovers;
-import blackboard.core.engine.LentChanges;
-import blackboard.core.engine.Letter;
-import blackboard.core.engine.OvertaxedMerges;
-import blackboard.core.engine.Parcel;
-import blackboard.core.engine.Trees;
-import blackboard.core.engine.Tuples;
+import blackboard.core.engine.reservations.Handovers;
+import blackboard.core.engine.reservations.LentChanges;
+import blackboard.core.engine.tuples.Letter;
+import blackboard.core.engine.tuples.OvertaxedMerges;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.ledger.Meta;
 import blackboard.core.room.Surroundings;
 import blackboard.core.store.Retained;

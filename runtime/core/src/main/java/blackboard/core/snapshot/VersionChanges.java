@@ -1,7 +1,7 @@
 package blackboard.core.snapshot;
 
-import blackboard.core.engine.Trees;
-import blackboard.core.engine.Tuples;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.store.Store;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.KeyRanges;

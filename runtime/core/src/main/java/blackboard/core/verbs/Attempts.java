@@ -1,7 +1,7 @@
 package blackboard.core.verbs;
 
 import blackboard.core.channel.Outgoing;
-import blackboard.core.engine.Context;
+import blackboard.core.engine.tuples.Context;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.room.LeadersRoom;
 import blackboard.core.store.Row;
@@ -30,7 +30,7 @@ final class Attempts {
   private final Earmarks earmarks;
   private final Peeks peeks;
   private final Watches watches;
-  private final Supplier<Inspection> inspection;
+  private final Supplier<LeaderInspection> inspection;
   private long replyBytes;
 
   Attempts(
@@ -46,7 +46,7 @@ final class Attempts {
       Earmarks earmarks,
       Peeks peeks,
       Watches watches,
-      Supplier<Inspection> inspection) {
+      Supplier<LeaderInspection> inspection) {
     this.context = context;
     this.ledger = ledger;
     this.outgoing = outgoing;

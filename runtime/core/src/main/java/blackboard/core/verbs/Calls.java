@@ -1,12 +1,12 @@
 package blackboard.core.verbs;
 
 import blackboard.core.channel.Outgoing;
-import blackboard.core.engine.Audience;
-import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
-import blackboard.core.engine.Letter;
-import blackboard.core.engine.Parcel;
-import blackboard.core.engine.Spot;
+import blackboard.core.engine.tuples.Audience;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Letter;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.Spot;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.limits.PartitionLimits;
 import blackboard.core.machine.Caller;
@@ -79,7 +79,7 @@ public final class Calls implements Audience {
       Outgoing outgoing,
       LeadersSurroundings surroundings,
       BooleanSupplier isBacklogged,
-      Supplier<Inspection> inspection) {
+      Supplier<LeaderInspection> inspection) {
     this.context = context;
     batchMillis = context.clockMillis;
     this.outgoing = outgoing;

@@ -1,17 +1,17 @@
 package blackboard.core.verbs;
 
-import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
-import blackboard.core.engine.Handovers;
-import blackboard.core.engine.Letter;
-import blackboard.core.engine.Parcel;
-import blackboard.core.engine.ParkedArrivals;
-import blackboard.core.engine.Spot;
-import blackboard.core.engine.Trees;
-import blackboard.core.engine.Tuples;
-import blackboard.core.engine.UserCode;
-import blackboard.core.engine.Vacancies;
-import blackboard.core.engine.Weights;
+import blackboard.core.engine.reservations.Handovers;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Letter;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.ParkedArrivals;
+import blackboard.core.engine.tuples.Spot;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.TupleOverheads;
+import blackboard.core.engine.tuples.Tuples;
+import blackboard.core.engine.tuples.UserCode;
+import blackboard.core.engine.tuples.Vacancies;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.room.Surroundings;
 import blackboard.core.store.Row;
@@ -621,7 +621,9 @@ record Changes(
       if (leased != null) {
         // Its lease goes too, which pays for an output's task.
         bytes -=
-            Math.max(Weights.usual(leased.length), engine.weights().of(spot.type(), leased.length));
+            Math.max(
+                TupleOverheads.usual(leased.length),
+                engine.weights().of(spot.type(), leased.length));
       }
     }
     if (bytes > 0) {

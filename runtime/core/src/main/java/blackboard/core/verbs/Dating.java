@@ -1,7 +1,7 @@
 package blackboard.core.verbs;
 
 import blackboard.core.channel.Outgoing;
-import blackboard.core.engine.Context;
+import blackboard.core.engine.tuples.Context;
 import blackboard.core.ledger.Ledger;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.RequestId;

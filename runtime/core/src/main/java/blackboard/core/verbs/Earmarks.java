@@ -1,7 +1,7 @@
 package blackboard.core.verbs;
 
-import blackboard.core.engine.Context;
-import blackboard.core.engine.Spot;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Spot;
 import blackboard.core.store.Row;
 import blackboard.program.TupleType;
 import blackboard.wire.space.Away;

@@ -1,12 +1,12 @@
 package blackboard.core.verbs;
 
-import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
-import blackboard.core.engine.Parcel;
-import blackboard.core.engine.Spot;
-import blackboard.core.engine.Trees;
-import blackboard.core.engine.Tuples;
-import blackboard.core.engine.Vacancies;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.Spot;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.Tuples;
+import blackboard.core.engine.tuples.Vacancies;
 import blackboard.core.store.Store;
 import blackboard.program.Layout;
 import blackboard.wire.codec.Codec;

@@ -1,11 +1,11 @@
 package blackboard.core.verbs;
 
-import blackboard.core.engine.Context;
-import blackboard.core.engine.Failure;
-import blackboard.core.engine.Parcel;
-import blackboard.core.engine.Spot;
-import blackboard.core.engine.Trees;
-import blackboard.core.engine.Tuples;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Failure;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.Spot;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.progress.Phase;
 import blackboard.core.room.Surroundings;
 import blackboard.core.store.Row;

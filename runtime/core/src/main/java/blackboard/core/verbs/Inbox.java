@@ -1,7 +1,7 @@
 package blackboard.core.verbs;
 
 import blackboard.core.engine.Engine;
-import blackboard.core.engine.Trees;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.limits.PartitionLimits;
 import blackboard.core.room.LeadersRoom;
 import blackboard.core.store.Store;

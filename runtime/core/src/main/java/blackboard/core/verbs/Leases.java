@@ -1,9 +1,9 @@
 package blackboard.core.verbs;
 
-import blackboard.core.engine.Context;
-import blackboard.core.engine.Spot;
-import blackboard.core.engine.Trees;
-import blackboard.core.engine.Tuples;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Spot;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;

@@ -1,7 +1,7 @@
 package blackboard.core.verbs;
 
-import blackboard.core.engine.Context;
-import blackboard.core.engine.Parcel;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Parcel;
 import blackboard.wire.space.Request;
 import java.util.ArrayDeque;
 import java.util.Optional;

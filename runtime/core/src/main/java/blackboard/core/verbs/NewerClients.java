@@ -1,8 +1,8 @@
 package blackboard.core.verbs;
 
-import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
-import blackboard.core.engine.UserCode;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.UserCode;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.room.Surroundings;
 import blackboard.program.AddedFields;

@@ -1,6 +1,6 @@
 package blackboard.core.verbs;
 
-import blackboard.core.engine.Spot;
+import blackboard.core.engine.tuples.Spot;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import java.util.List;

@@ -1,7 +1,7 @@
 package blackboard.core.verbs;
 
-import blackboard.core.engine.Context;
-import blackboard.core.engine.Trees;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.Layout;

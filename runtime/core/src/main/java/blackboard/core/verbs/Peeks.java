@@ -1,7 +1,7 @@
 package blackboard.core.verbs;
 
-import blackboard.core.engine.Parcel;
-import blackboard.core.engine.Spot;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.Spot;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,12 +1,12 @@
 package blackboard.core.verbs;
 
-import blackboard.core.engine.Context;
-import blackboard.core.engine.Parcel;
-import blackboard.core.engine.ParkedArrivals;
-import blackboard.core.engine.ParkedArrivals.Turn;
-import blackboard.core.engine.Spot;
-import blackboard.core.engine.Trees;
-import blackboard.core.engine.Tuples;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.ParkedArrivals;
+import blackboard.core.engine.tuples.ParkedArrivals.Turn;
+import blackboard.core.engine.tuples.Spot;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.ledger.Regrouped;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;

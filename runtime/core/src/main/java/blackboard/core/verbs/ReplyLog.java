@@ -1,7 +1,7 @@
 package blackboard.core.verbs;
 
 import blackboard.core.channel.Outgoing;
-import blackboard.core.engine.Trees;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.progress.Balance;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;

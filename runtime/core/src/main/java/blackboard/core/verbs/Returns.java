@@ -3,10 +3,10 @@ package blackboard.core.verbs;
 import static java.util.stream.Collectors.toSet;
 
 import blackboard.core.channel.Outgoing;
-import blackboard.core.engine.Context;
-import blackboard.core.engine.Handovers;
-import blackboard.core.engine.Trees;
-import blackboard.core.engine.Vacancies;
+import blackboard.core.engine.reservations.Handovers;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.Vacancies;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Away;

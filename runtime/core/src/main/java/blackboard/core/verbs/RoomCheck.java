@@ -1,9 +1,9 @@
 package blackboard.core.verbs;
 
-import blackboard.core.engine.Context;
 import blackboard.core.engine.Engine;
-import blackboard.core.engine.Trees;
-import blackboard.core.engine.Weights;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.TupleOverheads;
 import blackboard.core.room.LeadersRoom;
 import blackboard.core.room.LeadersRoom.Level;
 import blackboard.core.store.Store;
@@ -85,7 +85,7 @@ record RoomCheck(Context context, LeadersRoom room, Leases leases) {
     return tuples.stream()
         .mapToLong(it ->
             engine.schema().inRuns()
-                ? Weights.usual(it.bytes().length)
+                ? TupleOverheads.usual(it.bytes().length)
                 : engine.weights().of(it.type(), it.bytes().length))
         .sum();
   }

@@ -1,10 +1,10 @@
 package blackboard.core.verbs;
 
-import blackboard.core.engine.Parcel;
-import blackboard.core.engine.Spot;
-import blackboard.core.engine.Trees;
-import blackboard.core.engine.Tuples;
-import blackboard.core.engine.UserCode;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.Spot;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.Tuples;
+import blackboard.core.engine.tuples.UserCode;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.AddedFields;

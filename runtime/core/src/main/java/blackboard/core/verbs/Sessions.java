@@ -1,9 +1,9 @@
 package blackboard.core.verbs;
 
 import blackboard.core.channel.Outgoing;
-import blackboard.core.engine.Context;
-import blackboard.core.engine.Letter;
-import blackboard.core.engine.Trees;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Letter;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Input;

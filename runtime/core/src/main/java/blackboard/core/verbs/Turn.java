@@ -1,7 +1,7 @@
 package blackboard.core.verbs;
 
 import blackboard.core.engine.Engine;
-import blackboard.core.engine.Spot;
+import blackboard.core.engine.tuples.Spot;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package blackboard.core.verbs;
 
-import blackboard.core.engine.Context;
+import blackboard.core.engine.tuples.Context;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Timings;
 import java.util.Comparator;

@@ -1,9 +1,9 @@
 package blackboard.core.verbs;
 
 import blackboard.core.channel.Outgoing;
-import blackboard.core.engine.Context;
-import blackboard.core.engine.Parcel;
-import blackboard.core.engine.Trees;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.ledger.Life;
 import blackboard.core.limits.PartitionLimits;

@@ -71,7 +71,7 @@ class ControlMachineTest {
     assertThat(history.revisions()).hasSize(10);
     var oldest = new ControlRequest.GetJar(history.revisions().getFirst().program());
     assertThat(((ControlReply.Jar) cluster.ask(oldest)).bytes()).containsExactly(41);
-    var dropped = new ControlRequest.GetJar(Changes.nameOf(new byte[] {40}));
+    var dropped = new ControlRequest.GetJar(OperatorChanges.nameOf(new byte[] {40}));
     assertThat(why(cluster.ask(dropped))).isEqualTo(Why.NOT_FOUND);
   }
 
@@ -117,7 +117,7 @@ class ControlMachineTest {
     restore.finish();
     assertThat(pieces(learner)).hasSize(11).containsExactlyElementsOf(pieces(cluster.machine));
 
-    var oldest = new ControlRequest.GetJar(Changes.nameOf(largeJar(5)));
+    var oldest = new ControlRequest.GetJar(OperatorChanges.nameOf(largeJar(5)));
     assertThat(((ControlReply.Jar) cluster.ask(oldest)).bytes()).isEqualTo(largeJar(5));
     // With the files gone, no copy is left.
     cluster.disk.list().forEach(cluster.disk::delete);
@@ -135,7 +135,7 @@ class ControlMachineTest {
     assertThatThrownBy(() -> pieces(cluster.machine))
         .isInstanceOf(DamagedException.class)
         .hasMessageContaining(name);
-    var request = new ControlRequest.GetJar(Changes.nameOf(largeJar(1)));
+    var request = new ControlRequest.GetJar(OperatorChanges.nameOf(largeJar(1)));
     assertThatThrownBy(() -> cluster.ask(request)).isInstanceOf(DamagedException.class);
   }
 

@@ -3,6 +3,16 @@ package blackboard.core.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
+import blackboard.core.engine.tuples.Audience;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.GrowthAllowance;
+import blackboard.core.engine.tuples.Letter;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.ParcelView;
+import blackboard.core.engine.tuples.Post;
+import blackboard.core.engine.tuples.Spot;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Store;
 import blackboard.program.Schema;
@@ -75,7 +85,7 @@ class EngineTest implements Post, Audience {
           this);
   private final List<Letter> letters = new ArrayList<>();
 
-  static final class PlentyOfRoom implements Room {
+  static final class PlentyOfRoom implements GrowthAllowance {
     @Override
     public long freeBytes() {
       return 1 << 30;

@@ -3,6 +3,14 @@ package blackboard.core.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
+import blackboard.core.engine.tuples.Audience;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Letter;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.ParcelView;
+import blackboard.core.engine.tuples.Post;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.store.Store;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;

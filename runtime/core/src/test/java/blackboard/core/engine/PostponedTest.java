@@ -3,6 +3,8 @@ package blackboard.core.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.store.Store;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;

@@ -32,16 +32,16 @@ class PeerFramesTest {
             new ForReplica(GROUP, new Message.ImageOffer(5, 1, 10, 4, Members.NONE)),
             new ForReplica(GROUP, new Message.ImagePiece(1, 0, false, new byte[20])),
             new PeerMessage.Enveloped(new Envelope.ToLeader(1, 7, GROUP, new byte[5])));
-    var batch = new Batch();
+    var batch = new PeerFrame();
     messages.forEach(batch::add);
     var frame = new Output();
     for (byte[] part : batch.take()) {
       frame.raw(part);
     }
-    assertThat(Batch.read(ByteBuffer.wrap(frame.toArray())))
+    assertThat(PeerFrame.read(ByteBuffer.wrap(frame.toArray())))
         .usingRecursiveComparison()
         .isEqualTo(messages);
-    Damage.assertSurvives(frame.toArray(), bytes -> Batch.read(ByteBuffer.wrap(bytes)));
+    Damage.assertSurvives(frame.toArray(), bytes -> PeerFrame.read(ByteBuffer.wrap(bytes)));
   }
 
   @Test

@@ -3,7 +3,7 @@ package blackboard.core.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
-import blackboard.core.engine.Trees;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.machine.Machine;
 import blackboard.core.store.Delta;

@@ -2,7 +2,7 @@ package blackboard.core.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.core.engine.Trees;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.room.Turnover;
 import blackboard.core.snapshot.Snapshots;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
-import blackboard.core.engine.Parcel;
-import blackboard.core.engine.Trees;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.machine.Caller;
 import blackboard.core.progress.Phase;
 import blackboard.core.progress.Signal;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.core.channel.Outgoing;
-import blackboard.core.engine.Trees;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Store;

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
-import blackboard.core.engine.Context;
-import blackboard.core.engine.Failure;
-import blackboard.core.engine.Parcel;
-import blackboard.core.engine.ParkedArrivals;
-import blackboard.core.engine.Trees;
-import blackboard.core.engine.Tuples;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Failure;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.ParkedArrivals;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.ledger.Past;
 import blackboard.core.ledger.Regrouped;
 import blackboard.core.progress.Phase;

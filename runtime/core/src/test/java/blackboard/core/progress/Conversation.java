@@ -13,7 +13,7 @@ final class Conversation {
   private final boolean inRuns;
   Coordinator coordinator;
   Standing standing;
-  Frontier frontier;
+  KnownProgress frontier;
   Signal.Probe probe;
   int newestRevision = 1;
   boolean endAwaited;
@@ -89,7 +89,7 @@ final class Conversation {
     private long torn = -1;
     private long parked;
     private long parkedBefore;
-    private Crossing crossing = Crossing.NONE;
+    private TierCrossing crossing = TierCrossing.NONE;
 
     private Said(boolean current, boolean quiet) {
       this.current = current;
@@ -151,18 +151,18 @@ final class Conversation {
     /** It has sent a letter to another tier. */
     Said havingSent() {
       unsettled = IN_FLIGHT;
-      crossing = new Crossing(IN_FLIGHT, false);
+      crossing = new TierCrossing(IN_FLIGHT, false);
       return this;
     }
 
     Said havingReceived() {
       unsettled = Balance.ZERO.minus(IN_FLIGHT);
-      crossing = new Crossing(unsettled, false);
+      crossing = new TierCrossing(unsettled, false);
       return this;
     }
 
     Said wantingToJoin() {
-      crossing = new Crossing(Balance.ZERO, true);
+      crossing = new TierCrossing(Balance.ZERO, true);
       return this;
     }
 

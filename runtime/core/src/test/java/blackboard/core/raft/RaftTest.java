@@ -119,7 +119,7 @@ class RaftTest {
   @Test
   void aLeaderCommitsWhatItHasBeforeItHandsOver() {
     first.write("a");
-    assertThat(first.raft.handOver(3)).isTrue();
+    assertThat(first.raft.transferLead(3)).isTrue();
     stage.talk(1, 2, 3);
     assertThat(stage.node(3).raft.isEstablished()).isTrue();
     assertThat(first.committed()).containsExactly("a");
@@ -127,7 +127,7 @@ class RaftTest {
 
   @Test
   void aHandoverThatGetsNoAnswerIsGivenUp() {
-    first.raft.handOver(3);
+    first.raft.transferLead(3);
     stage.pass(1, 2);
     stage.pass(1, 2);
     first.write("a");

@@ -2,7 +2,7 @@ package blackboard.core.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.core.engine.Trees;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.store.Store;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.Reply;

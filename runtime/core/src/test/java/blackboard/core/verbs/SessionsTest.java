@@ -2,8 +2,8 @@ package blackboard.core.verbs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.core.engine.Context;
-import blackboard.core.engine.Trees;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.store.Store;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.PartitionTable;

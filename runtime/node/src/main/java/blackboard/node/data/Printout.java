@@ -3,7 +3,7 @@ package blackboard.node.data;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import blackboard.client.Handover;
+import blackboard.client.takes.Handover;
 import blackboard.node.command.CommandException;
 import blackboard.wire.space.Timings;
 import java.util.List;

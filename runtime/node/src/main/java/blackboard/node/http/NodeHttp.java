@@ -14,8 +14,8 @@ import blackboard.web.Capacity;
 import blackboard.web.HttpError;
 import blackboard.web.Metrics;
 import blackboard.web.Response;
+import blackboard.web.RouteInput;
 import blackboard.web.Routes;
-import blackboard.web.Takes;
 import blackboard.web.WebServer;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.NodeStatus;
@@ -45,10 +45,10 @@ public final class NodeHttp implements AutoCloseable {
   private static final int BLOCKING_THREADS = 8;
   private static final String SPACE = "/v1/spaces/{space}";
   private static final String TUPLES = SPACE + "/tuples/{type}";
-  private static final Takes WAIT = Takes.parameters("wait_ms");
+  private static final RouteInput WAIT = RouteInput.parameters("wait_ms");
 
   /** {@link SpaceCall#match} refuses a name that is neither an option nor a field. */
-  private static final Takes TEMPLATE = Takes.ANY_PARAMETERS;
+  private static final RouteInput TEMPLATE = RouteInput.ANY_PARAMETERS;
 
   private final int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
   private final ExecutorService workers = pool("http-json", threads);
@@ -111,38 +111,44 @@ public final class NodeHttp implements AutoCloseable {
     var admin = new SpaceAdmin(cluster, mayBlock);
     return new Routes()
         .translating(NodeHttp::translate)
-        .post(TUPLES, Takes.BODY, inSpace(TupleVerbs::write))
+        .post(TUPLES, RouteInput.BODY, inSpace(TupleVerbs::write))
         .get(TUPLES, TEMPLATE, matching(TupleVerbs::read))
         .delete(TUPLES, TEMPLATE, inSpace(TupleVerbs::remove))
         .post(TUPLES + "/take", TEMPLATE, matching(TupleVerbs::take))
         .get(TUPLES + "/count", TEMPLATE, matching(TupleVerbs::count))
         .get(TUPLES + "/explain", TEMPLATE, matching(TupleVerbs::explain))
         .post(TUPLES + "/lease", TEMPLATE, matching(TupleVerbs::lease))
-        .post(SPACE + "/leases/complete", Takes.BODY, inSpace(TupleVerbs::completeMany))
-        .post(SPACE + "/leases/renew", Takes.BODY.and("lease_ms"), inSpace(TupleVerbs::renewMany))
-        .post(SPACE + "/leases/release", Takes.BODY, inSpace(TupleVerbs::releaseMany))
-        .post(SPACE + "/leases/{lease}/complete", Takes.BODY, inSpace(TupleVerbs::complete))
+        .post(SPACE + "/leases/complete", RouteInput.BODY, inSpace(TupleVerbs::completeMany))
+        .post(
+            SPACE + "/leases/renew",
+            RouteInput.BODY.and("lease_ms"),
+            inSpace(TupleVerbs::renewMany))
+        .post(SPACE + "/leases/release", RouteInput.BODY, inSpace(TupleVerbs::releaseMany))
+        .post(SPACE + "/leases/{lease}/complete", RouteInput.BODY, inSpace(TupleVerbs::complete))
         .post(
             SPACE + "/leases/{lease}/renew",
-            Takes.parameters("lease_ms"),
+            RouteInput.parameters("lease_ms"),
             inSpace(TupleVerbs::renew))
         .post(SPACE + "/leases/{lease}/release", inSpace(TupleVerbs::release))
         .post(TUPLES + "/watch", TEMPLATE, matching(TupleVerbs::watch))
         .get(SPACE + "/watches/{cursor}", WAIT, inSpace(TupleVerbs::poll))
         .delete(SPACE + "/watches/{cursor}", inSpace(TupleVerbs::unwatch))
         .post(SPACE + "/await", WAIT, inSpace(TupleVerbs::await))
-        .post(SPACE + "/queries/{query}", Takes.BODY, inSpace(to -> TupleVerbs.query(to, mayBlock)))
-        .get(SPACE + "/parked", Takes.parameters("max_tasks"), inSpace(TupleVerbs::parked))
+        .post(
+            SPACE + "/queries/{query}",
+            RouteInput.BODY,
+            inSpace(to -> TupleVerbs.query(to, mayBlock)))
+        .get(SPACE + "/parked", RouteInput.parameters("max_tasks"), inSpace(TupleVerbs::parked))
         .post(SPACE + "/parked/{task}/retry", inSpace(to -> TupleVerbs.unpark(to, false)))
         .post(SPACE + "/parked/{task}/discard", inSpace(to -> TupleVerbs.unpark(to, true)))
         .get("/v1/spaces", admin::list)
         .get(SPACE, inSpace(to -> to.reply(Documents.program(to.space())).now()))
         .put(
             SPACE,
-            Takes.parameters("partitions", "replicas", "traced", "source").andBody(),
+            RouteInput.parameters("partitions", "replicas", "traced", "source").andBody(),
             admin::deploy)
         .delete(SPACE, admin::drop)
-        .post(SPACE + "/rollback", Takes.parameters("revision"), admin::rollback)
+        .post(SPACE + "/rollback", RouteInput.parameters("revision"), admin::rollback)
         .post(SPACE + "/rules/{rule}/pause", call -> admin.pause(call, true))
         .post(SPACE + "/rules/{rule}/resume", call -> admin.pause(call, false))
         .get(SPACE + "/stats", inSpace(Monitoring::stats))
@@ -151,7 +157,7 @@ public final class NodeHttp implements AutoCloseable {
         .get("/health", monitoring::health)
         .get("/ready", monitoring::readiness)
         .get("/metrics", call -> monitoring.metrics(call).thenApply(this::withHttpMetrics))
-        .get("/", Takes.ANY_PARAMETERS, asset("dashboard.html"))
+        .get("/", RouteInput.ANY_PARAMETERS, asset("dashboard.html"))
         .get("/dashboard.css", asset("dashboard.css"))
         .get("/dashboard.js", asset("dashboard.js"))
         .get("/graph.js", asset("graph.js"))

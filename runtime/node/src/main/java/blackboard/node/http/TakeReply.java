@@ -4,8 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Unknown;
-import blackboard.client.Handover;
 import blackboard.client.Leased;
+import blackboard.client.takes.Handover;
 import blackboard.web.Response;
 import java.time.Duration;
 import java.util.List;

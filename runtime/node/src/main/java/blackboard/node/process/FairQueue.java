@@ -1,6 +1,6 @@
 package blackboard.node.process;
 
-import blackboard.core.host.Turn;
+import blackboard.core.host.WorkerTurn;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,7 +22,7 @@ final class FairQueue {
     }
 
     boolean isUrgent() {
-      return job instanceof Turn turn && turn.urgent().getAsBoolean();
+      return job instanceof WorkerTurn turn && turn.urgent().getAsBoolean();
     }
   }
 
@@ -60,7 +60,7 @@ final class FairQueue {
   private long levelNanos;
 
   static int spaceOf(Runnable job) {
-    return job instanceof Turn turn ? turn.space() : 0;
+    return job instanceof WorkerTurn turn ? turn.space() : 0;
   }
 
   Lane lane(int key) {

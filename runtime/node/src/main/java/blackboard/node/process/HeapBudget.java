@@ -1,7 +1,7 @@
 package blackboard.node.process;
 
 import blackboard.core.room.Remedy;
-import blackboard.program.Budget;
+import blackboard.program.budget.Budget;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
 import java.lang.management.ManagementFactory;

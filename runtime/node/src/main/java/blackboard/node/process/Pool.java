@@ -1,7 +1,7 @@
 package blackboard.node.process;
 
 import blackboard.node.process.FairQueue.Waiting;
-import blackboard.program.Budget;
+import blackboard.program.budget.Budget;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

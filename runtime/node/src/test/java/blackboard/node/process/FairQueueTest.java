@@ -2,7 +2,7 @@ package blackboard.node.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.core.host.Turn;
+import blackboard.core.host.WorkerTurn;
 import blackboard.node.process.FairQueue.Waiting;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +29,7 @@ class FairQueueTest {
   @Test
   void urgentTurnsGoFirstWithoutStarvingTheRest() {
     add(1, 1);
-    queue.add(new Waiting(new Turn(1, () -> true, () -> {}), queue.lane(1), 0));
+    queue.add(new Waiting(new WorkerTurn(1, () -> true, () -> {}), queue.lane(1), 0));
     var order = new StringBuilder();
     for (int i = 0; i < 10; i++) {
       Waiting next = queue.remove();
@@ -41,7 +41,7 @@ class FairQueueTest {
 
   private void add(int space, int turns) {
     for (int i = 0; i < turns; i++) {
-      queue.add(new Waiting(new Turn(space, () -> false, () -> {}), queue.lane(space), 0));
+      queue.add(new Waiting(new WorkerTurn(space, () -> false, () -> {}), queue.lane(space), 0));
     }
   }
 
@@ -50,7 +50,7 @@ class FairQueueTest {
     long[] nanos = new long[3];
     for (int i = 0; i < turns; i++) {
       Waiting next = queue.remove();
-      int space = ((Turn) next.job()).space();
+      int space = ((WorkerTurn) next.job()).space();
       next.lane().used(turnNanos[space - 1]);
       nanos[space] += turnNanos[space - 1];
       queue.add(next);

@@ -2,7 +2,7 @@ package blackboard.node.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.core.host.Turn;
+import blackboard.core.host.WorkerTurn;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -84,12 +84,13 @@ class PoolTest {
           started.incrementAndGet();
           release.acquireUninterruptibly();
         };
-    IntStream.range(0, 5).forEach(_ -> pool.execute(new Turn(1, () -> false, holding)));
+    IntStream.range(0, 5).forEach(_ -> pool.execute(new WorkerTurn(1, () -> false, holding)));
     while (started.get() < 2) {
       Thread.sleep(10);
     }
     CountDownLatch others = new CountDownLatch(3);
-    IntStream.range(0, 3).forEach(_ -> pool.execute(new Turn(2, () -> false, others::countDown)));
+    IntStream.range(0, 3)
+        .forEach(_ -> pool.execute(new WorkerTurn(2, () -> false, others::countDown)));
     while (!others.await(100, TimeUnit.MILLISECONDS)) {
       pool.relieve();
     }

@@ -59,7 +59,7 @@ final class BankBench extends Bench {
 
   @Override
   Program program() {
-    return new Bank();
+    return new MeasuredBank();
   }
 
   @Override
@@ -71,7 +71,7 @@ final class BankBench extends Bench {
 
   @Override
   void prepare(Space space) {
-    writeAll(space, accounts, id -> new Bank.Account(id, OPENING_BALANCE));
+    writeAll(space, accounts, id -> new MeasuredBank.Account(id, OPENING_BALANCE));
   }
 
   @Override
@@ -127,7 +127,7 @@ final class BankBench extends Bench {
         () -> {
           while (secondsSince(start) < forSeconds) {
             long first = nextId.getAndAdd(batch);
-            List<Bank.Transfer> transfers =
+            List<MeasuredBank.Transfer> transfers =
                 LongStream.range(first, first + batch)
                     .mapToObj(id -> draw(space, id, changes))
                     .toList();
@@ -135,7 +135,9 @@ final class BankBench extends Bench {
             long sent = System.nanoTime();
             space.write(transfers);
             if (space
-                .read(Match.of(Bank.Receipt.class).where(Bank.Receipt::id, sampled), RECEIPT_WAIT)
+                .read(
+                    Match.of(MeasuredBank.Receipt.class).where(MeasuredBank.Receipt::id, sampled),
+                    RECEIPT_WAIT)
                 .isEmpty()) {
               throw new CommandException("transfer " + sampled + " got no receipt");
             }
@@ -145,7 +147,7 @@ final class BankBench extends Bench {
     finish(space);
   }
 
-  private Bank.Transfer draw(Space space, long id, AtomicLongArray changes) {
+  private MeasuredBank.Transfer draw(Space space, long id, AtomicLongArray changes) {
     var random = ThreadLocalRandom.current();
     TupleType type = space.async().schema().types().getFirst();
     int partitions = space.spec().partitions();
@@ -160,7 +162,7 @@ final class BankBench extends Bench {
     int amount = 1 + random.nextInt(MAX_AMOUNT);
     changes.addAndGet(one, out ? -amount : amount);
     changes.addAndGet(other, out ? amount : -amount);
-    return new Bank.Transfer(id, out ? one : other, out ? other : one, amount);
+    return new MeasuredBank.Transfer(id, out ? one : other, out ? other : one, amount);
   }
 
   private static long oldestWaitMillis(Space space, AtomicBoolean sending) {
@@ -175,7 +177,7 @@ final class BankBench extends Bench {
   private void check(Space space, AtomicLongArray changes, long firstId, long transfers) {
     long right =
         space
-            .scan(Match.of(Bank.Account.class))
+            .scan(Match.of(MeasuredBank.Account.class))
             .filter(
                 account -> account.balance() == OPENING_BALANCE + changes.get((int) account.id()))
             .count();
@@ -183,7 +185,7 @@ final class BankBench extends Bench {
       throw new CommandException((accounts - right) + " accounts have a wrong balance");
     var seen = new BitSet();
     space
-        .scan(Match.of(Bank.Receipt.class))
+        .scan(Match.of(MeasuredBank.Receipt.class))
         .forEach(receipt -> {
           int index = Math.toIntExact(receipt.id() - firstId);
           if (!receipt.paid() || seen.get(index))

@@ -26,21 +26,21 @@ abstract class RelayBench extends Bench {
       description = "Tokens hop among 100,000 counters; the busiest gets 7.8%% of the tasks.")
   static final class Spread extends RelayBench {
     Spread() {
-      super(Relay.Draw.ZIPF);
+      super(MeasuredRelay.Draw.ZIPF);
     }
   }
 
   @Command(name = "hot", description = "As relay, but one counter gets 54%% of the tasks.")
   static final class Hot extends RelayBench {
     Hot() {
-      super(Relay.Draw.HOT);
+      super(MeasuredRelay.Draw.HOT);
     }
   }
 
   @Command(name = "uniform", description = "As relay, but every counter is equally likely.")
   static final class Uniform extends RelayBench {
     Uniform() {
-      super(Relay.Draw.UNIFORM);
+      super(MeasuredRelay.Draw.UNIFORM);
     }
   }
 
@@ -59,15 +59,15 @@ abstract class RelayBench extends Bench {
       description = "Then time how soon the end of N lone tokens is reported. Default: none.")
   private int endings;
 
-  private final Relay.Draw draw;
+  private final MeasuredRelay.Draw draw;
 
-  RelayBench(Relay.Draw draw) {
+  RelayBench(MeasuredRelay.Draw draw) {
     this.draw = draw;
   }
 
   @Override
   Program program() {
-    return new Relay();
+    return new MeasuredRelay();
   }
 
   @Override
@@ -78,19 +78,19 @@ abstract class RelayBench extends Bench {
 
   @Override
   void prepare(Space space) {
-    writeAll(space, Relay.Hops.KEYS, key -> new Relay.Counter(key, 0));
+    writeAll(space, MeasuredRelay.Hops.KEYS, key -> new MeasuredRelay.Counter(key, 0));
   }
 
   @Override
   void warm(Space space) {
     run(
         space,
-        new Relay.Hops(),
+        new MeasuredRelay.Hops(),
         Math.min(tokens, WARM_TOKENS),
         Math.min(hopCount, WARM_HOPS * Math.max(1, 50 / tokens)));
   }
 
-  private void run(Space space, Relay.Hops hops, int count, int left) {
+  private void run(Space space, MeasuredRelay.Hops hops, int count, int left) {
     writeAll(space, count, id -> hops.token(id, left, draw));
     finish(space);
   }
@@ -98,15 +98,15 @@ abstract class RelayBench extends Bench {
   @Override
   Map<String, Object> measure(Space space) {
     long tasks = (long) tokens * hopCount;
-    var hops = new Relay.Hops();
+    var hops = new MeasuredRelay.Hops();
     note("Running " + tasks + " tasks on " + space.spec().partitions() + " partitions.");
     long start = System.nanoTime();
     run(space, hops, tokens, hopCount);
     double seconds = secondsSince(start);
 
-    long[] stored = new long[Relay.Hops.KEYS];
+    long[] stored = new long[MeasuredRelay.Hops.KEYS];
     space
-        .scan(Match.of(Relay.Counter.class))
+        .scan(Match.of(MeasuredRelay.Counter.class))
         .forEach(counter -> stored[(int) counter.key()] = counter.count());
     long[] expected = expected(hops);
     int wrong = Arrays.mismatch(stored, expected);
@@ -144,7 +144,7 @@ abstract class RelayBench extends Bench {
   }
 
   /** A token's only task commits with its write, so this await is called at the last commit. */
-  private double lateAwaitMillis(Space space, Relay.Hops hops, int id) {
+  private double lateAwaitMillis(Space space, MeasuredRelay.Hops hops, int id) {
     space.write(hops.token(id, 1, draw));
     long start = System.nanoTime();
     finish(space);
@@ -156,10 +156,13 @@ abstract class RelayBench extends Bench {
   }
 
   /** Sends one token round, and times "finished" from when its last counter was seen to change. */
-  private double endingMillis(Space space, Relay.Hops hops, int id, long[] counts) {
+  private double endingMillis(Space space, MeasuredRelay.Hops hops, int id, long[] counts) {
     for (int left = ENDING_HOPS; left > 0; left--) counts[hops.key(id, left, draw)]++;
     long key = hops.key(id, 1, draw);
-    var last = Match.of(Relay.Counter.class).at(key).where(Relay.Counter::count, counts[(int) key]);
+    var last =
+        Match.of(MeasuredRelay.Counter.class)
+            .at(key)
+            .where(MeasuredRelay.Counter::count, counts[(int) key]);
     var seenNanos =
         space
             .async()
@@ -173,11 +176,11 @@ abstract class RelayBench extends Bench {
     return millis(finishedNanos - lastNanos);
   }
 
-  private long[] expected(Relay.Hops hops) {
+  private long[] expected(MeasuredRelay.Hops hops) {
     return IntStream.range(0, tokens)
         .parallel()
         .collect(
-            () -> new long[Relay.Hops.KEYS],
+            () -> new long[MeasuredRelay.Hops.KEYS],
             (counts, id) -> {
               for (int left = hopCount; left > 0; left--) counts[hops.key(id, left, draw)]++;
             },

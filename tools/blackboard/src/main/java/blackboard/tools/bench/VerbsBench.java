@@ -4,10 +4,10 @@ import blackboard.api.Program;
 import blackboard.client.Space;
 import blackboard.node.command.CommandException;
 import blackboard.node.data.Documents;
-import blackboard.tools.bench.Bank.Account;
-import blackboard.tools.bench.Bank.Receipt;
-import blackboard.tools.bench.Bank.Transfer;
 import blackboard.tools.bench.Door.Where;
+import blackboard.tools.bench.MeasuredBank.Account;
+import blackboard.tools.bench.MeasuredBank.Receipt;
+import blackboard.tools.bench.MeasuredBank.Transfer;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -50,7 +50,7 @@ final class VerbsBench extends Bench {
 
   @Override
   Program program() {
-    return new Bank();
+    return new MeasuredBank();
   }
 
   @Override

@@ -106,7 +106,7 @@ public final class ChaosCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "KIND",
       description = "Any of ${COMPLETION-CANDIDATES}. Default: all.")
-  private List<Fault> faults = List.of(Fault.values());
+  private List<ChaosFault> faults = List.of(ChaosFault.values());
 
   @Option(
       names = "--every",
@@ -157,7 +157,7 @@ public final class ChaosCommand implements Callable<Integer> {
     byte[] jar = ProgramJar.read(program);
     byte[] json = Files.readAllBytes(input);
     var loaded = Programs.load(jar, null).program();
-    int writes = (int) (Math.min(seconds, ROUND_SECONDS) * 1000 / Rounds.PAUSE_MILLIS / 2);
+    int writes = (int) (Math.min(seconds, ROUND_SECONDS) * 1000 / ChaosRounds.PAUSE_MILLIS / 2);
     Supplier<Workload> workload =
         () -> new Supplied(loaded, space -> new TupleJson(space).tuplesByType(json), writes);
     return List.of(new Round(loaded.getClass().getSimpleName(), workload, jar));
@@ -173,7 +173,7 @@ public final class ChaosCommand implements Callable<Integer> {
       saboteur.start();
       saboteur.ended().copy().completeOnTimeout(Map.of(), seconds, TimeUnit.SECONDS).join();
       Runtime.getRuntime().removeShutdownHook(undo);
-      Map<Fault, Integer> counts = saboteur.stop();
+      Map<ChaosFault, Integer> counts = saboteur.stop();
       cluster.awaitHealthy(HEALING);
       out().println(summary(counts) + "; the cluster is healthy again");
       return 0;
@@ -226,7 +226,7 @@ public final class ChaosCommand implements Callable<Integer> {
     long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
     Duration length = Duration.ofSeconds(Math.clamp(seconds / rounds.size(), 1, ROUND_SECONDS));
     int count = 0;
-    try (Rounds player = new Rounds(cluster.addresses(), saboteur, seed, this::say)) {
+    try (ChaosRounds player = new ChaosRounds(cluster.addresses(), saboteur, seed, this::say)) {
       while (verdict.passed() && (count < rounds.size() || System.nanoTime() - endNanos < 0)) {
         Round round = rounds.get(count++ % rounds.size());
         verdict.add(player.run(round.name, round.workload.get(), round.jar, partitions, length));
@@ -250,7 +250,7 @@ public final class ChaosCommand implements Callable<Integer> {
     }
   }
 
-  private String summary(Map<Fault, Integer> counts) {
+  private String summary(Map<ChaosFault, Integer> counts) {
     int total = counts.values().stream().mapToInt(Integer::intValue).sum();
     return "%d faults in %d s: %s"
         .formatted(total, TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - beganNanos), counts);

@@ -31,27 +31,28 @@ final class Saboteur {
 
   private final LocalCluster cluster;
   private final Optional<Switchboard> switchboard;
-  private final List<Fault> kinds;
+  private final List<ChaosFault> kinds;
   private final long periodMillis;
   private final Random random;
   private final Consumer<String> progress;
   private final Thread thread = Thread.ofPlatform().name("saboteur").daemon().unstarted(this::run);
   private final CountDownLatch stopped = new CountDownLatch(1);
-  private final Map<Fault, Integer> counts = new EnumMap<>(Fault.class);
+  private final Map<ChaosFault, Integer> counts = new EnumMap<>(ChaosFault.class);
   private final List<Span> outages = new CopyOnWriteArrayList<>();
-  private final CompletableFuture<Map<Fault, Integer>> ended = new CompletableFuture<>();
+  private final CompletableFuture<Map<ChaosFault, Integer>> ended = new CompletableFuture<>();
 
   /** Without a switchboard there are no cuts. */
   Saboteur(
       LocalCluster cluster,
       Optional<Switchboard> switchboard,
-      List<Fault> kinds,
+      List<ChaosFault> kinds,
       long periodMillis,
       long seed,
       Consumer<String> progress) {
     this.cluster = cluster;
     this.switchboard = switchboard;
-    this.kinds = kinds.stream().filter(it -> it != Fault.CUT || switchboard.isPresent()).toList();
+    this.kinds =
+        kinds.stream().filter(it -> it != ChaosFault.CUT || switchboard.isPresent()).toList();
     this.periodMillis = periodMillis;
     this.random = new Random(seed);
     this.progress = progress;
@@ -74,13 +75,13 @@ final class Saboteur {
   }
 
   /** Halts, and tells how many faults there were of each kind. */
-  Map<Fault, Integer> stop() {
+  Map<ChaosFault, Integer> stop() {
     halt();
     return ended.join();
   }
 
   /** Fails if a node stopped by itself, or would not start or recover. */
-  CompletableFuture<Map<Fault, Integer>> ended() {
+  CompletableFuture<Map<ChaosFault, Integer>> ended() {
     return ended;
   }
 
@@ -91,7 +92,7 @@ final class Saboteur {
 
   private void run() {
     try {
-      ArrayDeque<Fault> pack = new ArrayDeque<>();
+      ArrayDeque<ChaosFault> pack = new ArrayDeque<>();
       for (long restMillis = periodMillis / 2; !isStoppedAfter(restMillis); ) {
         if (pack.isEmpty()) {
           pack.addAll(shuffled(kinds));
@@ -117,7 +118,7 @@ final class Saboteur {
     }
   }
 
-  private void strike(Fault fault, List<Integer> nodes) {
+  private void strike(ChaosFault fault, List<Integer> nodes) {
     int node = nodes.getFirst();
     counts.merge(fault, 1, Integer::sum);
     switch (fault) {

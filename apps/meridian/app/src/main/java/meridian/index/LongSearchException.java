@@ -1,8 +1,0 @@
-package meridian.index;
-
-/** A lookup that was to be brief has found that it needs a long search of the open cells. */
-public final class LongSearchException extends RuntimeException {
-  LongSearchException() {
-    super("the lookup needs a long search", null, false, false);
-  }
-}

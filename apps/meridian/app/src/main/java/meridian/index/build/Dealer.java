@@ -1,0 +1,208 @@
+package meridian.index.build;
+
+import blackboard.wire.space.PartitionTable;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import meridian.rules.Names;
+import meridian.rules.TieredMeridian;
+
+/**
+ * Spreads cells over partitions, one region at a time and knowing nothing of the others. The cells
+ * of each level take turns in their order on the map, and a cell can tell its turn from the count
+ * of vertices before it. So the districts of a busy city go to different partitions. Within a
+ * region a cell passes its turn on to the next partition that has the fewest estimated bytes.
+ *
+ * <p>A partition's cells are scattered over all its places, so that more partitions share them too.
+ *
+ * <p>Where each of many partitions would get only a few subtrees, one busy town would outweigh all
+ * else that its partition has. Then every cell but the leaves is raised a level, which makes the
+ * subtrees an eighth as large and a run one stage longer.
+ */
+final class Dealer {
+  private static final long BYTES_PER_VERTEX = 150;
+
+  /** A cell has matrices over its cuts, and each run that is still kept has its own copy. */
+  private static final long BYTES_PER_PAIR = 25;
+
+  /** A cell with a wider cut is open, and has no matrix of its own. */
+  private static final long WIDEST_CUT = 1000;
+
+  private static final int MANY_PARTITIONS = 16;
+  private static final int FEW_SUBTREES = 16;
+
+  /** With fewer for each partition, a cluster has processors to spare and wants short runs. */
+  private static final int LEAST_SUBTREES = 2;
+
+  /** A cell has about this share of the vertices that its level allows. */
+  private static final double USUAL_FILL = 0.65;
+
+  /** Its multiples' fractions are evenly spread, however many of them are taken. */
+  private static final double GOLDEN = (Math.sqrt(5) - 1) / 2;
+
+  private static final int PLACES = 1 << Names.PLACE_BITS;
+
+  private final PartitionTable table;
+
+  /** Each partition's first place, and then the count of places. */
+  private final int[] firstPlaces;
+
+  private final CellTree.Sizes sizes;
+  private final int allVertices;
+  private final boolean raising;
+
+  Dealer(PartitionTable space, int vertexCount, CellTree.Sizes sizes) {
+    // Cells keep to their tiers even where those share partitions, which a restore may change.
+    List<Integer> shares = space.shares();
+    table =
+        new PartitionTable(
+            shares, Math.clamp(space.partitions(), shares.size(), PLACES), space.inPlace());
+    firstPlaces = new int[table.partitions() + 1];
+    int place = 0;
+    for (int partition = 0; partition <= table.partitions(); partition++) {
+      while (place < PLACES && partitionOf(place) < partition) {
+        place++;
+      }
+      firstPlaces[partition] = place;
+    }
+    int partitions = table.partitions();
+    this.sizes = sizes;
+    allVertices = vertexCount;
+    double each = vertexCount / (USUAL_FILL * sizes.room(Names.LOCAL_LEVEL)) / partitions;
+    raising =
+        partitions >= MANY_PARTITIONS
+            && each >= LEAST_SUBTREES
+            && each < FEW_SUBTREES
+            && sizes.level(vertexCount) < Names.MAX_LEVEL;
+  }
+
+  /** The whole name of a plot's root. */
+  long rootOf(Plot plot) {
+    int level = sizes.level(plot.vertexCount());
+    long turn = turn(level, plot.offset(), plot.vertexCount());
+    long cell = raised(Names.cell(plot.lastCell(), level));
+    return Names.placed(cell, place(partitionFor(tier(cell), level, turn), turn));
+  }
+
+  /** The same tree, with each cell's place in its name. */
+  CellTree deal(CellTree region, Plot plot) {
+    return new Round(region, plot).dealt();
+  }
+
+  private long raised(long cell) {
+    return raising && Names.level(cell) > 0 ? cell + 1 : cell;
+  }
+
+  private boolean isUpper(CellTree tree) {
+    return Names.level(raised(tree.cell())) > Names.LOCAL_LEVEL;
+  }
+
+  private long turn(int level, int offset, int vertexCount) {
+    return (long) ((offset + vertexCount / 2.0) / usualVertices(level));
+  }
+
+  /** The top's cuts are near the middle, and two of its long tasks must not get the same turn. */
+  private double usualVertices(int level) {
+    if (level <= CellTree.Sizes.REGION_LEVEL) {
+      return USUAL_FILL * sizes.room(level);
+    }
+    double vertices = Math.max(1, allVertices);
+    while (vertices > sizes.room(level)) {
+      vertices /= 2;
+    }
+    return vertices;
+  }
+
+  /** Each level starts elsewhere. Partition 0 also coordinates the runs, so it has no turn. */
+  private int partitionFor(int tier, int level, long turn) {
+    int first = Math.max(1, table.first(tier));
+    int count = table.first(tier + 1) - first;
+    long start = (long) (level * GOLDEN * table.size(tier));
+    return count == 0 ? 0 : first + (int) ((start + turn) % count);
+  }
+
+  private int tier(long cell) {
+    return TieredMeridian.tier(Names.level(cell), table.tiers());
+  }
+
+  private int partitionOf(int place) {
+    return table.ofRanged(
+        Names.key(Names.placed(0, place)), Names.KEY_END, PartitionTable.ACROSS_TIERS);
+  }
+
+  private int place(int partition, long count) {
+    int first = firstPlaces[partition];
+    int end = firstPlaces[partition + 1];
+    return first + (int) (count * GOLDEN % 1 * (end - first));
+  }
+
+  private long bytes(CellTree tree) {
+    long cut = tree.children().isEmpty() ? 0 : Math.min(tree.natives().length, WIDEST_CUT);
+    long own = BYTES_PER_VERTEX * (tree.natives().length + 1L) + BYTES_PER_PAIR * cut * cut;
+    return isUpper(tree) ? own : own + tree.children().stream().mapToLong(this::bytes).sum();
+  }
+
+  private record Card(CellTree tree, int level, long turn) {}
+
+  /** The dealing of one region: its root, its upper cells, largest first, and its subtrees. */
+  private final class Round {
+    final CellTree region;
+    final Plot plot;
+    final long[] piles = new long[table.partitions()];
+    final int[] counts = new int[table.partitions()];
+    final List<Card> upperCells = new ArrayList<>();
+    final List<Card> subtrees = new ArrayList<>();
+    final Map<Long, Integer> places = new HashMap<>();
+
+    Round(CellTree region, Plot plot) {
+      this.region = region;
+      this.plot = plot;
+    }
+
+    CellTree dealt() {
+      long root = rootOf(plot);
+      int rootsPlace = (int) (Names.key(root) >>> 40);
+      piles[0] = 1;
+      piles[partitionOf(rootsPlace)] += bytes(region);
+      collect(region, plot.offset());
+      upperCells.sort(Comparator.comparingLong((Card card) -> bytes(card.tree())).reversed());
+      upperCells.forEach(this::give);
+      subtrees.forEach(this::give);
+      return new CellTree(root, region.natives(), renamed(region, rootsPlace).children());
+    }
+
+    void collect(CellTree parent, int offset) {
+      for (CellTree child : isUpper(parent) ? parent.children() : List.<CellTree>of()) {
+        int count = child.vertexCount();
+        int local = Names.LOCAL_LEVEL - (raising ? 1 : 0);
+        int level = Math.max(local, Names.level(child.cell()));
+        var card = new Card(child, level, turn(level, offset, count));
+        (isUpper(child) ? upperCells : subtrees).add(card);
+        collect(child, offset);
+        offset += count;
+      }
+    }
+
+    void give(Card card) {
+      int tier = tier(raised(card.tree().cell()));
+      int wanted = partitionFor(tier, card.level(), card.turn());
+      int least = wanted;
+      for (int step = 1; step < table.size(tier); step++) {
+        int next = table.first(tier) + (wanted - table.first(tier) + step) % table.size(tier);
+        least = piles[next] < piles[least] ? next : least;
+      }
+      piles[least] += bytes(card.tree());
+      places.put(card.tree().cell(), place(least, (long) plot.firstCell() + counts[least]++));
+    }
+
+    CellTree renamed(CellTree tree, int parentsPlace) {
+      int place = places.getOrDefault(tree.cell(), parentsPlace);
+      return new CellTree(
+          Names.placed(raised(tree.cell()), place),
+          tree.natives(),
+          tree.children().stream().map(child -> renamed(child, place)).toList());
+    }
+  }
+}

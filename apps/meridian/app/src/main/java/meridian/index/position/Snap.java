@@ -1,0 +1,28 @@
+package meridian.index.position;
+
+/**
+ * The point of the graph that stands for a position: a node, or a point along a map's segment.
+ *
+ * @param at where it is, with the id of the nearer node
+ * @param metres how far it is from the position
+ * @param from the node, or else one end of the segment
+ * @param to the same node, or else the other end
+ * @param share how far along the segment it is, from 0 to 1
+ * @param connected false on a scrap of road that is cut off from the network
+ */
+public record Snap(Located at, double metres, long from, long to, double share, boolean connected) {
+  /** Which end of a trip it is for. A one-way road off the map's edge is good for only one. */
+  public enum End {
+    START,
+    FINISH
+  }
+
+  /** A node that is named by its id, and whose position nobody has looked up. */
+  public static Snap node(long id) {
+    return new Snap(new Located(id, 0, 0), 0, id, id, 0, true);
+  }
+
+  public boolean isNode() {
+    return from == to;
+  }
+}

@@ -1,0 +1,198 @@
+package meridian.index.position;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import meridian.graph.Copy;
+import meridian.index.Nodes;
+import meridian.index.Route;
+import meridian.index.Tables;
+import meridian.index.search.ManyToMany;
+import meridian.index.traffic.Segment;
+import meridian.rules.Names;
+import meridian.rules.Shape;
+
+/**
+ * Lookups whose ends may lie partway along segments. Such an end has a leg to each vertex by which
+ * a car can leave it or come to it, and the answer is the best over all pairs of legs. A path lists
+ * both nodes of a segment that is driven only in part.
+ */
+public record Trips(Tables tables, Nodes nodes) {
+  private static final long NO_NODE = -1;
+
+  /**
+   * The part of a segment between an end and a vertex.
+   *
+   * @param beyond the segment's node on the far side of the end, or {@link #NO_NODE}
+   */
+  private record Leg(long vertex, long time, long beyond) {}
+
+  /** One open direction of an end's segment, and the time from its first node to the end. */
+  private record Side(long from, long to, Segment edges, int weight, long before) {}
+
+  private record Stop(List<Side> sides, List<Leg> legs) {}
+
+  public interface Searcher {
+    Route between(long from, long to);
+  }
+
+  public Route between(Snap from, Snap to, Searcher searcher) {
+    Stop start = start(from);
+    Stop finish = finish(to);
+    Route best = direct(start, finish);
+    for (Leg leg : start.legs()) {
+      Route onward = arrive(finish, vertex -> searcher.between(leg.vertex(), vertex));
+      if (onward.reachable()) {
+        best = better(best, joined(leg.beyond(), onward, NO_NODE, leg.time()));
+      }
+    }
+    return best;
+  }
+
+  /** The best route to an end, given the routes from somewhere to any vertex. */
+  public Route to(Snap to, LongFunction<Route> routes) {
+    return arrive(finish(to), routes);
+  }
+
+  private static Route arrive(Stop finish, LongFunction<Route> routes) {
+    Route best = Route.NONE;
+    for (Leg leg : finish.legs()) {
+      Route route = routes.apply(leg.vertex());
+      if (route.reachable()) {
+        best = better(best, joined(NO_NODE, route, leg.beyond(), leg.time()));
+      }
+    }
+    return best;
+  }
+
+  public long[][] table(List<Snap> from, List<Snap> to) {
+    List<Stop> starts = from.stream().map(this::start).toList();
+    List<Stop> finishes = to.stream().map(this::finish).toList();
+    long[][] inner =
+        ManyToMany.times(tables, vertices(starts), vertices(finishes), ManyToMany.BLOCK_BYTES);
+    long[][] times = new long[starts.size()][];
+    int row = 0;
+    for (int i = 0; i < times.length; i++) {
+      Stop start = starts.get(i);
+      times[i] = finishes.stream().mapToLong(finish -> direct(start, finish).time()).toArray();
+      for (Leg leg : start.legs()) {
+        lower(times[i], leg.time(), inner[row++], finishes);
+      }
+    }
+    return times;
+  }
+
+  private static void lower(long[] times, long first, long[] inner, List<Stop> finishes) {
+    int column = 0;
+    for (int j = 0; j < times.length; j++) {
+      for (Leg last : finishes.get(j).legs()) {
+        long middle = inner[column++];
+        long time = first + middle + last.time();
+        if (middle != Route.UNREACHABLE && (times[j] == Route.UNREACHABLE || time < times[j])) {
+          times[j] = time;
+        }
+      }
+    }
+  }
+
+  private static long[] vertices(List<Stop> stops) {
+    return stops.stream().flatMap(stop -> stop.legs().stream()).mapToLong(Leg::vertex).toArray();
+  }
+
+  /** The route that stays within one segment, if there is one. */
+  private static Route direct(Stop start, Stop finish) {
+    Route best = Route.NONE;
+    for (Side one : start.sides()) {
+      for (Side other : finish.sides()) {
+        if (one.from() == other.from()
+            && one.to() == other.to()
+            && one.before() <= other.before()) {
+          long[] path = {one.from(), one.to()};
+          best = better(best, new Route(other.before() - one.before(), path));
+        }
+      }
+    }
+    return best;
+  }
+
+  private Stop start(Snap snap) {
+    if (snap.isNode()) {
+      return new Stop(List.of(), List.of(new Leg(nodes.start(snap.from()), 0, NO_NODE)));
+    }
+    List<Side> sides = sides(snap);
+    return new Stop(
+        sides,
+        sides.stream()
+            .map(side ->
+                new Leg(departure(side.edges()), side.weight() - side.before(), side.from()))
+            .toList());
+  }
+
+  /** A car that starts has no past, like the first copy, but may have a copy of its own. */
+  private long departure(Segment edges) {
+    int edge =
+        IntStream.range(1, edges.tails().length)
+            .filter(one -> Copy.has(tables.label(edges.tails()[one]), Copy.PARTWAY))
+            .findFirst()
+            .orElse(0);
+    return edges.heads()[edge];
+  }
+
+  private Stop finish(Snap snap) {
+    if (snap.isNode()) {
+      return new Stop(List.of(), List.of(new Leg(nodes.end(snap.from()), 0, NO_NODE)));
+    }
+    List<Side> sides = sides(snap);
+    return new Stop(
+        sides,
+        sides.stream()
+            .flatMap(side ->
+                approaches(side.edges()).mapToObj(tail -> new Leg(tail, side.before(), side.to())))
+            .toList());
+  }
+
+  /** The vertices from which a trip may end partway along a segment. */
+  private LongStream approaches(Segment edges) {
+    return IntStream.range(0, edges.tails().length)
+        .filter(edge -> !Copy.has(tables.label(edges.heads()[edge]), Copy.BY_DETOUR))
+        .mapToLong(edge -> edges.tails()[edge]);
+  }
+
+  private List<Side> sides(Snap snap) {
+    List<Side> sides = new ArrayList<>();
+    addSide(sides, snap.from(), snap.to(), snap.share());
+    addSide(sides, snap.to(), snap.from(), 1 - snap.share());
+    return sides;
+  }
+
+  private void addSide(List<Side> sides, long from, long to, double share) {
+    Segment edges = nodes.segment(from, to);
+    if (edges != null) {
+      Shape shape = tables.shape(Names.entry(edges.tails()[0], edges.heads()[0]));
+      int slot = shape.slot(edges.tails()[0], edges.heads()[0]);
+      int weight = slot < 0 ? -1 : tables.weights(shape.cell()).edges()[slot];
+      if (weight >= 0) {
+        sides.add(new Side(from, to, edges, weight, Math.round(share * weight)));
+      }
+    }
+  }
+
+  private static Route joined(long before, Route route, long after, long extraTime) {
+    long[] path =
+        route.path().length == 0
+            ? route.path()
+            : LongStream.concat(
+                    LongStream.concat(LongStream.of(before), Arrays.stream(route.path())),
+                    LongStream.of(after))
+                .filter(id -> id != NO_NODE)
+                .toArray();
+    return new Route(route.time() + extraTime, path);
+  }
+
+  private static Route better(Route one, Route other) {
+    return !one.reachable() || (other.reachable() && other.time() < one.time()) ? other : one;
+  }
+}

@@ -1,0 +1,106 @@
+package meridian.index.region;
+
+import blackboard.client.MirrorView;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import meridian.index.Tables;
+import meridian.rules.Catalog;
+import meridian.rules.Clique;
+import meridian.rules.Names;
+import meridian.rules.Places;
+import meridian.rules.Shape;
+import meridian.rules.Weights;
+
+/** The region that one service holds of a space's maps, and its way to those who hold the rest. */
+public final class Territory {
+  /** The services of the other regions. */
+  public interface Neighbours {
+    boolean isServed(int region);
+
+    /**
+     * Empty if no service of that region answered in time at that run. It fails only if that
+     * service is overloaded.
+     */
+    CompletableFuture<Optional<Errand.Finding>> ask(int region, long run, Errand errand);
+  }
+
+  /** For an errand that any run of its map can do. */
+  public static final long ANY_RUN = -1;
+
+  private static final int MAPS_KEPT = 3;
+  static final List<Class<? extends Record>> CELL_TABLES =
+      List.of(Shape.class, Weights.class, Clique.class, Places.class);
+
+  /** Stands in the views of a mirror that holds everything. */
+  private record Attached(Optional<Territory> territory) implements MirrorView.Lasting {}
+
+  private record Charts(RegionPlan plan, Directory directory) {}
+
+  private static final Attached NONE = new Attached(Optional.empty());
+
+  public final int region;
+  final int regions;
+  final Neighbours neighbours;
+  private final Map<Long, Charts> chartsByMap = new ConcurrentHashMap<>();
+
+  /** {@code region} counts from 0. */
+  public Territory(int region, int regions, Neighbours neighbours) {
+    this.region = region;
+    this.regions = regions;
+    this.neighbours = neighbours;
+  }
+
+  /** Makes all that reads a view keep to this region where it can. Call it before any does. */
+  public void attach(MirrorView view) {
+    var _ = view.shared(Attached.class, () -> new Attached(Optional.of(this)));
+  }
+
+  /** Whether a mirror's key is that of a cell of another region. */
+  public boolean isForeign(Class<?> table, long key) {
+    return foreignOwner(table, key) != RegionPlan.EVERYONE;
+  }
+
+  /** That region, or else {@link RegionPlan#EVERYONE}. */
+  int foreignOwner(Class<?> table, long key) {
+    if (CELL_TABLES.contains(table)) {
+      for (Charts each : chartsByMap.values()) {
+        int owner = each.plan.ownerOf(Names.cellAt(key));
+        if (owner != RegionPlan.EVERYONE && owner != region) {
+          return owner;
+        }
+      }
+    }
+    return RegionPlan.EVERYONE;
+  }
+
+  /** Roughly the heap that it takes beside the mirror. */
+  public long sizeBytes() {
+    return chartsByMap.values().stream().mapToLong(each -> each.directory.sizeBytes()).sum();
+  }
+
+  public static Optional<Territory> of(MirrorView view) {
+    return view.shared(Attached.class, () -> NONE).territory;
+  }
+
+  RegionPlan plan(Tables tables, Catalog catalog) {
+    return charts(tables, catalog).plan;
+  }
+
+  public Directory directory(Tables tables, Catalog catalog) {
+    return charts(tables, catalog).directory;
+  }
+
+  private Charts charts(Tables tables, Catalog catalog) {
+    Charts known = chartsByMap.get(catalog.map());
+    if (known != null) {
+      return known;
+    }
+    var plan = new RegionPlan(tables, catalog, regions);
+    chartsByMap.keySet().removeIf(map -> map <= catalog.map() - MAPS_KEPT);
+    return chartsByMap.computeIfAbsent(
+        catalog.map(), _ -> new Charts(plan, new Directory(catalog, plan)));
+  }
+}

@@ -1,0 +1,527 @@
+package meridian.index.release;
+
+import blackboard.client.Blackboard;
+import blackboard.client.BlackboardException;
+import blackboard.client.Match;
+import blackboard.client.Mirror;
+import blackboard.client.MirrorView;
+import blackboard.client.Parked;
+import blackboard.client.Saved;
+import blackboard.client.Space;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import meridian.graph.BadInputException;
+import meridian.graph.Graph;
+import meridian.graph.Pace;
+import meridian.graph.SplitMap;
+import meridian.index.RoadIndex;
+import meridian.index.build.Assembly;
+import meridian.index.build.Depot;
+import meridian.index.build.Register;
+import meridian.index.load.Loader;
+import meridian.index.load.Permit;
+import meridian.index.load.Upload;
+import meridian.index.traffic.TrafficBatch;
+import meridian.rules.Catalog;
+import meridian.rules.Change;
+import meridian.rules.Chore;
+import meridian.rules.Define;
+import meridian.rules.Names;
+import meridian.rules.Places;
+import meridian.rules.Releases;
+import meridian.rules.Roster;
+import meridian.rules.Steer;
+import meridian.rules.Successors;
+import meridian.rules.Switch;
+import meridian.rules.Unreported;
+
+/**
+ * Builds a graph's index beside the one that a space serves, carries traffic and origins over, and
+ * switches. It does not care where the graph came from. Only the last step changes any answer, and
+ * the rules take that one whole, so this may die at any point.
+ *
+ * <p>Cell numbers go round, so two loaders may have the same. The later one therefore shuts out all
+ * earlier ones, and deletes what they left, before it writes a cell. The rules judge a {@link
+ * Steer} that starts or keeps up a map, and a {@link Switch}. All else goes through the {@link
+ * Permit}.
+ */
+public final class Release {
+  public static final String SHUTTING_OUT = "shutting out an earlier release";
+  private static final String MATCHING = "matching the served map's vertices";
+  private static final long CACHE_BYTES = 64 << 20;
+  private static final Duration WAIT = Duration.ofMinutes(2);
+  private static final int BEAT_SECONDS = 20;
+  private static final int ROSTER_PART = 20_000;
+  private static final int MOST_SWITCHES = 100;
+
+  /** Few, so that the served map's runs stay short. */
+  private static final int BATCHES_IN_FLIGHT = 4;
+
+  private static final int CELLS_PER_RUN = 1000;
+
+  /** About the pace at which a service fetches a map, which it starts when that is built. */
+  private static final long EDGES_WARMED_PER_SECOND = 2_000_000;
+
+  private static final long LONGEST_WARMING_SECONDS = 60;
+
+  /** How soon a loader that the rules have given up stops its upload. */
+  private static final long OWNING_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** The graph was read back from a map that is no longer served. */
+  public static final class SourceReplaced extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    SourceReplaced() {
+      super("this load changed nothing: another has replaced the map since");
+    }
+  }
+
+  record State(long run, Catalog served, Releases releases) {}
+
+  private final Blackboard cluster;
+  private final Space space;
+  private final Permit permit;
+  private final Mirror mirror;
+  private final Settings settings;
+  private final ReleaseRoom headroom;
+  private final Assembly.Plan plan;
+  private final Loader.Job job;
+  private final Consumer<String> progress;
+  private final long loader = UUID.randomUUID().getLeastSignificantBits();
+  private final long map;
+  private final int firstCell;
+  private final Catalog old;
+
+  private int rosterParts;
+  private long ownedNanos = System.nanoTime();
+
+  private Release(
+      Blackboard cluster,
+      Space space,
+      Mirror mirror,
+      Settings settings,
+      Assembly.Plan plan,
+      Loader.Job job,
+      long turn,
+      Consumer<String> progress) {
+    this.cluster = cluster;
+    this.space = space;
+    permit = new Permit(cluster, space, this::requireLast);
+    this.mirror = mirror;
+    this.settings = settings;
+    headroom = settings.headroom();
+    this.plan = plan;
+    this.job = job;
+    this.progress = progress;
+    State before;
+    State after = state();
+    // An earlier loader may begin, or switch, between this one's look and its own beginning.
+    do {
+      before = after;
+      if (before.releases().hasOvertaken(turn, before.run())) {
+        throw superseded();
+      }
+      if (job.source().isPresent() && job.source().get().map() != before.served().map()) {
+        throw new SourceReplaced();
+      }
+      long number = before.releases().lastMap() + 1;
+      int end = freeCells(before) + plan.cellCount();
+      space.write(new Steer(new Steer.Begin(number, loader, end), turn));
+      after = state();
+      if (after.releases().lastMap() < number) {
+        throw new BadInputException("this load could not begin; 'blackboard parked' says why");
+      }
+    } while (!isBuilding(after.releases()) || after.served().map() != before.served().map());
+    old = after.served();
+    map = after.releases().lastMap();
+    firstCell = after.releases().nextCell() - plan.cellCount();
+  }
+
+  /**
+   * Returns once the new map is served.
+   *
+   * @param turn the run at which the loader started; one that started later wins
+   */
+  public static void run(
+      Blackboard cluster,
+      Space space,
+      Settings settings,
+      Assembly.Plan plan,
+      Loader.Job job,
+      long turn,
+      Consumer<String> progress) {
+    try (Mirror mirror = space.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
+      new Release(cluster, space, mirror, settings, plan, job, turn, progress).run(job.leftovers());
+    }
+  }
+
+  private void run(Leftovers leftovers) {
+    ScheduledExecutorService beats =
+        Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
+    var _ =
+        beats.scheduleWithFixedDelay(
+            () -> {
+              var _ = space.async().write(new Steer(new Steer.Beat(map)));
+            },
+            BEAT_SECONDS,
+            BEAT_SECONDS,
+            TimeUnit.SECONDS);
+    OriginCarrier origins;
+    try {
+      shutOutEarlierLoaders();
+      Settlement.makeUp(space, mirror, leftovers, progress);
+      retryFailures();
+      VertexMatching succession = match();
+      origins = new OriginCarrier(space, old.map(), succession, job.origins());
+      var next = new Register(job.graph(), origins.wanted(Leftovers.IGNORED), map, job.columns());
+      Graph whole = job.graph().map();
+      SplitMap split = whole == null ? null : whole.split();
+      headroom.requireRoomFor(
+          split == null ? plan.overview().edgeCount() : split.graph().edgeCount());
+      listOldMap(succession);
+      Catalog catalog = upload(next);
+      long warmNanos = System.nanoTime() + warmingNanos();
+      carryOver(succession, next);
+      while (warmNanos - System.nanoTime() > 0) {
+        LockSupport.parkNanos(warmNanos - System.nanoTime());
+      }
+      switchTo(catalog, next, origins);
+    } catch (RuntimeException e) {
+      abandon(e);
+      throw e;
+    } finally {
+      beats.shutdownNow();
+    }
+    try {
+      applySettings();
+    } finally {
+      origins.wanted(leftovers);
+      new Settlement(space, mirror, old, leftovers, progress).run();
+    }
+  }
+
+  /** None is left if the last one has switched and settled, since it shut out all before it. */
+  private void shutOutEarlierLoaders() {
+    if (map == old.map() + 1 && space.count(Match.of(Unreported.class)) == 0) {
+      return;
+    }
+    progress.accept(SHUTTING_OUT);
+    own();
+    permit.fence();
+    permit.renew();
+    for (long given = old.map() + 1; given < map; given++) {
+      if (space.read(Match.of(Roster.class).at(given)).isPresent()) {
+        permit.save(List.of(new Steer(new Steer.Abandon(given))));
+      }
+    }
+    own();
+  }
+
+  /**
+   * What a failed task holds can be carried over only if it is applied first. That may take this
+   * build's rules, and until then the space answers no lookup.
+   */
+  private void retryFailures() {
+    if (!space.parked(1).tasks().isEmpty()) {
+      settings.deployRules(this::own);
+    }
+    space.retryAll();
+  }
+
+  private void applySettings() {
+    try {
+      settings.apply(
+          () -> {
+            if (state().served().map() != map) {
+              throw new BadInputException(
+                  "a later release has replaced the new map already, so this one leaves the replicas and tiers alone");
+            }
+          },
+          progress);
+    } catch (BlackboardException e) {
+      throw new BadInputException(
+          "the new map is served, but the rules, tiers or replicas may be as they were: "
+              + e.getMessage());
+    }
+  }
+
+  private VertexMatching match() {
+    progress.accept(MATCHING);
+    return new VertexMatching(
+        job.graph(),
+        space.scan(Match.of(Places.class)).filter(places -> old.has(places.cell())),
+        job.columns(),
+        new Pace(progress, MATCHING, old.vertexCount()));
+  }
+
+  /** Numbers go round, so a late write for a deleted map finds no cell of a newer one. */
+  private int freeCells(State state) {
+    int count = plan.cellCount();
+    int after = Math.max(state.releases().nextCell(), Names.number(state.served().root()) + 1);
+    int first = after + count > Names.MAX_CELLS ? 0 : after;
+    List<Catalog> kept = new ArrayList<>(List.of(state.served()));
+    for (Releases.Retired retired : state.releases().retired()) {
+      space.read(Match.of(Catalog.class).at(Catalog.spareKey(retired.map()))).ifPresent(kept::add);
+    }
+    if (kept.stream()
+        .anyMatch(one -> first <= Names.number(one.root()) && first + count > one.firstCell())) {
+      throw new BadInputException(
+          "the space has no run of %,d free cell numbers beside the maps that it holds; load into another with --space"
+              .formatted(count));
+    }
+    return first;
+  }
+
+  /** Adds to the next map's roster, which must know of a tuple before that is written. */
+  private synchronized void list(Register next, long[] cells) {
+    long[] keys = rosterParts == 0 ? next.keys() : new long[0];
+    List<Record> parts = roster(next.map(), rosterParts, cells, keys);
+    if (!parts.isEmpty()) {
+      ownLately();
+      rosterParts += parts.size();
+      permit.save(parts);
+    }
+  }
+
+  private static List<Record> roster(long map, long firstPart, long[] cells, long[] keys) {
+    return IntStream.range(0, Math.ceilDiv(Math.max(cells.length, keys.length), ROSTER_PART))
+        .<Record>mapToObj(i -> Roster.of(map, firstPart + i, part(cells, i), part(keys, i)))
+        .toList();
+  }
+
+  private static long[] part(long[] all, int part) {
+    return Arrays.stream(all).skip((long) part * ROSTER_PART).limit(ROSTER_PART).toArray();
+  }
+
+  /** A first load writes neither a roster nor a spare catalog. */
+  private void listOldMap(VertexMatching succession) {
+    if (old.map() == 0) {
+      long[] keys = Register.keys(0, old.firstIds().length);
+      permit.save(roster(0, 0, succession.oldCells(), keys));
+      permit.save(List.of(old.at(Catalog.spareKey(0))));
+    }
+  }
+
+  private CompletableFuture<Saved> send(List<Record> tuples) {
+    ownLately();
+    return headroom.admit(
+        tuples.stream().mapToLong(this::bytesOf).sum(), () -> permit.write(tuples));
+  }
+
+  private long bytesOf(Record tuple) {
+    return space.async().type(tuple.getClass().getSimpleName()).codec().encode(tuple).length;
+  }
+
+  private Catalog upload(Register next) {
+    var upload = new Upload(this::send, BATCHES_IN_FLIGHT);
+    try {
+      return upload(next, upload);
+    } finally {
+      // A batch that came after the map was given up would stay for good.
+      upload.stop();
+    }
+  }
+
+  private Catalog upload(Register next, Upload upload) {
+    Depot depot =
+        new Depot() {
+          @Override
+          public <T> T save(long[] cells, Function<Consumer<Record>, T> maker) {
+            list(next, cells);
+            return upload.all(maker);
+          }
+        };
+    Catalog catalog = new Assembly(plan, next, depot, progress).build(firstCell).orElseThrow();
+    if (job.source().isPresent()) {
+      // A map that was given up during its upload has parts of cells, on which work would fail.
+      // One that is given up after this look is deleted whole, and work for it is dropped.
+      own();
+      upload.all(TrafficBatch.of(job.source().get().unloading(), next).tuples());
+    }
+    // The carried rows take other channels, so these must be in a finished run before them.
+    own();
+    permit.save(List.of(catalog.at(Catalog.spareKey(next.map()))));
+    return catalog;
+  }
+
+  private long warmingNanos() {
+    long millis = plan.overview().edgeCount() * 1000L / EDGES_WARMED_PER_SECOND;
+    return Duration.ofMillis(Math.min(millis, LONGEST_WARMING_SECONDS * 1000)).toNanos();
+  }
+
+  private void carryOver(VertexMatching succession, Register next) {
+    progress.accept("carrying traffic over");
+    long[] cells = succession.oldCells();
+    for (int first = 0; first < cells.length; first += CELLS_PER_RUN) {
+      new Upload(this::send)
+          .whole(
+              LongStream.of(cells)
+                  .skip(first)
+                  .limit(CELLS_PER_RUN)
+                  .<Record>mapToObj(cell ->
+                      new Chore(
+                          cell,
+                          new Chore.HandOver(succession.of(cell, next, job.source().isPresent()))))
+                  .toList());
+      own();
+    }
+  }
+
+  private void switchTo(Catalog catalog, Register next, OriginCarrier origins) {
+    origins.catchUp(next, permit);
+    space.write(new Steer(new Steer.Notice(map)));
+    progress.accept("switching");
+    long run = 0;
+    int attempts = 0;
+    for (State state = state(); !hasSwitched(state); state = state()) {
+      Releases.Next building = state.releases().building(map).orElseThrow(Release::superseded);
+      if (state.run() + 1 < building.earliestRun()) {
+        space.write(Steer.NOTHING);
+      } else if (++attempts > MOST_SWITCHES) {
+        throw new BadInputException(
+            "origins kept changing, so the old map is still served; load again when they rest");
+      } else if (origins.catchUp(next, permit)) {
+        refuseIfFailed(catalog);
+        boolean inTiers = plan.partitions().shares().size() > 1;
+        run = space.write(new Switch(catalog, state.releases().originChanges(), inTiers)).version();
+      }
+    }
+    progress.accept("the new map is served from run " + run);
+  }
+
+  /** A later release may have retired the new map already. */
+  private boolean hasSwitched(State state) {
+    return state.served().map() == map || state.releases().retirement(map).isPresent();
+  }
+
+  /** Throws unless this load is still the one that builds. */
+  private void own() {
+    if (!isBuilding(state().releases())) {
+      throw superseded();
+    }
+  }
+
+  private synchronized void ownLately() {
+    long now = System.nanoTime();
+    if (now - ownedNanos > OWNING_NANOS) {
+      if (!isBuilding(releases(space))) {
+        throw superseded();
+      }
+      ownedNanos = now;
+    }
+  }
+
+  private void requireLast() {
+    if (releases(space).lastMap() != map) {
+      throw superseded();
+    }
+  }
+
+  /** Not through the mirror, which wakes its callers in the pool that is building the cells. */
+  private static Releases releases(Space space) {
+    return space.read(Match.of(Releases.class).at(Catalog.KEY)).orElse(Releases.NONE);
+  }
+
+  private boolean isBuilding(Releases releases) {
+    return releases.next().filter(next -> next.loader() == loader).isPresent();
+  }
+
+  public static BadInputException superseded() {
+    return new BadInputException(
+        "this load changed nothing: another has begun since, or it was silent for minutes");
+  }
+
+  private State state() {
+    return state(mirror);
+  }
+
+  static State state(Mirror mirror) {
+    return read(
+        mirror,
+        view -> new State(view.version(), RoadIndex.of(view).catalog(), RoadIndex.releases(view)));
+  }
+
+  public static <T> T read(Mirror mirror, Function<MirrorView, T> reader) {
+    try {
+      return mirror.fresh(WAIT).thenCompose(view -> view.compute(reader)).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  /** A release mends an old map whose tasks have failed, but must not serve a new one like it. */
+  private void refuseIfFailed(Catalog catalog) {
+    for (Parked.Task task : space.parked(Settlement.MOST_PARKED).tasks()) {
+      if (!isOld(task, catalog)) {
+        throw new BadInputException(
+            "the old map is still served, because a task of the rule '%s' has failed: %s"
+                .formatted(task.rule(), task.error()));
+      }
+    }
+  }
+
+  private static boolean isOld(Parked.Task task, Catalog next) {
+    return switch (task.trigger()) {
+      case Change change -> !next.has(change.cell());
+      case Define define -> !RoadIndex.isOf(next.map(), define.origin());
+      default -> false;
+    };
+  }
+
+  /** Any parked task stops lookups, even one of a map that nobody will see. */
+  private void discardOwnFailures() {
+    for (; ; space.freshVersion()) {
+      List<Parked.Task> tasks =
+          space.parked(Settlement.MOST_PARKED).tasks().stream().filter(this::isOwn).toList();
+      // A later map may have the same numbers, so this look comes after the tasks.
+      if (tasks.isEmpty() || releases(space).lastMap() != map) {
+        return;
+      }
+      tasks.forEach(task -> space.discard(task.id()));
+    }
+  }
+
+  private boolean isOwn(Parked.Task task) {
+    return switch (task.trigger()) {
+      case Change change -> {
+        int number = Names.number(change.cell());
+        yield number >= firstCell && number < firstCell + plan.cellCount();
+      }
+      case Chore(_, Chore.HandOver(Successors next)) -> next.map() == map;
+      case Chore(_, Chore.LetGo(long given)) -> given == map;
+      case Define define -> define.map() == map;
+      default -> false;
+    };
+  }
+
+  /** A loader that has been overtaken leaves this to the later one. */
+  private void abandon(RuntimeException cause) {
+    try {
+      Space brief = space.within(Duration.ofSeconds(10));
+      var parting = new Permit(cluster, brief, this::requireLast);
+      if (releases(brief).lastMap() != map) {
+        return;
+      }
+      parting.save(List.of(new Steer(new Steer.Abandon(map))));
+      if (brief.freshVersion().parked() > 0 && state().served().map() == old.map()) {
+        discardOwnFailures();
+      }
+    } catch (BlackboardException | BadInputException e) {
+      // The rules notice the silence and do the same.
+      cause.addSuppressed(e);
+    }
+  }
+}

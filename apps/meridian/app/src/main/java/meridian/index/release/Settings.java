@@ -1,0 +1,95 @@
+package meridian.index.release;
+
+import blackboard.client.Blackboard;
+import blackboard.client.SpaceInfo;
+import blackboard.wire.space.PartitionTable;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import meridian.graph.BadInputException;
+import meridian.index.MeridianSpace;
+import meridian.rules.MeridianInPlace;
+import meridian.rules.Names;
+import meridian.rules.TieredMeridian;
+
+/**
+ * What a release changes beside the map: the rules, the tiers and the replicas. They are judged
+ * first and changed only after the switch, so a release that does not get there leaves them alone.
+ */
+public final class Settings {
+  private final Blackboard cluster;
+  private final SpaceInfo spec;
+  private final OptionalInt replicas;
+  private final boolean addsTiers;
+
+  /** Refuses what the space cannot be given. An empty wish leaves it as it is. */
+  public Settings(
+      Blackboard cluster, SpaceInfo spec, OptionalInt replicas, Optional<Boolean> tiers) {
+    this.cluster = cluster;
+    this.spec = spec;
+    this.replicas = replicas;
+    boolean has = MeridianSpace.hasTiers(spec);
+    addsTiers = !has && tiers.orElse(false);
+    if (has && !tiers.orElse(true)) {
+      throw new BadInputException(
+          "the space " + spec.name() + " has tiers, and keeps them; leave out --no-tiers");
+    }
+    if (addsTiers && spec.partitions() > 1 << Names.PLACE_BITS) {
+      throw new BadInputException(
+          "a space of more than %d partitions cannot move to tiers"
+              .formatted(1 << Names.PLACE_BITS));
+    }
+    if (replicas.isPresent()) {
+      Optional<String> objection =
+          cluster.client().currentMap().join().objectionToReplicas(replicas.getAsInt());
+      if (objection.isPresent()) {
+        throw new BadInputException(objection.get());
+      }
+    }
+  }
+
+  /** The tiers to deal the new map's cells to. No key moves when the space gains them. */
+  public PartitionTable table() {
+    return addsTiers
+        ? new PartitionTable(
+            Arrays.stream(TieredMeridian.shares()).boxed().toList(), spec.partitions(), true)
+        : MeridianSpace.table(spec);
+  }
+
+  ReleaseRoom headroom() {
+    return new ReleaseRoom(cluster.client(), spec, replicas);
+  }
+
+  void deployRules(Runnable check) {
+    MeridianSpace.deploy(
+        cluster,
+        spec,
+        now -> {
+          check.run();
+          return MeridianSpace.rules(now);
+        });
+  }
+
+  /**
+   * @param check throws if a later release has had its say. It comes after the look at the space,
+   *     so whatever such a release deploys after it makes this one look again
+   */
+  void apply(Runnable check, Consumer<String> progress) {
+    if (addsTiers) {
+      progress.accept("dividing the partitions into tiers");
+    }
+    MeridianSpace.deploy(
+        cluster,
+        spec,
+        now -> {
+          if (addsTiers) {
+            check.run();
+          }
+          return addsTiers && !MeridianSpace.hasTiers(now)
+              ? new MeridianInPlace()
+              : MeridianSpace.rules(now);
+        });
+    replicas.ifPresent(count -> MeridianSpace.replicate(cluster, spec, count, check));
+  }
+}

@@ -1,0 +1,306 @@
+package meridian.index.search;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import meridian.index.CellRows;
+import meridian.index.Tables;
+import meridian.index.region.Far;
+import meridian.rules.Names;
+import meridian.rules.Shape;
+import meridian.rules.Times;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a lookup, on its way up through the cells above its vertex. It needs no queue: arcs
+ * lead to later vertices, so one pass over a cell in order settles it.
+ */
+public final class Climb {
+  /**
+   * The times between the climb's vertex and the vertices of one cell, over lower vertices only.
+   *
+   * @param labels may go on past the cell's vertices; an open cell is large and is not swept, so
+   *     there they are only those of the vertices at which the climb came in
+   * @param entry the lowest vertex at which the climb came in
+   * @param child which of the cell's children the climb came through; if there is one but no step
+   *     {@code below}, it is in another region
+   */
+  public record Step(CellRows rows, long[] labels, int entry, @Nullable Step below, int child) {
+    public Shape shape() {
+      return rows.shape;
+    }
+
+    int size() {
+      return rows.size;
+    }
+
+    int labelCount() {
+      return rows.open ? labels.length : rows.size;
+    }
+
+    /** The vertex that one of the labels is for. */
+    int vertexOf(int label) {
+      if (!rows.open) {
+        return label;
+      }
+      return child < 0 ? entry : rows.childVertices[rows.childStart[child] + label];
+    }
+
+    /** Of a vertex that has one. */
+    long labelOf(int vertex) {
+      return labels[!rows.open ? vertex : child < 0 ? 0 : shape().positionIn(child, vertex)];
+    }
+
+    /** Begins at one vertex of an open cell. */
+    static Step openAt(CellRows rows, int vertex) {
+      return new Step(rows, new long[1], vertex, null, -1);
+    }
+  }
+
+  private final Tables tables;
+  private final boolean forward;
+  private final Scratch scratch;
+
+  /** The steps that an origin's earlier lookups have settled; else null. */
+  private final KeptClimbs.@Nullable Kept kept;
+
+  private final long keptBound;
+
+  /** The last cell that it has looked ahead to. */
+  private @Nullable CellRows ahead;
+
+  private Step top;
+  private long least;
+
+  /** Starts at a vertex; {@code forward} finds times from it, and otherwise times to it. */
+  public Climb(Tables tables, long vertex, boolean forward, Scratch scratch) {
+    this(tables, vertex, forward, null, scratch);
+  }
+
+  /**
+   * With {@code far}, a forward climb starts in the top, from the labels of the vertex's region.
+   */
+  Climb(Tables tables, long vertex, boolean forward, @Nullable Far far, Scratch scratch) {
+    this.tables = tables;
+    this.forward = forward;
+    this.scratch = scratch;
+    this.kept = null;
+    this.keptBound = 0;
+    top = first(vertex, far);
+  }
+
+  /** Starts at a single origin, and adds to its kept steps, which are settled below a bound. */
+  Climb(Tables tables, KeptClimbs.Kept origin, long bound, @Nullable Far far, Scratch scratch) {
+    this.tables = tables;
+    this.forward = true;
+    this.scratch = scratch;
+    this.kept = origin;
+    this.keptBound = bound;
+    long vertex = origin.origin().members()[0];
+    long cell = far == null ? Names.home(vertex) : far.entranceCell(vertex);
+    Step known = origin.stepIn(cell);
+    top = known != null ? known : keep(first(vertex, far), origin);
+  }
+
+  private Step first(long vertex, @Nullable Far far) {
+    if (far != null) {
+      Far.Entrance entrance = far.enter(vertex);
+      CellRows parent = touched(entrance.parent().cell());
+      return entered(parent, entrance.child(), entrance.labels(), 0, null);
+    }
+    CellRows home = touched(Names.home(vertex));
+    int entry = home.natives[Names.index(vertex)];
+    if (home.open) {
+      return Step.openAt(home, entry);
+    }
+    long[] labels = labelsFor(home);
+    labels[entry] = 0;
+    scratch.touched += Touch.forSweep(home, forward, entry);
+    return new Step(home, labels, entry, null, -1);
+  }
+
+  private Step above(Step below) {
+    CellRows parent = touched(below.rows.parent);
+    int child = Arrays.binarySearch(parent.childCells, below.rows.cell);
+    return entered(parent, child, below.labels, below.rows.own, below);
+  }
+
+  private CellRows touched(long cell) {
+    CellRows rows = ahead;
+    if (rows == null || rows.cell != cell) {
+      rows = tables.cell(cell);
+      scratch.touched += Touch.forClimb(rows, forward);
+    }
+    // The waits for the next cell pass while this one's arrays come in.
+    CellRows next = rows.parent == Names.NO_CELL ? null : tables.cellAtHand(rows.parent);
+    if (next != null) {
+      scratch.touched += Touch.forClimb(next, forward);
+    }
+    ahead = next;
+    return rows;
+  }
+
+  /** A cell with the labels of one child's boundary, which begin at an offset. */
+  private Step entered(
+      CellRows parent, int child, long[] boundary, int offset, @Nullable Step below) {
+    int entry = Integer.MAX_VALUE;
+    int first = parent.childStart[child];
+    int size = parent.childStart[child + 1] - first;
+    if (parent.open) {
+      long[] few = Arrays.copyOfRange(boundary, offset, offset + size);
+      return new Step(parent, few, entry, below, child);
+    }
+    long[] labels = labelsFor(parent);
+    for (int i = 0; i < size; i++) {
+      int vertex = parent.childVertices[first + i];
+      labels[vertex] = boundary[offset + i];
+      entry = Math.min(entry, vertex);
+    }
+    scratch.touched += Touch.forSweep(parent, forward, entry);
+    return new Step(parent, labels, entry, below, child);
+  }
+
+  private long[] labelsFor(CellRows rows) {
+    return kept == null ? scratch.unreached(rows) : unreached(rows.shape);
+  }
+
+  private Step keep(Step step, KeptClimbs.Kept origin) {
+    if (!step.rows.open) {
+      Sweep.run(step.rows, forward, step.labels, step.entry, keptBound, scratch);
+    }
+    origin.offer(step);
+    return step;
+  }
+
+  public static long[] unreached(Shape shape) {
+    long[] labels = new long[shape.vertices().length];
+    Arrays.fill(labels, Times.NEVER);
+    return labels;
+  }
+
+  public Step top() {
+    return top;
+  }
+
+  public long cell() {
+    return top.rows.cell;
+  }
+
+  int level() {
+    return Names.level(cell());
+  }
+
+  boolean isAtOpenCell() {
+    return top.rows.open;
+  }
+
+  /** No label that it has yet to find is less than this. */
+  long least() {
+    return least;
+  }
+
+  /** How many arcs the top cell has. */
+  int arcCount() {
+    return top.rows.arcCount;
+  }
+
+  /** Settles the top cell, as far as labels below a bound go. */
+  public void sweep(long bound) {
+    if (kept == null) {
+      Sweep.run(top.rows, forward, top.labels, top.entry, bound, scratch);
+    }
+  }
+
+  /** Moves on from a settled cell, unless none of its boundary has a label below the bound. */
+  public boolean ascend(long bound) {
+    CellRows rows = top.rows;
+    long lowest = Times.NEVER;
+    for (int vertex = rows.own; vertex < rows.real; vertex++) {
+      lowest = Math.min(lowest, top.labels[vertex]);
+    }
+    if (lowest >= bound) {
+      return false;
+    }
+    least = lowest;
+    if (kept == null) {
+      top = above(top);
+    } else {
+      Step known = kept.stepIn(rows.parent);
+      top = known != null ? known : keep(above(top), kept);
+    }
+    return true;
+  }
+
+  /** Climbs as far as labels below a bound go, or to the first open cell. */
+  Climb finish(long bound) {
+    while (!isAtOpenCell()) {
+      sweep(bound);
+      if (!ascend(bound)) {
+        break;
+      }
+    }
+    return this;
+  }
+
+  /** The arcs between the climb's vertex and one of a step's, in the order of travel. */
+  public List<Hop> hops(Step from, int local) {
+    List<Hop> hops = new ArrayList<>();
+    Step step = from;
+    int vertex = local;
+    while (step.child >= 0 || vertex != step.entry) {
+      Step below = step.below;
+      int position = below == null ? -1 : step.shape().positionIn(step.child, vertex);
+      if (below != null
+          && position >= 0
+          && below.labels[below.rows.own + position] == step.labelOf(vertex)) {
+        vertex = below.rows.own + position;
+        step = below;
+      } else {
+        int lower = step.shape().open() ? -1 : labelledBy(step, vertex);
+        if (lower < 0) {
+          hops.add(entranceTo(step, vertex));
+          break;
+        }
+        long time = step.labels[vertex] - step.labels[lower];
+        hops.add(
+            forward
+                ? new Hop(step.shape(), lower, vertex, time)
+                : new Hop(step.shape(), vertex, lower, time));
+        vertex = lower;
+      }
+    }
+    return forward ? hops.reversed() : hops;
+  }
+
+  private static Hop entranceTo(Step step, int vertex) {
+    long label = step.labelOf(vertex);
+    if (step.below != null || step.child < 0) {
+      throw new IllegalStateException(
+          "no arc gives vertex "
+              + vertex
+              + " of cell "
+              + step.shape().cell()
+              + " its time "
+              + label);
+    }
+    return new Hop(step.shape(), ~step.child, vertex, label);
+  }
+
+  /** Finding this afterwards spares the nine lookups in ten that want no path from noting it. */
+  private int labelledBy(Step step, int vertex) {
+    Shape.Arcs arcs = step.shape().arcs();
+    Times times = step.rows.times(forward);
+    long label = step.labels[vertex];
+    for (int i = arcs.belowStart()[vertex]; i < arcs.belowStart()[vertex + 1]; i++) {
+      int group = arcs.below()[i];
+      int fromEnd = arcs.fromEnd(group, vertex);
+      for (int lower = group, end = arcs.groupEnd(group, vertex); lower < end; lower++) {
+        if (step.labels[lower] <= label
+            && step.labels[lower] + times.get(arcs.start()[lower + 1] - fromEnd) == label) {
+          return lower;
+        }
+      }
+    }
+    return -1;
+  }
+}

@@ -1,0 +1,49 @@
+package meridian.index.search;
+
+import java.util.Arrays;
+import meridian.index.CellRows;
+import meridian.rules.Names;
+import meridian.rules.Times;
+
+/**
+ * The arrays in which one climb works. A thread's lookups use the same ones again: new arrays would
+ * be half of all that a service allocates, and would push the index out of the processor's cache.
+ */
+public final class Scratch {
+  static final ThreadLocal<Scratch> FORWARD = ThreadLocal.withInitial(Scratch::new);
+  static final ThreadLocal<Scratch> BACKWARD = ThreadLocal.withInitial(Scratch::new);
+
+  /** As many as a cell's name has room for. */
+  private static final int LEVELS = 16;
+
+  private static final long[] EMPTY = {};
+
+  private final long[][] labelsByLevel = new long[LEVELS][];
+  private long[] row = EMPTY;
+
+  /** Where the sums of {@link Touch} go. */
+  int touched;
+
+  public Scratch() {
+    Arrays.fill(labelsByLevel, EMPTY);
+  }
+
+  /** Labels for a cell, none of them reached. The array may be longer than the cell needs. */
+  long[] unreached(CellRows rows) {
+    int level = Names.level(rows.cell);
+    int size = rows.size;
+    if (labelsByLevel[level].length < size) {
+      labelsByLevel[level] = new long[size];
+    }
+    Arrays.fill(labelsByLevel[level], 0, size, Times.NEVER);
+    return labelsByLevel[level];
+  }
+
+  /** Room for at least this many times. */
+  long[] row(int size) {
+    if (row.length < size) {
+      row = new long[2 * size];
+    }
+    return row;
+  }
+}

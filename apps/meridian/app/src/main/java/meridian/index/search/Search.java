@@ -1,0 +1,214 @@
+package meridian.index.search;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import meridian.index.CellRows;
+import meridian.index.Route;
+import meridian.index.Tables;
+import meridian.index.region.Far;
+import meridian.rules.Names;
+import meridian.rules.Times;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One lookup. Every shortest route goes up the hierarchy and then down, so the two ends climb until
+ * they have passed every vertex where they might meet for less. Where they reach open cells, a
+ * search with a queue takes over.
+ */
+public final class Search {
+  private final Tables tables;
+  private final @Nullable Far far;
+  private final long mostWork;
+
+  /** Only routes that take less than this are still of interest. */
+  private long best;
+
+  private boolean found;
+  private Supplier<List<Hop>> hops = List::of;
+
+  /** Prepares to find a route whose time is less than {@code bound}. */
+  public Search(Tables tables, @Nullable Far far, long bound, long mostWork) {
+    this.far = far;
+    this.tables = tables;
+    this.mostWork = mostWork;
+    this.best = bound;
+  }
+
+  public Route between(long from, long to, boolean path) {
+    return between(
+        new Climb(tables, from, true, entering(from, to), Scratch.FORWARD.get()), from, to, path);
+  }
+
+  /** The route from an origin of one vertex, whose limit is this search's bound. */
+  public Route from(KeptClimbs.Kept origin, long to, boolean path) {
+    long from = origin.origin().members()[0];
+    Climb out = new Climb(tables, origin, best, entering(from, to), Scratch.FORWARD.get());
+    return between(out, from, to, path);
+  }
+
+  /** Null unless another region's service is to begin the climb from the route's start. */
+  private @Nullable Far entering(long from, long to) {
+    return far != null && far.mayEnter(from, to) ? far : null;
+  }
+
+  private Route between(Climb out, long from, long to, boolean path) {
+    Climb back = new Climb(tables, to, false, Scratch.BACKWARD.get());
+    boolean promising = true;
+    while (promising && !(out.isAtOpenCell() && back.isAtOpenCell())) {
+      if (out.cell() == back.cell()) {
+        leaveIfLong(back);
+        sweepTogether(out, back);
+        promising = out.ascend(best - back.least()) && back.ascend(best - out.least());
+      } else {
+        boolean outFirst =
+            back.isAtOpenCell() || (!out.isAtOpenCell() && out.level() <= back.level());
+        Climb next = outFirst ? out : back;
+        long room = best - (outFirst ? back : out).least();
+        leaveIfLong(next);
+        next.sweep(room);
+        promising = next.ascend(room);
+        boundByBoundaries(out.top().below(), back.top().below());
+      }
+    }
+    return promising
+        ? acrossOpenCells(out.top(), local -> out.hops(out.top(), local), back, from, path)
+        : answer(from, path);
+  }
+
+  /** The route from the nearest member of a set, which is the route from the set's source. */
+  public Route fromSet(long source, long root, long to, boolean path) {
+    Climb back = new Climb(tables, to, false, Scratch.BACKWARD.get());
+    while (!back.isAtOpenCell()) {
+      Climb.Step step = back.top();
+      int local = step.shape().local(source);
+      leaveIfLong(back);
+      back.sweep(best);
+      if (local >= 0 && step.labels()[local] < best) {
+        best = step.labels()[local];
+        found = true;
+        hops = () -> back.hops(step, local);
+      }
+      if (!back.ascend(best)) {
+        return answer(source, path);
+      }
+    }
+    return acrossOpenCells(atSource(tables.cell(root), source), _ -> List.of(), back, source, path);
+  }
+
+  /** With no route known yet, nothing cuts the sweep of a wide cell short. */
+  private void leaveIfLong(Climb climb) {
+    if (best == Times.NEVER && climb.arcCount() > mostWork) {
+      throw new LongSearchException();
+    }
+  }
+
+  /** The root's labels for a search that starts from a source. */
+  static Climb.Step atSource(CellRows root, long source) {
+    int local = root.shape.local(source);
+    if (root.open) {
+      return Climb.Step.openAt(root, local);
+    }
+    long[] labels = Climb.unreached(root.shape);
+    labels[local] = 0;
+    return new Climb.Step(root, labels, local, null, -1);
+  }
+
+  /**
+   * Two near places on either side of a high cut meet only in a high cell. But their low cells both
+   * border that cut, which shows how long the route can be before the large cells are swept.
+   */
+  private void boundByBoundaries(Climb.@Nullable Step one, Climb.@Nullable Step other) {
+    if (one == null || other == null || Names.level(one.rows().cell) == 0) {
+      return;
+    }
+    long[] names = one.rows().vertices;
+    long[] otherNames = other.rows().vertices;
+    int i = one.rows().own;
+    int j = other.rows().own;
+    while (i < names.length && j < otherNames.length) {
+      int order = Long.compare(names[i], otherNames[j]);
+      if (order == 0) {
+        best = Math.min(best, one.labels()[i] + other.labels()[j] + 1);
+      }
+      i += order <= 0 ? 1 : 0;
+      j += order >= 0 ? 1 : 0;
+    }
+  }
+
+  private void sweepTogether(Climb out, Climb back) {
+    out.sweep(best - back.least());
+    back.sweep(best - out.least());
+    noteMeeting(out, back);
+  }
+
+  private void noteMeeting(Climb out, Climb back) {
+    Climb.Step ahead = out.top();
+    Climb.Step behind = back.top();
+    long[] from = ahead.labels();
+    long[] to = behind.labels();
+    int meeting = -1;
+    for (int vertex = 0, size = ahead.size(); vertex < size; vertex++) {
+      if (from[vertex] + to[vertex] < best) {
+        best = from[vertex] + to[vertex];
+        meeting = vertex;
+      }
+    }
+    if (meeting >= 0) {
+      int top = meeting;
+      found = true;
+      hops = () -> joined(List.of(out.hops(ahead, top), back.hops(behind, top)));
+    }
+  }
+
+  private interface Approach {
+    List<Hop> hopsTo(int local);
+  }
+
+  /** A brief search is on a thread that must not wait for room. */
+  private Route acrossOpenCells(
+      Climb.Step start, Approach approach, Climb back, long from, boolean path) {
+    try (SearchRoom.Loan room = SearchRoom.OF_PROCESS.lend(mostWork == Long.MAX_VALUE)) {
+      searchOpenCells(start, approach, back, room);
+      return answer(from, path);
+    }
+  }
+
+  private void searchOpenCells(
+      Climb.Step start, Approach approach, Climb back, SearchRoom.Loan room) {
+    Frontier.Meeting meeting = new Frontier.Meeting(best);
+    Frontier forward = new Frontier(tables, true, meeting, room).seed(start);
+    Frontier backward = new Frontier(tables, false, meeting, room).seed(back.top());
+    forward.meet(backward, mostWork);
+    Frontier.Label first = meeting.forward;
+    Frontier.Label second = meeting.backward;
+    if (first != null && second != null) {
+      best = meeting.time;
+      found = true;
+      hops =
+          () -> {
+            Frontier.Trail ahead = forward.trail(first);
+            Frontier.Trail behind = backward.trail(second);
+            return joined(
+                List.of(
+                    approach.hopsTo(ahead.seed()),
+                    ahead.hops(),
+                    behind.hops(),
+                    back.hops(back.top(), behind.seed())));
+          };
+    }
+  }
+
+  private static List<Hop> joined(List<List<Hop>> parts) {
+    List<Hop> all = new ArrayList<>();
+    parts.forEach(all::addAll);
+    return all;
+  }
+
+  private Route answer(long from, boolean path) {
+    if (!found) {
+      return Route.NONE;
+    }
+    return new Route(best, path ? new Unpacking(tables, far).path(from, hops.get()) : new long[0]);
+  }
+}

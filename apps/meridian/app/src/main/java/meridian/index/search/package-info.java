@@ -1,0 +1,5 @@
+/** Finds routes, tables and reach sets in the index. */
+@NullMarked
+package meridian.index.search;
+
+import org.jspecify.annotations.NullMarked;

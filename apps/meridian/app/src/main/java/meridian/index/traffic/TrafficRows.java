@@ -1,0 +1,191 @@
+package meridian.index.traffic;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
+import java.util.stream.LongStream;
+import meridian.graph.Earth;
+import meridian.graph.TrafficCsv.Speed;
+import meridian.graph.TrafficRow;
+import meridian.index.Nodes;
+import meridian.index.Tables;
+import meridian.index.position.Atlas;
+import meridian.index.position.Located;
+import meridian.index.region.Errand.Verdict;
+import meridian.index.region.Far;
+import meridian.rules.Names;
+import meridian.rules.Shape;
+import org.jspecify.annotations.Nullable;
+
+/** Judges a request's rows against one map, which may be retired, and turns them into tuples. */
+public final class TrafficRows {
+  private record Ends(long from, long to) {}
+
+  private final Tables tables;
+  private final Nodes nodes;
+  private final IntPredicate wanted;
+
+  /** Rows that are not {@code wanted} are left out without a remark. */
+  public TrafficRows(Nodes nodes, IntPredicate wanted) {
+    this.tables = nodes.tables();
+    this.nodes = nodes;
+    this.wanted = wanted;
+  }
+
+  /** Unless {@code add} is set, a map rejects the rows that name none of its segments. */
+  public TrafficBatch weights(List<TrafficRow> rows, boolean add) {
+    var sorter = new TrafficBatch.Sorter(rows.size(), false);
+    @Nullable Verdict[] verdicts =
+        judge(rows.size(), i -> rows.get(i).from(), i -> rows.get(i).to(), false);
+    Set<Ends> newEdges = new HashSet<>();
+    for (int i = 0; i < verdicts.length; i++) {
+      if (!wanted.test(i)) {
+        continue;
+      }
+      TrafficRow row = rows.get(i);
+      Verdict verdict = verdicts[i];
+      if (verdict == null) {
+        sorter.reject(i, "unknown vertex " + (nodes.knows(row.from()) ? row.to() : row.from()));
+        continue;
+      }
+      Segment segment = verdict.segment();
+      if (verdict.loaded()) {
+        sorter.add(i, segment, row.weight());
+      } else if (nodes.isMap() && !add) {
+        sorter.reject(i, unknownSegment(row.from(), row.to()) + "; add=true allows such rows");
+      } else {
+        sorter.add(i, segment, row.weight());
+        warn(sorter, i, row);
+        if (row.weight() >= 0) {
+          noteNew(segment, newEdges);
+        }
+      }
+    }
+    return sorter.finish(
+        newEdges.stream().flatMapToLong(ends -> LongStream.of(ends.from(), ends.to())).toArray());
+  }
+
+  /**
+   * The tuples of {@link #weights}, without reading any cell, for a graph that is no map. It has no
+   * remarks, and counts every edge between cells as new.
+   */
+  public TrafficBatch draft(List<TrafficRow> rows) {
+    var sorter = new TrafficBatch.Sorter(rows.size(), false);
+    var betweenCells = new LongArrayList();
+    for (int i = 0; i < rows.size(); i++) {
+      TrafficRow row = rows.get(i);
+      Segment segment = wanted.test(i) ? nodes.segment(row.from(), row.to()) : null;
+      if (segment != null) {
+        sorter.add(i, segment, row.weight());
+        if (Names.home(segment.tails()[0]) != Names.home(segment.heads()[0])) {
+          betweenCells.add(segment.tails()[0], segment.heads()[0]);
+        }
+      }
+    }
+    return sorter.finish(betweenCells.toArray());
+  }
+
+  private static void warn(TrafficBatch.Sorter sorter, int number, TrafficRow row) {
+    String lack = "no edge from " + row.from() + " to " + row.to() + " was loaded, so this row ";
+    if (row.from() == row.to()) {
+      sorter.warn(number, "an edge from a vertex to itself is ignored");
+    } else if (row.weight() >= 0) {
+      sorter.warn(number, lack + "adds it");
+    } else if (row.weight() == TrafficRow.CLOSED) {
+      sorter.warn(number, lack + "closes nothing, unless traffic has added it");
+    }
+  }
+
+  private void noteNew(Segment segment, Set<Ends> newEdges) {
+    Shape shape = tables.shape(segment.cell());
+    for (int edge = 0; edge < segment.tails().length; edge++) {
+      long tail = segment.tails()[edge];
+      long head = segment.heads()[edge];
+      if (tail != head && shape.slot(tail, head) < 0) {
+        newEdges.add(new Ends(Math.min(tail, head), Math.max(tail, head)));
+      }
+    }
+  }
+
+  /** Unlike a weight, a speed adds no edge: feeds list both directions of one-way streets. */
+  public TrafficBatch speeds(List<Speed> speeds) {
+    var sorter = new TrafficBatch.Sorter(speeds.size(), true);
+    @Nullable Verdict[] verdicts =
+        judge(speeds.size(), i -> speeds.get(i).from(), i -> speeds.get(i).to(), true);
+    for (int i = 0; i < verdicts.length; i++) {
+      if (!wanted.test(i)) {
+        continue;
+      }
+      Speed speed = speeds.get(i);
+      Verdict verdict = verdicts[i];
+      double rate = speed.kilometresPerHour();
+      if (verdict == null || !verdict.loaded()) {
+        sorter.reject(i, unknownSegment(speed.from(), speed.to()));
+      } else if (speed.mayBeTurn() && isLoaded(nodes.segment(speed.to(), (long) rate))) {
+        sorter.reject(
+            i, "this reads as a turn penalty, from,via,to,seconds; as a speed, write it " + rate);
+      } else if (rate == 0) {
+        sorter.add(i, verdict.segment(), TrafficRow.CLOSED);
+      } else {
+        sorter.add(i, verdict.segment(), Earth.millis(verdict.metres(), rate));
+      }
+    }
+    return sorter.finish(TrafficBatch.NO_ENDS);
+  }
+
+  /** Null for a row with an unknown vertex. Other regions judge their own rows. */
+  private @Nullable Verdict[] judge(
+      int rows, IntToLongFunction from, IntToLongFunction to, boolean measured) {
+    Far far = tables.far(nodes.catalog());
+    @Nullable Verdict[] verdicts =
+        far == null ? new Verdict[rows] : far.judge(rows, from, to, measured);
+    judgeHere(verdicts, from, to, measured);
+    return verdicts;
+  }
+
+  /** Fills in the missing verdicts. A cold cache fetches their cells together. */
+  public void judgeHere(
+      @Nullable Verdict[] verdicts,
+      IntToLongFunction from,
+      IntToLongFunction to,
+      boolean measured) {
+    @Nullable Segment[] segments = new Segment[verdicts.length];
+    long[] keys = new long[verdicts.length];
+    int count = 0;
+    for (int i = 0; i < verdicts.length; i++) {
+      Segment segment =
+          verdicts[i] != null ? null : nodes.segment(from.applyAsLong(i), to.applyAsLong(i));
+      segments[i] = segment;
+      if (segment != null && (count == 0 || keys[count - 1] != Names.key(segment.cell()))) {
+        keys[count++] = Names.key(segment.cell());
+      }
+    }
+    tables.prefetch(Shape.class, Arrays.copyOf(keys, count));
+    for (int i = 0; i < verdicts.length; i++) {
+      Segment segment = segments[i];
+      if (segment != null) {
+        boolean loaded = isLoaded(segment);
+        verdicts[i] = new Verdict(segment, loaded, measured && loaded ? metres(segment) : 0);
+      }
+    }
+  }
+
+  private double metres(Segment segment) {
+    var atlas = new Atlas(tables, nodes.catalog().root());
+    Located to = atlas.spot(segment.heads()[0]);
+    return atlas.spot(segment.tails()[0]).metresTo(to.longitude(), to.latitude());
+  }
+
+  private boolean isLoaded(@Nullable Segment segment) {
+    return segment != null
+        && tables.shape(segment.cell()).loaded(segment.tails()[0], segment.heads()[0]) >= 0;
+  }
+
+  private static String unknownSegment(long from, long to) {
+    return "unknown segment " + from + " to " + to;
+  }
+}

@@ -1,0 +1,421 @@
+package meridian.service;
+
+import blackboard.client.Blackboard;
+import blackboard.client.BlackboardException;
+import blackboard.client.Mirror;
+import blackboard.client.MirrorView;
+import blackboard.client.Space;
+import blackboard.client.SpaceInfo;
+import blackboard.web.Call;
+import blackboard.web.HttpError;
+import blackboard.web.Response;
+import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Charge;
+import blackboard.wire.memory.Use;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import meridian.graph.BadInputException;
+import meridian.index.MeridianSpace;
+import meridian.index.NodeRooms;
+import meridian.index.NotLoadedException;
+import meridian.index.RoadIndex;
+import meridian.rules.Catalog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The service's hold on its space, which may not exist yet, and may be dropped and loaded again. It
+ * gives each request the run that it asks for, and bounds how many requests may wait.
+ */
+final class SpaceLink implements AutoCloseable {
+  private static final int USUAL_WAIT_MILLIS = 15_000;
+  private static final int LONGEST_WAIT_MILLIS = 600_000;
+  private static final Duration POLL = Duration.ofMillis(200);
+  private static final Duration ORIGINS_WAIT = Duration.ofSeconds(3);
+
+  /** Longer than any lookup takes that neither waits for a row nor is a long job. */
+  private static final Duration VIEW_GRACE = Duration.ofMillis(200);
+
+  private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
+
+  /** All that belongs to one space. A write keeps to the one whose names it has used. */
+  record Open(Space space, Mirror mirror, Backlog backlog, GrowthBudget budget, boolean hasDoors) {}
+
+  /**
+   * What else makes a service ready, each time that a cache is filled.
+   *
+   * @param rehearse runs on another thread while it fills, given the origins' names and the moment
+   *     when it is full
+   * @param cached given its bytes, once it is full
+   */
+  record Preparation(BiConsumer<List<String>, Future<Long>> rehearse, LongConsumer cached) {}
+
+  private final Blackboard cluster;
+  private final String name;
+  private final Service.Options options;
+  private final Consumer<String> log;
+  private final Preparation preparation;
+  private final Thread follower =
+      Thread.ofPlatform().daemon().name("follow-space").unstarted(this::follow);
+  private final CountDownLatch firstWarming = new CountDownLatch(1);
+  private final Account memory;
+  private final Charge cache;
+  private final Admission admission;
+  private final LongJobs longJobs = new LongJobs();
+  private final Searchers searchers;
+  private final @Nullable Regions regions;
+  private final CacheFit cacheFit;
+  private volatile Optional<String> cacheWarning = Optional.empty();
+  private volatile @Nullable Open open;
+  private volatile String trouble = "the graph is being loaded";
+  private volatile boolean isFilled;
+  private volatile boolean warm;
+  private volatile boolean closed;
+
+  /** The last map that was fetched before it was served. */
+  private volatile long warmedAhead;
+
+  SpaceLink(
+      Blackboard cluster,
+      String name,
+      Service.Options options,
+      Account memory,
+      Consumer<String> log,
+      Preparation preparation)
+      throws IOException {
+    this.cluster = cluster;
+    this.name = name;
+    this.options = options;
+    this.log = log;
+    this.memory = memory;
+    cache = memory.open(Use.TUPLES);
+    admission = new Admission(memory);
+    this.preparation = preparation;
+    searchers = new Searchers(options.threads(), admission);
+    Region region = options.region().orElse(null);
+    regions = region == null ? null : new Regions(region, options, searchers, this::isWarm);
+    cacheFit = new CacheFit(options.cacheBytes(), region == null ? 1 : region.count());
+  }
+
+  /** Returns when the service is warm, or cannot be made so now, or has had its time to try. */
+  void start() throws InterruptedException {
+    refresh();
+    follower.start();
+    var _ = firstWarming.await(options.warmUp().toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private void follow() {
+    try {
+      while (!closed) {
+        warmUp();
+        warmAhead();
+        firstWarming.countDown();
+        cache.set(cachedBytes());
+        Thread.sleep(POLL);
+        refresh();
+      }
+    } catch (InterruptedException _) {
+      // Closed.
+    }
+  }
+
+  private void refresh() {
+    try {
+      Optional<SpaceInfo> spec = cluster.find(name);
+      Open old = open;
+      if (spec.isEmpty()) {
+        forget();
+        report("no graph is loaded yet in the space " + name + "; run 'meridian load'");
+      } else if (old == null || old.space().spec().id() != spec.get().id()) {
+        forget();
+        Space space = MeridianSpace.open(cluster, spec.get());
+        Mirror mirror = space.mirror(options.cacheBytes(), RoadIndex.TABLES);
+        if (regions != null) {
+          regions.join(space, mirror);
+        }
+        mirror.releaseViewsAfter(VIEW_GRACE);
+        open =
+            new Open(
+                space,
+                mirror,
+                new Backlog(System::nanoTime, options.maxLag()),
+                new GrowthBudget(new NodeRooms(cluster.client(), space.spec())),
+                MeridianSpace.hasDoors(space.spec()));
+      }
+    } catch (BlackboardException | BadInputException e) {
+      report(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void report(String problem) {
+    if (!problem.equals(trouble)) {
+      trouble = problem;
+      log.accept(problem);
+    }
+  }
+
+  private void forget() {
+    Open old = open;
+    open = null;
+    warm = false;
+    isFilled = false;
+    warmedAhead = 0;
+    cacheWarning = Optional.empty();
+    if (old != null) {
+      if (regions != null) {
+        regions.leave();
+      }
+      old.mirror().close();
+    }
+  }
+
+  private void warmUp() {
+    Open now = open;
+    if (warm || now == null || !options.warm()) {
+      return;
+    }
+    try {
+      long start = System.nanoTime();
+      if (!isFilled) {
+        fill(now, start);
+        isFilled = true;
+      }
+      RoadIndex.warm(now.space(), now.mirror(), 0);
+      warm = true;
+      log.accept(
+          "The service is warm, after %.1f s"
+              .formatted((double) (System.nanoTime() - start) / 1e9));
+    } catch (NotLoadedException | BlackboardException | CompletionException _) {
+      // Still loading, or the cluster did not answer; the next round goes on from what is cached.
+    }
+  }
+
+  /** Any replica serves this, so a service that starts in an outage does not meet its end cold. */
+  private void fill(Open now, long startNanos) {
+    Catalog map = RoadIndex.of(now.mirror().latest()).catalog();
+    cacheFit.expect(map).ifPresent(this::warnOfCache);
+    List<String> origins = originsAtHand(now);
+    var filled = new CompletableFuture<Long>();
+    try (var aside = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory())) {
+      aside.execute(() -> preparation.rehearse().accept(origins, filled));
+      try {
+        RoadIndex.warmCells(
+            now.mirror(), options.cacheBytes(), RoadIndex.of(now.mirror().latest()).catalog());
+        filled.complete(System.nanoTime());
+      } finally {
+        filled.cancel(false);
+      }
+      cacheFit
+          .judge(map, cachedBytes())
+          .ifPresentOrElse(this::warnOfCache, () -> cacheWarning = Optional.empty());
+      log.accept(
+          "Cached %,d MiB in %.1f s"
+              .formatted(cachedBytes() >> 20, (double) (System.nanoTime() - startNanos) / 1e9));
+      preparation.cached().accept(cachedBytes());
+    }
+  }
+
+  /** Listing them takes a fresh snapshot. The rehearsal can do without. */
+  private static List<String> originsAtHand(Open now) {
+    try {
+      return RoadIndex.warm(now.space().within(ORIGINS_WAIT), now.mirror(), 0);
+    } catch (BlackboardException _) {
+      return List.of();
+    }
+  }
+
+  private void warnOfCache(String warning) {
+    if (cacheWarning.isEmpty()) {
+      log.accept("Warning: " + warning);
+    }
+    cacheWarning = Optional.of(warning);
+  }
+
+  Optional<String> cacheWarning() {
+    return cacheWarning;
+  }
+
+  /** Null if this service holds the whole map. */
+  @Nullable Regions regions() {
+    return regions;
+  }
+
+  /** Fetches the next map while the old one is served, so that the switch slows no lookup. */
+  private void warmAhead() {
+    Open now = open;
+    if (!warm || now == null) {
+      return;
+    }
+    try {
+      Catalog next = now.mirror().latest().compute(SpaceLink::newestMap).join();
+      if (next.map() > warmedAhead) {
+        RoadIndex.warm(now.space(), now.mirror(), options.cacheBytes(), next);
+        warmedAhead = next.map();
+        log.accept("Cached the new map; the cache has %,d MiB".formatted(cachedBytes() >> 20));
+      }
+    } catch (NotLoadedException | BlackboardException | CompletionException _) {
+      // Not built yet, or abandoned; and a lookup fetches what it lacks.
+    }
+  }
+
+  private static Catalog newestMap(MirrorView view) {
+    return RoadIndex.releases(view)
+        .next()
+        .map(next -> RoadIndex.ofSpare(view, next.map()))
+        .orElseGet(() -> RoadIndex.of(view))
+        .catalog();
+  }
+
+  private Open opened() {
+    Open now = open;
+    if (now == null) {
+      throw new HttpError(503, "not_loaded", trouble);
+    }
+    return now;
+  }
+
+  boolean isWarm() {
+    return warm;
+  }
+
+  long cachedBytes() {
+    Open now = open;
+    return now == null ? 0 : now.mirror().sizeBytes() + (regions == null ? 0 : regions.sizeBytes());
+  }
+
+  long longSearchCount() {
+    return searchers.count();
+  }
+
+  int waitingCount() {
+    return admission.waitingCount();
+  }
+
+  Space space() {
+    return opened().space();
+  }
+
+  /** Saves a request's rows. A {@code large} one is translated as a long job. */
+  CompletableFuture<Writer.Outcome> write(
+      Call call, boolean large, Writer.Translator translator, Writer.Saver saver) {
+    Writer.Runner runner =
+        new Writer.Runner() {
+          @Override
+          public <T> CompletableFuture<T> run(MirrorView view, Function<MirrorView, T> body) {
+            return large ? longJobs.run(call, view, body) : view.compute(body);
+          }
+        };
+    Writer.Saver timely =
+        (space, tuples) -> saver.save(space.checking(call::requireTimely), tuples);
+    return new Writer(opened(), call.idempotencyKey(), translator, runner, timely).write();
+  }
+
+  Mirror mirror() {
+    return opened().mirror();
+  }
+
+  MirrorView latest() {
+    MirrorView own = opened().mirror().latest();
+    return regions == null ? own : regions.latest();
+  }
+
+  /** The run that a lookup's stale, min_run and wait_ms ask for. */
+  CompletableFuture<MirrorView> view(Call call) {
+    Mirror mirror = opened().mirror();
+    String stale = call.query("stale").orElse(null);
+    if (stale != null && !stale.equals("ok")) {
+      throw HttpError.badRequest("stale must be ok, or left out");
+    }
+    OptionalLong least = call.number("min_run", 0, Long.MAX_VALUE);
+    if (stale != null && least.isEmpty()) {
+      return CompletableFuture.completedFuture(latest());
+    }
+    CompletableFuture<MirrorView> own = awaited(call, mirror, stale != null, least);
+    return regions == null ? own : call.whileConnected(own.thenCompose(regions::atLeast));
+  }
+
+  private static CompletableFuture<MirrorView> awaited(
+      Call call, Mirror mirror, boolean stale, OptionalLong least) {
+    Duration wait =
+        Duration.ofMillis(call.number("wait_ms", 0, LONGEST_WAIT_MILLIS).orElse(USUAL_WAIT_MILLIS));
+    if (stale) {
+      return call.whileConnected(mirror.atLeast(least.getAsLong(), wait));
+    }
+    CompletableFuture<MirrorView> fresh = call.whileConnected(mirror.fresh(wait));
+    return least.isEmpty()
+        ? fresh
+        : fresh.thenCombine(
+            call.whileConnected(mirror.atLeast(least.getAsLong(), wait)),
+            (a, b) -> a.version() > b.version() ? a : b);
+  }
+
+  /** Runs a lookup: at once if it is short and its run and rows are here, and else elsewhere. */
+  <T> CompletableFuture<T> lookUp(Call call, Searchers.Lookup<T> lookup) {
+    return atItsRun(call, view -> searchers.run(view, lookup));
+  }
+
+  /** The same, unless another region's service takes the trip. */
+  CompletableFuture<Response> route(Call call, Lookups.Trip trip) {
+    return regions == null
+        ? lookUp(call, (index, run) -> Lookups.answer(trip, index, run))
+        : atItsRun(call, view -> regions.route(trip, view));
+  }
+
+  /** The same for lookups that are too many for an HTTP thread. */
+  <T> CompletableFuture<T> lookUpAside(Call call, Searchers.Lookup<T> lookup) {
+    return atItsRun(call, view -> searchers.runAside(view, lookup));
+  }
+
+  private <T> CompletableFuture<T> atItsRun(
+      Call call, Function<MirrorView, CompletableFuture<T>> start) {
+    return admit(
+        call,
+        () -> {
+          CompletableFuture<MirrorView> view = view(call);
+          return view.isDone()
+              ? start.apply(view.join())
+              : view.thenComposeAsync(start, VIRTUAL_THREADS);
+        });
+  }
+
+  /** Runs a large read, at the run that it asks for. */
+  <T> CompletableFuture<T> longJob(Call call, Function<MirrorView, T> body) {
+    admission.requireRoomForRows();
+    return admit(call, () -> view(call).thenCompose(view -> longJobs.run(call, view, body)));
+  }
+
+  /** Starts a request unless too many are waiting already. */
+  <T> CompletableFuture<T> admit(Call call, Supplier<CompletableFuture<T>> request) {
+    return admission.admit(call, request);
+  }
+
+  Account memory() {
+    return memory;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    follower.interrupt();
+    longJobs.close();
+    searchers.close();
+    forget();
+    if (regions != null) {
+      regions.close();
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package blackboard.client.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Content;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.SpaceSpec;
+import blackboard.wire.space.Tuple;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.zip.CRC32C;
+
+/**
+ * The format of a backup: a mark with a format number, then parts. Each part has its length before
+ * it and a checksum of the file so far after it, so a part that is changed, lost or moved shows.
+ */
+public final class BackupFile {
+  private static final byte[] MARK = "blackboard backup\n".getBytes(UTF_8);
+  private static final int FORMAT = 3;
+  private static final int FIRST_WITH_REPLICAS = 3;
+  private static final int OLDEST_FORMAT = 1;
+  private static final int MAX_PART_BYTES = 128 << 20;
+  private static final int BUFFER_BYTES = 1 << 20;
+  private static final Codec<Part> PARTS = Codec.of(Part.class);
+
+  /** A file has a head, a count of replicas, contents and an end, in this order. */
+  public sealed interface Part {}
+
+  public record Head(SpaceSpec spec, long version, byte[] jar) implements Part {}
+
+  /** This and the next two are the contents of format 1. */
+  record Tuples(int type, List<byte[]> tuples) implements Part {}
+
+  record WaitingWrite(List<Tuple> tuples) implements Part {}
+
+  record WaitingRemoval(int type, Position position) implements Part {}
+
+  public record End() implements Part {}
+
+  public record Contents(List<Content> contents) implements Part {}
+
+  public record Replicas(int count) implements Part {}
+
+  private BackupFile() {}
+
+  /** Any thread may add parts. A failure of the stream is an {@link UncheckedIOException}. */
+  public static final class Writer {
+    private final DataOutputStream out;
+    private final CRC32C checksum = new CRC32C();
+
+    public Writer(OutputStream to) {
+      out = new DataOutputStream(new BufferedOutputStream(to, BUFFER_BYTES));
+    }
+
+    public void add(Part part) {
+      byte[] bytes = PARTS.encode(part);
+      try {
+        write(part, bytes);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    private synchronized void write(Part part, byte[] bytes) throws IOException {
+      if (part instanceof Head) {
+        out.write(MARK);
+        out.writeInt(FORMAT);
+      }
+      checksum.update(bytes);
+      out.writeInt(bytes.length);
+      out.write(bytes);
+      out.writeInt((int) checksum.getValue());
+      if (part instanceof End) out.flush();
+    }
+  }
+
+  /** Hands over each part once it is checked. Damage is an {@link UncheckedIOException}. */
+  public static final class Reader {
+    private final DataInputStream in;
+    private final String name;
+    private final CRC32C checksum = new CRC32C();
+    private int format;
+    private long offset;
+
+    public Reader(InputStream from, String name) {
+      this.in = new DataInputStream(new BufferedInputStream(from, BUFFER_BYTES));
+      this.name = name;
+    }
+
+    public Head head() {
+      if (next() instanceof Head head) return head;
+      throw new UncheckedIOException(new IOException(name + " is not a backup"));
+    }
+
+    /** Comes after the head. Empty if the file is too old to say. */
+    public OptionalInt replicas() {
+      if (format < FIRST_WITH_REPLICAS) return OptionalInt.empty();
+      if (next() instanceof Replicas(int count)) return OptionalInt.of(count);
+      throw new UncheckedIOException(damaged());
+    }
+
+    public Part next() {
+      try {
+        if (offset == 0) readMark();
+        return readPart();
+      } catch (EOFException e) {
+        throw new UncheckedIOException(
+            new IOException(name + " is cut short or damaged; copy it again", e));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    private void readMark() throws IOException {
+      if (!Arrays.equals(in.readNBytes(MARK.length), MARK))
+        throw new IOException(name + " is not a backup");
+      format = in.readInt();
+      if (format < OLDEST_FORMAT || format > FORMAT) {
+        throw new IOException(
+            "%s has backup format %d, and this release reads %d to %d"
+                .formatted(name, format, OLDEST_FORMAT, FORMAT));
+      }
+      offset = (long) MARK.length + Integer.BYTES;
+    }
+
+    private Part readPart() throws IOException {
+      int length = in.readInt();
+      if (length < 1 || length > MAX_PART_BYTES) throw damaged();
+      byte[] bytes = in.readNBytes(length);
+      checksum.update(bytes);
+      if (in.readInt() != (int) checksum.getValue()) throw damaged();
+      Part part = PARTS.decode(bytes);
+      if (part instanceof Contents && format == OLDEST_FORMAT) throw damaged();
+      if (part instanceof Replicas && format < FIRST_WITH_REPLICAS) throw damaged();
+      offset += length + 2L * Integer.BYTES;
+      return part;
+    }
+
+    private IOException damaged() {
+      return new IOException(
+          "%s is damaged in the part at byte %d; use another copy".formatted(name, offset));
+    }
+  }
+}

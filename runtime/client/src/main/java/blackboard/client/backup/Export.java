@@ -1,0 +1,123 @@
+package blackboard.client.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.client.Client;
+import blackboard.client.OpenSpace;
+import blackboard.client.transport.Futures;
+import blackboard.client.transport.KeepAlive;
+import blackboard.wire.space.Content;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.Timings;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Reads all that a space holds of some types, from several partitions at a time. The reader gets
+ * each partition's pages in order, on the client's background threads.
+ */
+public final class Export {
+  private static final int READERS = 8;
+  private static final long UNPIN_TIMEOUT_MILLIS = 1000;
+
+  public interface Reader {
+    void read(int partition, List<Content> page);
+  }
+
+  private interface Pages
+      extends BiFunction<Integer, Optional<Content.Cursor>, CompletableFuture<Reply.Exported>> {}
+
+  private final OpenSpace open;
+  private final Pages pages;
+  private final Reader reader;
+  private final AtomicInteger nextPartition = new AtomicInteger();
+  private volatile boolean over;
+
+  private Export(OpenSpace open, Pages pages, Reader reader) {
+    this.open = open;
+    this.pages = pages;
+    this.reader = reader;
+  }
+
+  /** Keeps a version for as long as a job runs. If it is gone already, the job does not start. */
+  public static <T> CompletableFuture<T> pinning(
+      OpenSpace open, long version, Supplier<CompletableFuture<T>> job) {
+    Client client = open.client;
+    int count = open.partitions.count;
+    return client.onLoop(() -> {
+      long holder = client.random.nextLong();
+      Supplier<CompletableFuture<?>> pin =
+          () ->
+              open.reads.pin(
+                  version,
+                  holder,
+                  0,
+                  count,
+                  Timings.READER_PAUSE_MILLIS,
+                  client.settings.timeoutMillis());
+      CompletableFuture<T> result =
+          pin.get().thenCompose(_ -> KeepAlive.during(client, Timings.REPIN_MILLIS, pin, job));
+      return Futures.ended(List.of(result))
+          .thenCompose(_ ->
+              client.onLoop(
+                  () -> open.reads.pin(version, holder, 0, count, 0, UNPIN_TIMEOUT_MILLIS)))
+          .handle((_, _) -> true)
+          .thenCompose(_ -> result);
+    });
+  }
+
+  public static CompletableFuture<?> ofSnapshot(
+      OpenSpace open, long version, List<Integer> types, Reader reader) {
+    long millis = open.client.settings.timeoutMillis();
+    Pages pages =
+        (partition, after) ->
+            open.partitions.read(
+                partition, new Request.Export(version, types, after), Reply.Exported.class, millis);
+    return new Export(open, pages, reader).run();
+  }
+
+  /** Reads a space that is held at a revision, perhaps without what a version had too. */
+  public static CompletableFuture<?> ofHeld(
+      OpenSpace open, int revision, long since, List<Integer> types, Reader reader) {
+    long millis = open.client.settings.timeoutMillis();
+    Pages pages =
+        (partition, after) ->
+            open.partitions.ask(
+                partition,
+                new Request.ExportHeld(revision, since, types, after),
+                Reply.Exported.class,
+                0,
+                millis);
+    return new Export(open, pages, reader).run();
+  }
+
+  private CompletableFuture<?> run() {
+    return Futures.all(Stream.generate(this::readNextPartition).limit(READERS).toList())
+        .whenComplete((_, _) -> over = true);
+  }
+
+  private CompletableFuture<Boolean> readNextPartition() {
+    int partition = nextPartition.getAndIncrement();
+    return partition < open.partitions.count
+        ? read(partition, Optional.empty())
+        : completedFuture(true);
+  }
+
+  private CompletableFuture<Boolean> read(int partition, Optional<Content.Cursor> after) {
+    return open.client
+        .onLoop(() -> pages.apply(partition, after))
+        .thenComposeAsync(
+            page -> {
+              if (over) return completedFuture(false);
+              if (!page.contents().isEmpty()) reader.read(partition, page.contents());
+              return page.next().isPresent() ? read(partition, page.next()) : readNextPartition();
+            },
+            open.client.background);
+  }
+}

@@ -1,0 +1,439 @@
+package blackboard.client.deploy;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.Client;
+import blackboard.client.Internal;
+import blackboard.client.OpenSpace;
+import blackboard.client.backup.Export;
+import blackboard.client.transport.Futures;
+import blackboard.client.transport.KeepAlive;
+import blackboard.program.Layout;
+import blackboard.program.ProgramException;
+import blackboard.program.Schema;
+import blackboard.program.TupleType;
+import blackboard.wire.Digests;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.space.Content;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.SpaceSpec;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a space another program, unless that would look for a stored tuple at another key or row.
+ *
+ * <p>Where it could, the new functions are tried on a snapshot while the space works. Then the
+ * space is <em>held</em>: in a revision of its own, it starts no task and takes no write. What has
+ * changed since the snapshot is tried too. Each partition confirms that the hold has not lapsed,
+ * and the control group accepts the program only as the very next revision. So no tuple can slip in
+ * unjudged, even if this client stalls. If another revision comes between, as by a pause, all this
+ * begins again.
+ */
+@Internal
+public final class Upgrade {
+  private static final long NO_VERSION = -1;
+
+  /** A partition serves nobody while it regroups its bags. */
+  private static final long MAX_REGROUPED_BYTES = 32 << 20;
+
+  private static final int MOST_ATTEMPTS = 5;
+
+  /** Well within the time after which a partition lets a hold lapse. */
+  private static final long KEEP_MILLIS = 3000;
+
+  /** Partition 0 never answers if the program that it runs does not load. */
+  private static final long FORGO_MILLIS = 8000;
+
+  private static final int TUPLE_OVERHEAD_BYTES = 24;
+
+  private final Client client;
+  private final SpaceSpec old;
+  private final byte[] jar;
+  private final Schema next;
+  private final OptionalLong givenToken;
+  private final @Nullable Schema present;
+  private final List<Layout.Type> stored;
+  private final List<Integer> doubted;
+  private final Map<Integer, Long> regroupedBytes = new ConcurrentHashMap<>();
+  private final MergeRoom mergeRoom = new MergeRoom();
+
+  /** The newest revision that this attempt has seen or made. */
+  private volatile int revision;
+
+  private volatile boolean overtaken;
+
+  /** Whether another upgrade, from the program that runs, has taken the place of this one. */
+  private volatile boolean hasGoneBack;
+
+  private Upgrade(
+      Client client,
+      SpaceSpec old,
+      byte[] jar,
+      Schema next,
+      @Nullable Schema present,
+      OptionalLong givenToken) {
+    this.givenToken = givenToken;
+    revision = old.revision();
+    this.client = client;
+    this.old = old;
+    this.jar = jar;
+    this.next = next;
+    this.present = present;
+    stored = Layout.decode(old.layout()).types();
+    boolean sameJar = nameOf(jar).equals(old.program());
+    doubted =
+        next.types().stream()
+            .filter(type -> !sameJar && type.id() < stored.size())
+            .filter(type ->
+                !type.surelyPlacesLike(presentType(type.id()))
+                    || lacksConstants(type)
+                    || regroups(type.id())
+                    || becomesSeenWhole(type))
+            .map(TupleType::id)
+            .toList();
+  }
+
+  /**
+   * Completes once the revision is saved; its partitions may take a moment more.
+   *
+   * @param next the jar's program, defined on the layout of {@code old}
+   */
+  public static CompletableFuture<SpaceSpec> to(
+      Client client, SpaceSpec old, byte[] jar, Schema next) {
+    return to(client, old, jar, next, OptionalLong.empty());
+  }
+
+  /** With a token under which the control group remembers the change. */
+  public static CompletableFuture<SpaceSpec> to(
+      Client client, SpaceSpec old, byte[] jar, Schema next, OptionalLong token) {
+    // After an accepted loss, the caller may have the only copy of the present jar.
+    return (nameOf(jar).equals(old.program()) ? client.define(old, jar) : client.download(old))
+        .thenApply(present -> new Upgrade(client, old, jar, next, present, token))
+        .exceptionallyCompose(failure ->
+            Futures.isRefusal(failure, Reason.INVALID)
+                ? completedFuture(new Upgrade(client, old, jar, next, null, token))
+                : failedFuture(failure))
+        .thenCompose(upgrade ->
+            upgrade.compareWithPresent().thenCompose(_ -> upgrade.attempt(MOST_ATTEMPTS)));
+  }
+
+  private CompletableFuture<?> compareWithPresent() {
+    if (present == null) return completedFuture(true);
+    try {
+      // It tells namesakes apart, as a layout that 0.3.0 stored does not.
+      present.layout().checkFieldsOf(next.layout());
+    } catch (ProgramException e) {
+      throw new Refused(Reason.INVALID, String.valueOf(e.getMessage()));
+    }
+    return new ProgramRoom(client, old, present, next).check();
+  }
+
+  private CompletableFuture<List<Long>> taskGrowths() {
+    return new ProgramRoom(client, old, present == null ? next : present, next).growths();
+  }
+
+  private CompletableFuture<SpaceSpec> attempt(int attemptsLeft) {
+    return run()
+        .exceptionallyCompose(failure -> {
+          if (hasGoneBack || !(Futures.cause(failure) instanceof Refused))
+            return failedFuture(failure);
+          return client
+              .currentMap()
+              .thenCompose(map -> {
+                SpaceSpec now = map.space(old.id()).map(ClusterMap.Space::spec).orElse(null);
+                if (now == null || (now.revision() == revision && !overtaken))
+                  return failedFuture(failure);
+                if (attemptsLeft == 1 || !hasSameProgram(now)) throw changed(old.name());
+                return new Upgrade(client, now, jar, next, present, givenToken)
+                    .attempt(attemptsLeft - 1);
+              });
+        });
+  }
+
+  private boolean hasSameProgram(SpaceSpec other) {
+    return other.program().equals(old.program()) && Arrays.equals(other.layout(), old.layout());
+  }
+
+  public static Refused changed(String space) {
+    return new Refused(
+        Reason.UNAVAILABLE, "someone else has changed " + space + " meanwhile; try again");
+  }
+
+  private @Nullable TupleType presentType(int id) {
+    return present == null ? null : present.type(id);
+  }
+
+  private boolean lacksConstants(TupleType type) {
+    return !next.layout().types().get(type.id()).startsWith(Layout.fieldsOf(type.recordClass()));
+  }
+
+  /** In runs, a lease's outputs set out as their run begins, too late for a rule that reads all. */
+  private boolean becomesSeenWhole(TupleType type) {
+    TupleType before = presentType(type.id());
+    return next.inRuns() && type.isBag() && type.guarded() && (before == null || !before.guarded());
+  }
+
+  /** Whether a bag gains or loses its merge. */
+  private boolean regroups(int type) {
+    return stored.get(type).kind() != next.layout().types().get(type).kind();
+  }
+
+  /** Partitions can regroup only from a hold, in which nothing is sent between them. */
+  private boolean gainsTiers() {
+    return !next.layout().sharesInPlace().equals(Layout.decode(old.layout()).sharesInPlace());
+  }
+
+  private List<Integer> doubted(boolean regrouped) {
+    return doubted.stream().filter(type -> regroups(type) == regrouped).toList();
+  }
+
+  private CompletableFuture<SpaceSpec> run() {
+    if (doubted.isEmpty() && !gainsTiers()) {
+      return nameOf(jar).equals(old.program())
+          ? commit(old)
+          : tryOnNodes().thenCompose(_ -> joinRuns()).thenCompose(_ -> commit(old));
+    }
+    // A hold is a revision of the present program, and so needs that to load.
+    return RevisionWait.loadFailures(client, old)
+        .thenCompose(failed ->
+            failed.contains(true) ? replaceUnloadable(!failed.contains(false)) : judgeAll());
+  }
+
+  /** If the space has never run the present program, it first goes back to the one that it runs. */
+  private CompletableFuture<SpaceSpec> replaceUnloadable(boolean loadsNowhere) {
+    var forgo = new Request.Forgo(old.revision(), old.program());
+    return client
+        .onLoop(
+            () -> client.open(old).partitions.ask(0, forgo, Reply.Running.class, 0, FORGO_MILLIS))
+        .handle((running, _) -> Optional.ofNullable(running).map(Reply.Running::spec))
+        .thenCompose(running -> {
+          if (running.isPresent() && !running.get().program().equals(old.program())) {
+            return goBackTo(running.get());
+          }
+          // No partition can be held or read, yet the program must be replaced.
+          boolean mayGoUnjudged =
+              loadsNowhere && present == null && doubted(true).isEmpty() && !gainsTiers();
+          return mayGoUnjudged ? commit(old) : judgeAll();
+        });
+  }
+
+  private CompletableFuture<SpaceSpec> goBackTo(SpaceSpec running) {
+    if (nameOf(jar).equals(running.program())) return commit(old);
+    return client
+        .jar(running)
+        .thenCompose(earlier ->
+            client
+                .define(old, earlier)
+                .thenCompose(schema ->
+                    new Upgrade(client, old, earlier, schema, present, OptionalLong.empty())
+                        .commit(old)))
+        .thenCompose(back -> {
+          hasGoneBack = true;
+          return to(client, back, jar, next, givenToken);
+        });
+  }
+
+  private static String nameOf(byte[] jar) {
+    return HexFormat.of().formatHex(Digests.sha256().digest(jar));
+  }
+
+  private CompletableFuture<?> tryOnNodes() {
+    return RevisionWait.tryOnNodes(client, old, jar, next.layout().encode());
+  }
+
+  private CompletableFuture<SpaceSpec> judgeAll() {
+    // The hold ends only in the new program, so a node that could not load it would prolong that.
+    return RevisionWait.tryOnAllNodes(client, old, jar, next.layout().encode())
+        .thenCompose(_ ->
+            client.onLoop(() -> {
+              OpenSpace open = client.open(old);
+              return recentVersion(open)
+                  .thenCompose(version ->
+                      version == NO_VERSION || doubted.isEmpty()
+                          ? judgeHeld(open, NO_VERSION)
+                          : judgeFrom(open, version));
+            }));
+  }
+
+  /** In runs a fresh one may never come, as when a faulty rule has been paused. */
+  private CompletableFuture<Long> recentVersion(OpenSpace open) {
+    long millis = client.settings.timeoutMillis();
+    return (next.inRuns()
+            ? open.partitions.ask(
+                0, new Request.LatestVersion(0, 0), Reply.Version.class, 0, millis)
+            : open.reads.fresh(millis))
+        .thenApply(Reply.Version::version);
+  }
+
+  /** Without the snapshot, all the tuples are judged while the space is held. */
+  private CompletableFuture<SpaceSpec> judgeFrom(OpenSpace open, long version) {
+    return Export.pinning(
+            open,
+            version,
+            () ->
+                Export.ofSnapshot(open, version, doubted(false), this::judge)
+                    .thenCompose(_ -> judgeHeld(open, version)))
+        .exceptionallyCompose(failure ->
+            Futures.isRefusal(failure, Reason.EXPIRED)
+                ? judgeHeld(open, NO_VERSION)
+                : failedFuture(failure));
+  }
+
+  private CompletableFuture<Boolean> joinRuns() {
+    return next.leavesTiersOut() && present != null && !present.joiners().isEmpty()
+        ? JointRuns.await(client, old)
+        : completedFuture(true);
+  }
+
+  private CompletableFuture<SpaceSpec> judgeHeld(OpenSpace open, long since) {
+    return joinRuns()
+        .thenCompose(_ -> hold(true))
+        .thenCompose(held ->
+            attending(open, held, () -> judgeAndCommit(open, held, since))
+                .exceptionallyCompose(failure ->
+                    hold(false)
+                        .handle((_, _) -> failure)
+                        .thenCompose(CompletableFuture::failedFuture)));
+  }
+
+  private CompletableFuture<SpaceSpec> judgeAndCommit(OpenSpace open, SpaceSpec held, long since) {
+    if (!hasSameProgram(held)) throw changed(old.name());
+    // Only the held space can show that no tuple is leased, so a bag to regroup is read whole.
+    return Export.ofHeld(open, held.revision(), since, doubted(false), this::judge)
+        .thenCompose(
+            _ -> Export.ofHeld(open, held.revision(), NO_VERSION, doubted(true), this::judge))
+        .thenCompose(_ -> mergeRoom.reserve(client, held, this::taskGrowths))
+        // Only the control group can end a sealed hold, so that must be there just before.
+        .thenCompose(_ -> client.currentMap())
+        .thenCompose(_ -> client.onLoop(() -> seal(open, held)))
+        .thenCompose(_ -> commit(held));
+  }
+
+  private CompletableFuture<SpaceSpec> attending(
+      OpenSpace open, SpaceSpec held, Supplier<CompletableFuture<SpaceSpec>> job) {
+    return KeepAlive.during(
+        client,
+        KEEP_MILLIS,
+        () -> keepHold(open, new Request.KeepHold(held.revision(), false), KEEP_MILLIS),
+        () -> KeepAlive.during(client, old.id(), job));
+  }
+
+  private CompletableFuture<?> seal(OpenSpace open, SpaceSpec held) {
+    return keepHold(
+            open, new Request.KeepHold(held.revision(), true), client.settings.timeoutMillis())
+        .whenComplete((_, failure) ->
+            overtaken |= failure != null && Futures.isRefusal(failure, Reason.INVALID));
+  }
+
+  private static CompletableFuture<?> keepHold(OpenSpace open, Request.KeepHold keep, long millis) {
+    return open.partitions.onAll(
+        partition -> open.partitions.ask(partition, keep, Reply.Saved.class, 0, millis));
+  }
+
+  private CompletableFuture<SpaceSpec> hold(boolean held) {
+    return client
+        .change(token -> new ControlRequest.PauseRule(token, old.id(), SpaceSpec.HOLD, held))
+        .thenApply(reply -> {
+          SpaceSpec spec = ((ControlReply.Deployed) reply).spec();
+          overtaken |= !held && spec.revision() != revision + 1;
+          revision = spec.revision();
+          return spec;
+        });
+  }
+
+  private CompletableFuture<SpaceSpec> commit(SpaceSpec from) {
+    byte[] layout = next.layout().encode();
+    return client
+        .change(token ->
+            new ControlRequest.UpgradeSpace(
+                givenToken.orElse(token), from.id(), from.revision(), jar, layout))
+        .thenApply(reply -> ((ControlReply.Deployed) reply).spec());
+  }
+
+  private void judge(int partition, List<Content> contents) {
+    for (Content content : contents) {
+      if (content instanceof Content.WaitingRemoval) continue;
+      TupleType type = Objects.requireNonNull(next.type(content.type()));
+      if (regroups(type.id())) judgeRegrouping(content, type);
+      if (regroups(type.id()) && type.merge() != null && content instanceof Content.Stored tuple) {
+        mergeRoom.add(partition, next, type, tuple);
+      }
+      if (becomesSeenWhole(type)
+          && type.partitionOf(content.position().key(), old.partitions()) != partition) {
+        throw new Refused(
+            Reason.BUSY,
+            ("no rule can begin to read %s with all() while workers complete leases into it; stop"
+                    + " them, and let the next run finish")
+                .formatted(type.name()));
+      }
+      Optional<Position> place = type.placeOf(content.bytes());
+      if (place.isPresent() && liesAt(content, type, place.get())) continue;
+      // What the present program gets just as wrong is not this change's doing.
+      TupleType before = presentType(type.id());
+      if (before != null && before.placeOf(content.bytes()).equals(place)) continue;
+      String remedy =
+          content instanceof Content.WaitingReturn && !type.isBag()
+              ? "A silent taker may give back that row for up to an hour; remove it, or wait"
+              : "Add a type with another name, or use a new space";
+      throw new Refused(
+          Reason.INVALID,
+          "%s cannot change in this way: %s. %s"
+              .formatted(type.name(), objection(content, type, place, before), remedy));
+    }
+  }
+
+  private void judgeRegrouping(Content content, TupleType type) {
+    int partition = type.partitionOf(content.position().key(), old.partitions());
+    long bytes = (long) content.bytes().length + TUPLE_OVERHEAD_BYTES;
+    String why;
+    if (content instanceof Content.Stored tuple && tuple.leasing() != Content.Leasing.NONE) {
+      why = "one of its tuples is leased; stop its workers first";
+    } else if (regroupedBytes.merge(partition, bytes, Long::sum) > MAX_REGROUPED_BYTES) {
+      why =
+          "a partition holds over %d MiB of it; let it drain first"
+              .formatted(MAX_REGROUPED_BYTES >> 20);
+    } else {
+      return;
+    }
+    throw new Refused(Reason.INVALID, type.name() + " cannot gain or lose a merge while " + why);
+  }
+
+  /** A plain bag's rows are only numbers, and a merged one parks tuples in rows of their own. */
+  private boolean liesAt(Content content, TupleType type, Position place) {
+    boolean mayLieAside =
+        type.isBag()
+            && content instanceof Content.Stored tuple
+            && tuple.parked().isPresent()
+            && content.position().row() < Long.MIN_VALUE / 4;
+    boolean rowCounts = type.hasRows() && !mayLieAside && !regroups(type.id());
+    return place.key().equals(content.position().key())
+        && (!rowCounts || place.row() == content.position().row());
+  }
+
+  private static String objection(
+      Content content, TupleType type, Optional<Position> place, @Nullable TupleType before) {
+    String tuple =
+        (content instanceof Content.WaitingReturn ? "the taken " : "the stored ")
+            + (before == null ? type : before).describe(content.bytes());
+    if (place.isEmpty()) return "the program would fail on " + tuple;
+    boolean sameKey = place.get().key().equals(content.position().key());
+    return "%s would get another %s".formatted(tuple, sameKey ? "row" : "key");
+  }
+}

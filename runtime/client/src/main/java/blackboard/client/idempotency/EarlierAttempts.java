@@ -1,0 +1,151 @@
+package blackboard.client.idempotency;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.OpenSpace;
+import blackboard.client.idempotency.FirstUses.Seen;
+import blackboard.client.transport.Futures;
+import blackboard.wire.space.FirstUse;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.Timings;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * Looks for an attempt under another program that its key does not lead to: one whose copy is at a
+ * lost partition, or one of 0.3.0, which named no program and left no copy. On the loop thread.
+ */
+record EarlierAttempts(IdempotentCall call, IdempotentCall.Forms<?> forms) {
+  /**
+   * The call as one program makes it.
+   *
+   * @param replying the partitions at which its request number 1 leaves a reply
+   */
+  record Attempt(FirstUse use, int anchor, Set<Integer> replying) {}
+
+  /**
+   * The use to claim the key for. 0.3.0 went on if the home did not answer, so just after an
+   * upgrade from it, a call may be known by nothing but its replies.
+   */
+  CompletableFuture<FirstUse> proposal(Attempt own, FirstUses.Anchor anchor) {
+    OpenSpace open = call.space().open;
+    if (anchor.revision() <= open.noOldCallsUpTo) return completedFuture(own.use());
+    return open.partitions
+        .ask(
+            anchor.partition(),
+            new Request.GetOldCallsTime(),
+            Reply.Counted.class,
+            0,
+            call.leftMillis())
+        .thenCompose(left -> {
+          if (left.count() > 0) return withOthers(List.of(own));
+          open.noOldCallsUpTo = Math.max(open.noOldCallsUpTo, anchor.revision());
+          return completedFuture(List.of(own));
+        })
+        .thenCompose(all -> answered(all, false))
+        .thenApply(it -> it.orElse(own).use());
+  }
+
+  /** Gives the use that a call must go on with, or refuses it if that cannot be known. */
+  CompletableFuture<Seen> consider(Seen seen, Attempt own, int anchor) {
+    if (own.use().program() == FirstUse.ANY_PROGRAM) return completedFuture(seen);
+    return seen.presumed() ? withoutHome(seen, own, anchor) : place(seen, List.of(own));
+  }
+
+  /**
+   * Finds out where a use went that does not say so. If it left no reply it never will, so any
+   * program that gives it the same session will do.
+   */
+  CompletableFuture<Seen> place(Seen seen, List<Attempt> own) {
+    if (!seen.first().hasNoPlace()) return completedFuture(seen);
+    return withOthers(own)
+        .thenCompose(all -> {
+          List<Attempt> fitting =
+              all.stream().filter(it -> it.use().session().equals(seen.first().session())).toList();
+          if (fitting.isEmpty()) return completedFuture(seen);
+          return answered(fitting, false)
+              .thenApply(it -> seen.instead(it.orElse(fitting.getFirst()).use()));
+        });
+  }
+
+  /**
+   * Refuses a call that may have been made at an anchor that is lost, since it would apply twice.
+   */
+  private CompletableFuture<Seen> withoutHome(Seen seen, Attempt own, int anchor) {
+    return call.space()
+        .open
+        .partitions
+        .ask(anchor, new Request.GetKeysAge(), Reply.Counted.class, 0, call.leftMillis())
+        .thenCompose(age ->
+            age.count() > Timings.KEEP_SHARED_ID_MILLIS
+                ? completedFuture(List.<Attempt>of())
+                : withOthers(List.of(own)))
+        .handle((all, failure) -> {
+          if (failure != null)
+            throw hidden(seen, String.valueOf(Futures.cause(failure).getMessage()));
+          if (all.stream().map(Attempt::anchor).anyMatch(seen.lost()::contains)) {
+            throw hidden(seen, "the call would have gone there before the last deploys");
+          }
+          return all;
+        })
+        .thenCompose(all -> answered(all, true))
+        .thenApply(it -> it.map(Attempt::use).map(seen::instead).orElse(seen));
+  }
+
+  private static Refused hidden(Seen seen, String why) {
+    return new Refused(
+        Reason.UNAVAILABLE,
+        "cannot look up the key: partitions %s have no leader, and %s".formatted(seen.lost(), why));
+  }
+
+  /** Adds the attempts that other programs would make, newest first, where they differ. */
+  private CompletableFuture<List<Attempt>> withOthers(List<Attempt> own) {
+    OpenSpace open = call.space().open;
+    Predicate<Integer> isOwn = mark -> own.stream().anyMatch(it -> it.use().program() == mark);
+    return open.past
+        .allBut(it -> isOwn.test(IdempotentCall.markOf(it)), call.leftMillis())
+        .thenApplyAsync(
+            programs -> {
+              var all = new ArrayList<>(own);
+              programs.reversed().forEach(it -> all.addAll(call.attemptsUnder(it, forms)));
+              var met = new HashSet<List<?>>();
+              all.removeIf(it -> !met.add(List.of(it.use().session(), it.use().places())));
+              return List.copyOf(all);
+            },
+            open.client.background)
+        .whenCompleteAsync((_, _) -> {}, open.client.network);
+  }
+
+  /** If there is a choice: the attempt with the most replies, and then the fewest that it lacks. */
+  private CompletableFuture<Optional<Attempt>> answered(List<Attempt> all, boolean mayBeLost) {
+    if (all.size() < 2) return completedFuture(Optional.empty());
+    return Futures.all(all.stream().map(it -> replies(it, mayBeLost)).toList())
+        .thenApply(counts ->
+            IntStream.range(0, all.size())
+                .filter(i -> counts.get(i) > 0)
+                .boxed()
+                .max(
+                    Comparator.<Integer>comparingLong(counts::get)
+                        .thenComparingInt(i -> -all.get(i).replying().size()))
+                .map(all::get));
+  }
+
+  private CompletableFuture<Long> replies(Attempt attempt, boolean mayBeLost) {
+    FirstUses uses = call.uses();
+    return Futures.all(
+            attempt.replying().stream()
+                .map(partition -> uses.hasReply(attempt.use().session(), partition, mayBeLost))
+                .toList())
+        .thenApply(answers -> answers.stream().filter(it -> it).count());
+  }
+}

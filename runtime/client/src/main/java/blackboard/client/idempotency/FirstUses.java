@@ -1,0 +1,237 @@
+package blackboard.client.idempotency;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.AsyncSpace;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
+import blackboard.client.transport.Futures;
+import blackboard.client.transport.Outages;
+import blackboard.client.transport.Partitions;
+import blackboard.client.transport.Router;
+import blackboard.client.writes.Writes;
+import blackboard.wire.space.FirstUse;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Where the first use of one idempotency key is kept. On the loop thread.
+ *
+ * <p>The key's <i>home</i>, which follows from the key alone, decides between calls. In a
+ * free-running space a call must not need that partition, so before it changes anything it leaves a
+ * copy at its <i>anchor</i>, a partition that it needs anyway. While the home is lost, a call looks
+ * for a copy everywhere else, and its anchor tells the home later. A copy is only made for a call
+ * that was let in, so the anchor's word counts above the home's.
+ *
+ * <p>The anchor is always that of the present program, and it stores no copy for a caller who
+ * worked it out before a deploy. So attempts between two deploys meet there, and whoever looks
+ * after a deploy sees all copies from before it. journal/a-key-without-its-home.md shows what
+ * cannot be known.
+ */
+final class FirstUses {
+  /**
+   * What a key was first used for, as far as can be seen.
+   *
+   * @param lost the partitions that could not be asked, if the home is one of them
+   * @param presumed whether it is the caller's own use, and one of those may know an earlier one
+   * @param homeKnows whether the home has it already
+   */
+  record Seen(FirstUse first, Set<Integer> lost, boolean presumed, boolean homeKnows) {
+    Seen(FirstUse first) {
+      this(first, Set.of(), false, true);
+    }
+
+    /** A use that the home has yet to hear of. */
+    Seen instead(FirstUse other) {
+      return new Seen(other, lost, false, false);
+    }
+  }
+
+  /** The partition that keeps the copy, by the program of a revision. */
+  record Anchor(int partition, int revision) {
+    /** For a call that no deploy can move, or a use that has been let in. */
+    static Anchor always(int partition) {
+      return new Anchor(partition, Request.Write.UNFENCED);
+    }
+  }
+
+  /** The end of an attempt whose anchor a deploy may have moved. It has changed nothing. */
+  static final class Outdated extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Outdated() {
+      super(null, null, false, false);
+    }
+  }
+
+  private static final Router.Leader AWAITED = new Router.Leader();
+  private static final Router.Leader UNLESS_LOST = new Router.Leader(true);
+
+  private final Partitions partitions;
+  private final Key session;
+  private final int home;
+  private final boolean homeAlone;
+  private final long begunMillis;
+  private final long timeoutMillis;
+  private final int lastRevision;
+
+  FirstUses(AsyncSpace space, String key, long begunMillis, int lastRevision) {
+    this.lastRevision = lastRevision;
+    partitions = space.open.partitions;
+    session = new Replay.Content("key").add(key).finish();
+    home = partitions.home(session);
+    homeAlone = space.types().schema.inRuns();
+    this.begunMillis = begunMillis;
+    timeoutMillis = space.timeoutMillis;
+  }
+
+  /** Takes the key for a call, unless it has been used. */
+  CompletableFuture<Seen> claim(FirstUse mine, Anchor anchor) {
+    if (hasNoCopy(anchor)) {
+      return remember(homeAs(anchor), AWAITED, mine, Request.Remember.NOBODY).thenApply(Seen::new);
+    }
+    return remember(Anchor.always(home), UNLESS_LOST, mine, Request.Remember.NOBODY)
+        .thenCompose(first ->
+            first.equals(mine)
+                ? completedFuture(new Seen(mine))
+                : unlessLost(ask(anchor.partition(), UNLESS_LOST), () -> {})
+                    .thenApply(copy -> new Seen(copy.orElse(first))))
+        .exceptionallyCompose(failure ->
+            isLost(failure) ? withoutHome(mine, anchor.partition()) : failedFuture(failure));
+  }
+
+  /** Leaves the copy, and gives the one that the anchor then has. */
+  CompletableFuture<FirstUse> copy(Seen seen, Anchor anchor) {
+    if (seen.homeKnows() && hasNoCopy(anchor)) return completedFuture(seen.first());
+    int passTo = seen.homeKnows() ? Request.Remember.NOBODY : home;
+    return remember(hasNoCopy(anchor) ? homeAs(anchor) : anchor, AWAITED, seen.first(), passTo);
+  }
+
+  void renew(Seen seen, int anchor) {
+    var _ = remember(Anchor.always(home), UNLESS_LOST, seen.first(), Request.Remember.NOBODY);
+    var _ = copy(seen, Anchor.always(anchor));
+  }
+
+  /** Uses no key up. */
+  CompletableFuture<Optional<FirstUse>> askHome() {
+    return ask(home, AWAITED);
+  }
+
+  /** Whether a partition has answered a call's first request there. It changes nothing. */
+  CompletableFuture<Boolean> hasReply(Key call, int partition, boolean mayBeLost) {
+    var reply =
+        partitions.changeAs(
+            call,
+            1,
+            partition,
+            mayBeLost ? UNLESS_LOST : AWAITED,
+            id -> new Request.Remember(id, new byte[0]),
+            begunMillis,
+            leftMillis());
+    return unlessLost(ifKnown(asLookup(reply)), () -> {}).thenApply(Optional::isPresent);
+  }
+
+  private boolean hasNoCopy(Anchor anchor) {
+    return homeAlone || anchor.partition() == home;
+  }
+
+  private Anchor homeAs(Anchor anchor) {
+    return homeAlone ? Anchor.always(home) : anchor;
+  }
+
+  /** The anchor goes first: while this client reaches nobody, all the others would seem lost. */
+  private CompletableFuture<Seen> withoutHome(FirstUse mine, int anchor) {
+    return ask(anchor, AWAITED)
+        .thenCompose(copy ->
+            copy.isPresent()
+                ? completedFuture(new Seen(copy.get(), Set.of(home), false, false))
+                : askAll(mine));
+  }
+
+  private CompletableFuture<Seen> askAll(FirstUse mine) {
+    var lost = new TreeSet<>(Set.of(home));
+    return partitions
+        .onAll(partition -> unlessLost(ask(partition, UNLESS_LOST), () -> lost.add(partition)))
+        .thenApply(answers -> {
+          Optional<FirstUse> first = answers.stream().flatMap(Optional::stream).findFirst();
+          return new Seen(first.orElse(mine), lost, first.isEmpty(), false);
+        });
+  }
+
+  private static <T> CompletableFuture<Optional<T>> unlessLost(
+      CompletableFuture<Optional<T>> answer, Runnable ifLost) {
+    return answer.exceptionallyCompose(failure -> {
+      if (!isLost(failure)) return failedFuture(failure);
+      ifLost.run();
+      return completedFuture(Optional.empty());
+    });
+  }
+
+  private CompletableFuture<Optional<FirstUse>> ask(int partition, Router.Leader target) {
+    return ifKnown(send(Anchor.always(partition), target, new byte[0], Request.Remember.NOBODY));
+  }
+
+  private static <T> CompletableFuture<Optional<T>> ifKnown(CompletableFuture<T> answer) {
+    return answer
+        .thenApply(Optional::of)
+        .exceptionallyCompose(failure ->
+            Futures.isRefusal(failure, Reason.INVALID)
+                ? completedFuture(Optional.empty())
+                : failedFuture(failure));
+  }
+
+  private CompletableFuture<FirstUse> remember(
+      Anchor at, Router.Leader target, FirstUse use, int passTo) {
+    return send(at, target, use.encode(), passTo)
+        .exceptionallyCompose(failure ->
+            failedFuture(
+                at.revision() != Request.Write.UNFENCED
+                        && Futures.isRefusal(failure, Reason.INVALID)
+                        && !partitions.hasPassed(lastRevision)
+                    ? new Outdated()
+                    : failure));
+  }
+
+  private CompletableFuture<FirstUse> send(
+      Anchor at, Router.Leader target, byte[] value, int passTo) {
+    int last = value.length == 0 ? Request.Write.UNFENCED : lastRevision;
+    return asLookup(
+            partitions.changeAs(
+                session,
+                1,
+                at.partition(),
+                target,
+                id -> new Request.Remember(id, value, passTo, at.revision(), last),
+                begunMillis,
+                leftMillis()))
+        .thenApply(first -> FirstUse.decode(((Reply.Remembered) first).value()));
+  }
+
+  private long leftMillis() {
+    return Math.max(1, begunMillis + timeoutMillis - partitions.millis());
+  }
+
+  /** However it ends, the call itself has not begun. */
+  private static CompletableFuture<Reply> asLookup(CompletableFuture<Reply> reply) {
+    return reply.exceptionallyCompose(failure ->
+        failedFuture(
+            Futures.cause(failure) instanceof Unknown unknown
+                ? new Refused(unknown.reason(), "cannot look up the key: " + unknown.getMessage())
+                : tooLateIfExpired(failure)));
+  }
+
+  private static Throwable tooLateIfExpired(Throwable failure) {
+    return Futures.isRefusal(failure, Reason.EXPIRED) ? Writes.heldUp() : failure;
+  }
+
+  private static boolean isLost(Throwable failure) {
+    return Futures.cause(failure) instanceof Outages.Lost;
+  }
+}

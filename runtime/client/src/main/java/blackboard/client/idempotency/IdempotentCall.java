@@ -1,0 +1,286 @@
+package blackboard.client.idempotency;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.AsyncSpace;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
+import blackboard.client.Client;
+import blackboard.client.OpenSpace;
+import blackboard.client.idempotency.EarlierAttempts.Attempt;
+import blackboard.client.idempotency.FirstUses.Anchor;
+import blackboard.client.idempotency.FirstUses.Seen;
+import blackboard.client.transport.Futures;
+import blackboard.client.transport.Partitions;
+import blackboard.client.typing.Types;
+import blackboard.wire.space.FirstUse;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.SpaceSpec;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
+
+/**
+ * Begins a call under an idempotency key: finds out what the key was first used for, and refuses
+ * any other call. A deploy can change a call's bytes and partitions, so a repeat is worked out with
+ * the program of the first attempt.
+ *
+ * @param lastRevision a partition that is past it refuses to note the key's use
+ */
+public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int lastRevision) {
+  public IdempotentCall(AsyncSpace space, String key, long begunMillis) {
+    this(space, key, begunMillis, Request.Write.UNFENCED);
+  }
+
+  public IdempotentCall upTo(int revision) {
+    return new IdempotentCall(space, key, begunMillis, revision);
+  }
+
+  /**
+   * A kind of call.
+   *
+   * @param anchor a partition that it cannot do without; if none, its session's home is one
+   * @param cut a hash of how it is shared out among partitions, if it can need several
+   * @param replying the partitions at which its request number 1 leaves a reply
+   * @param others the forms that it may have had under another program, the truest last
+   */
+  public record Forms<F>(
+      Function<F, Replay.Content> content,
+      Function<F, OptionalInt> anchor,
+      ToIntFunction<F> cut,
+      Function<F, Set<Integer>> replying,
+      List<Function<Types, F>> others) {
+    List<F> under(Types program) {
+      return others.stream()
+          .flatMap(each -> PastPrograms.ifAccepted(() -> each.apply(program)))
+          .toList();
+    }
+  }
+
+  /** For a call that is the same under every program. */
+  public <T> CompletableFuture<T> run(
+      Replay.Content content, OptionalInt anchor, Function<Replay, CompletableFuture<T>> make) {
+    // The cut tells its use from one that has no place.
+    var forms = new Forms<Replay.Content>(it -> it, _ -> anchor, _ -> 1, _ -> Set.of(), List.of());
+    return run(
+        FirstUse.ANY_PROGRAM,
+        Request.Write.UNFENCED,
+        content,
+        forms,
+        (replay, _) -> make.apply(replay));
+  }
+
+  /** Makes a call in the form that its first attempt had. */
+  public <F, T> CompletableFuture<T> run(
+      Types types, F form, Forms<F> forms, BiFunction<Replay, F, CompletableFuture<T>> make) {
+    return run(markOf(types.spec), types.spec.revision(), form, forms, make);
+  }
+
+  private <F, T> CompletableFuture<T> run(
+      int program,
+      int revision,
+      F form,
+      Forms<F> forms,
+      BiFunction<Replay, F, CompletableFuture<T>> make) {
+    Attempt own = attemptOf(program, forms, form);
+    FirstUse mine = own.use();
+    Function<FirstUse, CompletableFuture<F>> asFirst =
+        first -> {
+          boolean isSame = first.session().equals(mine.session());
+          if (first.isAcrossDeployFrom(mine) && !(isSame && first.places() == mine.places())) {
+            return asFirstMade(first, forms, () -> different(key));
+          }
+          return isSame ? completedFuture(form) : failedFuture(different(key));
+        };
+    var earlier = new EarlierAttempts(this, forms);
+    return space.settingOut(() ->
+        anchored(
+            new Anchor(own.anchor(), revision),
+            forms,
+            anchor ->
+                earlier
+                    .proposal(own, anchor)
+                    .thenCompose(use -> uses().claim(use, anchor))
+                    .thenCompose(seen -> earlier.consider(seen, own, anchor.partition()))
+                    .thenCompose(seen -> begin(seen, anchor, forms, asFirst, make))));
+  }
+
+  /** For a call that the present program refuses, which can only be a repeat. It uses no key up. */
+  <F, T> CompletableFuture<T> repeat(
+      Refused otherwise, Forms<F> forms, BiFunction<Replay, F, CompletableFuture<T>> make) {
+    int revision = space.types().spec.revision();
+    Function<FirstUse, CompletableFuture<F>> asFirst =
+        first ->
+            first.program() == FirstUse.ANY_PROGRAM
+                ? failedFuture(otherwise)
+                : asFirstMade(first, forms, () -> otherwise);
+    Supplier<CompletableFuture<Seen>> lookUp =
+        () ->
+            uses()
+                .askHome()
+                .thenApply(known -> new Seen(known.orElseThrow(() -> otherwise)))
+                .thenCompose(seen -> new EarlierAttempts(this, forms).place(seen, List.of()));
+    Function<Anchor, CompletableFuture<T>> attempt =
+        anchor -> lookUp.get().thenCompose(seen -> begin(seen, anchor, forms, asFirst, make));
+    return space.settingOut(() ->
+        lookUp
+            .get()
+            .thenCompose(seen ->
+                asFirst
+                    .apply(seen.first())
+                    .thenApply(form -> anchorOf(forms, form, seen.first().session())))
+            .thenCompose(partition -> anchored(new Anchor(partition, revision), forms, attempt)));
+  }
+
+  /** The same, if an earlier program may have accepted what has failed. */
+  public <F, T> CompletableFuture<T> repeatIfRefused(
+      Throwable failure, Forms<F> forms, BiFunction<Replay, F, CompletableFuture<T>> make) {
+    return Futures.cause(failure) instanceof Refused refused
+            && (refused.reason() == Reason.INVALID || refused.reason() == Reason.NOT_FOUND)
+            && space.types().spec.revision() > 1
+        ? repeat(refused, forms, make)
+        : failedFuture(failure);
+  }
+
+  /** Starts again with the newer program's anchor, for as long as deploys overtake the attempt. */
+  private <F, T> CompletableFuture<T> anchored(
+      Anchor anchor, Forms<F> forms, Function<Anchor, CompletableFuture<T>> attempt) {
+    OpenSpace open = space.open;
+    return attempt
+        .apply(anchor)
+        .exceptionallyCompose(failure ->
+            Futures.cause(failure) instanceof FirstUses.Outdated
+                ? space
+                    .deployedAfter(anchor.revision())
+                    .thenApplyAsync(it -> moved(anchor, forms, it), open.client.background)
+                    .whenCompleteAsync((_, _) -> {}, open.client.network)
+                    .thenCompose(moved -> anchored(moved, forms, attempt))
+                : failedFuture(failure));
+  }
+
+  /** A program that refuses the call anchors no attempt of its own. */
+  private <F> Anchor moved(Anchor anchor, Forms<F> forms, Types program) {
+    List<Attempt> attempts = attemptsUnder(program, forms);
+    return new Anchor(
+        attempts.isEmpty() ? anchor.partition() : attempts.getLast().anchor(),
+        program.spec.revision());
+  }
+
+  private <F, T> CompletableFuture<T> begin(
+      Seen seen,
+      Anchor anchor,
+      Forms<F> forms,
+      Function<FirstUse, CompletableFuture<F>> asFirst,
+      BiFunction<Replay, F, CompletableFuture<T>> make) {
+    BiFunction<FirstUse, F, CompletableFuture<T>> go =
+        (first, form) -> {
+          var kept = new Seen(first, seen.lost(), false, seen.homeKnows());
+          return make.apply(replay(kept, anchor, anchorOf(forms, form, first.session())), form);
+        };
+    return asFirst
+        .apply(seen.first())
+        .thenCompose(form ->
+            uses()
+                .copy(seen, anchor)
+                .thenCompose(first ->
+                    first.equals(seen.first())
+                        ? go.apply(first, form)
+                        : asFirst.apply(first).thenCompose(was -> go.apply(first, was))));
+  }
+
+  private <F> CompletableFuture<F> asFirstMade(
+      FirstUse first, Forms<F> forms, Supplier<Refused> ifNone) {
+    Client client = space.open.client;
+    return programOf(first)
+        .thenApplyAsync(
+            program ->
+                forms.under(program).stream()
+                    .filter(it -> sessionOf(forms, it).equals(first.session()))
+                    .findFirst()
+                    .orElseThrow(ifNone),
+            client.background)
+        .whenCompleteAsync((_, _) -> {}, client.network);
+  }
+
+  /** What the call would have been under a program. Not on the loop thread. */
+  <F> List<Attempt> attemptsUnder(Types program, Forms<F> forms) {
+    return forms.under(program).stream()
+        .map(form -> attemptOf(markOf(program.spec), forms, form))
+        .toList();
+  }
+
+  private <F> Attempt attemptOf(int program, Forms<F> forms, F form) {
+    Key session = sessionOf(forms, form);
+    int anchor = anchorOf(forms, form, session);
+    var use = new FirstUse(session, program, forms.cut().applyAsInt(form) + anchor);
+    return new Attempt(use, anchor, forms.replying().apply(form));
+  }
+
+  long leftMillis() {
+    return Math.max(1, begunMillis + space.timeoutMillis - space.open.partitions.millis());
+  }
+
+  /** A call that belongs to this one. */
+  IdempotentCall part(String name) {
+    return new IdempotentCall(space, key + "\n" + name, begunMillis);
+  }
+
+  private <F> Key sessionOf(Forms<F> forms, F form) {
+    return forms.content().apply(form).add(key).finish();
+  }
+
+  private <F> int anchorOf(Forms<F> forms, F form, Key session) {
+    return forms.anchor().apply(form).orElseGet(() -> space.open.partitions.home(session));
+  }
+
+  /** Enough of a jar's hash to find it among the few in a space's history. */
+  static int markOf(SpaceSpec spec) {
+    return spec.program().hashCode() | 1;
+  }
+
+  FirstUses uses() {
+    return new FirstUses(space, key, begunMillis, lastRevision);
+  }
+
+  private Replay replay(Seen seen, Anchor anchor, int stepsAt) {
+    Partitions partitions = space.open.partitions;
+    return new Replay(
+        partitions,
+        key,
+        seen.first().session(),
+        stepsAt,
+        begunMillis,
+        () ->
+            new FirstUses(space, key, partitions.millis(), Request.Write.UNFENCED)
+                .renew(seen, anchor.partition()));
+  }
+
+  private CompletableFuture<Types> programOf(FirstUse first) {
+    PastPrograms past = space.open.past;
+    return past.history(space.timeoutMillis)
+        .thenCompose(revisions ->
+            past.load(
+                revisions.reversed().stream()
+                    .filter(it -> markOf(it) == first.program())
+                    .findFirst()
+                    .orElseThrow(() ->
+                        new Unknown(
+                            Reason.UNAVAILABLE,
+                            "the idempotency key '%s' was used too many deploys ago to tell for what"
+                                .formatted(key)))));
+  }
+
+  public static Refused different(String key) {
+    return new Refused(
+        Reason.INVALID,
+        "the idempotency key '" + key + "' was used for a different request; use a new one");
+  }
+}

@@ -1,0 +1,42 @@
+package blackboard.client.idempotency;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.client.Match;
+import blackboard.client.transport.Futures;
+import blackboard.client.typing.TableKey;
+import blackboard.client.typing.Typing;
+import blackboard.wire.space.Reply;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A removal under an idempotency key. After a deploy, its template may name another key or none.
+ */
+public record IdempotentRemoval(IdempotentCall call, Match<?> key, long row) {
+  public CompletableFuture<Long> make(Typing typing) {
+    return Futures.either(
+        typing.typed(types -> completedFuture(Map.entry(types, TableKey.of(types, key)))),
+        place -> call.run(place.getKey(), place.getValue(), forms(), this::send),
+        failure -> call.repeatIfRefused(failure, forms(), this::send));
+  }
+
+  private IdempotentCall.Forms<TableKey> forms() {
+    return new IdempotentCall.Forms<>(
+        it -> new Replay.Content("remove").add(it.search().identity()).add(row),
+        it -> OptionalInt.of(it.search().first()),
+        _ -> 0,
+        it -> Set.of(it.search().first()),
+        List.of(program -> TableKey.of(program, key)));
+  }
+
+  private CompletableFuture<Long> send(Replay replay, TableKey place) {
+    long millis = replay.left(call.space().timeoutMillis);
+    return replay
+        .change(1, place.search().first(), place.removal(row), Reply.Saved.class, millis)
+        .thenApply(Reply.Saved::version);
+  }
+}

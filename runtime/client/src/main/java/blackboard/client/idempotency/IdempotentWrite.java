@@ -1,0 +1,146 @@
+package blackboard.client.idempotency;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.Client;
+import blackboard.client.Saved;
+import blackboard.client.TupleSource;
+import blackboard.client.transport.Futures;
+import blackboard.client.typing.Types;
+import blackboard.client.writes.WriteBatch;
+import blackboard.client.writes.Writes;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/**
+ * A write under an idempotency key. It keeps its own order, and shares no request with another.
+ *
+ * <p>Each piece goes where the first attempt sent it, since only that partition knows if it
+ * applied. If it did not, and a deploy has moved its tuples since, it is withdrawn there for good
+ * and becomes a keyed write of its own.
+ */
+public final class IdempotentWrite {
+  private final IdempotentCall call;
+  private final Replay replay;
+  private final WriteBatch batch;
+  private final long timeoutMillis;
+
+  public IdempotentWrite(IdempotentCall call, Replay replay, WriteBatch batch) {
+    this.call = call;
+    this.replay = replay;
+    this.batch = batch;
+    timeoutMillis = replay.left(call.space().timeoutMillis);
+  }
+
+  /**
+   * A constructor may have changed what the tuples' source said, so a repeat reads it again.
+   *
+   * @param source the tuples under a given program, if they were made from a text
+   */
+  public static CompletableFuture<Saved> of(
+      IdempotentCall call, WriteBatch batch, Optional<TupleSource> source) {
+    int lastRevision = batch.lastRevision;
+    List<Function<Types, WriteBatch>> forms = new ArrayList<>();
+    forms.add(first -> first.place(batch.tuples(), lastRevision));
+    forms.add(first -> first.place(first.encodeAgain(batch.tuples(), batch.types), lastRevision));
+    source.ifPresent(it -> forms.add(formOf(it, lastRevision)));
+    return call.run(batch.types, batch, writes(forms), sender(call));
+  }
+
+  /**
+   * For tuples that the present program refuses, though it may have applied under an earlier one.
+   */
+  public static CompletableFuture<Saved> repeat(
+      IdempotentCall call, TupleSource source, Refused otherwise) {
+    return call.repeat(
+        otherwise, writes(List.of(formOf(source, Request.Write.UNFENCED))), sender(call));
+  }
+
+  /** The same for records that could not be encoded or placed. */
+  public static CompletableFuture<Saved> repeatIfRefused(
+      IdempotentCall call, TupleSource source, int lastRevision, Throwable failure) {
+    return call.repeatIfRefused(
+        failure, writes(List.of(formOf(source, lastRevision))), sender(call));
+  }
+
+  private static IdempotentCall.Forms<WriteBatch> writes(List<Function<Types, WriteBatch>> forms) {
+    return new IdempotentCall.Forms<>(
+        WriteBatch::content,
+        it -> it.pieces.keySet().stream().mapToInt(p -> p).findFirst(),
+        WriteBatch::cut,
+        it -> it.pieces.keySet(),
+        forms);
+  }
+
+  private static Function<Types, WriteBatch> formOf(TupleSource source, int lastRevision) {
+    return program -> {
+      WriteBatch batch = program.batch(source.under(program.schema));
+      batch.lastRevision = lastRevision;
+      return batch;
+    };
+  }
+
+  private static BiFunction<Replay, WriteBatch, CompletableFuture<Saved>> sender(
+      IdempotentCall call) {
+    return (replay, asFirst) -> new IdempotentWrite(call, replay, asFirst).send();
+  }
+
+  public CompletableFuture<Saved> send() {
+    List<CompletableFuture<Long>> sent = new ArrayList<>();
+    for (List<WriteBatch.Piece> pieces : batch.pieces.values()) {
+      CompletableFuture<Long> previous = completedFuture(0L);
+      for (int i = 0; i < pieces.size(); i++) {
+        WriteBatch.Piece piece = pieces.get(i);
+        long sequence = i + 1L;
+        previous =
+            previous
+                .thenCompose(_ -> send(piece, sequence))
+                .thenApply(version -> piece.version = version);
+        sent.add(previous);
+      }
+    }
+    return Writes.outcome(batch, sent);
+  }
+
+  private CompletableFuture<Long> send(WriteBatch.Piece piece, long sequence) {
+    return change(piece, sequence, id -> new Request.Write(id, piece.tuples, batch.lastRevision))
+        .exceptionallyCompose(failure ->
+            Futures.isRefusal(failure, Reason.INVALID) && hasOtherProgram()
+                ? change(piece, sequence, Request.Withdraw::new)
+                : failedFuture(failure))
+        .thenCompose(reply ->
+            reply instanceof Reply.Saved(long version)
+                ? completedFuture(version)
+                : move(piece, sequence));
+  }
+
+  private CompletableFuture<Reply> change(
+      WriteBatch.Piece piece, long sequence, Function<RequestId, Request.Change> change) {
+    return replay.change(sequence, piece.partition, change, Reply.class, timeoutMillis);
+  }
+
+  private boolean hasOtherProgram() {
+    return !call.space().types().spec.program().equals(batch.types.spec.program());
+  }
+
+  private CompletableFuture<Long> move(WriteBatch.Piece piece, long sequence) {
+    Client client = call.space().open.client;
+    IdempotentCall part =
+        call.part("piece %d of partition %d".formatted(sequence, piece.partition));
+    return CompletableFuture.supplyAsync(
+            () -> call.space().types().place(piece.tuples, batch.lastRevision), client.background)
+        .thenCompose(moved -> of(part, moved, Optional.empty()))
+        .thenApply(Saved::version)
+        .whenCompleteAsync((_, _) -> {}, client.network);
+  }
+}

@@ -1,0 +1,192 @@
+package blackboard.client.idempotency;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Unknown;
+import blackboard.client.transport.Futures;
+import blackboard.client.transport.Partitions;
+import blackboard.wire.Digests;
+import blackboard.wire.codec.Output;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
+import blackboard.wire.space.Timings;
+import blackboard.wire.space.Tuple;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call under an idempotency key. Its session comes from the key and from what the call asks, so
+ * any client that repeats it sends the same request ids and gets the first replies. On the loop
+ * thread.
+ */
+public final class Replay {
+  /** A proposal after this one only renews the latest. */
+  private static final long NO_STEP = -1;
+
+  private final Partitions partitions;
+  private final String key;
+  private final Key session;
+  private final Runnable renewKey;
+
+  /** A partition tells a repeat from a new use of the key by when the call was made. */
+  private long begunMillis;
+
+  /** After this, all trace of another attempt may have been swept. */
+  private long endMillis;
+
+  /** Where a take's steps are logged. */
+  private final int home;
+
+  private byte @Nullable [] lastProposed;
+
+  public Replay(
+      Partitions partitions,
+      String key,
+      Key session,
+      int home,
+      long begunMillis,
+      Runnable renewKey) {
+    this.renewKey = renewKey;
+    this.partitions = partitions;
+    this.key = key;
+    this.session = session;
+    this.home = home;
+    this.begunMillis = begunMillis;
+    endMillis = begunMillis + Timings.RETRY_CHANGE_MILLIS;
+  }
+
+  /** Hashes what a call asks. */
+  public static final class Content {
+    private final MessageDigest digest = Digests.sha256();
+    private final ByteBuffer number = ByteBuffer.allocate(Long.BYTES);
+
+    public Content(String verb) {
+      add(verb);
+    }
+
+    public Content add(long value) {
+      digest.update(number.putLong(0, value).array());
+      return this;
+    }
+
+    public Content add(String text) {
+      if (!Output.canSpell(text)) {
+        // No length is negative, so this is no other text's beginning.
+        add(~text.length());
+        text.chars().forEach(this::add);
+        return this;
+      }
+      byte[] bytes = text.getBytes(UTF_8);
+      return add(bytes, bytes.length);
+    }
+
+    Content add(byte[] bytes, int length) {
+      add(length);
+      digest.update(bytes, 0, length);
+      return this;
+    }
+
+    public Content add(Tuple tuple) {
+      return add(tuple.type()).add(tuple.bytes(), stableLength(tuple));
+    }
+
+    public Key finish() {
+      var hash = ByteBuffer.wrap(digest.digest());
+      return new Key(hash.getLong(), hash.getLong());
+    }
+  }
+
+  /**
+   * A tuple's length without its trailing zeros. A field added by an upgrade defaults to zeros, so
+   * this is the same for a call that is repeated across one.
+   */
+  public static int stableLength(Tuple tuple) {
+    int length = tuple.bytes().length;
+    while (length > 0 && tuple.bytes()[length - 1] == 0) length--;
+    return length;
+  }
+
+  /** What the call has left of its time. */
+  long left(long timeoutMillis) {
+    return Math.max(1, begunMillis + timeoutMillis - partitions.millis());
+  }
+
+  /** Proposes a take's next step, and gives the latest. */
+  public CompletableFuture<Reply.Step> advance(long after, byte[] step, long timeoutMillis) {
+    long proposedMillis = partitions.millis();
+    if (proposedMillis >= endMillis)
+      return failedFuture(tooLate("the call was held up for minutes"));
+    lastProposed = step;
+    var proposal = new Request.Advance(session, after, step);
+    return partitions
+        .ask(
+            home,
+            proposal,
+            Reply.Step.class,
+            0,
+            Math.min(timeoutMillis, endMillis - proposedMillis))
+        .thenApply(latest -> {
+          // Whatever another attempt does comes after this one's own step, and so is still known.
+          if (Arrays.equals(latest.value(), step) && proposedMillis > begunMillis) {
+            begunMillis = proposedMillis;
+            endMillis = proposedMillis + Timings.IDEMPOTENCY_MILLIS + Timings.RETRY_CHANGE_MILLIS;
+          }
+          return latest;
+        });
+  }
+
+  /** A take may wait for longer than its key and its latest step are kept. */
+  public void keepAliveDuring(CompletableFuture<?> take) {
+    // The timer cannot be cancelled, and this object leads to the caller and so to its tuples.
+    var waiting = new AtomicReference<@Nullable Replay>(this);
+    var _ = take.whenComplete((_, _) -> waiting.set(null));
+    keepAliveLater(partitions, waiting);
+  }
+
+  private static void keepAliveLater(
+      Partitions partitions, AtomicReference<@Nullable Replay> waiting) {
+    partitions.network.schedule(
+        Timings.CALL_MILLIS,
+        () -> {
+          Replay replay = waiting.get();
+          if (replay == null || partitions.millis() >= replay.endMillis) return;
+          replay.keepAlive();
+          keepAliveLater(partitions, waiting);
+        });
+  }
+
+  private void keepAlive() {
+    renewKey.run();
+    if (lastProposed != null) {
+      var _ = advance(NO_STEP, lastProposed, Timings.CALL_MILLIS);
+    }
+  }
+
+  public <R extends Reply> CompletableFuture<R> change(
+      long sequence,
+      int partition,
+      Function<RequestId, Request.Change> change,
+      Class<R> reply,
+      long timeoutMillis) {
+    return partitions
+        .changeAs(session, sequence, partition, change, reply, begunMillis, timeoutMillis)
+        .exceptionallyCompose(failure ->
+            failedFuture(
+                Futures.isRefusal(failure, Reason.EXPIRED)
+                    ? tooLate(String.valueOf(Futures.cause(failure).getMessage()))
+                    : failure));
+  }
+
+  private Unknown tooLate(String why) {
+    return new Unknown(Reason.UNAVAILABLE, "under the idempotency key '" + key + "', " + why);
+  }
+}

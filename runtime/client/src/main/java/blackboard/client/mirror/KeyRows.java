@@ -1,0 +1,222 @@
+package blackboard.client.mirror;
+
+import blackboard.api.View;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Input;
+import blackboard.wire.codec.Output;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Patch;
+import blackboard.wire.space.Reply;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tuples at one key, over a span of versions. They are held only as records. A patch applies to
+ * bytes, so the record is encoded again for it, which costs less than holding both.
+ */
+public final class KeyRows<R> implements View<R> {
+  private static final int OVERHEAD_BYTES = 200;
+  private static final int ROW_OVERHEAD_BYTES = 64;
+
+  /** A thread keeps no larger buffer. */
+  private static final long MOST_SCRATCH_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 512, 1 << 20, 32 << 20);
+
+  private static final ThreadLocal<Output> FOR_PATCHING = ThreadLocal.withInitial(Output::new);
+  private static final ThreadLocal<Output> FOR_COMPARING = ThreadLocal.withInitial(Output::new);
+
+  public final long fromVersion;
+
+  /** The last version that they are right for; unbounded until the key is known to have changed. */
+  public volatile long throughVersion = Long.MAX_VALUE;
+
+  /**
+   * Whether they are in the cache and right for its newest version, so that it sees them change.
+   */
+  public volatile boolean followed;
+
+  /**
+   * When they were last read, in the mirror's seconds. A lost update only blurs the order of
+   * eviction.
+   */
+  public int usedSecond;
+
+  /** Roughly the heap that they take. */
+  public final long weightBytes;
+
+  private final long keyHigh;
+  private final long keyLow;
+
+  /** Most tables have only this row, and reading it here saves two misses in the CPU's cache. */
+  private final @Nullable R rowZero;
+
+  private final long[] rows;
+  private final Object[] tuples;
+
+  /**
+   * The bytes of rows that their records do not give back, as when another revision wrote them.
+   * They are kept only once the key has changed, since most keys never do.
+   */
+  private final Map<Long, byte[]> oddBytes;
+
+  private final boolean takesPatches;
+
+  /**
+   * Takes in fetched rows.
+   *
+   * @param before the rows that they replace, against which any patches among them were made
+   */
+  public KeyRows(
+      Key key,
+      Codec<Object> codec,
+      long version,
+      List<Reply.Row> fetched,
+      @Nullable KeyRows<R> before) {
+    this.keyHigh = key.high();
+    this.keyLow = key.low();
+    this.fromVersion = version;
+    this.rows = new long[fetched.size()];
+    this.tuples = new Object[fetched.size()];
+    Map<Long, byte[]> odd = new HashMap<>();
+    boolean allExact = true;
+    long weight = OVERHEAD_BYTES;
+    for (int i = 0; i < rows.length; i++) {
+      Reply.Row row = fetched.get(i);
+      rows[i] = row.row();
+      byte[] bytes = row.bytes();
+      int length = bytes.length;
+      if (row.patch()) {
+        Output patched = Objects.requireNonNull(before).bytesOf(row.row(), codec);
+        bytes = patched.array();
+        length = patched.size();
+        Patch.applyInPlace(bytes, length, row.bytes());
+      }
+      var in = new Input(bytes, 0, length);
+      tuples[i] = codec.readAll(in);
+      if (row.patch() && Patch.isEmpty(row.bytes())) {
+        tuples[i] = Objects.requireNonNull(Objects.requireNonNull(before).search(row.row()));
+      }
+      // Packing is slow, and the rows that are worth it seldom change.
+      boolean exact = in.unpackedBytes() == 0 && encodesAs(tuples[i], codec, bytes, length);
+      weight += in.unpackedBytes();
+      allExact &= exact;
+      if (!exact && before != null) {
+        odd.put(row.row(), Arrays.copyOf(bytes, length));
+        weight += length;
+      }
+      weight += length + ROW_OVERHEAD_BYTES;
+    }
+    this.takesPatches = before != null || allExact;
+    this.oddBytes = odd.isEmpty() ? Map.of() : odd;
+    this.weightBytes = weight;
+    this.rowZero = search(0);
+  }
+
+  /** A row as it is stored, in this thread's buffer. */
+  private Output bytesOf(long row, Codec<Object> codec) {
+    Output out = empty(FOR_PATCHING);
+    byte[] odd = oddBytes.get(row);
+    if (odd == null) codec.write(Objects.requireNonNull(search(row)), out);
+    else out.raw(odd);
+    return out;
+  }
+
+  /** A row as it is stored. */
+  byte[] copyOf(long row, Codec<Object> codec) {
+    return bytesOf(row, codec).toArray();
+  }
+
+  private static boolean encodesAs(Object tuple, Codec<Object> codec, byte[] bytes, int length) {
+    Output out = empty(FOR_COMPARING);
+    codec.write(tuple, out);
+    return Arrays.equals(out.array(), 0, out.size(), bytes, 0, length);
+  }
+
+  private static Output empty(ThreadLocal<Output> scratch) {
+    if (scratch.get().array().length > MOST_SCRATCH_BYTES) scratch.remove();
+    Output out = scratch.get();
+    out.reset();
+    return out;
+  }
+
+  public Key key() {
+    return new Key(keyHigh, keyLow);
+  }
+
+  boolean isAt(long high, long low) {
+    return keyHigh == high && keyLow == low;
+  }
+
+  /** Whether the next version of these rows may come as patches. */
+  public boolean takesPatches() {
+    return takesPatches;
+  }
+
+  public boolean covers(long version) {
+    return fromVersion <= version && version <= throughVersion;
+  }
+
+  public @Nullable R row(long row) {
+    return row == 0 ? rowZero : search(row);
+  }
+
+  private @Nullable R search(long row) {
+    int index = Arrays.binarySearch(rows, row);
+    return index < 0 ? null : tuple(index);
+  }
+
+  @SuppressWarnings("unchecked") // The codec was chosen for R.
+  private R tuple(int index) {
+    return (R) tuples[index];
+  }
+
+  @Override
+  public Optional<R> find(long row) {
+    return Optional.ofNullable(row(row));
+  }
+
+  @Override
+  public Iterable<R> range(long from, long to) {
+    return () -> between(firstAtLeast(from), firstAtLeast(to));
+  }
+
+  /** The rows from one to another, both included. */
+  public Iterator<R> through(long first, long last) {
+    return between(
+        firstAtLeast(first), last == Long.MAX_VALUE ? rows.length : firstAtLeast(last + 1));
+  }
+
+  private int firstAtLeast(long row) {
+    int index = Arrays.binarySearch(rows, row);
+    return index < 0 ? -index - 1 : index;
+  }
+
+  @Override
+  public Iterator<R> iterator() {
+    return between(0, rows.length);
+  }
+
+  private Iterator<R> between(int first, int end) {
+    return new Iterator<>() {
+      private int next = first;
+
+      @Override
+      public boolean hasNext() {
+        return next < end;
+      }
+
+      @Override
+      public R next() {
+        if (next >= end) throw new NoSuchElementException();
+        return tuple(next++);
+      }
+    };
+  }
+}

@@ -1,0 +1,304 @@
+package blackboard.client.reads;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.client.AsyncSpace;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
+import blackboard.client.Explanation;
+import blackboard.client.Match;
+import blackboard.client.OpenSpace;
+import blackboard.client.Parked;
+import blackboard.client.ReplyRoom;
+import blackboard.client.Step;
+import blackboard.client.transport.Futures;
+import blackboard.client.transport.Partitions;
+import blackboard.client.typing.Decoding;
+import blackboard.client.typing.ResolvedMatch;
+import blackboard.client.typing.Types;
+import blackboard.client.writes.Writes;
+import blackboard.program.Layout;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.TraceEvent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.ToIntFunction;
+
+/** The verbs that look into a space's tasks rather than at its tuples. */
+public final class Inspection {
+  private final OpenSpace open;
+  private final Partitions partitions;
+  private final long timeoutMillis;
+  private final ReplyRoom room;
+
+  public Inspection(AsyncSpace space) {
+    this.open = space.open;
+    this.partitions = space.open.partitions;
+    this.timeoutMillis = space.timeoutMillis;
+    this.room = space.room;
+  }
+
+  public <T extends Record> CompletableFuture<List<Explanation<T>>> explain(
+      Types types, Match<T> match, int most) {
+    ResolvedMatch search = types.search(match);
+    Types.Binding binding = types.bind(match);
+    var listing =
+        new Listing<Reply.Explanation>(
+            most,
+            each -> each.tuple().bytes().length,
+            (p, left, last) ->
+                last.isEmpty() ? explainAt(p, search, left) : completedFuture(List.of()));
+    return open.client
+        .onLoop(() ->
+            Futures.all(search.onEach(p -> explainAt(p, search, 0).thenApply(List::size)))
+                .thenCompose(counts -> listing.from(search.first(), counts)))
+        .thenApply(listed ->
+            listed.stream()
+                .map(it -> {
+                  var tuple = Decoding.one(binding, match.resultType, it.item().tuple().bytes());
+                  return new Explanation<>(
+                      tuple.orThrow().getFirst(), it.partition(), it.item().reasons());
+                })
+                .toList());
+  }
+
+  private CompletableFuture<List<Reply.Explanation>> explainAt(
+      int partition, ResolvedMatch search, int most) {
+    var request = new Request.Explain(search.filter(), most);
+    return partitions
+        .ask(partition, request, Reply.Explained.class, 0, timeoutMillis)
+        .thenApply(Reply.Explained::tuples);
+  }
+
+  public CompletableFuture<Parked> parked(Types types, int most) {
+    var listing =
+        new Listing<Reply.ParkedTask>(
+            most,
+            task -> task.trigger().bytes().length + task.error().length(),
+            (p, left, last) -> parkedAt(p, left, last).thenApply(Reply.ParkedTasks::tasks));
+    return open.client.onLoop(() ->
+        partitions
+            .onAll(p -> parkedAt(p, 0, Optional.empty()).thenApply(Reply.ParkedTasks::total))
+            .thenCompose(counts ->
+                listing
+                    .from(0, counts)
+                    .thenApply(listed ->
+                        new Parked(
+                            Math.max(listed.size(), counts.stream().mapToLong(it -> it).sum()),
+                            listed.stream()
+                                .map(it -> describe(types, it.partition(), it.item()))
+                                .toList()))));
+  }
+
+  private CompletableFuture<Reply.ParkedTasks> parkedAt(
+      int partition, int most, Optional<Reply.ParkedTask> last) {
+    var list =
+        new Request.ListParked(
+            most,
+            last.map(Reply.ParkedTask::type).orElse(0),
+            last.map(task -> task.trigger().position()));
+    return partitions.ask(partition, list, Reply.ParkedTasks.class, 0, timeoutMillis);
+  }
+
+  private record Listed<T>(int partition, T item) {}
+
+  /** Gets some of a partition's items that follow the last; none once they have run out. */
+  private interface Fetch<T> {
+    CompletableFuture<List<T>> apply(int partition, int most, Optional<T> last);
+  }
+
+  /** Asks one partition after another, so that no more is fetched than one reply will hold. */
+  private final class Listing<T> {
+    private final int most;
+    private final ToIntFunction<T> size;
+    private final Fetch<T> fetch;
+    private final List<Listed<T>> listed = new ArrayList<>();
+    private long bytes;
+
+    Listing(int most, ToIntFunction<T> size, Fetch<T> fetch) {
+      this.most = most;
+      this.size = size;
+      this.fetch = fetch;
+    }
+
+    /** Passes over the partitions, from the first on, whose count is 0. */
+    CompletableFuture<List<Listed<T>>> from(int first, List<? extends Number> counts) {
+      int next = 0;
+      while (next < counts.size() && counts.get(next).longValue() == 0) next++;
+      if (next == counts.size() || isFull()) return completedFuture(listed);
+      int partition = first + next;
+      List<? extends Number> rest = counts.subList(next + 1, counts.size());
+      return listAt(partition, Optional.empty())
+          .thenCompose(_ -> from(partition + 1, List.copyOf(rest)));
+    }
+
+    private CompletableFuture<List<Listed<T>>> listAt(int partition, Optional<T> last) {
+      return fetch
+          .apply(partition, most - listed.size(), last)
+          .thenCompose(items -> {
+            for (T item : items) {
+              if (isFull()) break;
+              room.takeForTuples(1, size.applyAsInt(item));
+              bytes += size.applyAsInt(item);
+              listed.add(new Listed<>(partition, item));
+            }
+            return items.isEmpty() || isFull()
+                ? completedFuture(listed)
+                : listAt(partition, Optional.of(items.getLast()));
+          });
+    }
+
+    private boolean isFull() {
+      return listed.size() >= most || (room.isBounded() && bytes >= room.pageBytes());
+    }
+  }
+
+  private Parked.Task describe(Types types, int partition, Reply.ParkedTask task) {
+    var id =
+        new Tokens.ParkedTask(partitions.space, partition, task.type(), task.trigger().position());
+    String type = types.nameOf(task.type());
+    return new Parked.Task(
+        Tokens.write(id, partitions),
+        partition,
+        task.rule(),
+        type,
+        trigger(types, task),
+        task.error());
+  }
+
+  private static Record trigger(Types types, Reply.ParkedTask task) {
+    if (types.schema.type(task.type()) == null) {
+      return new Parked.Unreadable("the program has left this type out");
+    }
+    var decoded = Decoding.one(types.bind(task.type()), Record.class, task.trigger().bytes());
+    return decoded.refused().isEmpty()
+        ? decoded.tuples().getFirst()
+        : new Parked.Unreadable(decoded.error());
+  }
+
+  public CompletableFuture<Long> unpark(Types types, Optional<String> id, boolean discard) {
+    Optional<Tokens.ParkedTask> one =
+        id.map(text -> Tokens.read(text, Tokens.ParkedTask.class, "a parked task", partitions));
+    return open.client
+        .onLoop(() -> {
+          if (one.isPresent()) {
+            Tokens.ParkedTask task = one.get();
+            return Futures.all(
+                List.of(
+                    unpark(task.partition(), task.type(), Optional.of(task.position()), discard)));
+          }
+          List<CompletableFuture<Long>> calls = new ArrayList<>();
+          // A merge parks tuples too, and so may a rule that has gone since.
+          for (Layout.Type type : Layout.decode(types.spec.layout()).types()) {
+            if (!type.kind().isBag()) continue;
+            boolean mayBeLeftOut = !discard && types.schema.type(type.id()) == null;
+            for (int p = 0; p < partitions.count; p++) {
+              CompletableFuture<Long> call = unpark(p, type.id(), Optional.empty(), discard);
+              calls.add(mayBeLeftOut ? call.exceptionallyCompose(Inspection::noneIfLeftOut) : call);
+            }
+          }
+          return Futures.ended(calls)
+              .thenCompose(allDone ->
+                  allDone
+                      ? Futures.all(calls)
+                      : CompletableFuture.failedFuture(Writes.failure(calls, "the call")));
+        })
+        .thenApply(counts -> counts.stream().mapToLong(Long::longValue).sum());
+  }
+
+  /** Only a partition can tell whether the deployed program lacks a type, or just this copy. */
+  private static CompletableFuture<Long> noneIfLeftOut(Throwable failure) {
+    return Futures.isRefusal(failure, Reason.INVALID)
+        ? completedFuture(0L)
+        : CompletableFuture.failedFuture(failure);
+  }
+
+  private CompletableFuture<Long> unpark(
+      int partition, int type, Optional<Position> position, boolean discard) {
+    var unparking = new Unparking(partition, type, position, discard, new CompletableFuture<>());
+    unparkFrom(unparking, Optional.empty(), 0);
+    return unparking.count;
+  }
+
+  private record Unparking(
+      int partition,
+      int type,
+      Optional<Position> position,
+      boolean discard,
+      CompletableFuture<Long> count) {}
+
+  private void unparkFrom(Unparking all, Optional<Reply.Unparked.Rest> rest, long count) {
+    var _ =
+        partitions
+            .change(
+                all.partition,
+                id -> new Request.Unpark(id, all.type, all.position, all.discard, rest),
+                Reply.Unparked.class,
+                timeoutMillis)
+            .thenAccept(page -> {
+              if (page.rest().isPresent()) unparkFrom(all, page.rest(), count + page.count());
+              else all.count.complete(count + page.count());
+            })
+            .exceptionally(thrown -> {
+              Throwable failure =
+                  thrown instanceof CompletionException && thrown.getCause() != null
+                      ? thrown.getCause()
+                      : thrown;
+              all.count.completeExceptionally(
+                  count > 0 && failure instanceof Refused refused
+                      ? new Unknown(
+                          refused.reason(),
+                          "only part of the call was saved: " + refused.getMessage())
+                      : failure);
+              return null;
+            });
+  }
+
+  /** The map is read last, so that its layout names every type in the trace. */
+  public CompletableFuture<List<List<Step>>> steps() {
+    return trace()
+        .thenCompose(all ->
+            open.client
+                .currentMap()
+                .thenApply(map -> {
+                  Layout layout = layoutIn(map);
+                  return all.stream()
+                      .map(events -> events.stream().flatMap(it -> Step.of(it, layout)).toList())
+                      .toList();
+                }));
+  }
+
+  private Layout layoutIn(ClusterMap map) {
+    return map.space(partitions.space)
+        .map(space -> Layout.decode(space.spec().layout()))
+        .orElseThrow(() -> new Refused(Reason.NOT_FOUND, "the space was dropped"));
+  }
+
+  public CompletableFuture<List<List<TraceEvent>>> trace() {
+    return open.client.onLoop(() ->
+        open.reads.onSnapshot(
+            0,
+            partitions.count,
+            timeoutMillis,
+            version -> partitions.onAll(p -> trace(p, version, 0, new ArrayList<>()))));
+  }
+
+  private CompletableFuture<List<TraceEvent>> trace(
+      int partition, long version, long from, List<TraceEvent> events) {
+    return partitions
+        .read(partition, new Request.ScanTrace(version, from), Reply.Traced.class, timeoutMillis)
+        .thenCompose(page -> {
+          events.addAll(page.events());
+          return page.next().isPresent()
+              ? trace(partition, version, page.next().getAsLong(), events)
+              : completedFuture(events);
+        });
+  }
+}

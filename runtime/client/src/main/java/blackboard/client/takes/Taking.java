@@ -1,0 +1,519 @@
+package blackboard.client.takes;
+
+import static blackboard.wire.space.TakeStep.NONE;
+import static blackboard.wire.space.TakeStep.UNFIT;
+import static blackboard.wire.space.TakeStep.WAIT;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
+import blackboard.client.Match;
+import blackboard.client.OpenSpace;
+import blackboard.client.ReplyRoom;
+import blackboard.client.idempotency.Replay;
+import blackboard.client.reads.Hints;
+import blackboard.client.reads.Reads;
+import blackboard.client.reads.Tokens;
+import blackboard.client.transport.Futures;
+import blackboard.client.transport.Partitions;
+import blackboard.client.typing.ResolvedMatch;
+import blackboard.client.typing.Types;
+import blackboard.wire.space.Away;
+import blackboard.wire.space.Fit;
+import blackboard.wire.space.Found;
+import blackboard.wire.space.Lease;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
+import blackboard.wire.space.TakeStep;
+import blackboard.wire.space.Timings;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One take, as a series of steps: try a partition, wait for a match, or give up.
+ *
+ * <p>An empty partition proves nothing, since a match may be on its way there; only a fresh
+ * snapshot without one allows "none". In runs, a partition serves a take from the last finished
+ * one, so the take first waits for a run that includes every write acknowledged before it. The take
+ * of a merged tuple likewise waits for a version, by which all that was on its way has been merged.
+ *
+ * <p>Under an idempotency key each step is logged before it is made, and only by an attempt that
+ * has seen the one before come to nothing. A repeat goes on from the latest step and gets its
+ * reply, instead of taking a second tuple elsewhere.
+ */
+final class Taking {
+  private static final Outcome NOTHING = new Outcome(NONE, new Reply.Handed(0, List.of()));
+  private static final int EAGER_MISSES = 4;
+  private static final long MAX_PAUSE_MILLIS = 50;
+  private static final long WAITING_LOOK_MILLIS = 1000;
+  private static final long ROOM_MILLIS = 10;
+
+  /** A task can make a tuple that is more than a small node accepts in one call. */
+  private static final int LARGE_TUPLE_BYTES = 1 << 20;
+
+  /**
+   * What to take.
+   *
+   * @param revision of the program that made the search
+   * @param leaseMillis 0 to consume
+   * @param refusal why the caller's record refused a match earlier in the call, if it did
+   */
+  record Order(
+      int revision,
+      ResolvedMatch search,
+      int most,
+      int mostBytes,
+      long leaseMillis,
+      Fit fit,
+      Optional<String> refusal,
+      boolean inRuns,
+      boolean needsSnapshot,
+      long waitMillis,
+      long timeoutMillis) {
+    /** The rest of the call, which passes over some more tuples. */
+    Order without(List<Found> tuples, String why, long waitedMillis) {
+      Fit narrower = fit.without(tuples, waitedMillis < waitMillis);
+      return new Order(
+          revision,
+          search.narrowedTo(narrower),
+          most,
+          mostBytes,
+          leaseMillis,
+          narrower,
+          Optional.of(why),
+          inRuns,
+          needsSnapshot,
+          Math.max(0, waitMillis - waitedMillis),
+          timeoutMillis);
+    }
+
+    /** One attempt at some tuples that a partition has shown. It gets those that are unchanged. */
+    Order only(int partition, List<Found> tuples, int bytes, long patienceMillis) {
+      Fit named = Fit.only(fit.fields(), tuples);
+      return anew(search.whole().at(partition), named, bytes, 0, patienceMillis);
+    }
+
+    /** The rest of the call, as if it had passed over nothing. */
+    Order afresh(long leftMillis) {
+      return anew(search.whole(), new Fit(fit.fields()), mostBytes, leftMillis, timeoutMillis);
+    }
+
+    private Order anew(ResolvedMatch where, Fit what, int bytes, long millis, long patienceMillis) {
+      return new Order(
+          revision,
+          where,
+          most,
+          bytes,
+          leaseMillis,
+          what,
+          Optional.empty(),
+          inRuns,
+          needsSnapshot,
+          millis,
+          patienceMillis);
+    }
+
+    boolean namesItsTuples() {
+      return !fit.only().isEmpty();
+    }
+
+    /** The same call under another program, whose keys may differ. */
+    Order under(Types types, Match<?> match) {
+      ResolvedMatch whole = types.search(match);
+      return new Order(
+          types.spec.revision(),
+          search.fit().map(whole::narrowedTo).orElse(whole),
+          most,
+          mostBytes,
+          leaseMillis,
+          fit,
+          refusal,
+          inRuns,
+          types.needsSnapshot(match),
+          waitMillis,
+          timeoutMillis);
+    }
+  }
+
+  /**
+   * What was taken, and where. Only {@link Reply.Handed} and {@link Reply.Delivered} have tuples.
+   *
+   * @param kept present if a tuple may be too large to go back in a call
+   */
+  record Outcome(int partition, Reply reply, Optional<Partitions.KeptReply> kept) {
+    Outcome(int partition, Reply reply) {
+      this(partition, reply, Optional.empty());
+    }
+
+    List<byte[]> tuples() {
+      return switch (reply) {
+        case Reply.Handed handed -> handed.tuples().stream().map(Away::bytes).toList();
+        case Reply.Delivered delivered -> delivered.taken().tuples();
+        default -> List.of();
+      };
+    }
+
+    long bytes() {
+      return tuples().stream().mapToLong(tuple -> tuple.length).sum();
+    }
+
+    /** For a call without a key, whose reply says where each tuple lay. */
+    List<Found> found() {
+      List<Position> places =
+          reply instanceof Reply.Handed handed
+              ? handed.tuples().stream().map(Away::position).toList()
+              : ((Reply.Delivered) reply).taken().leases().stream().map(Lease::position).toList();
+      List<byte[]> tuples = tuples();
+      return IntStream.range(0, tuples.size())
+          .mapToObj(i -> new Found(places.get(i), tuples.get(i)))
+          .toList();
+    }
+  }
+
+  private record Sent(int partition, RequestId id) {}
+
+  private final Partitions partitions;
+  private final Reads reads;
+  private final Hints hints;
+  private final Optional<Replay> replay;
+  private final ReplyRoom room;
+  private final CompletableFuture<?> caller;
+  private final CompletableFuture<Outcome> result = new CompletableFuture<>();
+  private final long chooser;
+  private final long waitEndMillis;
+  private Order order;
+  private Function<Order, CompletableFuture<Order>> update = CompletableFuture::completedFuture;
+  private int checkedRevision;
+  private boolean needsRun;
+
+  /** Whether the latest step is known, and is this attempt's own. */
+  private boolean isUpToDate;
+
+  private long stepNumber;
+  private long steppedMillis;
+  private long retryEndMillis;
+  private @Nullable Sent underWay;
+  private int misses;
+
+  /** The size of the match that the last attempt had no room for, or 0. */
+  private int nextBytes;
+
+  /** Once {@code caller} is done, nobody waits for the outcome. */
+  Taking(
+      OpenSpace space,
+      Order order,
+      Optional<Replay> replay,
+      ReplyRoom room,
+      CompletableFuture<?> caller) {
+    this.room = room;
+    this.partitions = space.partitions;
+    this.reads = space.reads;
+    this.hints = space.hints;
+    this.order = order;
+    this.replay = replay;
+    this.caller = caller;
+    this.chooser = partitions.random.nextLong();
+    this.waitEndMillis = partitions.millis() + order.waitMillis();
+    this.retryEndMillis = waitEndMillis + order.timeoutMillis();
+    this.needsRun = order.needsSnapshot();
+    this.isUpToDate = replay.isEmpty();
+    this.checkedRevision = order.revision();
+  }
+
+  /** The function gives an order as the program that the partitions run would make it. */
+  CompletableFuture<Outcome> run(Function<Order, CompletableFuture<Order>> update) {
+    this.update = update;
+    var _ =
+        caller.whenComplete((_, _) -> {
+          if (!result.isDone()) partitions.network.execute(this::withdraw);
+        });
+    replay.ifPresent(it -> it.keepAliveDuring(result));
+    look();
+    return result;
+  }
+
+  private void withdraw() {
+    if (underWay == null) {
+      result.complete(NOTHING);
+    } else {
+      var _ = partitions.withdraw(underWay.partition(), underWay.id(), order.timeoutMillis());
+    }
+  }
+
+  /** How long a step may be retried: for what is left of the wait, and the timeout on top. */
+  private long patience() {
+    return Math.max(0, waitEndMillis - partitions.millis()) + order.timeoutMillis();
+  }
+
+  /** While the call may wait, a partition that is down must not hide what the others get. */
+  private CompletableFuture<OptionalInt> hint() {
+    long left = waitEndMillis - partitions.millis();
+    if (left <= 0) return hints.look(order.search(), order.timeoutMillis());
+    return hints
+        .look(order.search(), Math.min(left, WAITING_LOOK_MILLIS))
+        .exceptionallyCompose(failure ->
+            Futures.isRefusal(failure, Reason.UNAVAILABLE)
+                ? CompletableFuture.completedFuture(OptionalInt.empty())
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private void look() {
+    Futures.then(
+        // A repeat has its result even if the partitions no longer accept the template.
+        hint()
+            .exceptionallyCompose(failure ->
+                !isUpToDate && Futures.isRefusal(failure, Reason.INVALID)
+                    ? CompletableFuture.completedFuture(OptionalInt.empty())
+                    : CompletableFuture.failedFuture(failure)),
+        result,
+        hint -> {
+          // A repeat must not wait before it has learnt how far the first attempt got.
+          if (hint.isPresent() || !isUpToDate) {
+            propose(hint.orElse(WAIT));
+          } else {
+            waitOrGiveUp();
+          }
+        });
+  }
+
+  private void waitOrGiveUp() {
+    long left = waitEndMillis - partitions.millis();
+    if (caller.isDone()) {
+      result.complete(NOTHING);
+    } else if (isOutdated()) {
+      lookUnderNewProgram();
+    } else if (left > 0
+        && replay.isPresent()
+        && partitions.millis() > steppedMillis + Timings.TAKE_STEP_MILLIS) {
+      propose(WAIT);
+    } else if (left > 0) {
+      Futures.then(
+          hints.await(order.search(), true, left),
+          result,
+          hint -> hint.ifPresentOrElse(this::propose, this::waitOrGiveUp));
+    } else if (misses >= EAGER_MISSES && partitions.millis() > retryEndMillis) {
+      result.completeExceptionally(outrun());
+    } else if (order.refusal().isEmpty()) {
+      sample(NONE);
+    } else {
+      // What was passed over may have gone since.
+      Futures.then(
+          reads.sample(order.search().whole(), true, order.timeoutMillis()),
+          result,
+          any -> sample(any.found().isEmpty() ? NONE : UNFIT));
+    }
+  }
+
+  static Refused outrun() {
+    return new Refused(
+        Reason.BUSY,
+        "there are matches, but others take each first or are being sent it; try again");
+  }
+
+  private void sample(int otherwise) {
+    Futures.then(
+        reads.sample(order.search(), true, order.timeoutMillis()),
+        result,
+        sample -> {
+          if (isOutdated()) {
+            lookUnderNewProgram();
+          } else {
+            afterRun(sample.next().map(Tokens.ScanCursor::partition).orElse(otherwise));
+          }
+        });
+  }
+
+  /** Whether the search may be at a key that only an older program computes. */
+  private boolean isOutdated() {
+    return partitions.enteredRevision() > checkedRevision;
+  }
+
+  private void lookUnderNewProgram() {
+    checkedRevision = partitions.enteredRevision();
+    Futures.then(
+        update.apply(order).whenCompleteAsync((_, _) -> {}, partitions.network),
+        result,
+        updated -> {
+          needsRun |= updated.needsSnapshot() && !order.needsSnapshot();
+          order = updated;
+          look();
+        });
+  }
+
+  private void afterRun(int choice) {
+    if (needsRun) {
+      needsRun = false;
+      retryEndMillis = Math.max(retryEndMillis, partitions.millis() + order.timeoutMillis());
+    }
+    propose(choice);
+  }
+
+  private void propose(int choice) {
+    boolean tooEarly = choice >= 0 && needsRun;
+    if (caller.isDone()) {
+      result.complete(NOTHING);
+    } else if (tooEarly && isUpToDate) {
+      Futures.then(reads.fresh(patience()), result, _ -> afterRun(choice));
+    } else if (replay.isEmpty()) {
+      follow(new TakeStep(choice, chooser), choice);
+    } else {
+      byte[] mine = TakeStep.CODEC.encode(new TakeStep(tooEarly ? WAIT : choice, chooser));
+      Futures.then(
+          replay.get().advance(stepNumber, mine, patience()),
+          result,
+          latest -> {
+            stepNumber = latest.number();
+            steppedMillis = partitions.millis();
+            follow(TakeStep.CODEC.decode(latest.value()), choice);
+          });
+    }
+  }
+
+  /** Unless the step is the one that this attempt wanted, its choice is proposed again. */
+  private void follow(TakeStep step, int wanted) {
+    isUpToDate = step.chooser() == chooser;
+    boolean asWanted = isUpToDate && step.choice() == wanted;
+    if (step.choice() == NONE || caller.isDone()) {
+      result.complete(NOTHING);
+    } else if (step.choice() == UNFIT) {
+      String why = order.refusal().orElse("only tuples that the record cannot hold matched");
+      result.completeExceptionally(new Refused(Reason.INVALID, why));
+    } else if (step.choice() != WAIT) {
+      take(step.choice(), asWanted ? this::afterMiss : () -> propose(wanted));
+    } else if (asWanted) {
+      waitOrGiveUp();
+    } else {
+      propose(wanted);
+    }
+  }
+
+  private void take(int partition, Runnable missed) {
+    int mostBytes = room.offerForTake(nextBytes, order.mostBytes());
+    if (mostBytes > 0) {
+      take(partition, mostBytes, missed);
+    } else if (caller.isDone()) {
+      result.complete(NOTHING);
+    } else if (partitions.millis() < retryEndMillis) {
+      partitions.network.schedule(ROOM_MILLIS, () -> take(partition, missed));
+    } else {
+      result.completeExceptionally(ReplyRoom.noRoom());
+    }
+  }
+
+  private void take(int partition, int mostBytes, Runnable missed) {
+    long patienceMillis = Partitions.patience(patience());
+    long endMillis = partitions.millis() + patienceMillis;
+    Function<RequestId, Request.Change> take =
+        id -> {
+          underWay = new Sent(partition, id);
+          if (caller.isDone()) return new Request.Withdraw(id);
+          var taker =
+              new Request.Taker(
+                  chooser,
+                  order.fit(),
+                  mostBytes,
+                  room.isBounded(),
+                  replay.isEmpty(),
+                  endMillis - partitions.millis(),
+                  order.fit().fields() == Fit.ALL_FIELDS
+                      ? Math.max(order.revision(), partitions.enteredRevision())
+                      : Request.Taker.ANY_REVISION);
+          return new Request.Take(
+              id, order.search().filter(), order.most(), order.leaseMillis(), taker);
+        };
+    Futures.then(
+        partitions.attend(
+            partition,
+            replay.isPresent()
+                ? replay.get().change(stepNumber + 1, partition, take, Reply.class, patienceMillis)
+                : partitions
+                    .change(partition, take, Reply.class, patienceMillis)
+                    .exceptionallyCompose(this::failAndLearnOutcome)),
+        result,
+        reply -> {
+          Sent sent = underWay;
+          underWay = null;
+          room.settleTake(outcome(partition, reply).bytes());
+          if (reply instanceof Reply.Untaken) {
+            // It has seen no tuple, so the next attempt needs as much room.
+            queueAgain(partition);
+            return;
+          }
+          nextBytes = reply instanceof Reply.TooLarge(int bytes) ? bytes : 0;
+          if (nextBytes > 0) {
+            propose(partition);
+          } else if (reply instanceof Reply.Unfit(String why)) {
+            hints.missed(order.search(), partition);
+            order = order.without(List.of(), order.refusal().orElse(why), 0);
+            missed.run();
+          } else if (outcome(partition, reply).tuples().isEmpty()) {
+            hints.missed(order.search(), partition);
+            missed.run();
+          } else if (sent != null && handsOverLargeTuple(reply)) {
+            var kept = partitions.keepReply(partition, sent.id());
+            result.complete(new Outcome(partition, reply, Optional.of(kept)));
+          } else {
+            result.complete(outcome(partition, reply));
+          }
+        });
+  }
+
+  private static boolean handsOverLargeTuple(Reply reply) {
+    return reply instanceof Reply.Handed handed
+        && handed.tuples().stream().anyMatch(it -> it.bytes().length > LARGE_TUPLE_BYTES);
+  }
+
+  /** Nobody can repeat a take without a key, so what it may have taken has to go back. */
+  private CompletableFuture<Reply> failAndLearnOutcome(Throwable failure) {
+    Sent sent = underWay;
+    if (sent == null || !(Futures.cause(failure) instanceof Unknown unknown)) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    CompletableFuture<Reply> reply = partitions.learnOutcome(sent.partition(), sent.id());
+    caller.completeExceptionally(unknown);
+    return reply;
+  }
+
+  private static Outcome outcome(int partition, Reply reply) {
+    return new Outcome(
+        partition,
+        reply instanceof Reply.Taken stored
+            ? new Reply.Delivered(stored, Collections.nCopies(stored.leases().size(), 1), List.of())
+            : reply);
+  }
+
+  private void queueAgain(int partition) {
+    if (partitions.millis() < retryEndMillis) {
+      propose(partition);
+    } else {
+      String awaited = order.inRuns() ? "the present run to end" : "a reserved key, or a search";
+      result.completeExceptionally(
+          new Refused(
+              Reason.UNAVAILABLE,
+              "partition %d waited too long for %s; nothing was taken"
+                  .formatted(partition, awaited)));
+    }
+  }
+
+  private void afterMiss() {
+    misses++;
+    if (order.namesItsTuples()) {
+      result.complete(NOTHING);
+    } else if (misses < EAGER_MISSES && !order.search().inOnePartition()) {
+      look();
+    } else if (misses < EAGER_MISSES) {
+      waitOrGiveUp();
+    } else {
+      partitions.network.schedule(
+          partitions.random.nextLong(Math.min(misses, MAX_PAUSE_MILLIS)), this::waitOrGiveUp);
+    }
+  }
+}

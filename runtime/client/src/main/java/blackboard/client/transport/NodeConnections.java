@@ -1,0 +1,489 @@
+package blackboard.client.transport;
+
+import blackboard.wire.Envelope;
+import blackboard.wire.Network;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.MalformedException;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeRequest;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections to nodes, and the calls that are open on each. It belongs to the loop thread.
+ *
+ * <p>A paused or cut-off node closes nothing, so a link that is silent while calls are open is
+ * pinged. If that goes unanswered its callers are told to try elsewhere, but the link stays for a
+ * while yet: a node that is only slow will still answer, and asking it again would slow it more.
+ * Silence is counted in ticks rather than read from the clock, so that a pause of this process is
+ * not blamed on the nodes. A new link carries calls only once its first ping is answered: a change
+ * to a node that is down is then known not to have been sent. While a node that is wanted does not
+ * answer, {@link ClientDetours} looks for another way to it. A node of another cluster counts as
+ * down.
+ */
+public final class NodeConnections {
+  /** How a call ended. */
+  public sealed interface Outcome {}
+
+  public record Answered(byte[] body) implements Outcome {}
+
+  public record Redirected(int leader, String reason, boolean wasAdmitted) implements Outcome {}
+
+  public record Unread(boolean forGood, String reason) implements Outcome {}
+
+  public record Lost(boolean sent, String reason) implements Outcome {}
+
+  /** Hears of a node's silence while a call to it stays open. */
+  interface Impatience {
+    /** A ping is overdue, so it is time to ask who else might answer. */
+    void doubted();
+
+    /** It is time to try elsewhere. */
+    void stalled();
+  }
+
+  /**
+   * How many ticks make up the silence after which a node gets no more calls. Usually each has 50
+   * ms.
+   */
+  private static final int SILENT_TICKS = 20;
+
+  /**
+   * A link is pinged after one whole tick of silence, and a tick later for so many others that are
+   * quiet too.
+   */
+  private static final int PING_TICKS = 2;
+
+  private static final int QUIET_LINKS_PER_TICK = 64;
+  private static final int MOST_PING_TICKS = 6;
+
+  /** Counted from the ping: after these, the other replicas are asked for a successor. */
+  private static final int DOUBT_TICKS = 2;
+
+  /** Counted from the ping: after these, a call that any replica could answer goes to another. */
+  private static final int HASTY_TICKS = 4;
+
+  /** After these the connection is closed, since a new one may get through where it cannot. */
+  private static final int DEAD_TICKS = 120;
+
+  /** How often a link on a detour tries the direct way again. */
+  private static final int HOMING_TICKS = 40;
+
+  private static final int IDLE_TICKS = 6000;
+  private static final long REOPEN_NANOS = 100_000_000;
+  private static final long PING = 0;
+  private static final Codec<Envelope> ENVELOPES = Codec.of(Envelope.class);
+
+  static final String SILENT = "it does not answer";
+  static final byte[] NOTHING_NEWER =
+      Codec.of(NodeRequest.class).encode(new NodeRequest.GetMap(Long.MAX_VALUE));
+
+  private static final class Open {
+    final Envelope envelope;
+    final long deadlineNanos;
+    final Consumer<Outcome> then;
+    final @Nullable Impatience impatience;
+    boolean doubted;
+    boolean told;
+
+    Open(
+        Envelope envelope,
+        long deadlineNanos,
+        Consumer<Outcome> then,
+        @Nullable Impatience impatience) {
+      this.envelope = envelope;
+      this.deadlineNanos = deadlineNanos;
+      this.then = then;
+      this.impatience = impatience;
+    }
+  }
+
+  private final Network network;
+  private final long tickMillis;
+  private final ClientDetours detours;
+  private final Map<String, Link> links = new LinkedHashMap<>();
+  private final Map<Long, Consumer<byte[]>> listeners = new HashMap<>();
+  private List<Member> members = List.of();
+  private long cluster = Envelope.ANY_CLUSTER;
+  private LongSupplier meant = () -> Envelope.ANY_CLUSTER;
+  private volatile boolean displaced;
+  private long lastCall = PING;
+  private int pingTicks = PING_TICKS;
+  private long longFrameTicks;
+  private boolean ticking;
+  private boolean closed;
+
+  public NodeConnections(Network network, long silenceMillis) {
+    this.network = network;
+    this.tickMillis = Math.max(1, silenceMillis / SILENT_TICKS);
+    this.detours = new ClientDetours(network, tickMillis, this::ping, this::isNear);
+  }
+
+  private byte[] ping() {
+    return ENVELOPES.encode(new Envelope.ToNode(PING, cluster, NOTHING_NEWER));
+  }
+
+  /** The cluster that calls must name. */
+  public long cluster() {
+    return cluster;
+  }
+
+  /**
+   * Until there is a map, each stranger makes it ask again: the cluster may just have been made.
+   */
+  public void keepTo(LongSupplier id) {
+    meant = id;
+    cluster = id.getAsLong();
+  }
+
+  public boolean isDisplaced() {
+    return displaced;
+  }
+
+  private boolean isGivenUp(Member member) {
+    Link link = links.get(member.address());
+    return link != null && link.failure != null;
+  }
+
+  public void learn(ClusterMap map) {
+    cluster = map.cluster();
+    members = map.members();
+    detours.learn(map);
+  }
+
+  /** Sends one call. {@code then} runs once, and never before this returns. */
+  void call(
+      String address, LongFunction<Envelope> envelope, long deadlineNanos, Consumer<Outcome> then) {
+    call(address, envelope, deadlineNanos, then, null);
+  }
+
+  /**
+   * If the node falls silent, {@code impatience} hears of it and the call stays open, instead of
+   * being lost.
+   */
+  void call(
+      String address,
+      LongFunction<Envelope> envelope,
+      long deadlineNanos,
+      Consumer<Outcome> then,
+      @Nullable Impatience impatience) {
+    Link link = links.computeIfAbsent(address, Link::new);
+    link.revive();
+    if (closed || link.failure != null) {
+      var lost = new Lost(false, link.failure == null ? "the client is closed" : link.failure);
+      network.execute(() -> then.accept(lost));
+      return;
+    }
+    long number = ++lastCall;
+    link.add(number, new Open(envelope.apply(number), deadlineNanos, then, impatience));
+  }
+
+  /** For a call that no other node can answer: if it is lost, other ways are tried first. */
+  public void callByAnyWay(
+      String address, LongFunction<Envelope> envelope, long deadlineNanos, Consumer<Outcome> then) {
+    call(
+        address,
+        envelope,
+        deadlineNanos,
+        first -> {
+          Link link = links.get(address);
+          if (!(first instanceof Lost) || link == null) {
+            then.accept(first);
+            return;
+          }
+          link.afterSearch(() -> {
+            if (link.proven && link.failure == null) {
+              call(address, envelope, deadlineNanos, then);
+            } else {
+              then.accept(first);
+            }
+          });
+        });
+  }
+
+  /** Hands over what any node pushes to a listener, until it is set to null. */
+  void listen(long listener, @Nullable Consumer<byte[]> heard) {
+    listeners.compute(listener, (_, _) -> heard);
+  }
+
+  /** Whether a node is worth calling. Asking about one that is not starts to probe it. */
+  public boolean isLively(String address) {
+    Link link = links.get(address);
+    if (link == null) return true;
+    if (link.failure == null) return link.silentTicks < pingTicks + HASTY_TICKS;
+    link.revive();
+    return false;
+  }
+
+  /** Rises while any node sends a frame that takes more than a tick to arrive. */
+  public long longFrameTicks() {
+    return longFrameTicks;
+  }
+
+  private boolean isNear(String address) {
+    Link link = links.get(address);
+    return link == null
+        || (link.way == ClientDetours.DIRECT && link.failure == null && link.search == null);
+  }
+
+  public void close() {
+    closed = true;
+    for (Link link : List.copyOf(links.values())) {
+      link.endSearch();
+      link.fail("the client is closed");
+    }
+  }
+
+  private void keepTicking() {
+    if (ticking) return;
+    ticking = true;
+    network.schedule(tickMillis, this::tick);
+  }
+
+  private void tick() {
+    ticking = false;
+    long quiet = links.values().stream().filter(link -> link.silentTicks > 0).count();
+    pingTicks = (int) Math.min(MOST_PING_TICKS, PING_TICKS + quiet / QUIET_LINKS_PER_TICK);
+    for (Link link : List.copyOf(links.values())) link.tick();
+  }
+
+  private final class Link implements ClientDetours.Traveller {
+    private final String address;
+    private final Map<Long, Open> open = new LinkedHashMap<>();
+    private Network.@Nullable Connection connection;
+    private int way = ClientDetours.DIRECT;
+    private ClientDetours.@Nullable Search search;
+    private int detourTicks;
+    private boolean proven;
+    private boolean pinging;
+    private int silentTicks;
+    private int idleTicks;
+    private long queuedBytes;
+    private long receivedBytes;
+    private long openedNanos;
+
+    /** Why the node was last given up, until it is heard again. */
+    private @Nullable String failure;
+
+    Link(String address) {
+      this.address = address;
+    }
+
+    @Override
+    public String address() {
+      return address;
+    }
+
+    @Override
+    public int way() {
+      return way;
+    }
+
+    @Override
+    public boolean isOpen() {
+      return proven;
+    }
+
+    @Override
+    public void adopt(Network.Connection other, int through) {
+      List<Open> sent = proven ? List.copyOf(open.values()) : List.of();
+      if (proven) open.clear();
+      disconnect();
+      connection = other;
+      way = through;
+      keepTicking();
+      heard(other);
+      for (Open call : sent) call.then.accept(new Lost(true, "its connection was replaced"));
+    }
+
+    /** Somebody wants this node. */
+    void revive() {
+      if (failure != null) seek();
+      reopenIfDue();
+    }
+
+    private void seek() {
+      if (closed) return;
+      if (search == null) search = detours.search(this);
+      search.want();
+    }
+
+    void afterSearch(Runnable job) {
+      if (failure != null) seek();
+      if (search == null) {
+        job.run();
+      } else {
+        search.afterPass(job);
+      }
+    }
+
+    void endSearch() {
+      if (search != null) search.end();
+      search = null;
+    }
+
+    private void reopenIfDue() {
+      if (connection != null || closed) return;
+      if (failure != null && network.nanos() - openedNanos < REOPEN_NANOS) return;
+      openedNanos = network.nanos();
+      connection = network.connect(address, this);
+      connection.send(ping());
+      pinging = true;
+      keepTicking();
+    }
+
+    void add(long number, Open call) {
+      open.put(number, call);
+      idleTicks = 0;
+      if (proven && connection != null) connection.send(ENVELOPES.encode(call.envelope));
+      keepTicking();
+    }
+
+    @Override
+    public void frame(Network.Connection from, ByteBuffer frame) {
+      if (!from.equals(connection)) return;
+      Envelope envelope;
+      try {
+        envelope = ENVELOPES.decode(frame);
+      } catch (MalformedException e) {
+        fail("it does not speak this client's protocol: " + e.getMessage());
+        return;
+      }
+      if (!(envelope instanceof Envelope.Stranger)) heard(from);
+      switch (envelope) {
+        case Envelope.Stranger() -> {
+          if (members.isEmpty()) cluster = meant.getAsLong();
+          fail(new Lost(false, "a node of another cluster has its address"));
+          displaced |= members.stream().allMatch(NodeConnections.this::isGivenUp);
+        }
+        case Envelope.Answer(long call, byte[] body) -> end(call, new Answered(body));
+        case Envelope.Redirect(long call, int leader, String reason, boolean wasAdmitted) ->
+            end(call, new Redirected(leader, reason, wasAdmitted));
+        case Envelope.Unread(long call, boolean forGood, String reason) ->
+            end(call, new Unread(forGood, reason));
+        case Envelope.Pushed(long listener, byte[] body) ->
+            listeners.getOrDefault(listener, _ -> {}).accept(body);
+        case Envelope.ToLeader _,
+            Envelope.ToReplica _,
+            Envelope.ToNode _,
+            Envelope.WhoSucceeds _,
+            Envelope.Onward _ ->
+            fail("it sent a call instead of an answer");
+      }
+    }
+
+    private void heard(Network.Connection from) {
+      silentTicks = 0;
+      failure = null;
+      if (displaced) displaced = false;
+      endSearch();
+      if (!proven) {
+        proven = true;
+        for (Open held : open.values()) from.send(ENVELOPES.encode(held.envelope));
+      }
+    }
+
+    private void end(long number, Outcome outcome) {
+      if (number == PING) pinging = false;
+      Open call = open.remove(number);
+      if (call != null) call.then.accept(outcome);
+    }
+
+    @Override
+    public void closed(Network.Connection broken, String reason) {
+      if (broken.equals(connection)) fail(reason);
+    }
+
+    void tick() {
+      if (connection == null) return;
+      keepTicking();
+      if (way != ClientDetours.DIRECT
+          && idleTicks < HOMING_TICKS
+          && ++detourTicks % HOMING_TICKS == 0) {
+        detours.tryDirect(this);
+      }
+      if (open.isEmpty() && !pinging) {
+        silentTicks = 0;
+        if (++idleTicks >= IDLE_TICKS) {
+          disconnect();
+          links.remove(address);
+        }
+        return;
+      }
+      if (silentTicks > 0 && connection.receivedBytes() > receivedBytes) longFrameTicks++;
+      // A long frame in either direction holds the ping up, but shows that the node is alive.
+      boolean moving =
+          connection.queuedBytes() < queuedBytes || connection.receivedBytes() > receivedBytes;
+      queuedBytes = connection.queuedBytes();
+      receivedBytes = connection.receivedBytes();
+      silentTicks = moving ? Math.min(silentTicks + 1, pingTicks) : silentTicks + 1;
+      if (silentTicks >= pingTicks && !pinging) {
+        pinging = true;
+        connection.send(ping());
+      }
+      if (silentTicks >= DEAD_TICKS) {
+        fail(SILENT);
+        return;
+      }
+      boolean silent = silentTicks >= SILENT_TICKS;
+      if (silent) failure = SILENT;
+      long now = network.nanos();
+      lose(call ->
+          now - call.deadlineNanos >= 0 || (silent && (!proven || call.impatience == null)));
+      if (silentTicks < pingTicks + DOUBT_TICKS) return;
+      boolean hasty = silentTicks >= pingTicks + HASTY_TICKS;
+      if (hasty) seek();
+      for (Open call : List.copyOf(open.values())) {
+        if (call.impatience == null || call.told) continue;
+        if (silent || (hasty && call.envelope instanceof Envelope.ToReplica)) {
+          call.told = true;
+          call.impatience.stalled();
+        } else if (!call.doubted) {
+          call.doubted = true;
+          call.impatience.doubted();
+        }
+      }
+    }
+
+    void fail(String reason) {
+      fail(new Lost(proven, reason));
+    }
+
+    private void fail(Lost lost) {
+      failure = lost.reason();
+      disconnect();
+      List<Open> calls = List.copyOf(open.values());
+      open.clear();
+      for (Open call : calls) call.then.accept(lost);
+    }
+
+    private void disconnect() {
+      Network.Connection old = connection;
+      connection = null;
+      way = ClientDetours.DIRECT;
+      proven = false;
+      pinging = false;
+      silentTicks = 0;
+      queuedBytes = 0;
+      receivedBytes = 0;
+      if (old != null) old.close();
+    }
+
+    private void lose(Predicate<Open> which) {
+      List<Open> calls = open.values().stream().filter(which).toList();
+      if (calls.isEmpty()) return;
+      open.values().removeIf(which);
+      var lost = new Lost(proven, SILENT);
+      for (Open call : calls) call.then.accept(lost);
+    }
+  }
+}

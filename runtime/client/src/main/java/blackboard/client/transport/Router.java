@@ -1,0 +1,413 @@
+package blackboard.client.transport;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
+import blackboard.wire.Envelope;
+import blackboard.wire.Group;
+import blackboard.wire.Network;
+import blackboard.wire.Pursuit;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.MalformedException;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.Placement;
+import blackboard.wire.space.Timings;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets a call to a node that can answer it, through elections, moves and failures, until its time
+ * is up. It sends the same call again and again, so each must be safe to repeat. On the loop
+ * thread.
+ */
+public final class Router {
+  /** Who is to answer. */
+  sealed interface Target {}
+
+  /**
+   * The group's leader.
+   *
+   * @param unlessLost whether to fail with {@link Outages.Lost} once the group counts as lost
+   */
+  public record Leader(boolean unlessLost) implements Target {
+    public Leader() {
+      this(false);
+    }
+  }
+
+  record AnyReplica() implements Target {}
+
+  record ReplicaAt(int node) implements Target {}
+
+  /** What to do about a refusal. */
+  public enum Remedy {
+    /** None, and no earlier copy of the call can have had an effect either. */
+    NONE_EVER,
+    NONE,
+    WAIT,
+    /** Send it again at once. */
+    AGAIN,
+    /** Ask the other replicas, once each. */
+    ELSEWHERE
+  }
+
+  public record Setback(Reason reason, String message, Remedy remedy) {}
+
+  /**
+   * A call.
+   *
+   * @param body encodes it, given how many milliseconds ago it was first sent
+   * @param changes whether it may change something
+   * @param waitMillis how long the node may hold it on purpose
+   */
+  public record Errand<R>(
+      Group group,
+      Target target,
+      LongFunction<byte[]> body,
+      Codec<R> replies,
+      Function<R, Optional<Setback>> judge,
+      boolean changes,
+      long waitMillis) {}
+
+  private final Network network;
+  private final NodeConnections links;
+  private final MapCache directory;
+  private final LeaderSearch successors;
+  private final NameConfirmations confirmations;
+  private final RandomGenerator random;
+  private final Map<Group, Integer> leaders = new HashMap<>();
+  private final Outages outages = new Outages();
+  private boolean closed;
+
+  public Router(
+      Network network,
+      NodeConnections links,
+      MapCache directory,
+      NameConfirmations confirmations,
+      RandomGenerator random) {
+    this.network = network;
+    this.links = links;
+    this.directory = directory;
+    successors = new LeaderSearch(network, links);
+    this.confirmations = confirmations;
+    this.random = random;
+  }
+
+  public <R> CompletableFuture<R> send(Errand<R> errand, long timeoutMillis) {
+    var trip = new Trip<>(errand, timeoutMillis);
+    int space = errand.group().space();
+    if (confirmations.doubts(space)) {
+      Futures.then(
+          confirmations.await(space, trip.deadlineNanos), trip.result, _ -> trip.attempt());
+    } else if (directory.known().isPresent()) {
+      directory.refreshIfStale();
+      trip.attempt();
+    } else {
+      Futures.then(directory.refresh(timeoutMillis), trip.result, _ -> trip.attempt());
+    }
+    return trip.result;
+  }
+
+  /** Lets a group's leader hear from this client. */
+  void ping(Group group, long timeoutMillis) {
+    Integer leader = leaders.get(group);
+    if (leader == null) return;
+    directory
+        .known()
+        .flatMap(map -> map.member(leader))
+        .ifPresent(member ->
+            links.call(
+                member.address(),
+                call -> new Envelope.ToNode(call, links.cluster(), NodeConnections.NOTHING_NEWER),
+                network.nanos() + timeoutMillis * 1_000_000,
+                _ -> {}));
+  }
+
+  void listen(long listener, @Nullable Consumer<byte[]> heard) {
+    links.listen(listener, heard);
+  }
+
+  public void close() {
+    closed = true;
+  }
+
+  public void forgetDroppedSpaces(ClusterMap map) {
+    leaders.keySet().removeIf(group -> map.placement(group).isEmpty());
+    outages.forgetDropped(map);
+  }
+
+  private final class Trip<R> {
+    private final Errand<R> errand;
+    private final CompletableFuture<R> result = new CompletableFuture<>();
+    private final long startNanos = network.nanos();
+    private final long deadlineNanos;
+    private final Pursuit pursuit = new Pursuit(random);
+
+    /** The nodes that fell silent with a copy of this call, which they may yet answer. */
+    private final Set<Integer> stalled = new HashSet<>();
+
+    /** The node whose answer it waits for, or 0 between attempts. */
+    private int asked;
+
+    /** The silent nodes whose successors it has asked for. */
+    private final Set<Integer> doubted = new HashSet<>();
+
+    private boolean mayHaveApplied;
+    private boolean wasRedirected;
+    private Reason reason = Reason.UNAVAILABLE;
+    private String advice = "";
+    private String lastLoss = "no node was tried";
+    private @Nullable Setback lacking;
+
+    Trip(Errand<R> errand, long timeoutMillis) {
+      this.errand = errand;
+      this.deadlineNanos = startNanos + timeoutMillis * 1_000_000;
+    }
+
+    void attempt() {
+      if (closed || result.isDone()) return;
+      ClusterMap map = directory.known().orElseThrow();
+      Optional<Placement> placement = map.placement(errand.group());
+      if (placement.isEmpty()) {
+        fail(Reason.NOT_FOUND, "the space has been dropped");
+        return;
+      }
+      long now = network.nanos();
+      if (pursuit.tries() > 0 && now - deadlineNanos >= 0) {
+        // It may be a repeat under a key, and no leader need have looked for the first use.
+        mayHaveApplied |= wasRedirected;
+        String why = advice.isEmpty() ? lastLoss : advice;
+        fail(reason, map.describe(errand.group()) + " is not available: " + why);
+        return;
+      }
+      List<Integer> holders = placement.get().holders();
+      if (lacking != null && pursuit.haveAllFailed(holders)) {
+        fail(lacking.reason(), lacking.message());
+        return;
+      }
+      if (errand.target() instanceof Leader(boolean unlessLost)
+          && unlessLost
+          && pursuit.tries() > 0
+          && outages.isLong(errand.group(), now)
+          && holders.stream().allMatch(it -> pursuit.hasFailed(it) || !isLively(map, it))) {
+        result.completeExceptionally(new Outages.Lost());
+        return;
+      }
+      pursuit.begin(holders);
+      int node = choose(map, holders);
+      Optional<Member> member = map.member(node);
+      if (member.isEmpty()) {
+        heard(node, new NodeConnections.Lost(false, "it is not a member"));
+        return;
+      }
+      if (stalled.contains(node)) {
+        heard(node, new NodeConnections.Lost(true, NodeConnections.SILENT));
+      } else {
+        send(node, member.get().address(), now);
+      }
+    }
+
+    private void send(int node, String address, long now) {
+      byte[] body = errand.body().apply((now - startNanos) / 1_000_000);
+      boolean toLeader = errand.target() instanceof Leader;
+      boolean movable = isMovable();
+      long answerNanos = (errand.waitMillis() + Timings.ANSWER_MILLIS) * 1_000_000;
+      asked = node;
+      links.call(
+          address,
+          call ->
+              toLeader
+                  ? new Envelope.ToLeader(call, links.cluster(), errand.group(), body)
+                  : new Envelope.ToReplica(call, links.cluster(), errand.group(), body, movable),
+          toLeader ? now + Math.min(answerNanos, deadlineNanos - now) : deadlineNanos,
+          outcome -> {
+            if (!stalled.remove(node)) {
+              heard(node, outcome);
+            } else if (outcome instanceof NodeConnections.Answered(byte[] late)) {
+              acceptIfGood(late);
+            }
+          },
+          new NodeConnections.Impatience() {
+            @Override
+            public void doubted() {
+              if (toLeader) awaitSuccessor(node);
+            }
+
+            @Override
+            public void stalled() {
+              if (stalled.add(node))
+                heard(node, new NodeConnections.Lost(true, NodeConnections.SILENT));
+            }
+          });
+    }
+
+    /**
+     * Only the first copy is, so a read that no other replica can serve comes back and is served.
+     */
+    private boolean isMovable() {
+      return pursuit.tries() == 1 && errand.target() instanceof AnyReplica;
+    }
+
+    private void awaitSuccessor(int silentNode) {
+      if (result.isDone() || !doubted.add(silentNode)) return;
+      successors.await(
+          directory.known().orElseThrow(),
+          errand.group(),
+          silentNode,
+          leader -> {
+            doubted.remove(silentNode);
+            if (leader == 0) return;
+            leaders.put(errand.group(), leader);
+            if (asked == silentNode) {
+              stalled.add(silentNode);
+              mayHaveApplied = true;
+              asked = 0;
+            }
+            if (asked == 0) attemptAfter(0);
+          });
+    }
+
+    /** Of several such wishes, the first that is due counts. */
+    private void attemptAfter(long millis) {
+      int triesSoFar = pursuit.tries();
+      network.schedule(
+          millis,
+          () -> {
+            if (pursuit.tries() == triesSoFar) attempt();
+          });
+    }
+
+    /** The trip has gone on meanwhile, and deals with anything but success there. */
+    private void acceptIfGood(byte[] body) {
+      try {
+        R reply = errand.replies().decode(body);
+        if (errand.judge().apply(reply).isEmpty()) result.complete(reply);
+      } catch (MalformedException _) {
+        // The next copy to reach that node reports it.
+      }
+    }
+
+    /** Reads start at the leader too: it has a version first, and leaders are spread evenly. */
+    private int choose(ClusterMap map, List<Integer> holders) {
+      if (errand.target() instanceof ReplicaAt(int node)) return node;
+      int leader = leaders.getOrDefault(errand.group(), 0);
+      boolean worthAsking = errand.target() instanceof Leader || !pursuit.hasFailed(leader);
+      return pursuit.choose(
+          worthAsking ? leader : 0, holders, node -> isLively(map, node), lacking == null);
+    }
+
+    private boolean isLively(ClusterMap map, int node) {
+      return map.member(node).map(member -> links.isLively(member.address())).orElse(false);
+    }
+
+    private void heard(int node, NodeConnections.Outcome outcome) {
+      asked = 0;
+      switch (outcome) {
+        case NodeConnections.Answered(byte[] body) -> answered(node, body);
+        case NodeConnections.Redirected(int leader, String why, boolean wasAdmitted) -> {
+          mayHaveApplied |= wasAdmitted;
+          wasRedirected = true;
+          lastLoss = "node " + node + " knows of no leader that this client can reach";
+          if (!why.isEmpty()) note(Reason.UNAVAILABLE, why);
+          leaders.remove(errand.group(), node);
+          if (leader != 0 && leader != node) {
+            leaders.put(errand.group(), leader);
+            if (!isLively(directory.known().orElseThrow(), leader)) awaitSuccessor(leader);
+          }
+          noteLeader(
+              leader != 0 && leader != node && isLively(directory.known().orElseThrow(), leader));
+          if (leader != 0 && isMovable()) {
+            attemptAfter(0);
+          } else {
+            moveOn(node);
+          }
+        }
+        case NodeConnections.Unread(boolean forGood, String why) -> {
+          note(forGood ? Reason.TOO_LARGE : Reason.BUSY, why);
+          if (forGood) {
+            fail(reason, advice);
+          } else {
+            attemptAfter(pursuit.pauseMillis());
+          }
+        }
+        case NodeConnections.Lost(boolean sent, String why) -> {
+          mayHaveApplied |= sent;
+          lastLoss = "node " + node + ": " + why;
+          leaders.remove(errand.group(), node);
+          noteLeader(false);
+          moveOn(node);
+        }
+      }
+    }
+
+    private void noteLeader(boolean exists) {
+      if (errand.target() instanceof Leader) outages.note(errand.group(), exists, network.nanos());
+    }
+
+    private void answered(int node, byte[] body) {
+      noteLeader(true);
+      if (errand.target() instanceof Leader) leaders.put(errand.group(), node);
+      R reply;
+      try {
+        reply = errand.replies().decode(body);
+      } catch (MalformedException e) {
+        mayHaveApplied = true;
+        fail(Reason.INVALID, "node " + node + " sent a reply that this client cannot read: " + e);
+        return;
+      }
+      Setback setback = errand.judge().apply(reply).orElse(null);
+      if (setback == null) {
+        result.complete(reply);
+        return;
+      }
+      if (setback.remedy() != Remedy.AGAIN) note(setback.reason(), setback.message());
+      switch (setback.remedy()) {
+        case NONE_EVER -> result.completeExceptionally(new Refused(reason, advice));
+        case NONE -> fail(reason, advice);
+        case AGAIN -> attempt();
+        case WAIT -> {
+          pursuit.fail(node);
+          attemptAfter(pursuit.pauseMillis());
+        }
+        case ELSEWHERE -> {
+          lacking = setback;
+          pursuit.fail(node);
+          if (errand.target() instanceof ReplicaAt) {
+            fail(reason, advice);
+          } else {
+            attempt();
+          }
+        }
+      }
+    }
+
+    private void note(Reason why, String message) {
+      reason = why;
+      advice = message;
+    }
+
+    private void moveOn(int node) {
+      pursuit.fail(node);
+      if (pursuit.tries() > 1) directory.doubt();
+      attemptAfter(pursuit.gapMillis());
+    }
+
+    private void fail(Reason why, String message) {
+      result.completeExceptionally(
+          errand.changes() && mayHaveApplied
+              ? new Unknown(why, message)
+              : new Refused(why, message));
+    }
+  }
+}

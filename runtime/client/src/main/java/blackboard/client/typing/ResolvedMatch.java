@@ -1,0 +1,52 @@
+package blackboard.client.typing;
+
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Filter;
+import blackboard.wire.space.Fit;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * A template, resolved against the space's program.
+ *
+ * @param first the first partition to search
+ * @param end the partition after the last
+ * @param atLeader whether one leader's answer is complete: a key of a table in a free-running space
+ * @param fit for a take that has met tuples which its record cannot hold
+ */
+public record ResolvedMatch(
+    Filter filter, int first, int end, boolean atLeader, Optional<Fit> fit) {
+  ResolvedMatch(Filter filter, int first, int end, boolean atLeader) {
+    this(filter, first, end, atLeader, Optional.empty());
+  }
+
+  public ResolvedMatch whole() {
+    return new ResolvedMatch(filter, first, end, atLeader);
+  }
+
+  public ResolvedMatch narrowedTo(Fit record) {
+    return new ResolvedMatch(filter, first, end, atLeader, Optional.of(record));
+  }
+
+  public ResolvedMatch at(int partition) {
+    return new ResolvedMatch(filter, partition, partition + 1, atLeader, fit);
+  }
+
+  public boolean inOnePartition() {
+    return end - first == 1;
+  }
+
+  public <T> List<CompletableFuture<T>> onEach(IntFunction<CompletableFuture<T>> call) {
+    return IntStream.range(first, end).mapToObj(call).toList();
+  }
+
+  /** Equal for equal templates. */
+  public String identity() {
+    return Base64.getEncoder().encodeToString(Codec.of(Filter.class).encode(filter))
+        + fit.map(it -> " " + Fit.fingerprint(Codec.of(Fit.class).encode(it))).orElse("");
+  }
+}

@@ -1,0 +1,34 @@
+package blackboard.client.typing;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.Match;
+import blackboard.wire.space.Filter;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
+import java.util.function.Function;
+
+/** A template that names a table and its key alone. */
+public record TableKey(ResolvedMatch search) {
+  public static TableKey of(Types types, Match<?> template) {
+    ResolvedMatch search = types.search(template);
+    Match<?> key = template.under(types.schema);
+    if (types.bind(key).type().isBag()
+        || search.filter().key().isEmpty()
+        || key.fields.size() + (key.key == null ? 0 : 1) > 1) {
+      throw new Refused(
+          Reason.INVALID,
+          "name a table and its key alone; to remove by other fields, or from a bag, take");
+    }
+    return new TableKey(search);
+  }
+
+  public Function<RequestId, Request.Change> removal(long row) {
+    Filter filter = search.filter();
+    var position = new Position(filter.key().orElseThrow(), row);
+    int field =
+        filter.fields().isEmpty() ? Request.Remove.NO_FIELD : filter.fields().getFirst().field();
+    return id -> new Request.Remove(id, filter.type(), position, field);
+  }
+}

@@ -1,0 +1,283 @@
+package blackboard.client.typing;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.Match;
+import blackboard.client.Partial;
+import blackboard.client.writes.WriteBatch;
+import blackboard.program.AddedFields;
+import blackboard.program.Layout;
+import blackboard.program.Schema;
+import blackboard.program.TupleType;
+import blackboard.program.budget.Budget;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Output;
+import blackboard.wire.space.Filter;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.PartitionTable;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.SpaceSpec;
+import blackboard.wire.space.Tuple;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** One revision of a space's program, as it turns the caller's records into bytes and back. */
+public final class Types {
+  /**
+   * A tuple type with the caller's class for it, which may be the program's own or another record
+   * of the same name and fields.
+   */
+  public record Binding(TupleType type, Class<?> recordClass, Codec<Object> codec) {
+    <T> T decode(byte[] bytes, Class<T> as) {
+      return as.cast(codec.decode(bytes));
+    }
+  }
+
+  public final SpaceSpec spec;
+  public final Schema schema;
+  public final PartitionTable table;
+  private final Layout deployed;
+  private final Map<Class<?>, Binding> bindings = new ConcurrentHashMap<>();
+
+  Types(SpaceSpec spec, Schema schema) {
+    this.spec = spec;
+    this.schema = schema;
+    this.table = Layout.tableOf(spec);
+    this.deployed = Layout.decode(spec.layout());
+  }
+
+  public TupleType named(String name) {
+    TupleType type = schema.type(name);
+    if (type == null || deployed.type(name).isEmpty()) {
+      List<String> names =
+          schema.types().stream()
+              .map(TupleType::name)
+              .filter(n -> deployed.type(n).isPresent())
+              .toList();
+      throw new Refused(
+          Reason.NOT_FOUND,
+          "%s has no tuple type %s; it has %s"
+              .formatted(spec.name(), name, String.join(", ", names)));
+    }
+    return type;
+  }
+
+  public Binding bind(Class<?> recordClass) {
+    Binding known = bindings.get(recordClass);
+    return known != null ? known : bindings.computeIfAbsent(recordClass, this::check);
+  }
+
+  public Binding bind(Match<?> match) {
+    return bind(
+        match.resultType == Record.class ? named(match.typeName).recordClass() : match.resultType);
+  }
+
+  public Binding bind(int id) {
+    return bind(named(nameOf(id)).recordClass());
+  }
+
+  /** Also of a type that the program has left out. */
+  public String nameOf(int id) {
+    if (id < 0 || id >= deployed.types().size()) {
+      throw new Refused(Reason.NOT_FOUND, spec.name() + " has no tuple type number " + id);
+    }
+    return deployed.types().get(id).name();
+  }
+
+  private Binding check(Class<?> recordClass) {
+    TupleType type = named(recordClass.getSimpleName());
+    Layout.Type stored = deployed.types().get(type.id());
+    List<Layout.Field> fields = Layout.fieldsOf(recordClass);
+    if (!stored.covers(fields)) {
+      throw new Refused(
+          Reason.INVALID,
+          "%s has the fields %s, but in %s it has %s"
+              .formatted(recordClass.getName(), fields, spec.name(), stored.fields()));
+    }
+    return new Binding(
+        type,
+        recordClass,
+        recordClass == type.recordClass()
+            ? type.codec()
+            : Codec.ofTuple(recordClass, stored.fixedWidth(), stored.required()));
+  }
+
+  public Tuple encode(Record tuple, Output scratch) {
+    if (tuple instanceof Partial(Record whole, int fields)) {
+      Tuple encoded = encode(whole, scratch);
+      AddedFields added = schema.addedFields(encoded.type());
+      return added == null
+          ? encoded
+          : new Tuple(encoded.type(), added.first(fields, encoded.bytes()));
+    }
+    Binding binding = bind(tuple.getClass());
+    scratch.reset();
+    try {
+      binding.codec().write(tuple, scratch);
+    } catch (IllegalArgumentException e) {
+      throw new Refused(
+          Reason.INVALID, "cannot store this " + binding.type() + ": " + e.getMessage());
+    }
+    if (scratch.size() > Request.MAX_TUPLE_BYTES) {
+      throw new Refused(
+          Reason.TOO_LARGE,
+          "this %s takes %d bytes, and a tuple may have %d"
+              .formatted(binding.type(), scratch.size(), Request.MAX_TUPLE_BYTES));
+    }
+    return new Tuple(binding.type().id(), scratch.toArray());
+  }
+
+  public boolean isOwn(Record tuple) {
+    if (tuple instanceof Partial(Record whole, int _)) return isOwn(whole);
+    TupleType type = schema.type(tuple.getClass().getSimpleName());
+    return type != null && type.recordClass().isInstance(tuple);
+  }
+
+  /** Tuples that share nothing with the caller's, whose list and arrays it may use again. */
+  public static List<Record> copies(List<? extends Record> tuples) {
+    return tuples.stream().map(Types::copy).toList();
+  }
+
+  private static Record copy(Record tuple) {
+    if (tuple instanceof Partial(Record whole, int fields)) return new Partial(copy(whole), fields);
+    try {
+      Codec<Object> codec = Codec.ofType(tuple.getClass());
+      return (Record) codec.decode(codec.encodeExactly(tuple));
+    } catch (RuntimeException e) {
+      throw new Refused(
+          Reason.INVALID,
+          "cannot store this %s: %s".formatted(tuple.getClass().getSimpleName(), e.getMessage()));
+    }
+  }
+
+  public WriteBatch batch(List<? extends Record> tuples) {
+    var batch = new WriteBatch(this);
+    var scratch = new Output();
+    for (Record each : tuples) {
+      Tuple tuple = encode(each, scratch);
+      TupleType type = Objects.requireNonNull(schema.type(tuple.type()));
+      Key key =
+          programCode(
+              type,
+              () ->
+                  type.keyOf(
+                      type.recordClass().isInstance(each)
+                          ? each
+                          : type.codec().decode(tuple.bytes())));
+      batch.add(partitionOf(type, key), tuple);
+    }
+    return batch;
+  }
+
+  /** For tuples that another revision has encoded. */
+  public WriteBatch place(List<Tuple> tuples, int lastRevision) {
+    var batch = new WriteBatch(this);
+    batch.lastRevision = lastRevision;
+    tuples.forEach(tuple -> batch.add(partitionOf(tuple), tuple));
+    return batch;
+  }
+
+  public int partitionOf(Tuple tuple) {
+    TupleType type = bind(tuple.type()).type();
+    return partitionOf(
+        type, programCode(type, () -> type.keyOf(type.codec().decode(tuple.bytes()))));
+  }
+
+  /** Another revision's tuples as this one would have encoded them, if it could have. */
+  public List<Tuple> encodeAgain(List<Tuple> tuples, Types other) {
+    var scratch = new Output();
+    Map<Integer, AddedFields> theirs = new HashMap<>();
+    return tuples.stream()
+        .map(tuple -> {
+          TupleType type = bind(tuple.type()).type();
+          Layout.Type stored = other.deployed.types().get(type.id());
+          if (theirs
+              .computeIfAbsent(type.id(), _ -> new AddedFields(stored))
+              .hasDataAfter(
+                  Math.min(type.fields().size(), stored.fields().size()), tuple.bytes())) {
+            throw new Refused(Reason.INVALID, "this " + type + " has a field that was added later");
+          }
+          return encode(
+              programCode(type, () -> (Record) type.codec().decode(tuple.bytes())), scratch);
+        })
+        .toList();
+  }
+
+  private static <T> T programCode(TupleType type, Supplier<T> key) {
+    try {
+      return Budget.current().run(key);
+    } catch (RuntimeException | VirtualMachineError e) {
+      throw new Refused(Reason.INVALID, "cannot compute the key of this " + type + ": " + e)
+          .causedBy(e);
+    }
+  }
+
+  public int partitionOf(TupleType type, Key key) {
+    try {
+      return type.partitionOf(key, spec.partitions());
+    } catch (IllegalArgumentException e) {
+      throw new Refused(Reason.INVALID, type + ": " + e.getMessage());
+    }
+  }
+
+  public Key key(TupleType type, Object key) {
+    String what = "the key of " + type;
+    return LookAlikes.exactly(what, () -> type.key(LookAlikes.convert(key, type.keyClass(), what)));
+  }
+
+  /**
+   * Whether a leader's match may be out of date. In runs it may be of an unfinished one, and a
+   * merged tuple is changed by tuples that are still on their way.
+   */
+  public boolean needsSnapshot(Match<?> match) {
+    return schema.inRuns() || bind(match).type().merge() != null;
+  }
+
+  public ResolvedMatch search(Match<?> match) {
+    return search(bind(match).type(), match);
+  }
+
+  public ResolvedMatch search(TupleType type, Match<?> template) {
+    Match<?> match = template.under(schema);
+    Optional<Key> key = Optional.ofNullable(match.key).map(given -> key(type, given));
+    List<Filter.Equal> fields = new ArrayList<>();
+    for (Match.Equal equal : match.fields) {
+      int index = field(type, equal.field());
+      RecordComponent field = type.fields().get(index);
+      Object value =
+          LookAlikes.convert(equal.value(), field.getGenericType(), type + "." + equal.field());
+      if (key.isEmpty() && type.keyField().equals(OptionalInt.of(index))) {
+        key = Optional.of(key(type, value));
+      }
+      fields.add(LookAlikes.exactly(type + "." + equal.field(), () -> type.equal(index, value)));
+    }
+    // The order in which a caller names the fields must not make it another request.
+    fields.sort(Comparator.comparingInt(Filter.Equal::field));
+    var filter = new Filter(type.id(), key, fields);
+    if (match.span != null) {
+      if (key.isPresent()) {
+        throw new Refused(Reason.INVALID, match + " is in one partition, so scan it whole");
+      }
+      return new ResolvedMatch(filter, match.span.first(), match.span.end(), false);
+    }
+    if (key.isEmpty()) return new ResolvedMatch(filter, 0, spec.partitions(), false);
+    int partition = partitionOf(type, key.get());
+    return new ResolvedMatch(filter, partition, partition + 1, !type.isBag() && !schema.inRuns());
+  }
+
+  private static int field(TupleType type, String name) {
+    List<String> names = type.fields().stream().map(RecordComponent::getName).toList();
+    if (names.contains(name)) return names.indexOf(name);
+    throw new Refused(
+        Reason.INVALID, type + " has no field " + name + "; it has " + String.join(", ", names));
+  }
+}

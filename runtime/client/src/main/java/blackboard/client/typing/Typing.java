@@ -1,0 +1,166 @@
+package blackboard.client.typing;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.Match;
+import blackboard.client.OpenSpace;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.space.SpaceSpec;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Chooses the revision of a program whose types a call uses, as upgrades come. On any thread. */
+public record Typing(OpenSpace open, ProgramCopy program) {
+  /** The newest program that is loaded. If the map shows a newer one, that starts to load. */
+  public Types types() {
+    Types last = program.last();
+    Optional<SpaceSpec> spec = open.client.knownSpec(open.partitions.space);
+    if (spec.isPresent() && spec.get().revision() > last.spec.revision()) {
+      var _ = program.at(spec.get());
+    }
+    return last;
+  }
+
+  /**
+   * Starts a call. If it throws for a type or field that is not known, an upgrade may have added
+   * it.
+   */
+  public <T> CompletableFuture<T> typed(Function<Types, CompletableFuture<T>> call) {
+    return typed(call, Function.identity(), (types, _) -> call.apply(types));
+  }
+
+  /**
+   * The same for a call with arguments that their owner may change once this has returned.
+   *
+   * @param copy is used only if the call must wait for a program
+   */
+  public <A, T> CompletableFuture<T> typed(
+      A given, Function<A, A> copy, BiFunction<Types, A, CompletableFuture<T>> call) {
+    Types types = types();
+    try {
+      return call.apply(types, given);
+    } catch (Refused refused) {
+      if (refused.reason() != Reason.NOT_FOUND && refused.reason() != Reason.INVALID) {
+        return failedFuture(refused);
+      }
+      A kept;
+      try {
+        kept = copy.apply(given);
+      } catch (Refused unfit) {
+        return failedFuture(refused.reason() == Reason.NOT_FOUND ? refused : unfit);
+      }
+      // A refusal by an older program proves nothing, and any one node's map may be behind.
+      return open.client
+          .confirmedMap()
+          .exceptionallyCompose(_ ->
+              failedFuture(
+                  new Refused(
+                      Reason.UNAVAILABLE,
+                      refused.getMessage()
+                          + "; but too few nodes answer to tell if the program has changed")))
+          .thenCompose(_ -> knownTypes())
+          .thenCompose(newer ->
+              newer.spec.revision() > types.spec.revision()
+                  ? call.apply(newer, kept)
+                  : failedFuture(refused));
+    }
+  }
+
+  /**
+   * Starts a call that changes nothing. If the partitions turn out to run a later program than it
+   * used, its keys, records or query may have been the wrong ones, and it is made again. A caller's
+   * own copy of the program stays what it is.
+   */
+  public <T> CompletableFuture<T> reading(Function<Types, CompletableFuture<T>> call) {
+    return typed(types -> unlessOutdated(types, call.apply(types), () -> reading(call)));
+  }
+
+  public <T> CompletableFuture<T> unlessOutdated(
+      Types used, CompletableFuture<T> read, Supplier<CompletableFuture<T>> again) {
+    if (!program.equals(open.downloaded)) return read;
+    return read.handle((_, _) -> open.partitions.enteredRevision())
+        .thenCompose(entered ->
+            entered <= used.spec.revision()
+                ? read
+                : atLeast(entered)
+                    .thenCompose(newer -> newer.schema.equals(used.schema) ? read : again.get()));
+  }
+
+  public CompletableFuture<Types> atLeast(int revision) {
+    Optional<SpaceSpec> known = open.client.knownSpec(open.partitions.space);
+    CompletableFuture<?> learnt =
+        known.filter(spec -> spec.revision() >= revision).isPresent()
+            ? completedFuture(true)
+            : open.client.confirmedMap().handle((_, _) -> true);
+    return learnt
+        .thenCompose(_ -> knownTypes())
+        .thenApply(types -> {
+          if (types.spec.revision() >= revision) return types;
+          if (open.client.knownSpec(open.partitions.space).isEmpty()) {
+            throw new Refused(Reason.NOT_FOUND, "the space has been dropped");
+          }
+          throw new Refused(
+              Reason.UNAVAILABLE,
+              "the space runs revision %d, and no node that answers has it".formatted(revision));
+        });
+  }
+
+  public CompletableFuture<Types> newestTypes() {
+    return open.client.map().thenCompose(_ -> knownTypes());
+  }
+
+  private CompletableFuture<Types> knownTypes() {
+    return program.at(open.client.knownSpec(open.partitions.space).orElse(types().spec));
+  }
+
+  /**
+   * The program that wrote a tuple which this one cannot hold whole. Any node's map may be behind.
+   * But after a rollback such tuples are common, and are not worth a call to the control group
+   * each.
+   */
+  private CompletableFuture<Types> newerThan(Types types, int type) {
+    boolean rolledBack =
+        types.schema.layout().types().get(type).fields().size()
+            > types.bind(type).type().fields().size();
+    return (rolledBack ? open.client.map() : open.client.confirmedMap())
+        .thenCompose(map ->
+            program.at(
+                map.space(open.partitions.space).map(ClusterMap.Space::spec).orElse(types().spec)));
+  }
+
+  public <T extends Record> CompletableFuture<List<T>> decode(
+      Types types, Match<T> match, List<byte[]> encoded) {
+    return Decoding.with(types, match, encoded, open.client.background)
+        .thenApply(Decoding.Decoded::orThrow);
+  }
+
+  /** For the verbs that wait, whose tuples a later program than their own may have written. */
+  public <T extends Record> CompletableFuture<Decoding.Decoded<T>> decodeWhole(
+      Match<T> match, List<byte[]> encoded) {
+    Types loaded = types();
+    if (!followsUpgrades(match) || encoded.isEmpty()) {
+      return Decoding.with(loaded, match, encoded, open.client.background);
+    }
+    int entered = open.partitions.enteredRevision();
+    return (entered > loaded.spec.revision() ? atLeast(entered) : completedFuture(loaded))
+        .thenCompose(types ->
+            Decoding.whole(
+                types,
+                match,
+                encoded,
+                () -> newerThan(types, types.bind(match).type().id()),
+                open.client.background));
+  }
+
+  /** Whether the caller gets the records of whichever program is deployed. */
+  public boolean followsUpgrades(Match<?> match) {
+    return match.resultType == Record.class && program.equals(open.downloaded);
+  }
+}

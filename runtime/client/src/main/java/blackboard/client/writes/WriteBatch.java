@@ -1,0 +1,108 @@
+package blackboard.client.writes;
+
+import blackboard.client.Saved;
+import blackboard.client.idempotency.Replay;
+import blackboard.client.typing.Types;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.Tuple;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tuples of one write, encoded and cut into pieces for their partitions. The cut depends only
+ * on the tuples, so a repeat under an idempotency key makes the same pieces in any client.
+ */
+public final class WriteBatch {
+  public static final int PIECE_BYTES = 512 << 10;
+
+  /** Counted for each tuple on top of its bytes, which bounds the count of tiny ones. */
+  private static final int TUPLE_OVERHEAD_BYTES = 24;
+
+  /** Tuples for one partition, which applies them all or none. */
+  public static final class Piece {
+    public final int partition;
+    public final List<Tuple> tuples = new ArrayList<>();
+    int bytes;
+    public long version;
+    boolean isSaved;
+
+    Piece(int partition) {
+      this.partition = partition;
+    }
+  }
+
+  /** Each partition's pieces, in order. */
+  public final Map<Integer, List<Piece>> pieces = new TreeMap<>();
+
+  /** The program that placed the tuples. */
+  public final Types types;
+
+  public int lastRevision = Request.Write.UNFENCED;
+
+  private final @Nullable Piece[] filling;
+  private final List<Piece> pieceOfTuple = new ArrayList<>();
+  private long bytes;
+
+  public WriteBatch(Types types) {
+    this.types = types;
+    filling = new Piece[types.spec.partitions()];
+  }
+
+  public void add(int partition, Tuple tuple) {
+    int size = Replay.stableLength(tuple) + TUPLE_OVERHEAD_BYTES;
+    Piece piece = filling[partition];
+    if (piece == null || piece.bytes + size > PIECE_BYTES) {
+      piece = new Piece(partition);
+      filling[partition] = piece;
+      pieces.computeIfAbsent(partition, _ -> new ArrayList<>()).add(piece);
+    }
+    piece.tuples.add(tuple);
+    piece.bytes += stableSize(tuple);
+    pieceOfTuple.add(piece);
+    bytes += tuple.bytes().length + TUPLE_OVERHEAD_BYTES;
+  }
+
+  /** A tuple of mostly zeros must count in full. Rounding keeps an upgrade from moving a cut. */
+  public static int stableSize(Tuple tuple) {
+    return Math.max(
+        Replay.stableLength(tuple) + TUPLE_OVERHEAD_BYTES, tuple.bytes().length & -4096);
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  /** In the caller's order. */
+  public List<Tuple> tuples() {
+    Map<Piece, Iterator<Tuple>> rest = new HashMap<>();
+    return pieceOfTuple.stream()
+        .map(piece -> rest.computeIfAbsent(piece, _ -> piece.tuples.iterator()).next())
+        .toList();
+  }
+
+  public Replay.Content content() {
+    var content = new Replay.Content("write");
+    pieces.values().forEach(all -> all.forEach(piece -> piece.tuples.forEach(content::add)));
+    return content;
+  }
+
+  /** A hash of which of the content's tuples go to which partition. */
+  public int cut() {
+    var cut = new Replay.Content("cut");
+    pieces.values().forEach(all -> all.forEach(it -> cut.add(it.partition).add(it.tuples.size())));
+    return (int) cut.finish().low();
+  }
+
+  /** Once every piece has its version. */
+  Saved saved() {
+    long[] versions = new long[pieceOfTuple.size()];
+    Arrays.setAll(versions, i -> pieceOfTuple.get(i).version);
+    return new Saved(versions);
+  }
+}

@@ -1,0 +1,296 @@
+package blackboard.client.writes;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
+import blackboard.client.Saved;
+import blackboard.client.transport.Futures;
+import blackboard.client.transport.Partitions;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
+import blackboard.wire.space.Tuple;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends writes in order. A retry could overtake a later request, so each partition gets one at a
+ * time; the writes that queue up meanwhile go together in the next. On the loop thread.
+ */
+public final class Writes {
+  /** What waits for a partition: a piece of a write, or else a removal. */
+  private record Turn(
+      List<Tuple> tuples,
+      int bytes,
+      int lastRevision,
+      @Nullable Function<RequestId, Request.Change> other,
+      long queuedMillis,
+      long timeoutMillis,
+      CompletableFuture<Long> version) {}
+
+  /**
+   * A turn may end this much after its time. Turns whose times are this close share a request, and
+   * one that waits lets the request before it end first, which can say what is wrong.
+   */
+  private static final long SLACK_MILLIS = 100;
+
+  private final Partitions partitions;
+  private final Map<Integer, Lane> lanes = new HashMap<>();
+
+  public Writes(Partitions partitions) {
+    this.partitions = partitions;
+  }
+
+  public CompletableFuture<Saved> write(WriteBatch batch, long timeoutMillis) {
+    return outcome(batch, send(batch, batch.lastRevision, timeoutMillis));
+  }
+
+  /**
+   * A write that is refused if all its partitions have passed a revision. If only some have, it
+   * began before that deploy ended, and they get their pieces all the same.
+   */
+  public CompletableFuture<Saved> beginBy(int revision, WriteBatch batch, long timeoutMillis) {
+    List<CompletableFuture<Long>> sent = send(batch, revision, timeoutMillis);
+    return Futures.ended(sent)
+        .thenCompose(allSaved ->
+            outcome(
+                batch,
+                !allSaved && partitions.hasPassed(revision) && isPartlyRefused(sent)
+                    ? send(batch, Request.Write.UNFENCED, timeoutMillis)
+                    : sent));
+  }
+
+  private static boolean isPartlyRefused(List<CompletableFuture<Long>> sent) {
+    var failed = sent.stream().filter(CompletableFuture::isCompletedExceptionally).toList();
+    return failed.size() < sent.size()
+        && failed.stream().allMatch(it -> Futures.isRefusal(it.exceptionNow(), Reason.INVALID));
+  }
+
+  private List<CompletableFuture<Long>> send(
+      WriteBatch batch, int lastRevision, long timeoutMillis) {
+    List<CompletableFuture<Long>> sent = new ArrayList<>();
+    for (List<WriteBatch.Piece> pieces : batch.pieces.values()) {
+      CompletableFuture<Long> previous = completedFuture(0L);
+      for (WriteBatch.Piece piece : pieces) {
+        if (piece.isSaved) {
+          sent.add(completedFuture(piece.version));
+          continue;
+        }
+        var version = new CompletableFuture<Long>();
+        // Once a piece has failed, the later ones must not leave a gap behind them.
+        Futures.then(previous, version, _ -> {});
+        lane(piece.partition)
+            .add(
+                new Turn(
+                    piece.tuples,
+                    piece.bytes,
+                    lastRevision,
+                    null,
+                    partitions.millis(),
+                    timeoutMillis,
+                    version));
+        sent.add(
+            version.thenApply(saved -> {
+              piece.isSaved = true;
+              piece.version = saved;
+              return saved;
+            }));
+        previous = version;
+      }
+    }
+    return sent;
+  }
+
+  /** Makes some other change after the writes that came before it. */
+  public CompletableFuture<Long> inTurn(
+      int partition, Function<RequestId, Request.Change> change, long timeoutMillis) {
+    var version = new CompletableFuture<Long>();
+    lane(partition)
+        .add(
+            new Turn(
+                List.of(),
+                0,
+                Request.Write.UNFENCED,
+                change,
+                partitions.millis(),
+                timeoutMillis,
+                version));
+    return version;
+  }
+
+  private Lane lane(int partition) {
+    return lanes.computeIfAbsent(partition, Lane::new);
+  }
+
+  public static CompletableFuture<Saved> outcome(
+      WriteBatch batch, List<CompletableFuture<Long>> sent) {
+    return Futures.ended(sent)
+        .thenCompose(allSaved ->
+            allSaved ? completedFuture(batch.saved()) : failedFuture(failure(sent, "the write")));
+  }
+
+  public static Refused heldUp() {
+    return new Refused(Reason.UNAVAILABLE, "this process was held up past the call's time");
+  }
+
+  /** The outcome of a call whose requests have ended, and not all well. */
+  public static Throwable failure(List<? extends CompletableFuture<?>> sent, String call) {
+    List<Throwable> failures =
+        sent.stream()
+            .filter(CompletableFuture::isCompletedExceptionally)
+            .map(CompletableFuture::exceptionNow)
+            .toList();
+    for (Throwable failure : failures) {
+      if (!(failure instanceof Refused)) return failure;
+    }
+    var first = (Refused) failures.getFirst();
+    return failures.size() == sent.size()
+        ? first
+        : new Unknown(first.reason(), "only part of " + call + " was saved: " + first.getMessage());
+  }
+
+  private final class Lane {
+    private final int partition;
+    private final ArrayDeque<Turn> waiting = new ArrayDeque<>();
+    private boolean busy;
+
+    /** A turn's time runs from when the lane last moved, so that a long write does not run out. */
+    private long movedMillis = Long.MIN_VALUE;
+
+    private String lastFailure = "";
+
+    /** How many turns must go alone, to find which of them the partition refuses. */
+    private int suspects;
+
+    /** When the waiting turns are next looked at for those whose time is up. */
+    private long alarmMillis = Long.MAX_VALUE;
+
+    Lane(int partition) {
+      this.partition = partition;
+    }
+
+    void add(Turn turn) {
+      waiting.add(turn);
+      setAlarm(turn.timeoutMillis());
+      if (busy) return;
+      busy = true;
+      partitions.network.atEndOfTurn(this::sendNext);
+    }
+
+    private void setAlarm(long inMillis) {
+      long delayMillis = inMillis + SLACK_MILLIS;
+      long dueMillis = partitions.millis() + delayMillis;
+      if (dueMillis >= alarmMillis) return;
+      alarmMillis = dueMillis;
+      partitions.network.schedule(
+          delayMillis,
+          () -> {
+            if (alarmMillis == dueMillis) endOverdueTurns();
+          });
+    }
+
+    private void endOverdueTurns() {
+      alarmMillis = Long.MAX_VALUE;
+      List<Turn> overdue = waiting.stream().filter(turn -> millisLeft(turn) <= 0).toList();
+      String why =
+          lastFailure.isEmpty()
+              ? "partition %d has yet to answer an earlier write".formatted(partition)
+              : lastFailure;
+      overdue.forEach(
+          turn -> turn.version().completeExceptionally(new Refused(Reason.UNAVAILABLE, why)));
+      waiting.removeIf(turn -> turn.version().isDone());
+      waiting.stream()
+          .mapToLong(this::millisLeft)
+          .min()
+          .ifPresent(left -> setAlarm(Math.max(0, left)));
+    }
+
+    private long millisLeft(Turn turn) {
+      return Math.max(turn.queuedMillis(), movedMillis)
+          + turn.timeoutMillis()
+          - partitions.millis();
+    }
+
+    private void sendNext() {
+      List<Turn> turns = nextTurns();
+      busy = !turns.isEmpty();
+      if (!busy) return;
+      Turn first = turns.getFirst();
+      List<Tuple> tuples =
+          turns.size() == 1
+              ? first.tuples()
+              : turns.stream().flatMap(turn -> turn.tuples().stream()).toList();
+      Function<RequestId, Request.Change> change =
+          first.other() != null
+              ? first.other()
+              : id -> new Request.Write(id, tuples, first.lastRevision());
+      long timeoutMillis = millisLeft(turns.getLast());
+      long dueMillis = partitions.millis() + timeoutMillis;
+      Futures.when(
+          partitions.changeInOrder(partition, change, timeoutMillis),
+          saved -> {
+            // An answer that lay unread while this process was paused gives the others no time.
+            movedMillis = Math.min(partitions.millis(), dueMillis);
+            lastFailure = "";
+            turns.forEach(turn -> turn.version().complete(saved.version()));
+            sendNext();
+          },
+          failure -> {
+            if (turns.size() > 1
+                && Futures.isRefusal(failure, Reason.INVALID)
+                && !partitions.hasPassed(first.lastRevision())) {
+              suspects = turns.size();
+              turns.reversed().forEach(waiting::addFirst);
+              setAlarm(first.timeoutMillis());
+            } else {
+              lastFailure = String.valueOf(failure.getMessage());
+              turns.forEach(turn -> turn.version().completeExceptionally(failure));
+            }
+            partitions.network.execute(this::sendNext);
+          });
+    }
+
+    private List<Turn> nextTurns() {
+      List<Turn> turns = new ArrayList<>();
+      int bytes = 0;
+      while (!waiting.isEmpty()) {
+        Turn turn = waiting.getFirst();
+        if (!lastFailure.isEmpty() && millisLeft(turn) <= 0) {
+          turn.version().completeExceptionally(new Refused(Reason.UNAVAILABLE, lastFailure));
+        } else if (millisLeft(turn) < -SLACK_MILLIS) {
+          turn.version().completeExceptionally(heldUp());
+        }
+        if (!turn.version().isDone()) {
+          bytes += turn.bytes();
+          if (!turns.isEmpty()
+              && (bytes > WriteBatch.PIECE_BYTES || !canJoin(turns.getFirst(), turn))) {
+            break;
+          }
+          turns.add(turn);
+        }
+        waiting.removeFirst();
+        if (suspects > 0 && !turns.isEmpty()) {
+          suspects--;
+          break;
+        }
+      }
+      return turns;
+    }
+
+    private boolean canJoin(Turn first, Turn next) {
+      return first.other() == null
+          && next.other() == null
+          && first.lastRevision() == next.lastRevision()
+          && first.timeoutMillis() == next.timeoutMillis()
+          && millisLeft(next) - millisLeft(first) <= SLACK_MILLIS;
+    }
+  }
+}

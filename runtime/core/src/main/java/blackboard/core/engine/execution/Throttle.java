@@ -1,0 +1,343 @@
+package blackboard.core.engine.execution;
+
+import blackboard.core.engine.matching.Intake;
+import blackboard.core.engine.scheduling.Agenda;
+import blackboard.core.engine.scheduling.Task;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.GrowthAllowance;
+import blackboard.core.engine.tuples.Outputs;
+import blackboard.core.engine.tuples.Post;
+import blackboard.core.engine.tuples.TupleOverheads;
+import blackboard.core.engine.tuples.TypePlan;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Back-pressure on tasks. A task is held back, having changed nothing, if it emits into a full
+ * channel, if it would grow a full space, or if it fans out widely behind a backlog. The last two
+ * kinds resume when the partition has nothing else to do, so consumers go before producers.
+ * journal/memory-account.md has the reasons.
+ */
+public final class Throttle {
+  /** A task that emits this many tuples is wide. It is stopped there if it has to wait. */
+  static final int WIDE_TUPLES = 256;
+
+  private static final int BACKLOG_TASKS = 1 << 16;
+
+  /** Each release is tried in vain if room runs out again, so they come in portions. */
+  private static final int RELEASES_PER_BATCH = 4096;
+
+  /** Room is charged in slices, so that most tasks cost one subtraction. */
+  private static final int SLICE_BYTES = 1 << 20;
+
+  private static final int SLICES_OF_FREE = 16;
+
+  /** A task that leaves hardly more than it found is no producer, and does not wait its turn. */
+  private static final double NEUTRAL_SHARE = 0.9;
+
+  /** A partition that is never idle still resumes a task this often. */
+  private static final long STARVING_MILLIS = 2000;
+
+  private static final long PAUSE_MILLIS = 500;
+  private static final long STALL_MILLIS = 1000;
+  private static final long RETRY_MILLIS = 100;
+  private static final int RETRIES = 4;
+  private static final int NO_CHANNEL = -1;
+
+  private final Context context;
+  private final Post post;
+  private final GrowthAllowance room;
+  private final Agenda agenda;
+  private final Intake intake;
+  private final TupleOverheads weights;
+  private final TreeMap<Integer, ArrayDeque<Task>> byChannel = new TreeMap<>();
+  private final ArrayDeque<Task> wide = new ArrayDeque<>();
+  private final TasksAwaitingMemory cramped = new TasksAwaitingMemory();
+  final Byproducts byproducts;
+
+  /** The last task that was tried again in a stall, to no end. */
+  private @Nullable Task retriedInVain;
+
+  /** Charged, and not yet spent in this batch. */
+  private long creditBytes;
+
+  private long spareSpentBytes;
+  private boolean progressed;
+  private long progressMillis;
+  private long resumedMillis;
+  private long retriedMillis;
+
+  /** The full channel that last stopped a wide task. The next would likely meet it too. */
+  private int pausedFor = NO_CHANNEL;
+
+  private long pauseEndMillis;
+
+  public Throttle(
+      Context context,
+      TypePlan plan,
+      Post post,
+      GrowthAllowance room,
+      Agenda agenda,
+      Intake intake) {
+    this.context = context;
+    this.post = post;
+    this.room = room;
+    this.agenda = agenda;
+    this.intake = intake;
+    weights = plan.weights;
+    byproducts = new Byproducts(context.store, room, plan.schema.rules().size());
+  }
+
+  /** Puts back on the agenda the tasks whose wait is over, and drops those that are gone. */
+  public void beginBatch(Predicate<Task> hasTrigger) {
+    creditBytes = 0;
+    spareSpentBytes = 0;
+    if (progressed || cramped.count() == 0) {
+      progressed = false;
+      progressMillis = context.clockMillis;
+    }
+    if (pausedFor != NO_CHANNEL && !post.isFull(pausedFor)) {
+      pausedFor = NO_CHANNEL;
+    }
+    if (!byChannel.isEmpty()) {
+      byChannel
+          .entrySet()
+          .removeIf(held -> !post.isFull(held.getKey()) && release(held.getValue()));
+    }
+    if (cramped.count() > 0) {
+      releaseCramped();
+      retryIfStalled(hasTrigger);
+    }
+    if (wide.isEmpty() && cramped.count() == 0) {
+      resumedMillis = context.clockMillis;
+    } else if (context.clockMillis - resumedMillis >= STARVING_MILLIS) {
+      Optional.ofNullable(resume()).ifPresent(agenda::add);
+    }
+  }
+
+  /** Asked once a task without a round turns out to be wide. If not, {@link #holdWide} follows. */
+  boolean mayFanOut(Attempt attempt) {
+    attempt.task.wide = true;
+    return fullChannel(attempt) == NO_CHANNEL
+        && (attempt.task.resumed
+            || (wide.isEmpty() && agenda.readyCount() + intake.emittedCount() < BACKLOG_TASKS));
+  }
+
+  void holdWide(Attempt attempt) {
+    if (!holdForChannel(attempt)) {
+      wide.add(attempt.task);
+    }
+  }
+
+  /** Charges for a task whose body has run, or holds it and returns false. */
+  boolean admits(Attempt attempt, boolean inRound) {
+    // Others wait for a round's keys, and its releases enter full channels anyway.
+    if (!inRound && holdForChannel(attempt)) {
+      return false;
+    }
+    Outputs outputs = attempt.outputs;
+    long mostBytes = 2 * outputs.bytes() + (long) outputs.tuples() * weights.heaviestBytes;
+    creditBytes -= mostBytes;
+    if (creditBytes < 0 && !chargeSlice()) {
+      creditBytes += mostBytes;
+      if (!chargeExactly(attempt)) {
+        return false;
+      }
+    }
+    progressed = true;
+    return true;
+  }
+
+  /** Whether a task that was just held had been so before, and nothing has happened since. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean wasRetriedInVain(Task task) {
+    return task == retriedInVain && isStalled();
+  }
+
+  /** A held task that may go now that nothing else is left to do. */
+  public @Nullable Task resume() {
+    TasksAwaitingMemory.Waiting waiting =
+        cramped.count() == 0 ? null : cramped.pollNewest(this::fitsBatch);
+    Task task = waiting != null ? waiting.task() : mayResumeWide() ? wide.remove() : null;
+    if (task != null) {
+      task.resumed = true;
+      resumedMillis = context.clockMillis;
+    }
+    return task;
+  }
+
+  /** Whether the next batch could go on at once with a task that is not short of room. */
+  public boolean hasWork() {
+    return mayResumeWide()
+        || (!byChannel.isEmpty() && !byChannel.keySet().stream().allMatch(post::isFull));
+  }
+
+  /** Whether any task is held for a channel, or behind one that is. */
+  public boolean waitsForChannel() {
+    return !byChannel.isEmpty() || !wide.isEmpty();
+  }
+
+  public @Nullable Integer awaitedChannel() {
+    return byChannel.isEmpty() ? null : byChannel.firstKey();
+  }
+
+  /** Which rule waits for how much room, in words for a user. */
+  public Optional<String> shortage() {
+    return cramped
+        .first()
+        .map(first ->
+            "rule %s waits to add %d bytes"
+                .formatted(first.task().rule.name(), first.growth().bytes()));
+  }
+
+  public boolean waitsForRoom() {
+    return cramped.count() > 0;
+  }
+
+  /** Whether tasks have waited for room for a while, and none has run. */
+  public boolean isStalled() {
+    return waitsForRoom() && !progressed && context.clockMillis - progressMillis >= STALL_MILLIS;
+  }
+
+  public long heldCount() {
+    long count = wide.size() + cramped.count();
+    for (ArrayDeque<Task> tasks : byChannel.values()) {
+      count += tasks.size();
+    }
+    return count;
+  }
+
+  public long oldestMillis() {
+    long oldest = cramped.first().map(first -> first.task().createdMillis).orElse(Long.MAX_VALUE);
+    for (ArrayDeque<Task> tasks : byChannel.values()) {
+      oldest = Math.min(oldest, tasks.getFirst().createdMillis);
+    }
+    return wide.isEmpty() ? oldest : Math.min(oldest, wide.getFirst().createdMillis);
+  }
+
+  private int fullChannel(Attempt attempt) {
+    for (int i = 0; i < attempt.outputs.emittedCount(); i++) {
+      int partition = attempt.outputs.partition(i);
+      if (partition != context.partition && post.isFull(partition)) {
+        return partition;
+      }
+    }
+    return NO_CHANNEL;
+  }
+
+  private boolean holdForChannel(Attempt attempt) {
+    int channel = fullChannel(attempt);
+    if (channel == NO_CHANNEL) {
+      return false;
+    }
+    Task task = attempt.task;
+    task.resumed = false;
+    byChannel.computeIfAbsent(channel, _ -> new ArrayDeque<>()).add(task);
+    if (task.wide && pausedFor == NO_CHANNEL) {
+      pausedFor = channel;
+      pauseEndMillis = context.clockMillis + PAUSE_MILLIS;
+    }
+    return true;
+  }
+
+  /** The pause ends even if the channel stays full, for the tasks that do not need it. */
+  private boolean mayResumeWide() {
+    return !wide.isEmpty() && (pausedFor == NO_CHANNEL || context.clockMillis >= pauseEndMillis);
+  }
+
+  /** Returns whether none is left. */
+  private boolean release(ArrayDeque<Task> held) {
+    var wideOnes = new ArrayDeque<Task>(0);
+    for (int left = RELEASES_PER_BATCH; left > 0 && !held.isEmpty(); left--) {
+      Task task = held.remove();
+      if (task.wide) {
+        wideOnes.push(task);
+      } else {
+        agenda.add(task);
+      }
+    }
+    wideOnes.forEach(wide::addFirst);
+    return held.isEmpty();
+  }
+
+  /** Covers a negative credit and a slice more, if the quota has that much. */
+  private boolean chargeSlice() {
+    long freeBytes = room.freeBytes();
+    if (freeBytes < -creditBytes * SLICES_OF_FREE) {
+      return false;
+    }
+    long slice = Math.min(SLICE_BYTES, freeBytes / SLICES_OF_FREE);
+    room.charge(slice - creditBytes);
+    creditBytes = slice;
+    return true;
+  }
+
+  private boolean chargeExactly(Attempt attempt) {
+    TaskGrowth growth = byproducts.include(attempt.task.rule, TaskGrowth.of(attempt, weights));
+    if (growth.bytes() <= 0) {
+      return true;
+    }
+    Task task = attempt.task;
+    if (growth.bytes() > room.freeBytes()) {
+      boolean hasTurn = task.resumed || growth.share() >= NEUTRAL_SHARE;
+      if (!hasTurn || growth.bytes() > spareBytes(growth)) {
+        retriedInVain = task.resumed ? task : null;
+        task.resumed = false;
+        cramped.add(task, growth);
+        byproducts.cancel();
+        return false;
+      }
+      spareSpentBytes += growth.bytes();
+    }
+    room.charge(growth.bytes());
+    return true;
+  }
+
+  private long spareBytes(TaskGrowth growth) {
+    long freeBytes = room.freeBytes();
+    return freeBytes + (long) ((room.freeBytesWithSpare() - freeBytes) * growth.share());
+  }
+
+  /** A batch takes little of the spare room, so that its outputs' tasks get their turn first. */
+  private boolean fitsBatch(TaskGrowth growth) {
+    long spareBytes = spareBytes(growth);
+    return growth.bytes() <= spareBytes
+        && spareSpentBytes <= spareBytes / SLICES_OF_FREE / context.partitions;
+  }
+
+  private void releaseCramped() {
+    long[] leftBytes = {room.freeBytes() / SLICES_OF_FREE};
+    for (int left = RELEASES_PER_BATCH; left > 0; left--) {
+      TasksAwaitingMemory.Waiting waiting =
+          cramped.pollOldest(growth -> growth.bytes() <= leftBytes[0]);
+      if (waiting == null) {
+        return;
+      }
+      leftBytes[0] -= waiting.growth().bytes();
+      agenda.add(waiting.task());
+    }
+  }
+
+  /** A task's trigger or inputs may have changed since it was held, so that it needs less. */
+  private void retryIfStalled(Predicate<Task> hasTrigger) {
+    if (!isStalled() || context.clockMillis - retriedMillis < RETRY_MILLIS) {
+      return;
+    }
+    retriedMillis = context.clockMillis;
+    int retried = 0;
+    Task task;
+    while (retried < RETRIES && (task = cramped.pollAny()) != null) {
+      if (hasTrigger.test(task)) {
+        task.resumed = true;
+        agenda.add(task);
+        retried++;
+      } else {
+        // It will settle at once, and let go those behind it.
+        agenda.add(task);
+      }
+    }
+  }
+}

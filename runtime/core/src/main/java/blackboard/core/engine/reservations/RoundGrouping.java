@@ -1,0 +1,173 @@
+package blackboard.core.engine.reservations;
+
+import blackboard.core.engine.scheduling.Lanes;
+import blackboard.core.engine.scheduling.Task;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/**
+ * Decides which tasks share a round. A task takes along the followers in its lane that need no
+ * other partitions. Taking turns costs a round for each change of partitions, so a busy lane goes
+ * whole, to all that it needs, unless one of those is silent.
+ */
+final class RoundGrouping {
+  private static final int TASKS_PER_PARTITION = 4096;
+  private static final int MAX_TASKS = 1 << 15;
+
+  /** Lanes as long as this tend to need the same partitions, and so share their rounds. */
+  private static final int BUSY_TASKS_PER_PARTITION = 8;
+
+  /** With so many followers in the average lane, all lanes count as busy. */
+  private static final int DEEP_FOLLOWERS = 3;
+
+  /** How a round gets its keys. */
+  enum Manner {
+    /** It tries for them if its tasks are spread over many, and else queues. */
+    ANY,
+    /**
+     * It has a busy lane, which would end at the first key that it missed. So it queues as far as
+     * its own partition, after which the lane's rivals are likely to be waiting behind it.
+     */
+    LANE,
+    PATIENT
+  }
+
+  /** Tasks of one kind share their rounds. */
+  record Kind(List<Integer> partitions, Manner manner) {}
+
+  record Load(Kind kind, List<Task> tasks) {}
+
+  private record Convoy(Task head, List<Task> followers) {}
+
+  private final int home;
+  private final Lanes lanes;
+
+  /** The tasks that were added in this batch. Their followers are known only as it ends. */
+  private final List<Task> heads = new ArrayList<>();
+
+  private final Map<Kind, ArrayDeque<Task>> gathering = new LinkedHashMap<>();
+  private long count;
+
+  /** Partitions that let a round wait too long, and have granted nothing since. */
+  final Set<Integer> silent = new HashSet<>();
+
+  RoundGrouping(int home, Lanes lanes) {
+    this.home = home;
+    this.lanes = lanes;
+  }
+
+  void add(Task task) {
+    heads.add(task);
+    count++;
+  }
+
+  long count() {
+    return count;
+  }
+
+  /** Takes out the tasks of one round for each kind that may start one. */
+  List<Load> take(Predicate<Kind> mayStart) {
+    if (count == 0) {
+      return List.of();
+    }
+    gatherHeads();
+    var loads = new ArrayList<Load>();
+    gathering.forEach((kind, waiting) -> {
+      if (mayStart.test(kind)) {
+        loads.add(new Load(kind, oneRound(kind, waiting)));
+      }
+    });
+    gathering.values().removeIf(ArrayDeque::isEmpty);
+    return loads;
+  }
+
+  private List<Task> oneRound(Kind kind, ArrayDeque<Task> waiting) {
+    int most = Math.min(MAX_TASKS, TASKS_PER_PARTITION * Math.max(2, kind.partitions.size()));
+    var tasks = new ArrayList<Task>();
+    do {
+      tasks.add(waiting.remove());
+    } while (!waiting.isEmpty()
+        && tasks.size() < most
+        && !tasks.getFirst().needsOwnRound
+        && !waiting.element().needsOwnRound);
+    count -= tasks.size();
+    return tasks;
+  }
+
+  private void gatherHeads() {
+    boolean deep =
+        lanes.count() > 1 && lanes.behindCount() >= DEEP_FOLLOWERS * (long) lanes.count();
+    var pooled = new ArrayList<Convoy>();
+    var pool = new TreeSet<Integer>();
+    for (Task head : heads) {
+      var convoy = new Convoy(head, lanes.followers(head, MAX_TASKS));
+      SortedSet<Integer> own = partitionsOf(List.of(head));
+      int length = convoy.followers.size();
+      SortedSet<Integer> all = length == 0 ? own : partitionsOf(convoy.followers);
+      boolean escorts = head.escorts;
+      head.escorts = false;
+      if (length == 0 || own.containsAll(all) || isAnySilent(own) || isAnySilent(all)) {
+        queue(convoy, own, Manner.ANY);
+        continue;
+      }
+      all.addAll(own);
+      if (escorts) {
+        queue(convoy, all, Manner.PATIENT);
+      } else if (length >= BUSY_TASKS_PER_PARTITION * all.size()
+          || length > Math.max(1, lanes.count() / 2)) {
+        queue(convoy, all, Manner.LANE);
+      } else if (deep) {
+        pooled.add(convoy);
+        pool.addAll(all);
+      } else {
+        queue(convoy, own, Manner.ANY);
+      }
+    }
+    pooled.forEach(convoy -> queue(convoy, pool, Manner.PATIENT));
+    heads.clear();
+  }
+
+  private boolean isAnySilent(Set<Integer> partitions) {
+    return !silent.isEmpty() && partitions.stream().anyMatch(silent::contains);
+  }
+
+  /** Whether a round goes to a partition that the first task of one of its lanes does not need. */
+  boolean isWidened(Load load) {
+    int width = load.kind.partitions.size();
+    return load.kind.manner != Manner.ANY
+        && load.tasks.stream()
+            .anyMatch(
+                task -> lanes.ahead(task) == null && partitionsOf(List.of(task)).size() < width);
+  }
+
+  private void queue(Convoy convoy, Set<Integer> partitions, Manner manner) {
+    boolean queues = convoy.head.isPatient || (partitions.size() == 1 && partitions.contains(home));
+    var kind = new Kind(List.copyOf(partitions), queues ? Manner.PATIENT : manner);
+    ArrayDeque<Task> waiting = gathering.computeIfAbsent(kind, _ -> new ArrayDeque<>());
+    waiting.add(convoy.head);
+    for (Task task : convoy.followers) {
+      if (!task.keys.stream().allMatch(need -> partitions.contains(need.partition()))) {
+        return;
+      }
+      lanes.takeAlong(task);
+      waiting.add(task);
+      count++;
+    }
+  }
+
+  private static SortedSet<Integer> partitionsOf(List<Task> tasks) {
+    var partitions = new TreeSet<Integer>();
+    for (Task task : tasks) {
+      task.keys.forEach(need -> partitions.add(need.partition()));
+    }
+    return partitions;
+  }
+}

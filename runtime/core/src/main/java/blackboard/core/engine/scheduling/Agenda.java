@@ -1,0 +1,173 @@
+package blackboard.core.engine.scheduling;
+
+import java.util.ArrayDeque;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tasks that wait only for their turn, their stage or their time. Of equals the oldest goes.
+ */
+public final class Agenda {
+  public static final int NO_STAGE = Integer.MAX_VALUE;
+
+  public final Lanes lanes;
+
+  /** Tasks of priority 0 that came in the order of their ages, as nearly all do, need no heap. */
+  private final ArrayDeque<Task> plain = new ArrayDeque<>();
+
+  private final PriorityQueue<Task> ranked = new PriorityQueue<>(Agenda::compare);
+  private final Postponed timers;
+  private final TreeMap<Integer, Postponed> laterStages = new TreeMap<>();
+  private final Predicate<Task> isCurrent;
+  private final TaskMemory memory;
+  private final long[] readyByRule;
+  private int openStage = -1;
+  private long timerMillis;
+
+  /** The test says whether a task still stands for a tuple as that is now. */
+  public Agenda(int ruleCount, Predicate<Task> isCurrent, TaskMemory memory) {
+    this.memory = memory;
+    this.isCurrent = isCurrent;
+    timers = new Postponed(true, isCurrent);
+    readyByRule = new long[ruleCount];
+    lanes = new Lanes(ruleCount, this::add);
+  }
+
+  static int compare(Task a, Task b) {
+    if (a.priority != b.priority) {
+      return Long.compare(a.priority, b.priority);
+    }
+    return a.age != b.age ? Long.compare(a.age, b.age) : a.rule.index() - b.rule.index();
+  }
+
+  /** A task in a lane is always made ready. If it is not enabled, {@link #postpone} follows. */
+  public void add(Task task) {
+    memory.release(task);
+    if (task.lane() != null || isEnabled(task)) {
+      readyByRule[task.rule.index()]++;
+      boolean inTurn = task.priority == 0 && (plain.isEmpty() || plain.getLast().age <= task.age);
+      (inTurn ? plain : ranked).add(task);
+      lanes.readied(task);
+    } else {
+      postpone(task);
+    }
+  }
+
+  /** Keeps a task for its time or its stage, and lets those behind it go. */
+  public void postpone(Task task) {
+    lanes.leave(task);
+    if (task.dueMillis > timerMillis) {
+      timers.add(task);
+    } else {
+      laterStages.computeIfAbsent(task.stage, _ -> new Postponed(false, isCurrent)).add(task);
+    }
+  }
+
+  public @Nullable Task peek() {
+    return nextQueue().peek();
+  }
+
+  private Queue<Task> nextQueue() {
+    Task first = ranked.peek();
+    return first != null && (plain.isEmpty() || compare(first, plain.element()) < 0)
+        ? ranked
+        : plain;
+  }
+
+  public @Nullable Task poll() {
+    Task task = nextQueue().poll();
+    if (task != null) {
+      readyByRule[task.rule.index()]--;
+    }
+    return task;
+  }
+
+  /** Takes out a ready task. It is quick for an old one. */
+  public void remove(Task task) {
+    if (ranked.remove(task) || plain.remove(task)) {
+      readyByRule[task.rule.index()]--;
+    }
+  }
+
+  /** No ready task that keeps order is older than this. */
+  long oldestAge() {
+    long age = plain.isEmpty() ? Long.MAX_VALUE : plain.element().age;
+    Task first = ranked.peek();
+    if (first == null || first.priority > 0) {
+      return age;
+    }
+    return first.priority == 0
+        ? Math.min(age, first.age)
+        : ranked.stream()
+            .filter(task -> task.priority == 0)
+            .mapToLong(task -> task.age)
+            .reduce(age, Math::min);
+  }
+
+  void forEachReady(Consumer<Task> visitor) {
+    plain.forEach(visitor);
+    ranked.forEach(visitor);
+  }
+
+  public boolean nextIsUnstored() {
+    return !plain.isEmpty() && plain.element().unstored != null;
+  }
+
+  public boolean isEnabled(Task task) {
+    return task.dueMillis <= timerMillis && task.stage <= openStage;
+  }
+
+  /** Sets the highest open stage, -1 for none, and the time up to which timers are due. */
+  public void open(int stage, long millis) {
+    boolean newRun = stage < openStage;
+    openStage = stage;
+    timerMillis = millis;
+    if (newRun) {
+      for (Task task = poll(); task != null; task = poll()) {
+        postpone(task);
+      }
+    }
+    while (timers.size() > 0 && timers.firstDueMillis() <= millis) {
+      add(timers.removeFirstDue());
+    }
+    while (!laterStages.isEmpty() && laterStages.firstKey() <= stage) {
+      laterStages.pollFirstEntry().getValue().forEach(this::add);
+    }
+  }
+
+  public int openStage() {
+    return openStage;
+  }
+
+  public int nextStage() {
+    return laterStages.isEmpty() ? NO_STAGE : laterStages.firstKey();
+  }
+
+  public long nextTimerMillis() {
+    return timers.firstDueMillis();
+  }
+
+  public int postponedCount() {
+    return timers.size() + laterStages.values().stream().mapToInt(Postponed::size).sum();
+  }
+
+  public int readyCount() {
+    return plain.size() + ranked.size();
+  }
+
+  public long readyCount(int rule) {
+    return readyByRule[rule];
+  }
+
+  public long oldestMillis() {
+    long oldest = plain.isEmpty() ? Long.MAX_VALUE : plain.element().createdMillis;
+    for (Task task : ranked) {
+      oldest = Math.min(oldest, task.createdMillis);
+    }
+    return oldest;
+  }
+}

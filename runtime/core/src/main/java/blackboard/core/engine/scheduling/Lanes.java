@@ -1,0 +1,262 @@
+package blackboard.core.engine.scheduling;
+
+import blackboard.core.engine.tuples.Context;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the order of the tasks at each key. The {@link Agenda} gives the oldest task first, which
+ * is enough until one leaves it unsettled, for a round or for back-pressure. That one opens a lane
+ * at its key, and younger tasks wait in it. A partition whose tasks all run at once has no lanes.
+ *
+ * <p>A rule that is held back moves to a siding, a lane of its own, since the tasks of other rules
+ * may be the ones that make room for it. journal/order-at-a-key.md has the reasons.
+ */
+public final class Lanes {
+  private static final int ANY_RULE = -1;
+
+  /** Where a task of a lane is. */
+  public enum Place {
+    AGENDA,
+    /** Only in its lane, behind an older task. */
+    BEHIND,
+    /** Being tried, in a round, or held back. */
+    AWAY
+  }
+
+  private record Name(long high, long low, int rule) {
+    @Override
+    public int hashCode() {
+      return Long.hashCode((high + 31 * low + ((long) rule << 40)) * 0x9E3779B97F4A7C15L);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Name n && high == n.high && low == n.low && rule == n.rule;
+    }
+  }
+
+  /**
+   * Unsettled tasks at one key. Those of one trigger are equally old, and none waits for another.
+   */
+  static final class Lane {
+    private static final Comparator<Task> ORDER =
+        (a, b) ->
+            a.age != b.age
+                ? Long.compare(a.age, b.age)
+                : Long.compare(a.waiting().ticket, b.waiting().ticket);
+
+    private final Name name;
+    private final TreeSet<Task> tasks = new TreeSet<>(ORDER);
+
+    /** One that has lost its turn to older ones that woke, without having been tried. */
+    private @Nullable Task starving;
+
+    private Lane(Name name) {
+      this.name = name;
+    }
+  }
+
+  private final Map<Name, Lane> lanes = new HashMap<>();
+  private final int ruleCount;
+  private final Consumer<Task> ready;
+  private int sidingCount;
+  private long behindCount;
+  private long nextTicket;
+
+  /** {@code ready} puts on the agenda a task whose turn has come. */
+  Lanes(int ruleCount, Consumer<Task> ready) {
+    this.ruleCount = ruleCount;
+    this.ready = ready;
+  }
+
+  public boolean isEmpty() {
+    return lanes.isEmpty();
+  }
+
+  public int count() {
+    return lanes.size();
+  }
+
+  public long behindCount() {
+    return behindCount;
+  }
+
+  /** Notes that a task is on the agenda, where it may be older than one that is in a round. */
+  void readied(Task task) {
+    if (joinIfOpen(task)) {
+      task.waiting().place = Place.AGENDA;
+    }
+  }
+
+  /** Whether a task may be tried now. If not, it returns to the agenda when it may. */
+  public boolean admits(Task task) {
+    if (!joinIfOpen(task)) {
+      return true;
+    }
+    boolean first = ahead(task) == null;
+    task.waiting().place = first ? Place.AWAY : Place.BEHIND;
+    if (!first) {
+      behindCount++;
+      noteBehind(task, Objects.requireNonNull(task.lane()));
+    }
+    return first;
+  }
+
+  private static void noteBehind(Task task, Lane lane) {
+    if (task.waiting().wasBehind && (lane.starving == null || task.age < lane.starving.age)) {
+      lane.starving = task;
+    }
+    task.waiting().wasBehind = true;
+  }
+
+  /** The oldest of the tasks that this one must wait for. */
+  public @Nullable Task ahead(Task task) {
+    Lane lane = task.lane();
+    Task first = lane == null ? task : lane.tasks.first();
+    return first.age < task.age ? first : null;
+  }
+
+  /** Keeps the place of a task that has gone to a round. */
+  public void keep(Task task) {
+    if (task.lane() == null && task.rule.keepsOrder()) {
+      join(task, lanes.computeIfAbsent(new Name(task.high, task.low, ANY_RULE), Lane::new));
+      task.waiting().place = Place.AWAY;
+    }
+  }
+
+  /** Keeps the place of a task that is held back, among those of its rule. */
+  public void hold(Task task) {
+    keep(task);
+    Lane lane = task.lane();
+    if (lane == null || lane.name.rule != ANY_RULE) {
+      return;
+    }
+    var siding = new Lane(new Name(task.high, task.low, task.rule.index()));
+    lanes.put(siding.name, siding);
+    sidingCount++;
+    for (Task other : List.copyOf(lane.tasks)) {
+      if (other.rule == task.rule) {
+        lane.tasks.remove(other);
+        join(other, siding);
+      }
+    }
+    advance(lane);
+  }
+
+  public boolean isInSiding(Task task) {
+    Lane lane = task.lane();
+    return lane != null && lane.name.rule != ANY_RULE;
+  }
+
+  /** For a task that has fired, or cannot. */
+  public void leave(Task task) {
+    Lane lane = task.lane();
+    if (lane != null) {
+      lane.tasks.remove(task);
+      task.waiting().lane = null;
+      task.waiting().wasBehind = false;
+      if (lane.starving == task) {
+        lane.starving = null;
+      }
+      advance(lane);
+    }
+  }
+
+  /** The tasks directly behind one, as far as they have keys, unless it escorts them all. */
+  public List<Task> followers(Task task, int most) {
+    Lane lane = task.lane();
+    if (lane == null || lane.tasks.size() == 1) {
+      return List.of();
+    }
+    var followers = new ArrayList<Task>();
+    for (Task next : lane.tasks.tailSet(task, false)) {
+      if (followers.size() == most
+          || next.waiting().place != Place.BEHIND
+          || (next.keys.isEmpty() && !task.escorts)) {
+        break;
+      }
+      followers.add(next);
+    }
+    return followers;
+  }
+
+  /** Picks the tasks behind which another starves. Each such lane is told of only once. */
+  public List<Task> aheadOfStarving(List<Task> tasks) {
+    List<Task> picked = tasks.stream().filter(task -> starvedBy(task).isPresent()).toList();
+    picked.forEach(task -> starvedBy(task).ifPresent(lane -> lane.starving = null));
+    return picked;
+  }
+
+  private Optional<Lane> starvedBy(Task task) {
+    return Optional.ofNullable(lanes.get(new Name(task.high, task.low, ANY_RULE)))
+        .filter(it -> it.starving != null && task.age < it.starving.age && task.rule.keepsOrder());
+  }
+
+  /** For a follower that goes along to a round. */
+  public void takeAlong(Task follower) {
+    follower.waiting().place = Place.AWAY;
+    behindCount--;
+  }
+
+  /**
+   * Whether a task at a key has been unsettled since before a {@link Context#newNumber} was drawn.
+   * Waking draws none, so one that woke just before has that very number.
+   */
+  boolean hasTaskSince(long high, long low, long number) {
+    for (int rule = ANY_RULE; rule < (sidingCount == 0 ? 0 : ruleCount); rule++) {
+      Lane lane = lanes.get(new Name(high, low, rule));
+      if (lane != null
+          && lane.tasks.stream()
+              .takeWhile(task -> task.age < number)
+              .anyMatch(task -> task.since() <= number)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean joinIfOpen(Task task) {
+    if (task.lane() == null && !lanes.isEmpty() && task.rule.keepsOrder()) {
+      Lane lane =
+          sidingCount == 0 ? null : lanes.get(new Name(task.high, task.low, task.rule.index()));
+      lane = lane == null ? lanes.get(new Name(task.high, task.low, ANY_RULE)) : lane;
+      if (lane != null) {
+        join(task, lane);
+      }
+    }
+    return task.lane() != null;
+  }
+
+  private void join(Task task, Lane lane) {
+    task.waiting().ticket = nextTicket++;
+    task.waiting().lane = lane;
+    lane.tasks.add(task);
+  }
+
+  private void advance(Lane lane) {
+    if (lane.tasks.isEmpty()) {
+      lanes.remove(lane.name);
+      sidingCount -= lane.name.rule == ANY_RULE ? 0 : 1;
+      return;
+    }
+    long age = lane.tasks.first().age;
+    for (Task task : lane.tasks) {
+      if (task.age != age) {
+        break;
+      }
+      if (task.waiting().place == Place.BEHIND) {
+        behindCount--;
+        ready.accept(task);
+      }
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package blackboard.core.engine.scheduling;
+
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Letter;
+import blackboard.core.engine.tuples.Post;
+import blackboard.core.engine.tuples.Spot;
+import blackboard.core.engine.tuples.TupleOverheads;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * The blocked tasks whose keys the node has no room to index. Such a task <i>dozes</i>: it waits
+ * for any change of its inputs' types, which costs what {@link TupleOverheads} has reserved for it.
+ * After one, all are tried again, a trigger key at a time. So lack of room costs time, and no
+ * firing. journal/bugs/overflow-locks-out-inputs.md has the reasons.
+ */
+public final class UnindexedWaiters {
+  /** In {@link Blocked}, a dozer waits on its trigger's key, under this type. */
+  private static final int NO_TYPE = Integer.MIN_VALUE;
+
+  private final Context context;
+  private final Agenda agenda;
+  private final Blocked blocked;
+  private final TaskMemory memory;
+  private final Post post;
+  private final BitSet watchedTypes = new BitSet();
+
+  /** For each key with dozers, the {@link #changeCount} when its first began to. Lowest first. */
+  private final SequencedMap<Spot, Long> keys = new LinkedHashMap<>();
+
+  private long changeCount;
+
+  /** Behind a backlog, so many tasks run before the next key is woken. */
+  private long tasksUntilTurn;
+
+  public UnindexedWaiters(
+      Context context, Agenda agenda, Blocked blocked, TaskMemory memory, Post post) {
+    this.context = context;
+    this.agenda = agenda;
+    this.blocked = blocked;
+    this.memory = memory;
+    this.post = post;
+  }
+
+  /**
+   * Lets one task doze if room is short. It must not be called while a round is being decided,
+   * since the owners of that round's keys have yet to hear who waits on them.
+   */
+  public boolean makeRoom() {
+    if (!memory.isFullForKeys()) {
+      return false;
+    }
+    Task task = blocked.firstWithSeveralKeys();
+    task.keys.forEach(need -> watchedTypes.set(need.spot().type()));
+    // The owners hear this before they hear to forget the keys, so no change falls between.
+    task.keys.stream()
+        .filter(need -> need.partition() != context.partition)
+        .map(need -> new Need(Spot.anyOf(need.spot().type()), need.partition(), -1, 0))
+        .distinct()
+        .forEach(any -> post.send(any.partition(), new Letter.WakeFor(any.spot())));
+    blocked.remove(task);
+    var key = new Spot(NO_TYPE, task.high, task.low);
+    task.keys = List.of(new Need(key, context.partition, -1, 0));
+    task.wish = Misses.Wish.NONE;
+    task.missedRounds = 0;
+    task.hadTurn = false;
+    blocked.add(task);
+    if (keys.putIfAbsent(key, changeCount) == null) {
+      memory.addDozingKeys(1);
+    }
+    return true;
+  }
+
+  public void changed(Spot spot) {
+    if (!keys.isEmpty() && (spot.isAny() || watchedTypes.get(spot.type()))) {
+      changeCount++;
+    }
+  }
+
+  /** Hears of a key of this partition that no task waits on any longer. */
+  public void forget(Spot spot) {
+    if (spot.type() == NO_TYPE && keys.remove(spot) != null) {
+      memory.addDozingKeys(-1);
+      if (keys.isEmpty()) {
+        watchedTypes.clear();
+      }
+    }
+  }
+
+  /** Whether any may have become able to fire. */
+  public boolean anyDue() {
+    return !keys.isEmpty() && keys.firstEntry().getValue() < changeCount;
+  }
+
+  /** Wakes the key that has been due longest. They get half of a busy partition's turns. */
+  public void wakeInTurn(boolean isIdle) {
+    if (anyDue() && (isIdle || --tasksUntilTurn < 0)) {
+      int before = agenda.readyCount();
+      wakeIfDue(keys.firstEntry().getKey());
+      tasksUntilTurn = 2L * (agenda.readyCount() - before);
+    }
+  }
+
+  /**
+   * Wakes those that are due at a task's key, and returns whether it must let them go first. It
+   * does so once for each time that it is tried, or changes at other keys could starve it.
+   */
+  public boolean wakeAheadOf(Task task) {
+    if (!anyDue()
+        || !task.rule.keepsOrder()
+        || (task.wait != null && task.wait.hasYielded)
+        || !wakeIfDue(new Spot(NO_TYPE, task.high, task.low))) {
+      return false;
+    }
+    task.waiting().hasYielded = true;
+    return true;
+  }
+
+  /** Wakes those that are due at the key of a client's write. */
+  public void wakeAheadOf(Spot written) {
+    if (anyDue()) {
+      wakeIfDue(new Spot(NO_TYPE, written.high(), written.low()));
+    }
+  }
+
+  private boolean wakeIfDue(Spot key) {
+    if (keys.getOrDefault(key, changeCount) == changeCount) {
+      return false;
+    }
+    forget(key);
+    blocked.wake(
+        key,
+        task -> {
+          task.waiting().wokenAt = context.nextNumber;
+          agenda.add(task);
+        });
+    return true;
+  }
+}

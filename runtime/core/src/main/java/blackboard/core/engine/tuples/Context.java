@@ -1,0 +1,94 @@
+package blackboard.core.engine.tuples;
+
+import blackboard.core.store.Store;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.PartitionTable;
+import blackboard.wire.space.TraceEvent;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
+
+/** What all parts of one leader share: its store, its place in the space and its counters. */
+public final class Context {
+  private static final Codec<TraceEvent> EVENTS = Codec.of(TraceEvent.class);
+
+  public final Store store;
+  public final int partition;
+  public final int partitions;
+  public final boolean traced;
+  public PartitionTable table;
+  public int tier;
+  private int firstOfTier;
+  private int endOfTier;
+
+  /** Whether all tiers work through the present run together. */
+  public boolean joint;
+
+  /** Whether the next run is sure to be joint too, since the program leaves the tiers out. */
+  public boolean staysJoint;
+
+  /** The next of the numbers that name bag rows, rounds, leases and waiting writes. */
+  public long nextNumber;
+
+  /** The logical clock of the trace. It is ahead of that of every chunk accepted so far. */
+  public long logicalTime;
+
+  /**
+   * The time for which this partition has had a leader. It never runs ahead of real time, whatever
+   * any wall clock does, so nothing is ever early. It stands still during a batch.
+   */
+  public long clockMillis;
+
+  /** The same clock, running. */
+  public LongSupplier runningClock = () -> clockMillis;
+
+  /** Whether the engine's revision is one that a deploy holds, so that no tuple may enter. */
+  public boolean held;
+
+  /** Revisions from this one on are not known to differ in where a tuple belongs. */
+  public int keysRevision;
+
+  /** The engine's revision of the program, which may be ahead of the phase's. */
+  public int revision;
+
+  public Context(Store store, int partition, PartitionTable table, boolean traced) {
+    this.store = store;
+    this.partition = partition;
+    this.table = table;
+    partitions = table.partitions();
+    this.traced = traced;
+    useTiers(table);
+  }
+
+  /** Takes up a table in which all keys lie as before. */
+  public void useTiers(PartitionTable next) {
+    table = next;
+    tier = table.tierOf(partition);
+    firstOfTier = table.first(tier);
+    endOfTier = table.first(tier + 1);
+  }
+
+  public boolean isInTier(int other) {
+    return other >= firstOfTier && other < endOfTier;
+  }
+
+  public boolean isInEarlierTier(int other) {
+    return other < firstOfTier;
+  }
+
+  /** The time from which to count a wait. The batch may have been running for seconds. */
+  public long nowMillis() {
+    return Math.max(clockMillis, runningClock.getAsLong());
+  }
+
+  public long newNumber() {
+    return nextNumber++;
+  }
+
+  /** Records an event, given its time, if the space keeps a trace. */
+  public void trace(LongFunction<TraceEvent> event) {
+    if (traced) {
+      logicalTime++;
+      store.put(Trees.TRACE, 0, 0, logicalTime, EVENTS.encode(event.apply(logicalTime)));
+    }
+  }
+}

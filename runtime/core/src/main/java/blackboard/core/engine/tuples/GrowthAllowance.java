@@ -1,0 +1,19 @@
+package blackboard.core.engine.tuples;
+
+/** How much a partition may still grow, on its leader and on every follower. */
+public interface GrowthAllowance {
+  /** What any task may take. It is negative once the space is past its quota. */
+  long freeBytes();
+
+  /** The same with the spare room past the quota, which is kept for finishing work under way. */
+  long freeBytesWithSpare();
+
+  /** What this node has left for making the tasks of stored triggers: no end, if reserved. */
+  long freeBytesForTasks();
+
+  /** What it has left for the indexes and lanes of tasks that wait. */
+  long freeBytesForWaits();
+
+  /** Charges for growth that is about to happen. The batch's end settles what it really was. */
+  void charge(long bytes);
+}

@@ -1,0 +1,128 @@
+package blackboard.core.engine.tuples;
+
+import blackboard.core.engine.reservations.Handovers;
+
+/** Which tree of a partition's store holds what. These numbers are part of the disk format. */
+public final class Trees {
+  /** One row: the partition's phase, clock and counters. */
+  public static final int META = 0;
+
+  /** Also in {@link #META}, at (this, 0, type): whether a bag's tuples lie merged. */
+  public static final long META_BAGS = 1;
+
+  /** Also in {@link #META}, at (this, 0, 0): when a bag was last regrouped. */
+  public static final long META_REGROUPED = 2;
+
+  /** Also in {@link #META}, at (this, 0, 0): how many tasks each rule has fired. */
+  public static final long META_TASKS = 4;
+
+  /** Also in {@link #META}, at (this, 0, 0): the tiers that it has taken up in place. */
+  public static final long META_TIERS = 5;
+
+  /** Also in {@link #META}, at (this, 0, 0): a deploy's wish for joint runs. */
+  public static final long META_JOINING = 35;
+
+  /** Also in {@link #META}, at (this, 0, 0): the newest version that it has torn. */
+  public static final long META_TORN = 9;
+
+  /** Also in {@link #META}, at (this, 0, 0): the space's life, if a partition has gone back. */
+  public static final long META_LIFE = 16;
+
+  /** Also in {@link #META}, at (this, 0, number): the start of a tuple that is being restored. */
+  public static final long META_PIECES = 24;
+
+  /** Also in {@link #META}, at (this, 0, 0): how many pauses of its revision were called off. */
+  public static final long META_CALL_OFFS = 32;
+
+  /** Also in {@link #META}, at (this, 0, 0): the spec of the last revision that it has run. */
+  public static final long META_RUNNING = 33;
+
+  /** Also in {@link #META}, at (this, 0, 0): what it has promised to deploys. */
+  public static final long META_PLEDGES = 34;
+
+  /** Also in {@link #META}, at (this, 0, 0): when it was taken over from 0.3.0 or before. */
+  public static final long META_INHERITED = 39;
+
+  /** Also in {@link #META}, at (this, 0, type): how far a bag has been regrouped, until it is. */
+  public static final long META_REGROUPING = 40;
+
+  /** Also in {@link #META}, at (this, their order): the tuples of the key being regrouped. */
+  public static final long META_LIFTED = 41;
+
+  /** Likewise, the failures of those that are parked. */
+  public static final long META_LIFTED_PARKED = 42;
+
+  /** Likewise, when they arrived. */
+  public static final long META_LIFTED_ARRIVED = 43;
+
+  /** Also in {@link #META}, at (this, 0, number): when all lower numbers had been drawn. */
+  public static final long META_MARKS = 56;
+
+  /** (partition, 0, sequence): chunks that were sent and are not yet acknowledged. */
+  public static final int OUTBOX = 1;
+
+  /** (partition, 0, direction): how many chunks were sent to it, and accepted from it. */
+  public static final int POSITIONS = 2;
+
+  /** (0, 0, number): chunks of the previous version that arrived after it was left. */
+  public static final int LATE = 3;
+
+  /** Also in {@link #LATE}, at (this, 0, number): tuples taken in that version that came back. */
+  public static final long LATE_RETURNS = -1;
+
+  /** (0, 0, number): writes that wait for a run. */
+  public static final int INBOX = 4;
+
+  /** (session, sequence): the replies to clients' changes. */
+  public static final int SESSIONS = 5;
+
+  /**
+   * (partition, 0, round): keys that another partition holds or waits for; and {@link Handovers}.
+   */
+  public static final int RESERVATIONS = 6;
+
+  /** (key, type and partition): another partition wants to hear when this key changes. */
+  public static final int WAKES = 7;
+
+  /** (partition, 0, 0): it may hold reservations or wakes for this one. */
+  public static final int ENGAGED = 8;
+
+  /** (watch, 0, 0): clients' watches. */
+  public static final int WATCHES = 9;
+
+  /** (watch, 0, number): what a watch has seen and its client has not. */
+  public static final int EVENTS = 10;
+
+  /** (0, 0, logical time): the trace. */
+  public static final int TRACE = 11;
+
+  private static final int FIRST_OF_TYPES = 12;
+  private static final int PER_TYPE = 4;
+
+  private Trees() {}
+
+  /** (key, row): the tuples of a type. The three trees below say more about some of them. */
+  public static int tuples(int type) {
+    return FIRST_OF_TYPES + type * PER_TYPE;
+  }
+
+  /** The failure of the task that a tuple triggered. */
+  public static int parked(int type) {
+    return tuples(type) + 1;
+  }
+
+  /** The lease under which a client has a tuple. */
+  public static int leased(int type) {
+    return tuples(type) + 2;
+  }
+
+  /** When a tuple arrived, if a rule waits for its age, or if it is merged and may lie for long. */
+  public static int arrived(int type) {
+    return tuples(type) + 3;
+  }
+
+  /** The type that a tree belongs to; for a count of trees, how many types they cover. */
+  public static int typeOf(int tree) {
+    return Math.floorDiv(tree - FIRST_OF_TYPES, PER_TYPE);
+  }
+}

@@ -1,0 +1,161 @@
+package blackboard.core.host;
+
+import blackboard.core.machine.Leadership;
+import blackboard.core.mesh.Detours;
+import blackboard.core.mesh.Links;
+import blackboard.core.mesh.PeerMessage;
+import blackboard.core.mesh.PeerMessage.Hint;
+import blackboard.core.mesh.PeerMessage.Post;
+import blackboard.core.mesh.PeerMessage.Relayed;
+import blackboard.wire.Group;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds groups' leaders. A post that reaches the wrong node is passed on, and its origin is told
+ * where to send the next; a replica in an election holds posts until it knows the winner.
+ */
+final class LeaderRouter {
+  private static final int MAX_HOPS = 3;
+  private static final int MAX_HINTS = 1 << 16;
+
+  private final int self;
+  private final Owner owner;
+  private final Links links;
+  private final Detours detours;
+  private final Function<Group, @Nullable Replica> replicas;
+  private final Map<Group, Integer> hints = new HashMap<>();
+
+  /**
+   * How often a group's leader was not found. Posts then try other replicas first, since a move can
+   * leave it far down the list.
+   */
+  private final Map<Group, Integer> misses = new HashMap<>();
+
+  LeaderRouter(
+      int self,
+      Owner owner,
+      Links links,
+      Detours detours,
+      Function<Group, @Nullable Replica> replicas) {
+    this.self = self;
+    this.owner = owner;
+    this.links = links;
+    this.detours = detours;
+    this.replicas = replicas;
+  }
+
+  void send(Group from, Group to, byte[] body, int lingerMillis) {
+    route(new Post(from, to, self, 0, lingerMillis, body));
+  }
+
+  void receive(Post post) {
+    learn(post.from(), post.origin());
+    route(post);
+  }
+
+  void route(Post post) {
+    Replica local = replicas.apply(post.to());
+    if (local != null && local.expectsToKnowLeader()) {
+      local.gate.post(post);
+      return;
+    }
+    // Only the origin's hints are ever corrected, so two other nodes' could point at each other.
+    boolean informed = post.origin() == self || (local != null && local.raft.leader() != 0);
+    int leader = informed ? knownLeader(post.to()) : 0;
+    if (post.origin() != self) {
+      dispatch(post.origin(), new Hint(post.to(), leader));
+    }
+    int next =
+        leader != 0
+            ? leader
+            : otherReplica(post.to(), post.hops() + misses.getOrDefault(post.to(), 0));
+    if (next != 0 && post.hops() < MAX_HOPS) {
+      Post onward = post.onward();
+      // Only the first hop is relayed, so that a post can get round a link that is cut.
+      if (post.hops() == 0 && post.lingerMillis() != Leadership.DIRECT) {
+        dispatch(next, onward);
+      } else {
+        detours.send(next, onward);
+      }
+    }
+  }
+
+  private void dispatch(int node, PeerMessage message) {
+    for (int relay : owner.relays(node)) {
+      if (links.isLively(relay) && !links.vitalsOf(relay).limps()) {
+        links.send(relay, new Relayed(node, message));
+        return;
+      }
+    }
+    detours.send(node, message);
+  }
+
+  /** The origin has no link on which to notice that a node is gone, so its relay finds another. */
+  void passOn(Relayed relayed) {
+    if (relayed.message() instanceof Post post && !isLively(relayed.node())) {
+      route(post);
+    } else if (relayed.node() != self) {
+      detours.send(relayed.node(), relayed.message());
+    }
+  }
+
+  /** Whether a message for a node can be expected to arrive, directly or by a detour. */
+  boolean reaches(int node) {
+    return links.reachable(node) || detours.leadTo(node);
+  }
+
+  private boolean isLively(int node) {
+    return links.isLively(node) || detours.leadTo(node);
+  }
+
+  boolean hasReplica(Group group) {
+    return replicas.apply(group) != null;
+  }
+
+  void learn(Group group, int leader) {
+    if (leader != 0) {
+      misses.remove(group);
+    } else if (misses.merge(group, 1, (count, _) -> (count + 1) % MAX_HINTS) == 1
+        && misses.size() > MAX_HINTS) {
+      misses.clear();
+    }
+    if (leader == 0 || leader == self) {
+      hints.remove(group);
+    } else if (hints.put(group, leader) == null && hints.size() > MAX_HINTS) {
+      hints.clear();
+    }
+  }
+
+  /** Another node, reachable, that is thought to lead the group; or 0. */
+  int knownLeader(Group group) {
+    Replica local = replicas.apply(group);
+    int leader = local == null ? 0 : local.raft.leader();
+    if (leader == 0) {
+      int hinted = hints.getOrDefault(group, 0);
+      leader = isLively(hinted) ? hinted : 0;
+    }
+    return leader != self && reaches(leader) ? leader : 0;
+  }
+
+  /**
+   * Another node, reachable, that holds a replica; or 0. Each turn starts further down the list.
+   */
+  int otherReplica(Group group, int turn) {
+    List<Integer> holders = owner.replicas(group);
+    int overdue = 0;
+    for (int i = 0; i < holders.size(); i++) {
+      int node = holders.get((turn + i) % holders.size());
+      if (node != self && reaches(node)) {
+        if (isLively(node)) {
+          return node;
+        }
+        overdue = node;
+      }
+    }
+    return overdue;
+  }
+}

@@ -1,0 +1,127 @@
+package blackboard.core.partition;
+
+import blackboard.core.channel.Chunk;
+import blackboard.core.channel.Receivers;
+import blackboard.core.engine.Engine;
+import blackboard.core.engine.reservations.DeadRounds;
+import blackboard.core.engine.reservations.Handovers;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Letter;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.ledger.Ledger;
+import blackboard.core.store.Row;
+import blackboard.core.verbs.Edit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets what waits in the inbox into its run: first clients' writes, then the chunks that earlier
+ * tiers sent in that run. Until then the tuples stay just as the last run left them.
+ */
+final class RunAdmission implements Receivers.Doorstep {
+  private final Context context;
+  private final Ledger ledger;
+
+  RunAdmission(Context context, Ledger ledger) {
+    this.context = context;
+    this.ledger = ledger;
+  }
+
+  /** Writes are at key 0. */
+  private static long keyOf(long run) {
+    return run + 1;
+  }
+
+  @Override
+  public boolean keeps(int from, long sequence, Chunk chunk) {
+    long run = chunk.header.version();
+    if (context.isInTier(from) || run < ledger.phase().nextRun()) {
+      return false;
+    }
+    var parcels = new ArrayList<Parcel>();
+    chunk.readParcels(parcels::add);
+    context.store.put(
+        Trees.INBOX, keyOf(run), from, sequence, Edit.CODEC.encode(new Edit.Arrive(parcels)));
+    return true;
+  }
+
+  void admit(Engine engine, Receivers receivers, Batch batch) {
+    if (!acceptOldReleases(engine, receivers, batch)) {
+      return;
+    }
+    Row waiting;
+    while (!Handovers.holdsRun(context.store) && (waiting = next()) != null) {
+      context.store.remove(Trees.INBOX, waiting.high(), waiting.low(), waiting.row());
+      Edit.CODEC.decode(waiting.bytes()).make(context, engine);
+      batch.step();
+      if (!batch.hasRoom()) {
+        break;
+      }
+    }
+  }
+
+  /** Whether it cannot go on until a partition has sent more. */
+  boolean awaitsRelease(Receivers receivers) {
+    return borrowers().anyMatch(from -> receivers.nextLetters(from).isEmpty());
+  }
+
+  /**
+   * A new life's run may begin while a round of the last life holds keys here. If that round was
+   * decided, its release must land first, or it would undo a write. True once none can still come.
+   */
+  private boolean acceptOldReleases(Engine engine, Receivers receivers, Batch batch) {
+    for (int from : borrowers().toArray()) {
+      while (DeadRounds.hasGranted(context.store, from)) {
+        List<Letter> letters = receivers.nextLetters(from).orElse(null);
+        if (letters == null || !batch.hasRoom()) {
+          return false;
+        }
+        // It calls off what was undecided, and new rounds may follow in the same chunk.
+        if (letters.contains(new Letter.Forget())) {
+          break;
+        }
+        receivers.acceptFrom(engine, from);
+        batch.step();
+      }
+    }
+    return true;
+  }
+
+  /** The partitions that hold keys here while something waits to be let in. */
+  private IntStream borrowers() {
+    return context.store.isEmpty(Trees.RESERVATIONS) || next() == null
+        ? IntStream.empty()
+        : IntStream.range(0, context.partitions)
+            .filter(from -> DeadRounds.hasGranted(context.store, from));
+  }
+
+  boolean isDone() {
+    return next() == null && !Handovers.holdsRun(context.store);
+  }
+
+  private @Nullable Row next() {
+    if (context.store.isEmpty(Trees.INBOX)) {
+      return null;
+    }
+    Row write = context.store.firstAt(Trees.INBOX, 0, 0, 0);
+    if (write != null && write.row() < ledger.admitBelow()) {
+      return write;
+    }
+    @Nullable Row[] chunk = {null};
+    if (context.tier > 0) {
+      context.store.scan(
+          Trees.INBOX,
+          keyOf(0),
+          Long.MIN_VALUE,
+          Long.MIN_VALUE,
+          row -> {
+            chunk[0] = row.high() < keyOf(ledger.phase().nextRun()) ? row : null;
+            return false;
+          });
+    }
+    return chunk[0];
+  }
+}

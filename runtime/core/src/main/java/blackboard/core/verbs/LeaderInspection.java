@@ -1,0 +1,98 @@
+package blackboard.core.verbs;
+
+import blackboard.core.engine.Engine;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Failure;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.Tuples;
+import blackboard.core.progress.Phase;
+import blackboard.core.store.Row;
+import blackboard.core.store.Store;
+import blackboard.program.Layout;
+import blackboard.wire.space.Found;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A leader's answers to those who want to see into it, between two batches. */
+public record LeaderInspection(Context context, Engine engine, Phase phase, String waitsFor) {
+  private static final int MAX_LISTED = 1000;
+
+  public Reply stats(long term, long busyNanos) {
+    Store store = context.store;
+    return new Reply.Stats(
+        term,
+        phase.version(),
+        engine.schema().inRuns() ? phase.stage() : 0,
+        phase.revision(),
+        store.sizeBytes(),
+        busyNanos,
+        engine.backlog(),
+        engine.oldestWaitMillis(),
+        Tuples.parkedCount(store),
+        waitsFor,
+        engine.schema().types().stream()
+            .map(type -> new Reply.TypeStats(type.name(), store.rowCount(Trees.tuples(type.id()))))
+            .toList(),
+        engine.ruleStats(),
+        engine.hotKeys(),
+        engine.firedInAll());
+  }
+
+  /** Adds a stretch's matches to those of the earlier ones. The reply holds them all. */
+  Outcome explain(Request.Explain explain, Search.Stretch stretch, List<Reply.Explanation> found) {
+    var search = new Search(engine.schema(), explain.filter(), false);
+    String otherwise = waitsFor.isEmpty() ? "it is about to run" : waitsFor;
+    int most = Math.min(explain.most(), MAX_LISTED) - found.size();
+    Search.Finds finds = search.first(context.store, stretch, most, _ -> true);
+    if (explain.most() == 0 && !finds.rows().isEmpty()) {
+      found.add(new Reply.Explanation(Search.bare(finds.rows().getFirst()), List.of()));
+      return explained(found);
+    }
+    for (Row row : finds.rows()) {
+      List<String> reasons = engine.explain(Parcel.of(search.type.id(), row), otherwise);
+      found.add(new Reply.Explanation(Search.found(row), reasons));
+    }
+    long bytes = found.stream().mapToLong(each -> each.tuple().bytes().length).sum();
+    if (finds.next().isPresent() && bytes < Search.MAX_BYTES) {
+      return new Outcome.SearchesOn(search, finds.next().get());
+    }
+    return explained(found);
+  }
+
+  private Outcome explained(List<Reply.Explanation> found) {
+    return new Outcome.Ready(new Reply.Explained(found, phase.revision()));
+  }
+
+  public Reply parked(Request.ListParked list) {
+    List<Reply.ParkedTask> tasks = new ArrayList<>();
+    long[] bytes = {0};
+    int[] types =
+        engine.schema().layout().types().stream()
+            .mapToInt(Layout.Type::id)
+            .filter(id -> id >= list.type())
+            .sorted()
+            .toArray();
+    for (int type : types) {
+      Search.scanAfter(
+          context.store,
+          Trees.parked(type),
+          list.after().filter(_ -> type == list.type()),
+          row -> {
+            byte[] tuple = context.store.get(Trees.tuples(type), row.high(), row.low(), row.row());
+            if (tuple == null
+                || tasks.size() >= Math.min(list.most(), MAX_LISTED)
+                || bytes[0] > Search.MAX_BYTES) {
+              return false;
+            }
+            bytes[0] += tuple.length + row.bytes().length;
+            Failure failure = Tuples.FAILURES.decode(row.bytes());
+            var trigger = new Found(Search.position(row), tuple);
+            return tasks.add(new Reply.ParkedTask(failure.rule(), type, trigger, failure.error()));
+          });
+    }
+    return new Reply.ParkedTasks(tasks, Tuples.parkedCount(context.store));
+  }
+}

@@ -1,0 +1,202 @@
+package blackboard.program;
+
+import blackboard.wire.codec.Input;
+import blackboard.wire.codec.MalformedException;
+import blackboard.wire.codec.PackedArrays;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A field's type, read back from the text that {@link Shapes#describe} put in a layout. It can pass
+ * over an encoded value when no program at hand has the classes for it.
+ */
+final class FieldShape {
+  private enum Kind {
+    PLAIN,
+    LIST,
+    ARRAY,
+    OPTIONAL,
+    RECORD,
+    ENUM,
+    SEALED
+  }
+
+  private final String name;
+  private final List<FieldShape> parts = new ArrayList<>();
+  private Kind kind;
+
+  private FieldShape(Kind kind, String name) {
+    this.kind = kind;
+    this.name = name;
+  }
+
+  static FieldShape parse(String text) {
+    return new Parser(text).type();
+  }
+
+  /** Passes over this as a record's field. */
+  void skipField(Input in, boolean fixedWidth) {
+    if (fixedWidth && kind == Kind.PLAIN && (name.equals("long") || name.equals("int"))) {
+      in.skip(elementBytes());
+    } else {
+      skip(in);
+    }
+  }
+
+  private void skip(Input in) {
+    switch (kind) {
+      case PLAIN -> skipPlain(in);
+      case ENUM -> in.unsigned();
+      case LIST, ARRAY -> skipElements(in, parts.getFirst());
+      case OPTIONAL -> {
+        if (in.bool()) parts.getFirst().skip(in);
+      }
+      case RECORD -> {
+        boolean fixedWidth = parts.stream().anyMatch(part -> part.kind == Kind.ARRAY);
+        parts.forEach(part -> part.skipField(in, fixedWidth));
+      }
+      case SEALED -> {
+        List<FieldShape> cases = cases();
+        long index = in.unsigned();
+        if (index < 0 || index >= cases.size()) {
+          throw new MalformedException(name + " has no case " + index);
+        }
+        cases.get((int) index).skip(in);
+      }
+    }
+  }
+
+  private void skipPlain(Input in) {
+    switch (name) {
+      case "byte", "Byte" -> in.skip(1);
+      case "float", "Float" -> in.skip(Float.BYTES);
+      case "double", "Double" -> in.skip(Double.BYTES);
+      case "String" -> in.skip(in.count());
+      case "OptionalInt", "OptionalLong" -> {
+        if (in.bool()) in.unsigned();
+      }
+      case "java.time.Instant", "java.time.Duration" -> {
+        in.unsigned();
+        in.unsigned();
+      }
+      case "java.math.BigDecimal" -> {
+        in.unsigned();
+        in.skip(in.count());
+      }
+      case "java.util.UUID" -> in.skip(2 * Long.BYTES);
+      default -> in.unsigned();
+    }
+  }
+
+  private void skipElements(Input in, FieldShape element) {
+    if (kind == Kind.ARRAY && PackedArrays.comesNext(in)) {
+      PackedArrays.skip(in);
+      return;
+    }
+    int count = in.count();
+    if (kind == Kind.ARRAY && element.elementBytes() > 0) {
+      in.skip((int) Math.min(Integer.MAX_VALUE, (long) count * element.elementBytes()));
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      int before = in.position();
+      element.skip(in);
+      if (in.position() == before) in.skip(1);
+    }
+  }
+
+  /** A primitive's width in an array, or 0 for any other type. */
+  private int elementBytes() {
+    return switch (name) {
+      case "boolean", "byte" -> 1;
+      case "short", "char" -> 2;
+      case "int", "float" -> 4;
+      case "long", "double" -> 8;
+      default -> 0;
+    };
+  }
+
+  /** The records and enums of a sealed interface, in the codec's order. */
+  private List<FieldShape> cases() {
+    return kind == Kind.SEALED
+        ? parts.stream().flatMap(part -> part.cases().stream()).distinct().toList()
+        : List.of(this);
+  }
+
+  private static final class Parser {
+    private final String text;
+
+    /** A type is spelt out once, and only named after that. */
+    private final Map<String, FieldShape> spelt = new HashMap<>();
+
+    private final Map<String, Integer> namesakes = new HashMap<>();
+    private int at;
+
+    Parser(String text) {
+      this.text = text;
+    }
+
+    FieldShape type() {
+      String name = name();
+      FieldShape shape;
+      if (accept("<")) {
+        FieldShape content = type();
+        if (accept(", ")) {
+          // A map is stored as a list of records, each of a key and a value.
+          content = around(Kind.RECORD, content);
+          content.parts.add(type());
+        }
+        shape = around(name.equals("Optional") ? Kind.OPTIONAL : Kind.LIST, content);
+        accept(">");
+      } else if (accept("(")) {
+        shape = compound(name);
+      } else {
+        shape = spelt.getOrDefault(name, new FieldShape(Kind.PLAIN, name));
+      }
+      while (accept("[]")) shape = around(Kind.ARRAY, shape);
+      return shape;
+    }
+
+    private FieldShape compound(String name) {
+      var shape = new FieldShape(Kind.RECORD, name);
+      spelt.put(name, shape);
+      spelt.put(name + "#" + namesakes.merge(name, 1, Integer::sum), shape);
+      boolean hasFields = false;
+      while (!accept(")")) {
+        shape.parts.add(type());
+        if (!accept(" | ") && accept(" ")) {
+          hasFields = true;
+          name();
+          accept(", ");
+        }
+      }
+      if (!hasFields && !shape.parts.isEmpty()) {
+        // A constant is a bare name of nothing, while every case is a type.
+        boolean constants = shape.parts.stream().anyMatch(part -> part.kind == Kind.PLAIN);
+        shape.kind = constants ? Kind.ENUM : Kind.SEALED;
+      }
+      return shape;
+    }
+
+    private static FieldShape around(Kind kind, FieldShape content) {
+      var shape = new FieldShape(kind, "");
+      shape.parts.add(content);
+      return shape;
+    }
+
+    private String name() {
+      int start = at;
+      while (at < text.length() && " ,|()<>[]".indexOf(text.charAt(at)) < 0) at++;
+      if (at == start) throw new ProgramException("the layout is damaged: " + text);
+      return text.substring(start, at);
+    }
+
+    private boolean accept(String token) {
+      boolean found = text.startsWith(token, at);
+      if (found) at += token.length();
+      return found;
+    }
+  }
+}

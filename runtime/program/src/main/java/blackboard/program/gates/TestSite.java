@@ -1,0 +1,115 @@
+package blackboard.program.gates;
+
+import blackboard.program.Checks;
+import blackboard.program.ProgramLoader;
+import blackboard.program.RuleDraft;
+import blackboard.program.TupleType;
+import blackboard.program.bytecode.ValueFlow;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Label;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LabelTarget;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The call at which a program handed over a test. A lambda does not tell where its code is, but if
+ * it is written in place, the instruction before that call does.
+ */
+public record TestSite(Class<?> caller, String method, String descriptor, int offset) {
+  private static final StackWalker STACK =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+  private static final Set<String> TAKE_TESTS = Set.of("when", "take");
+  private static final Set<Class<?>> OURS =
+      Set.of(TestSite.class, RuleDraft.class, TupleType.class);
+
+  /** The code of a test. Its last parameters are the trigger and the inputs. */
+  record Code(DirectMethodHandleDesc method, CodeModel body) {}
+
+  public static TestSite here() {
+    StackWalker.StackFrame frame =
+        STACK
+            .walk(frames ->
+                frames
+                    .filter(it -> !OURS.contains(it.getDeclaringClass().getNestHost()))
+                    .findFirst())
+            .orElseThrow();
+    return new TestSite(
+        frame.getDeclaringClass(),
+        frame.getMethodName(),
+        frame.getDescriptor(),
+        frame.getByteCodeIndex());
+  }
+
+  /** Empty unless the test is a lambda or a method reference that is written at the call. */
+  Optional<Code> code() {
+    return bodyOf(caller.getName().replace('.', '/'), method, descriptor)
+        .flatMap(this::lambda)
+        .flatMap(target -> {
+          String owner = target.owner().descriptorString();
+          return bodyOf(
+                  owner.substring(1, owner.length() - 1),
+                  target.methodName(),
+                  target.lookupDescriptor())
+              .map(body -> new Code(target, body));
+        });
+  }
+
+  private Optional<DirectMethodHandleDesc> lambda(CodeModel body) {
+    var joins = new HashSet<Label>();
+    body.forEach(element -> joins.addAll(ValueFlow.targets(element)));
+    InvokeDynamicInstruction made = null;
+    int at = 0;
+    for (CodeElement element : body) {
+      if (element instanceof LabelTarget target && joins.contains(target.label())) {
+        made = null;
+      } else if (element instanceof Instruction instruction) {
+        if (at == offset) {
+          return made != null
+                  && instruction instanceof InvokeInstruction call
+                  && TAKE_TESTS.contains(call.name().stringValue())
+                  && made.bootstrapMethod().owner().displayName().equals("LambdaMetafactory")
+                  && made.bootstrapArgs().get(1) instanceof DirectMethodHandleDesc target
+              ? Optional.of(target)
+              : Optional.empty();
+        }
+        at += instruction.sizeInBytes();
+        if (instruction instanceof InvokeDynamicInstruction dynamic) {
+          made = dynamic;
+        } else if (!(instruction instanceof InvokeInstruction call
+            && call.owner().asInternalName().equals(Checks.class.getName().replace('.', '/')))) {
+          made = null;
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<CodeModel> bodyOf(String owner, String name, String type) {
+    return classFile(owner).stream()
+        .flatMap(bytes -> ClassFile.of().parse(bytes).methods().stream())
+        .filter(it -> it.methodName().equalsString(name) && it.methodType().equalsString(type))
+        .flatMap(it -> it.code().stream())
+        .findFirst();
+  }
+
+  private Optional<byte[]> classFile(String owner) {
+    if (caller.getClassLoader() instanceof ProgramLoader loader) {
+      return loader.classFile(owner);
+    }
+    try (InputStream in = caller.getResourceAsStream("/" + owner + ".class")) {
+      return in == null ? Optional.empty() : Optional.of(in.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

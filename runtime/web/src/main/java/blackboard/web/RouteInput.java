@@ -1,0 +1,71 @@
+package blackboard.web;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The input that a route's handler reads. A request with any other is refused before the handler
+ * runs, since doing half of what was asked may consume the wrong tuple or give the wrong route.
+ */
+public final class RouteInput {
+  public static final RouteInput NOTHING = new RouteInput(List.of(), false, false);
+  public static final RouteInput BODY = NOTHING.andBody();
+
+  /** For a handler that itself refuses the names that it does not know, and for a web page. */
+  public static final RouteInput ANY_PARAMETERS = new RouteInput(List.of(), true, false);
+
+  /** What many clients send when they have nothing to say. */
+  private static final Set<String> EMPTY_BODIES = Set.of("", "{}", "[]", "null");
+
+  private static final int LONGEST_EMPTY_BODY = 16;
+
+  private final List<String> names;
+  private final boolean anyName;
+  private final boolean body;
+
+  private RouteInput(List<String> names, boolean anyName, boolean body) {
+    this.names = names;
+    this.anyName = anyName;
+    this.body = body;
+  }
+
+  public static RouteInput parameters(String... names) {
+    return NOTHING.and(names);
+  }
+
+  public RouteInput and(String... more) {
+    return new RouteInput(Stream.concat(Stream.of(more), names.stream()).toList(), anyName, body);
+  }
+
+  public RouteInput andBody() {
+    return new RouteInput(names, anyName, true);
+  }
+
+  void check(Call call) {
+    if (!body && !isEmpty(call.body())) {
+      throw HttpError.badRequest(
+          call.rawPath() + " takes no body; parameters belong in the URL, as in ?name=value");
+    }
+    for (var parameter : call.parameters().entrySet()) {
+      String name = parameter.getKey();
+      if (!anyName && !names.contains(name)) {
+        throw HttpError.badRequest(
+            "%s has no parameter '%s'; it takes %s"
+                .formatted(
+                    call.rawPath(), name, names.isEmpty() ? "none" : String.join(", ", names)));
+      }
+      if (parameter.getValue().size() > 1) {
+        throw HttpError.badRequest("give " + name + " only once");
+      }
+    }
+  }
+
+  private static boolean isEmpty(byte[] body) {
+    return body.length == 0
+        || (body.length <= LONGEST_EMPTY_BODY
+            && EMPTY_BODIES.contains(new String(body, ISO_8859_1).replaceAll("\\s", "")));
+  }
+}

@@ -1,0 +1,69 @@
+package blackboard.web;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Supplier;
+
+/**
+ * Says which thread should serve each busy connection. Waking a thread costs more than a small
+ * request does, so under a steady load the connections gather on as few threads as can carry it.
+ */
+final class ThreadAssignment {
+  private final List<EventLoop> threads = new ArrayList<>();
+  private final AtomicLongArray threadIds;
+  private final AtomicInteger seats = new AtomicInteger();
+  private final ScheduledExecutorService timer;
+  private final Staffing staffing;
+  private final long[] usedNanos;
+  private long lookedNanos = System.nanoTime();
+
+  /** How many of the threads, from the first, serve busy connections. */
+  volatile int working;
+
+  ThreadAssignment(EventLoopGroup workers, ScheduledExecutorService timer) {
+    workers.forEach(thread -> threads.add((EventLoop) thread));
+    this.timer = timer;
+    working = threads.size();
+    staffing = new Staffing(working);
+    usedNanos = new long[working];
+    threadIds = new AtomicLongArray(working);
+    lookLater();
+  }
+
+  /** Where a connection belongs from now on: on this, its own thread, unless that one rests. */
+  Supplier<EventLoop> seat(EventLoop thread) {
+    int own = threads.indexOf(thread);
+    threadIds.set(own, Thread.currentThread().threadId());
+    int number = seats.getAndIncrement() & Integer.MAX_VALUE;
+    return () -> {
+      int count = working;
+      return threads.get(own < count ? own : number % count);
+    };
+  }
+
+  private void lookLater() {
+    var _ = timer.schedule(this::look, staffing.millisToNextLook(), MILLISECONDS);
+  }
+
+  private void look() {
+    long now = System.nanoTime();
+    double[] busy = new double[usedNanos.length];
+    for (int i = 0; i < busy.length; i++) {
+      long id = threadIds.get(i);
+      long used = id == 0 ? 0 : ManagementFactory.getThreadMXBean().getThreadCpuTime(id);
+      busy[i] = (double) (used - usedNanos[i]) / (double) (now - lookedNanos);
+      usedNanos[i] = used;
+    }
+    lookedNanos = now;
+    working = staffing.after(busy);
+    lookLater();
+  }
+}

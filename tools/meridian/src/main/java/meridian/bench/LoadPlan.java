@@ -1,0 +1,110 @@
+package meridian.bench;
+
+import java.util.List;
+import java.util.Set;
+import meridian.generate.Lookup;
+
+/**
+ * What load to offer. Times are seconds from the end of the warm-up, in which the rates climb.
+ *
+ * @param lookupsPerRequest 1 in the main job
+ * @param downSeconds how long a killed node stays down
+ * @param skipped the kinds of lookup that are left out, and not made up for by others
+ * @param checks how many answers to check, at most
+ * @param reset whether to undo earlier traffic first, and not start from it
+ */
+public record LoadPlan(
+    double updatesPerSecond,
+    double lookupsPerSecond,
+    int lookupsPerRequest,
+    int warmUpSeconds,
+    int seconds,
+    List<Event> events,
+    int downSeconds,
+    Set<Lookup.Kind> skipped,
+    int checks,
+    boolean reset) {
+  private static final int BURST_FACTOR = 5;
+  private static final int STORM_SECONDS = 5;
+
+  /** A disturbance, which gets figures of its own. */
+  public record Event(Kind kind, int second) {
+    public enum Kind {
+      /** One second at five times the rate of updates. */
+      BURST,
+      /** Five seconds in which every update is on an edge of the hub. */
+      STORM,
+      /** Ten thousand new connections in one second. */
+      FLOOD,
+      KILL,
+      JOIN,
+      /** Something done from outside. */
+      MARK
+    }
+  }
+
+  /** A few seconds at the same rates. */
+  LoadPlan practice() {
+    return new LoadPlan(
+        updatesPerSecond,
+        lookupsPerSecond,
+        lookupsPerRequest,
+        3,
+        2,
+        List.of(),
+        0,
+        skipped,
+        checks,
+        false);
+  }
+
+  /** What the first of several drivers does: all the traffic, and its share of the lookups. */
+  LoadPlan ofFirst(int drivers) {
+    return new LoadPlan(
+        updatesPerSecond,
+        lookupsPerSecond / drivers,
+        lookupsPerRequest,
+        warmUpSeconds,
+        seconds,
+        events,
+        downSeconds,
+        skipped,
+        checks,
+        reset);
+  }
+
+  /** The same lookups, and nothing else. */
+  LoadPlan lookupsAlone() {
+    return new LoadPlan(
+        0,
+        lookupsPerSecond,
+        lookupsPerRequest,
+        warmUpSeconds,
+        seconds,
+        List.of(),
+        0,
+        skipped,
+        0,
+        false);
+  }
+
+  /** The share of the full rates; they reach it two thirds of the way through the warm-up. */
+  double ramp(double second) {
+    return second >= 0 ? 1 : Math.clamp(1.5 * (1 + second / warmUpSeconds), 0.05, 1);
+  }
+
+  double updatesAt(double second) {
+    return updatesPerSecond
+        * ramp(second)
+        * (during(Event.Kind.BURST, 1, second) ? BURST_FACTOR : 1);
+  }
+
+  boolean stormAt(double second) {
+    return during(Event.Kind.STORM, STORM_SECONDS, second);
+  }
+
+  private boolean during(Event.Kind kind, int length, double second) {
+    return events.stream()
+        .anyMatch(e -> e.kind() == kind && second >= e.second() && second < e.second() + length);
+  }
+}

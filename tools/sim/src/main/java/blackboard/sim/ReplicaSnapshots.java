@@ -1,0 +1,98 @@
+package blackboard.sim;
+
+import blackboard.wire.Group;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Filter;
+import blackboard.wire.space.Found;
+import blackboard.wire.space.Position;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.SpaceSpec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Reads a space's snapshots straight from its replicas, in no time. They must all agree. */
+record ReplicaSnapshots(SimCluster cluster, SpaceSpec spec) {
+  static final Codec<Request> REQUESTS = Codec.of(Request.class);
+  static final Codec<Reply> REPLIES = Codec.of(Reply.class);
+
+  private record Answer(byte[] bytes, boolean isFromImage) {}
+
+  /** No running replica of some partition can serve the version. */
+  static final class UnavailableException extends RuntimeException {
+    UnavailableException() {
+      super(null, null, false, false);
+    }
+  }
+
+  List<Found> scanAll(long version, int type, boolean takeable) {
+    List<Found> found = new ArrayList<>();
+    for (int partition = 0; partition < spec.partitions(); partition++) {
+      found.addAll(scan(partition, version, type, takeable));
+    }
+    return found;
+  }
+
+  List<Found> scan(int partition, long version, int type, boolean takeable) {
+    Filter all = new Filter(type, Optional.empty(), List.of());
+    List<Found> found = new ArrayList<>();
+    Optional<Position> after = Optional.empty();
+    do {
+      var scan = new Request.Scan(version, all, takeable, after, 100);
+      Reply.Page page = (Reply.Page) agreed(partition, scan);
+      found.addAll(page.found());
+      after = page.next();
+    } while (after.isPresent());
+    return found;
+  }
+
+  /** One that got the version with an image names the revision there, which may be newer. */
+  Reply agreed(int partition, Request.Read request) {
+    List<Answer> answers = answers(partition, request);
+    answers.sort(Comparator.comparing(Answer::isFromImage));
+    Answer first = answers.getFirst();
+    Reply reply = REPLIES.decode(first.bytes);
+    for (Answer other : answers) {
+      byte[] bytes = other.bytes;
+      if (other.isFromImage
+          && REPLIES.decode(bytes) instanceof Reply.Page page
+          && (first.isFromImage || page.revision() > reply.revision())) {
+        bytes = REPLIES.encode(new Reply.Page(page.found(), page.next(), reply.revision()));
+      }
+      if (!Arrays.equals(bytes, first.bytes)) {
+        throw new SimulationFailure(
+            "the replicas of partition " + partition + " differ over " + request);
+      }
+    }
+    return reply;
+  }
+
+  /** The reply of each replica that has the version. */
+  List<byte[]> ask(int partition, Request.Read request) {
+    return answers(partition, request).stream().map(Answer::bytes).toList();
+  }
+
+  boolean hasRefusedAsDropped(int partition, long version) {
+    return cluster.auditor().hasRefusedAsDropped(new Group(spec.id(), partition), version);
+  }
+
+  private List<Answer> answers(int partition, Request.Read request) {
+    byte[] body = REQUESTS.encode(request);
+    List<Answer> answers = new ArrayList<>();
+    for (SimNode node : cluster.nodes()) {
+      node.replica(new Group(spec.id(), partition))
+          .ifPresent(it ->
+              it.read(
+                  reply -> answers.add(new Answer(reply, it.hasFromImage(request.version()))),
+                  body));
+    }
+    answers.removeIf(answer -> REPLIES.decode(answer.bytes) instanceof Reply.Refused);
+    if (answers.isEmpty()) {
+      throw new UnavailableException();
+    }
+    return answers;
+  }
+}
