@@ -9,6 +9,8 @@ import blackboard.net.Address;
 import blackboard.node.process.FolderDisk;
 import blackboard.node.process.RunningNode;
 import blackboard.program.Programs;
+import blackboard.wire.FormatLevel;
+import blackboard.wire.control.ControlRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -16,7 +18,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,12 +56,12 @@ public final class Embedded implements AutoCloseable {
   private final Blackboard client;
   private final AtomicInteger spaces = new AtomicInteger();
 
-  private Embedded(Path data, boolean temporary) throws IOException {
+  private Embedded(Path data, boolean temporary, FormatLevel firstLevel) throws IOException {
     this.data = data;
     this.temporary = temporary;
     this.node =
         RunningNode.start(
-            settings(data), Programs::load, message -> LOG.log(System.Logger.Level.DEBUG, message));
+            settings(data, firstLevel), Programs::load, message -> LOG.log(System.Logger.Level.DEBUG, message));
     try {
       this.address = node.serving().join().toString();
       this.client = Blackboard.connect(address, Optional.empty());
@@ -71,7 +75,7 @@ public final class Embedded implements AutoCloseable {
   /** Starts on a temporary folder, which {@link #close} deletes. */
   public static Embedded start() {
     try {
-      return new Embedded(Files.createTempDirectory("blackboard-"), true);
+      return new Embedded(Files.createTempDirectory("blackboard-"), true, FormatLevel.NEWEST);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -79,8 +83,19 @@ public final class Embedded implements AutoCloseable {
 
   /** Starts on a folder that is kept, and carries on from whatever an earlier one left there. */
   public static Embedded start(Path data) {
+    return start(data, FormatLevel.NEWEST.number());
+  }
+
+  /**
+   * The same, but an empty folder starts at this format level. At 4 it behaves as a cluster does
+   * whose upgrade from 0.4.0 is not finalized.
+   */
+  public static Embedded start(Path data, int level) {
+    if (level < FormatLevel.V4.number() || level > FormatLevel.NEWEST.number()) {
+      throw new IllegalArgumentException("the level is 4 or 5, not " + level);
+    }
     try {
-      return new Embedded(data, false);
+      return new Embedded(data, false, new FormatLevel(level));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -124,6 +139,18 @@ public final class Embedded implements AutoCloseable {
     }
   }
 
+  /** Does what {@code cluster finalize} does. */
+  public void finalizeUpgrade() {
+    var raise =
+        new ControlRequest.RaiseLevel(
+            ThreadLocalRandom.current().nextLong(), FormatLevel.NEWEST, node.map().orElseThrow());
+    var _ = client.client().control(raise).join();
+    var _ = client.client().currentMap().join();
+    while (!node.map().orElseThrow().level().equals(FormatLevel.NEWEST) && !node.ended().isDone()) {
+      LockSupport.parkNanos(1_000_000);
+    }
+  }
+
   /** A client, which closes with this. */
   public Blackboard client() {
     return client;
@@ -159,11 +186,12 @@ public final class Embedded implements AutoCloseable {
     }
   }
 
-  private static RunningNode.Settings settings(Path data) {
+  private static RunningNode.Settings settings(Path data, FormatLevel firstLevel) {
     return new RunningNode.Settings(
         data,
         0,
         true,
+        firstLevel,
         List.of(),
         new Address("127.0.0.1", 0),
         Optional.empty(),

@@ -11,6 +11,7 @@ import blackboard.node.http.NodeHttp;
 import blackboard.node.process.NodeLog;
 import blackboard.node.process.RunningNode;
 import blackboard.program.Programs;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.memory.Account;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,6 +58,12 @@ final class NodeCommand implements Callable<Integer> {
       names = "--create",
       description = "Starts a new cluster, if the data folder is empty and there is no --join.")
   private boolean create;
+
+  @Option(
+      names = "--level",
+      paramLabel = "N",
+      description = "With --create: 4 lets nodes and clients of 0.4.0 take part. Default: ${DEFAULT-VALUE}.")
+  private int level = FormatLevel.NEWEST.number();
 
   @Option(
       names = "--join",
@@ -154,6 +161,9 @@ final class NodeCommand implements Callable<Integer> {
     if (id < 0 || cores < 1 || rebuildAfterSeconds < 1) {
       throw new CommandException("--id, --cores and --rebuild-after must be positive");
     }
+    if (level < FormatLevel.V4.number() || level > FormatLevel.NEWEST.number()) {
+      throw new CommandException("--level is 4 or 5, not " + level);
+    }
     if (advertise == null && isWildcard(listen)) {
       throw new CommandException(
           "others cannot reach a node at " + listen + "; give its address with --advertise");
@@ -173,6 +183,7 @@ final class NodeCommand implements Callable<Integer> {
         data,
         id,
         create,
+        new FormatLevel(level),
         join,
         listen,
         Optional.ofNullable(advertise),

@@ -9,6 +9,7 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.core.health.Health;
 import blackboard.core.health.Removal;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
@@ -220,6 +221,16 @@ final class Operator {
       var abandon = new NodeRequest.Abandon(lost, removal.waiting(), removal.risky(), List.of());
       var _ = clients.operator().node(cluster.node(node).address(), abandon);
     }
+  }
+
+  /** Raises the level. Every simulated process reads the newest, so there is nothing to check. */
+  CompletableFuture<?> finalizeUpgrade() {
+    return cluster
+        .liveMap()
+        .<CompletableFuture<?>>map(map ->
+            clients.change(
+                new ControlRequest.RaiseLevel(world.dice().nextLong(), FormatLevel.NEWEST, map)))
+        .orElseGet(() -> clients.sleep(100).thenCompose(_ -> finalizeUpgrade()));
   }
 
   /** Creates another space, and soon drops it. */

@@ -239,6 +239,7 @@ final class SimNode {
             new NodeConfig(
                 toldItsId ? id : 0,
                 create,
+                sizes.firstLevel(),
                 create || lacksJoin ? List.of() : others,
                 address(),
                 "",

@@ -3,6 +3,7 @@ package blackboard.sim;
 import blackboard.core.limits.Limits;
 import blackboard.core.limits.Tuning;
 import blackboard.core.log.Storage;
+import blackboard.wire.FormatLevel;
 import java.util.List;
 
 /** The settings of all of one cluster's nodes. */
@@ -12,12 +13,18 @@ record Sizes(
     Tuning tuning,
     long partitionQueueBytes,
     long oldVersionBytes,
-    long heapBytes) {
+    long heapBytes,
+    FormatLevel firstLevel) {
   private static final long HOUR_MILLIS = 3_600_000;
 
   /** Whether a node that holds nothing may be forgotten within a simulation. */
   boolean forgetsNodes() {
     return tuning.forgetAfterMillis() < HOUR_MILLIS;
+  }
+
+  Sizes startingAt(FormatLevel level) {
+    return new Sizes(
+        storage, limits, tuning, partitionQueueBytes, oldVersionBytes, heapBytes, level);
   }
 
   /** Mostly so tiny that checkpoints, images for followers and pushing back are everyday events. */
@@ -46,6 +53,7 @@ record Sizes(
             dice.nextBoolean() ? 2 : 80),
         dice.spread(512, 1 << 20),
         dice.spread(256 << 10, 64 << 20),
-        16 << 20);
+        16 << 20,
+        FormatLevel.NEWEST);
   }
 }

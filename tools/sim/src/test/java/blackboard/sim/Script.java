@@ -10,6 +10,7 @@ import blackboard.core.limits.Tuning;
 import blackboard.core.log.Storage;
 import blackboard.core.machine.Machine;
 import blackboard.sim.TreeSum.Note;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.control.Placement;
 import blackboard.wire.space.Key;
@@ -50,7 +51,12 @@ final class Script {
         Limits.forHeap(1L << 30),
         (_, it) -> it,
         1L << 30,
-        tuning);
+        tuning,
+        FormatLevel.NEWEST);
+  }
+
+  Script(int nodes, int partitions, Program program, FormatLevel firstLevel) {
+    this(1, nodes, partitions, program, Limits.forHeap(1L << 30), (_, it) -> it, 1L << 30, Tuning.DEFAULT, firstLevel);
   }
 
   Script(int nodes, int partitions, Program program, Limits limits) {
@@ -66,7 +72,8 @@ final class Script {
         Limits.forHeap(heapBytes),
         (_, machine) -> machine,
         heapBytes,
-        Tuning.DEFAULT);
+        Tuning.DEFAULT,
+        FormatLevel.NEWEST);
   }
 
   Script(
@@ -75,7 +82,7 @@ final class Script {
       Program program,
       Limits limits,
       BiFunction<World, Machine, Machine> tamper) {
-    this(1, nodes, partitions, program, limits, tamper, 1L << 30, Tuning.DEFAULT);
+    this(1, nodes, partitions, program, limits, tamper, 1L << 30, Tuning.DEFAULT, FormatLevel.NEWEST);
   }
 
   /** It has a real node's timings, and a log small enough to be trimmed. */
@@ -87,12 +94,13 @@ final class Script {
       Limits limits,
       BiFunction<World, Machine, Machine> tamper,
       long heapBytes,
-      Tuning tuning) {
+      Tuning tuning,
+      FormatLevel firstLevel) {
     world = World.of(seed, _ -> {});
     var storage = new Storage.Options(64 << 10, 512 << 10, 1 << 20, 64 << 20);
     Sizes sizes =
         new Sizes(
-            storage, limits, tuning, Math.min(256 << 10, heapBytes / 256), 128 << 20, heapBytes);
+            storage, limits, tuning, Math.min(256 << 10, heapBytes / 256), 128 << 20, heapBytes, firstLevel);
     world.weather().keepClocksTrue();
     cluster = new SimCluster(world, sizes, nodes, machine -> tamper.apply(world, machine));
     clients = new SimClients("clients", world, cluster);
@@ -109,6 +117,13 @@ final class Script {
 
   void rest() {
     cluster.await("rest", PROGRESS_NANOS, cluster::unrest);
+  }
+
+  /** Raises the level, and returns once every node and the script's client have heard of it. */
+  void finalizeUpgrade() {
+    var _ = await(operator.finalizeUpgrade());
+    rest();
+    var _ = await(clients.operator().currentMap());
   }
 
   void runFor(long nanos) {

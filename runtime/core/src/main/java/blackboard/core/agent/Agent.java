@@ -11,6 +11,7 @@ import blackboard.core.limits.HostTimings;
 import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Caller;
 import blackboard.wire.Envelope;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
@@ -209,6 +210,7 @@ public final class Agent implements Owner {
     });
     concerns.add(map.member(self).map(Member::draining));
     concerns.add(map.roll().removals());
+    concerns.add(map.level());
     concerns.add(map.members().size() == 1);
     return concerns;
   }
@@ -291,6 +293,11 @@ public final class Agent implements Owner {
   @Override
   public Incarnation incarnation() {
     return incarnation;
+  }
+
+  @Override
+  public FormatLevel level() {
+    return map().level();
   }
 
   @Override

@@ -5,6 +5,7 @@ import blackboard.core.room.Surroundings;
 import blackboard.core.room.Turnover;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * A space that has replicas on this node. It keeps their program loaded at the newest revision, and
@@ -32,6 +34,7 @@ final class LocalSpace implements Surroundings {
   private final NodeParts parts;
   private final Jars jars;
   private final Turnover turnover;
+  private final Supplier<FormatLevel> level;
   private final Runnable wake;
   private final Quota quota;
   private volatile Optional<Loaded> loaded = Optional.empty();
@@ -64,12 +67,14 @@ final class LocalSpace implements Surroundings {
       NodeParts parts,
       Jars jars,
       Turnover turnover,
+      Supplier<FormatLevel> level,
       Runnable wake) {
     wanted = spec;
     this.config = config;
     this.parts = parts;
     this.jars = jars;
     this.turnover = turnover;
+    this.level = level;
     this.wake = wake;
     quota = new Quota(parts.memory());
   }
@@ -269,6 +274,11 @@ final class LocalSpace implements Surroundings {
   @Override
   public boolean diskIsShort() {
     return parts.storage().isShort();
+  }
+
+  @Override
+  public FormatLevel level() {
+    return level.get();
   }
 
   @Override

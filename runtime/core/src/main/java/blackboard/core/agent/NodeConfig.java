@@ -2,6 +2,7 @@ package blackboard.core.agent;
 
 import blackboard.core.limits.Limits;
 import blackboard.core.limits.Tuning;
+import blackboard.wire.FormatLevel;
 import java.util.List;
 
 /**
@@ -9,6 +10,7 @@ import java.util.List;
  *
  * @param id 0 to take the data folder's, or else to be given one
  * @param create whether an empty data folder starts a new cluster
+ * @param firstLevel that of the cluster, if this node creates it
  * @param join addresses of other nodes, for an empty data folder or when all known ones fail
  * @param address where others reach this node, as {@code host:port}
  * @param http the URL of its HTTP service, or empty
@@ -18,6 +20,7 @@ import java.util.List;
 public record NodeConfig(
     int id,
     boolean create,
+    FormatLevel firstLevel,
     List<String> join,
     String address,
     String http,

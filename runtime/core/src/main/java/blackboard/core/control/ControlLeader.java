@@ -3,7 +3,6 @@ package blackboard.core.control;
 import blackboard.core.control.ControlState.Adopted;
 import blackboard.core.control.ControlState.Changed;
 import blackboard.core.control.ControlState.Entry;
-import blackboard.core.control.ControlState.Founded;
 import blackboard.core.control.ControlState.Jar;
 import blackboard.core.control.ControlState.Receipt;
 import blackboard.core.limits.Tuning;
@@ -92,7 +91,7 @@ final class ControlLeader {
   static ControlLeader found(
       ClusterMap genesis, Leadership leadership, Tuning tuning, LongSupplier nanos) {
     var leader = new ControlLeader(ControlState.founded(genesis), leadership, tuning, nanos);
-    leader.propose(new Founded(StoredMap.of(genesis)), leader.latest);
+    leader.propose(new Adopted(genesis), leader.latest);
     leader.announceTerm();
     return leader;
   }

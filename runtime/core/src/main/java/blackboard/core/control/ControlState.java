@@ -30,11 +30,12 @@ record ControlState(
   /** An entry of the control group's log. */
   sealed interface Entry {}
 
+  /** Up to 0.4.0, the first entry. It has no room for a level. */
   record Founded(StoredMap map) implements Entry {}
 
   record Changed(MapDelta delta, Optional<Jar> jar, Optional<Receipt> receipt) implements Entry {}
 
-  /** The map to go on from, after this log may have lost entries. */
+  /** The map to go on from: the first, or one after this log may have lost entries. */
   record Adopted(ClusterMap map) implements Entry {}
 
   /** No call needs a space's lingering programs up to this revision any more. */

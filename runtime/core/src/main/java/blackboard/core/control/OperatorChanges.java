@@ -2,6 +2,7 @@ package blackboard.core.control;
 
 import blackboard.core.control.ControlState.Jar;
 import blackboard.wire.Digests;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlReply.Why;
@@ -16,6 +17,7 @@ import blackboard.wire.space.SpaceSpec;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 
@@ -70,6 +72,7 @@ public final class OperatorChanges {
           remove(nodes, atOnce, draft);
       case ControlRequest.Drain(long _, List<Integer> nodes, boolean draining) ->
           drain(nodes, draining, draft);
+      case ControlRequest.RaiseLevel raise -> raiseLevel(raise, draft);
     };
   }
 
@@ -126,6 +129,20 @@ public final class OperatorChanges {
       draft.edit(new MapDelta.Replicate(new ClusterMap.Replication(spec.id(), create.replicas())));
     }
     return new Outcome(new ControlReply.Deployed(spec, draft.version()), Optional.of(jar));
+  }
+
+  private static void checkReplicas(int replicas, ClusterMap map) throws ControlRefusal {
+  private static Outcome raiseLevel(ControlRequest.RaiseLevel raise, Draft draft) throws ControlRefusal {
+    if (!FormatLevel.NEWEST.isAtLeast(raise.level())) {
+      throw new ControlRefusal(Why.INVALID, "the control group's leader cannot read " + raise.level());
+    }
+    if (!draft.map().level().isAtLeast(raise.level())) {
+      if (!Set.copyOf(raise.checked()).containsAll(draft.map().admissions())) {
+        throw new ControlRefusal(Why.CONFLICT, "a node has joined meanwhile; run this command again");
+      }
+      draft.edit(new MapDelta.RaiseLevel(raise.level()));
+    }
+    return done(draft);
   }
 
   private static void checkReplicas(int replicas, ClusterMap map) throws ControlRefusal {

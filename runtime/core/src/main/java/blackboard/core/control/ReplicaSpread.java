@@ -28,10 +28,7 @@ public final class ReplicaSpread {
 
   /** It outlives as many failures as any space does. */
   private static int controlReplicas(ClusterMap map, int staying) {
-    boolean most =
-        staying >= LARGE_CLUSTER
-            || map.replications().stream()
-                .anyMatch(it -> it.replicas() > ClusterMap.USUAL_REPLICAS);
+    boolean most = staying >= LARGE_CLUSTER || map.hasSpaceWithMostReplicas();
     return most ? ClusterMap.MOST_REPLICAS : ClusterMap.USUAL_REPLICAS;
   }
 

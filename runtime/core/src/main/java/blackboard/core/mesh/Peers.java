@@ -1,5 +1,6 @@
 package blackboard.core.mesh;
 
+import blackboard.wire.FormatLevel;
 import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.NodeReply.Verdict;
 import blackboard.wire.control.Standing;
@@ -13,6 +14,11 @@ public interface Peers {
 
   /** Who this node is. */
   Incarnation incarnation();
+
+  /** The cluster's level, as far as this node has heard. Any thread may ask. */
+  default FormatLevel level() {
+    return FormatLevel.NEWEST;
+  }
 
   /** Which incarnation of a node is the member; see {@link Incarnation#since}. */
   default long since(int node) {

@@ -1,5 +1,6 @@
 package blackboard.core.room;
 
+import blackboard.wire.FormatLevel;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Optional;
 
@@ -28,6 +29,11 @@ public record LeadersSurroundings(Surroundings node, LeadersRoom room) implement
   @Override
   public Optional<String> full() {
     return room.admit(LeadersRoom.Level.QUOTA, 0);
+  }
+
+  @Override
+  public FormatLevel level() {
+    return node.level();
   }
 
   @Override

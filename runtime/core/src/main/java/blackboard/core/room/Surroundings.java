@@ -3,6 +3,7 @@ package blackboard.core.room;
 import blackboard.core.limits.PartitionLimits;
 import blackboard.program.Schema;
 import blackboard.program.budget.Budget;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.memory.Account;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Map;
@@ -39,6 +40,11 @@ public interface Surroundings {
   /** Whether what is left of the node's disk must be kept for calls that free some. */
   default boolean diskIsShort() {
     return false;
+  }
+
+  /** The cluster's level, as far as this node has heard. */
+  default FormatLevel level() {
+    return FormatLevel.NEWEST;
   }
 
   /** The space's part of the node's memory. */

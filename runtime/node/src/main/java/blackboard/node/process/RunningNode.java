@@ -17,6 +17,7 @@ import blackboard.net.NioNetwork;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.budget.Budget;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.memory.Account;
@@ -45,6 +46,7 @@ public final class RunningNode implements AutoCloseable {
    * What the node is started with.
    *
    * @param id 0 for the data folder's, or else a new one
+   * @param firstLevel that of the cluster, if this node creates it
    * @param advertise where others reach it, if not where it listens
    * @param http the URL of its HTTP service, or empty
    * @param host its machine's label; empty for the advertised host
@@ -55,6 +57,7 @@ public final class RunningNode implements AutoCloseable {
       Path data,
       int id,
       boolean create,
+      FormatLevel firstLevel,
       List<Address> join,
       Address listen,
       Optional<Address> advertise,
@@ -283,6 +286,7 @@ public final class RunningNode implements AutoCloseable {
     return new NodeConfig(
         settings.id(),
         settings.create(),
+        settings.firstLevel(),
         settings.join().stream().map(Address::toString).toList(),
         advertised.toString(),
         settings.http(),

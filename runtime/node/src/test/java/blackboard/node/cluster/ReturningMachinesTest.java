@@ -8,6 +8,7 @@ import blackboard.core.limits.Tuning;
 import blackboard.net.Address;
 import blackboard.node.process.RunningNode;
 import blackboard.program.Programs;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.control.Member;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -228,6 +229,7 @@ class ReturningMachinesTest {
             folder.resolve(name),
             id,
             create,
+            FormatLevel.NEWEST,
             List.copyOf(seeds),
             new Address("127.0.0.1", port),
             Optional.empty(),

@@ -1,5 +1,6 @@
 package blackboard.wire.control;
 
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import java.util.function.BiConsumer;
  * @param members in the order of their ids
  * @param spaces in the order of their ids
  * @param lastSpace the highest space id so far, dropped ones included
- * @param replications of the spaces that have asked for a number
+ * @param replications of the spaces that have asked for a number, and the row of the {@link #level}
  */
 public record ClusterMap(
     long cluster,
@@ -38,6 +39,12 @@ public record ClusterMap(
 
   public static final int MOST_REPLICAS = 5;
 
+  /**
+   * No space has this id. A row of the replications holds the level under it, since many of 0.4.0's
+   * messages hold a whole map, which therefore cannot gain a field.
+   */
+  private static final int LEVEL_ROW = -1;
+
   /** How many replicas a space asks for. */
   public record Replication(int space, int replicas) {}
 
@@ -52,6 +59,11 @@ public record ClusterMap(
   /** False if no node with this id, or a higher one, has been admitted since 0.2.0. */
   boolean hasHad(int node) {
     return node <= roll.lastNode() || member(node).isPresent();
+  }
+
+  /** Each member's present stay in the cluster. */
+  public List<Roll.Admission> admissions() {
+    return members.stream().map(it -> new Roll.Admission(it.id(), roll.since(it.id()))).toList();
   }
 
   public boolean isUp(int node) {
@@ -86,6 +98,28 @@ public record ClusterMap(
         .mapToInt(Replication::replicas)
         .findFirst()
         .orElse(USUAL_REPLICAS);
+  }
+
+  public boolean hasSpaceWithMostReplicas() {
+    return replications.stream()
+        .anyMatch(it -> it.space() != LEVEL_ROW && it.replicas() > USUAL_REPLICAS);
+  }
+
+  /** The formats that every process of the cluster can read. */
+  public FormatLevel level() {
+    for (Replication row : replications) {
+      if (row.space() == LEVEL_ROW) {
+        return new FormatLevel(row.replicas());
+      }
+    }
+    return FormatLevel.V4;
+  }
+
+  /** The replications of a new cluster's first map. */
+  public static List<Replication> startingAt(FormatLevel level) {
+    return level.equals(FormatLevel.V4)
+        ? List.of()
+        : List.of(new Replication(LEVEL_ROW, level.number()));
   }
 
   /** How many nodes are not draining. */
@@ -188,6 +222,10 @@ public record ClusterMap(
                   return new Space(old.spec(), Collections.unmodifiableList(partitions));
                 });
           }
+        }
+        case MapDelta.RaiseLevel(FormatLevel level) -> {
+          nextReplications.removeIf(it -> it.space() == LEVEL_ROW);
+          nextReplications.addAll(0, startingAt(level));
         }
         case MapDelta.NewTerm(long newTerm) -> nextTerm = newTerm;
         case MapDelta.Admit _, MapDelta.Expel _, MapDelta.KeepRemains _, MapDelta.Spend _ -> {}

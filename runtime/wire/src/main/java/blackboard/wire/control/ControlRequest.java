@@ -1,6 +1,8 @@
 package blackboard.wire.control;
 
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
+import blackboard.wire.codec.Since;
 import java.util.List;
 
 /**
@@ -153,6 +155,19 @@ public sealed interface ControlRequest {
    * Drains nodes that are gone for good; see {@link Roll.Removal}. Gets {@link ControlReply.Done}.
    */
   record Remove(long token, List<Integer> nodes, boolean atOnce) implements Change {}
+
+  /**
+   * Raises the cluster's level, for good. Gets {@link ControlReply.Done}.
+   *
+   * @param checked the members that the caller has found ready. It is refused if there are others.
+   */
+  @Since(value = 5, anyLevel = true)
+  record RaiseLevel(long token, FormatLevel level, List<Roll.Admission> checked) implements Change {
+    /** For the members of this map. */
+    public RaiseLevel(long token, FormatLevel level, ClusterMap checked) {
+      this(token, level, checked.admissions());
+    }
+  }
 
   /** Gets {@link ControlReply.Moves}. */
   record GetMoves() implements ControlRequest {}

@@ -1,6 +1,8 @@
 package blackboard.wire.control;
 
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
+import blackboard.wire.codec.Since;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
 
@@ -36,4 +38,7 @@ public record MapDelta(long version, List<Edit> edits) {
   public record Replicate(ClusterMap.Replication replication) implements Edit {}
 
   public record Spend(SpentVersions.Name name) implements Edit {}
+
+  @Since(5)
+  public record RaiseLevel(FormatLevel level) implements Edit {}
 }

@@ -1,0 +1,25 @@
+package blackboard.wire;
+
+/**
+ * One number for all that processes send and store. A release reads two levels and writes its
+ * cluster's, which rises only once every process reads the higher one. So a process that hears of
+ * the rise late does no harm, and connections negotiate nothing.
+ */
+public record FormatLevel(int number) {
+  /** The formats of 0.4.0. */
+  public static final FormatLevel V4 = new FormatLevel(4);
+
+  public static final FormatLevel V5 = new FormatLevel(5);
+
+  /** The highest that this build reads, at which a new cluster starts. */
+  public static final FormatLevel NEWEST = V5;
+
+  public boolean isAtLeast(FormatLevel other) {
+    return number >= other.number;
+  }
+
+  @Override
+  public String toString() {
+    return "level " + number;
+  }
+}
