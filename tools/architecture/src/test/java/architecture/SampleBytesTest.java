@@ -10,6 +10,7 @@ import blackboard.core.progress.Balance;
 import blackboard.core.raft.Message;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Row;
+import blackboard.core.store.Store;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Output;
@@ -94,7 +95,7 @@ class SampleBytesTest {
     note("patch", Patch.between(before, after));
 
     var out = new Output();
-    new EntryHeader(300, 299).write(out);
+    new EntryHeader(300, 299).write(new Store(), out);
     var delta = new Delta(out);
     delta.add(12, new Row(5, 0, 0, BODY));
     delta.replace(12, new Row(900, -1, 2, after), before);

@@ -20,6 +20,7 @@ import blackboard.program.Layout;
 import blackboard.program.ProgramException;
 import blackboard.program.Schema;
 import blackboard.wire.Envelope;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.codec.Codec;
@@ -148,6 +149,11 @@ public final class Client implements AutoCloseable {
 
   public Optional<SpaceSpec> knownSpec(int space) {
     return directory.known().flatMap(map -> map.space(space)).map(ClusterMap.Space::spec);
+  }
+
+  /** The cluster's level, as far as this client has heard. Any thread may ask, and none waits. */
+  public FormatLevel level() {
+    return directory.known().map(ClusterMap::level).orElse(FormatLevel.V4);
   }
 
   /** The cluster map as some node has it. This needs no majority, and may be a little behind. */

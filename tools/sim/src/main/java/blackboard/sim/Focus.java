@@ -42,11 +42,18 @@ enum Focus {
   /** Storms of twenty minutes, with waits and runs that outlast an idempotency key's window. */
   LONG,
   /** Clients move items and race merges under scans. The faults are as drawn. */
-  SNAPSHOTS;
+  SNAPSHOTS,
+  /** As drawn, in a cluster whose upgrade is never finalized. */
+  LEVEL_4;
+
+  /** Whether it leaves the mix of storms as it is. */
+  boolean isEven() {
+    return this == NONE || this == LEVEL_4;
+  }
 
   Plan apply(Plan drawn, Dice dice) {
     return switch (this) {
-      case NONE, LONG -> drawn;
+      case NONE, LONG, LEVEL_4 -> drawn;
       case TIERS ->
           new Plan(
               drawn.nodes(),

@@ -19,6 +19,7 @@ import blackboard.check.workload.Relay;
 import blackboard.check.workload.Tally;
 import blackboard.client.AsyncSpace;
 import blackboard.core.machine.Machine;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Arrays;
 import java.util.List;
@@ -121,12 +122,16 @@ final class Simulation {
   private boolean stopping;
 
   Simulation(World world, Plan plan, UnaryOperator<Machine> tamper) {
+    this(world, plan, tamper, FormatLevel.NEWEST);
+  }
+
+  private Simulation(World world, Plan plan, UnaryOperator<Machine> tamper, FormatLevel first) {
     this.world = world;
     this.plan = plan;
     if (plan.workload instanceof RandomWorkload random) {
       random.fitTo(plan.partitions);
     }
-    Sizes sizes = Sizes.draw(world.dice());
+    Sizes sizes = Sizes.draw(world.dice()).startingAt(first);
     world.note(plan + " " + sizes);
     cluster = new SimCluster(world, sizes, plan.nodes, tamper);
     clients = new SimClients("clients", world, cluster);
@@ -140,12 +145,13 @@ final class Simulation {
 
   static Simulation of(long seed, Focus focus, Consumer<String> log) {
     World world = World.of(seed, log);
-    if (focus == Focus.LONG || (focus == Focus.NONE && world.dice().chance(LONG_SHARE))) {
+    FormatLevel first = focus == Focus.LEVEL_4 ? FormatLevel.V4 : FormatLevel.NEWEST;
+    if (focus == Focus.LONG || (focus.isEven() && world.dice().chance(LONG_SHARE))) {
       // Keys are promised only to clocks that gain less than a minute in ten.
       world.weather().keepClocksTrue();
-      return new Simulation(world, Plan.drawLong(world.dice()));
+      return new Simulation(world, Plan.drawLong(world.dice()), UnaryOperator.identity(), first);
     }
-    var simulation = new Simulation(world, focus.apply(Plan.draw(world.dice()), world.dice()));
+    var simulation = new Simulation(world, focus.apply(Plan.draw(world.dice()), world.dice()), UnaryOperator.identity(), first);
     if (world.dice().chance(0.7)) {
       simulation.cluster.letPickIds();
     }

@@ -131,7 +131,6 @@ public final class OperatorChanges {
     return new Outcome(new ControlReply.Deployed(spec, draft.version()), Optional.of(jar));
   }
 
-  private static void checkReplicas(int replicas, ClusterMap map) throws ControlRefusal {
   private static Outcome raiseLevel(ControlRequest.RaiseLevel raise, Draft draft) throws ControlRefusal {
     if (!FormatLevel.NEWEST.isAtLeast(raise.level())) {
       throw new ControlRefusal(Why.INVALID, "the control group's leader cannot read " + raise.level());

@@ -111,6 +111,7 @@ final class Leader {
     Store store = log.newest().fork();
     tiering = new Tiering(store, spec);
     context = new Context(store, group.partition(), tiering.table(), spec.traced());
+    context.raiseLevel(surroundings.level());
     ledger = new Ledger(context, spec.firstVersion());
     joining = new Joining(context);
     ages = new Ages(context);
@@ -213,6 +214,7 @@ final class Leader {
       return Long.MAX_VALUE;
     }
     long startNanos = readClock();
+    context.raiseLevel(surroundings.level());
     calls.beginBatch();
     Standing before = ledger.standing();
     boolean admits =

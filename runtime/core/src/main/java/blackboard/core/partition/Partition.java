@@ -469,7 +469,7 @@ public final class Partition implements Machine {
     return new Image() {
       @Override
       public Iterator<byte[]> pieces() {
-        return new Pieces(frozen, pieceBytes, EntryHeader::writeFormat);
+        return new Pieces(frozen, pieceBytes, out -> EntryHeader.writeFormat(frozen, out));
       }
 
       @Override

@@ -66,7 +66,7 @@ final class UncommittedEntries {
     // None is kept between entries, since a node may lead thousands of partitions.
     var buffer = new Output(guessedBytes);
     var header = new EntryHeader(phase);
-    header.write(buffer);
+    header.write(live, buffer);
     new Delta(buffer).addDifferences(newest, live);
     Store state = live.fork();
     byte[] entry = buffer.toArray();

@@ -8,6 +8,7 @@ import blackboard.core.ledger.EntryHeader;
 import blackboard.core.machine.Machine;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Row;
+import blackboard.core.store.Store;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Output;
 import blackboard.wire.memory.Account;
@@ -54,7 +55,7 @@ class ImageTest {
 
   private static byte[] entry(int version, Row row) {
     var out = new Output();
-    new EntryHeader(version, version - 1).write(out);
+    new EntryHeader(version, version - 1).write(new Store(), out);
     new Delta(out).add(Trees.tuples(0), row);
     return out.toArray();
   }

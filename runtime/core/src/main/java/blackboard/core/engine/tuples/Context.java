@@ -1,6 +1,7 @@
 package blackboard.core.engine.tuples;
 
 import blackboard.core.store.Store;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.TraceEvent;
@@ -17,6 +18,7 @@ public final class Context {
   public final boolean traced;
   public PartitionTable table;
   public int tier;
+  private FormatLevel level;
   private int firstOfTier;
   private int endOfTier;
 
@@ -56,7 +58,30 @@ public final class Context {
     this.table = table;
     partitions = table.partitions();
     this.traced = traced;
+    level = levelOf(store);
     useTiers(table);
+  }
+
+  /** The level whose forms a partition's state may hold. */
+  public static FormatLevel levelOf(Store store) {
+    byte[] stored = store.get(Trees.META, Trees.META_LEVEL, 0, 0);
+    return stored == null ? FormatLevel.V4 : new FormatLevel(stored[0]);
+  }
+
+  /**
+   * The level whose forms this leader may store and send. It rises between batches. It is stored,
+   * so it never falls, even if the next leader's node has yet to hear of it.
+   */
+  public FormatLevel level() {
+    return level;
+  }
+
+  /** Takes up a level that the cluster is known to have reached. */
+  public void raiseLevel(FormatLevel reached) {
+    if (!level.isAtLeast(reached)) {
+      level = reached;
+      store.put(Trees.META, Trees.META_LEVEL, 0, 0, new byte[] {(byte) reached.number()});
+    }
   }
 
   /** Takes up a table in which all keys lie as before. */

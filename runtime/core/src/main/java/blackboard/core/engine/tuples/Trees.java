@@ -58,6 +58,9 @@ public final class Trees {
   /** Also in {@link #META}, at (this, 0, number): when all lower numbers had been drawn. */
   public static final long META_MARKS = 56;
 
+  /** The partition's format level, from level 5 on. */
+  public static final long META_LEVEL = 64;
+
   /** (partition, 0, sequence): chunks that were sent and are not yet acknowledged. */
   public static final int OUTBOX = 1;
 
