@@ -61,7 +61,9 @@ public final class Embedded implements AutoCloseable {
     this.temporary = temporary;
     this.node =
         RunningNode.start(
-            settings(data, firstLevel), Programs::load, message -> LOG.log(System.Logger.Level.DEBUG, message));
+            settings(data, firstLevel),
+            Programs::load,
+            message -> LOG.log(System.Logger.Level.DEBUG, message));
     try {
       this.address = node.serving().join().toString();
       this.client = Blackboard.connect(address, Optional.empty());

@@ -62,7 +62,8 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--level",
       paramLabel = "N",
-      description = "With --create: 4 lets nodes and clients of 0.4.0 take part. Default: ${DEFAULT-VALUE}.")
+      description =
+          "With --create: 4 lets nodes and clients of 0.4.0 take part. Default: ${DEFAULT-VALUE}.")
   private int level = FormatLevel.NEWEST.number();
 
   @Option(

@@ -151,7 +151,12 @@ final class Simulation {
       world.weather().keepClocksTrue();
       return new Simulation(world, Plan.drawLong(world.dice()), UnaryOperator.identity(), first);
     }
-    var simulation = new Simulation(world, focus.apply(Plan.draw(world.dice()), world.dice()), UnaryOperator.identity(), first);
+    var simulation =
+        new Simulation(
+            world,
+            focus.apply(Plan.draw(world.dice()), world.dice()),
+            UnaryOperator.identity(),
+            first);
     if (world.dice().chance(0.7)) {
       simulation.cluster.letPickIds();
     }

@@ -56,7 +56,16 @@ final class Script {
   }
 
   Script(int nodes, int partitions, Program program, FormatLevel firstLevel) {
-    this(1, nodes, partitions, program, Limits.forHeap(1L << 30), (_, it) -> it, 1L << 30, Tuning.DEFAULT, firstLevel);
+    this(
+        1,
+        nodes,
+        partitions,
+        program,
+        Limits.forHeap(1L << 30),
+        (_, it) -> it,
+        1L << 30,
+        Tuning.DEFAULT,
+        firstLevel);
   }
 
   Script(int nodes, int partitions, Program program, Limits limits) {
@@ -82,7 +91,16 @@ final class Script {
       Program program,
       Limits limits,
       BiFunction<World, Machine, Machine> tamper) {
-    this(1, nodes, partitions, program, limits, tamper, 1L << 30, Tuning.DEFAULT, FormatLevel.NEWEST);
+    this(
+        1,
+        nodes,
+        partitions,
+        program,
+        limits,
+        tamper,
+        1L << 30,
+        Tuning.DEFAULT,
+        FormatLevel.NEWEST);
   }
 
   /** It has a real node's timings, and a log small enough to be trimmed. */
@@ -100,7 +118,13 @@ final class Script {
     var storage = new Storage.Options(64 << 10, 512 << 10, 1 << 20, 64 << 20);
     Sizes sizes =
         new Sizes(
-            storage, limits, tuning, Math.min(256 << 10, heapBytes / 256), 128 << 20, heapBytes, firstLevel);
+            storage,
+            limits,
+            tuning,
+            Math.min(256 << 10, heapBytes / 256),
+            128 << 20,
+            heapBytes,
+            firstLevel);
     world.weather().keepClocksTrue();
     cluster = new SimCluster(world, sizes, nodes, machine -> tamper.apply(world, machine));
     clients = new SimClients("clients", world, cluster);

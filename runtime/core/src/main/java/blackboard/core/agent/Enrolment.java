@@ -235,7 +235,8 @@ public final class Enrolment {
     var only = new Member(id, profile(config, storage), 1, true, false);
     var control = new Placement(1, List.of(id), List.of(), 0, founders);
     var rows = ClusterMap.startingAt(version == 0 ? FormatLevel.V4 : config.firstLevel());
-    return new ClusterMap(cluster, version, 0, List.of(only), control, List.of(), 0, Roll.EMPTY, rows);
+    return new ClusterMap(
+        cluster, version, 0, List.of(only), control, List.of(), 0, Roll.EMPTY, rows);
   }
 
   private void askSeed() {

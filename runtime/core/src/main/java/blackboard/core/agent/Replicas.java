@@ -191,7 +191,13 @@ final class Replicas {
             spec.id(),
             id ->
                 new LocalSpace(
-                    spec, config, parts, jars, turnover, () -> feed.map().level(), () -> groupsOf(id).forEach(host::wake)));
+                    spec,
+                    config,
+                    parts,
+                    jars,
+                    turnover,
+                    () -> feed.map().level(),
+                    () -> groupsOf(id).forEach(host::wake)));
     var partition = new Partition(group, spec, space);
     meter.add(group, partition, space);
     return partition;

@@ -131,13 +131,16 @@ public final class OperatorChanges {
     return new Outcome(new ControlReply.Deployed(spec, draft.version()), Optional.of(jar));
   }
 
-  private static Outcome raiseLevel(ControlRequest.RaiseLevel raise, Draft draft) throws ControlRefusal {
+  private static Outcome raiseLevel(ControlRequest.RaiseLevel raise, MapDraft draft)
+      throws ControlRefusal {
     if (!FormatLevel.NEWEST.isAtLeast(raise.level())) {
-      throw new ControlRefusal(Why.INVALID, "the control group's leader cannot read " + raise.level());
+      throw new ControlRefusal(
+          Why.INVALID, "the control group's leader cannot read " + raise.level());
     }
     if (!draft.map().level().isAtLeast(raise.level())) {
       if (!Set.copyOf(raise.checked()).containsAll(draft.map().admissions())) {
-        throw new ControlRefusal(Why.CONFLICT, "a node has joined meanwhile; run this command again");
+        throw new ControlRefusal(
+            Why.CONFLICT, "a node has joined meanwhile; run this command again");
       }
       draft.edit(new MapDelta.RaiseLevel(raise.level()));
     }

@@ -538,7 +538,8 @@ public final class Host implements Network.Receiver {
       expectedBytes = replicas.stream().mapToLong(Replica::countExpectedBytes).sum();
     }
     expectedBytes -= one.countedBytes();
-    one.weigh(leader, holds, memory.limitBytes() - expectedBytes);
+    // The bookkeeping of all replicas goes on growing a little after they have been weighed.
+    one.weigh(leader, holds, memory.limitBytes() / 64 * 63 - expectedBytes);
     expectedBytes += one.countExpectedBytes();
   }
 
