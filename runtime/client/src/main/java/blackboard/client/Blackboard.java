@@ -354,7 +354,7 @@ public final class Blackboard implements AutoCloseable {
     SpaceSpec spec = Client.specIn(currentMap(), name);
     List<String> rules =
         Futures.await(client.download(spec)).rules().stream().map(RuleDef::name).toList();
-    if (!rules.contains(rule) && !spec.pausedRules().contains(rule)) {
+    if (!rules.contains(rule) && !spec.pauses().rules().contains(rule)) {
       throw new Refused(
           Reason.NOT_FOUND, "%s has no rule '%s'; it has %s".formatted(name, rule, rules));
     }

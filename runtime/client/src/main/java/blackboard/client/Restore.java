@@ -241,7 +241,7 @@ public final class Restore {
                         partitions == old.partitions()
                             ? old.layout()
                             : layout.withoutTiersInPlace().encode(),
-                        old.rulesPausedByName(),
+                        old.pauses().rules(),
                         replicas))))
         .thenApply(reply -> ((ControlReply.Deployed) reply).spec())
         .exceptionallyCompose(failure -> failedFuture(certain(failure)));

@@ -33,6 +33,6 @@ public record SpaceInfo(
         spec.revision(),
         spec.program(),
         spec.layout(),
-        spec.rulesPausedByName());
+        spec.pauses().rules());
   }
 }

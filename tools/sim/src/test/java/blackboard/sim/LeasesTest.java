@@ -22,6 +22,7 @@ import blackboard.sim.Depot.Done;
 import blackboard.sim.Depot.Job;
 import blackboard.sim.Depot.Total;
 import blackboard.wire.Group;
+import blackboard.wire.space.Pauses;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -129,7 +130,7 @@ class LeasesTest {
     script.await(script.space.write(jobs(1)));
     Leased<Job> held = script.await(script.space.lease(JOBS, TERM, Duration.ZERO)).orElseThrow();
     int own = script.space.type("Job").partitionOf(script.space.type("Job").key(1L), 12);
-    script.await(script.clients.pause(script.spec, SpaceSpec.HOLD, true));
+    script.await(script.clients.pause(script.spec, Pauses.holdsName(), true));
     script.runFor(SECONDS);
     Runnable mend = stallPartitionZero(script, own);
 

@@ -349,7 +349,7 @@ public final class Upgrade {
 
   private CompletableFuture<SpaceSpec> hold(boolean held) {
     return client
-        .change(token -> new ControlRequest.PauseRule(token, old.id(), SpaceSpec.HOLD, held))
+        .change(token -> ControlRequest.PauseRule.hold(token, old.id(), held))
         .thenApply(reply -> {
           SpaceSpec spec = ((ControlReply.Deployed) reply).spec();
           overtaken |= !held && spec.revision() != revision + 1;

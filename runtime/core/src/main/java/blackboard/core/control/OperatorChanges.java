@@ -240,7 +240,7 @@ public final class OperatorChanges {
     if (spec.isRestoring()) {
       draft.edit(new MapDelta.DropSpace(spec.id()));
     } else {
-      revise(draft, spec, spec.name(), spec.program(), spec.layout(), spec.rulesPausedByName());
+      revise(draft, spec, spec.name(), spec.program(), spec.layout(), spec.pauses().rules());
     }
   }
 
@@ -255,7 +255,7 @@ public final class OperatorChanges {
     }
     Jar jar = jar(upgrade.jar());
     return new Outcome(
-        revise(draft, old, jar.program(), upgrade.layout(), old.rulesPausedByName()),
+        revise(draft, old, jar.program(), upgrade.layout(), old.pauses().rules()),
         Optional.of(jar));
   }
 

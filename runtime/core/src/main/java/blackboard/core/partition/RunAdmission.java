@@ -98,8 +98,9 @@ final class RunAdmission implements Receivers.Doorstep {
             .filter(from -> DeadRounds.hasGranted(context.store, from));
   }
 
-  boolean isDone() {
-    return next() == null && !Handovers.holdsRun(context.store);
+  /** Whether anything has yet to enter the present run. */
+  boolean hasWaiting() {
+    return next() != null;
   }
 
   private @Nullable Row next() {

@@ -2,7 +2,6 @@ package blackboard.core.partition;
 
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
-import blackboard.core.engine.reservations.Handovers;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.machine.Caller;
@@ -52,18 +51,6 @@ final class Tracker {
    * committed, a stage opens without waiting for whatever else this partition has in flight.
    */
   private long[] neededEntries;
-
-  /** A reason to be quiet: an await's question, or a pause. */
-  private record Ask(long question, boolean paused) {}
-
-  private @Nullable Ask lastAsk;
-  private long askedAt;
-
-  /** One try at draining for a revision. */
-  private record Attempt(int revision, int callOffs) {}
-
-  private @Nullable Attempt lastAttempt;
-  private long attemptedAt;
 
   private Standing lastStanding;
   private Reporter.@Nullable Heard lastOwn;
@@ -164,40 +151,9 @@ final class Tracker {
     return ledger.phase().paused() || reporters.getFirst().wantsQuiet() || coordinates();
   }
 
-  /**
-   * The {@link Context#nextNumber} as of the present question or pause. Not every later take may
-   * hold up the answer, since busy takers would never let it come.
-   */
-  long askedAt() {
-    noteAsk();
-    return askedAt;
-  }
-
-  /**
-   * The revision that this partition reports as loaded. It keeps a new one back while an earlier
-   * take is undecided, as a drain would stop all tasks and wait for that take. Later takes count
-   * only from the next attempt, since busy takers would never let one begin.
-   */
-  int readyFor(int loaded) {
-    Phase phase = ledger.phase();
-    if (phase.paused() || loaded <= phase.revision()) {
-      return loaded;
-    }
-    var attempt = new Attempt(loaded, phase.callOffs());
-    if (!attempt.equals(lastAttempt)) {
-      lastAttempt = attempt;
-      attemptedAt = context.nextNumber;
-    }
-    return Handovers.anyBeforeNumber(context.store, attemptedAt) ? phase.revision() : loaded;
-  }
-
-  /** For every batch, so that one pause is not taken for the one before. */
-  void noteAsk() {
-    var ask = new Ask(reporters.getFirst().question(), ledger.phase().paused());
-    if (!ask.equals(lastAsk)) {
-      lastAsk = ask;
-      askedAt = context.nextNumber;
-    }
+  /** The number of the latest await's question that has been heard here. */
+  long question() {
+    return reporters.getFirst().question();
   }
 
   void waitFor(Caller caller, Request.LatestVersion latest, Loaded loaded) {
@@ -242,8 +198,8 @@ final class Tracker {
       boolean committed = neededEntries[tier] <= log.committedCount();
       allCommitted &= committed;
       // That the tier before has ended a run is a fact of committed reports, logged here or not.
-      boolean handedOver = tier > 0 && allCommitted && entered.isJustBefore(decided);
-      if (handedOver || !entered.mustLog(decided)) {
+      boolean isNextInLine = tier > 0 && allCommitted && entered.isJustBefore(decided);
+      if (isNextInLine || !entered.mustLog(decided)) {
         reporters.get(tier).probeChildren(decided, committed);
       }
     }

@@ -3,6 +3,7 @@ package blackboard.wire.control;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Since;
+import blackboard.wire.space.Pauses;
 import java.util.List;
 
 /**
@@ -97,7 +98,12 @@ public sealed interface ControlRequest {
   }
 
   /** Pauses or resumes a rule, in a new revision. Gets {@link ControlReply.Deployed}. */
-  record PauseRule(long token, int space, String rule, boolean paused) implements Change {}
+  record PauseRule(long token, int space, String rule, boolean paused) implements Change {
+    /** Begins or ends a deploy's hold. */
+    public static PauseRule hold(long token, int space, boolean held) {
+      return new PauseRule(token, space, Pauses.holdsName(), held);
+    }
+  }
 
   /**
    * Deletes a space and all its tuples, but keeps its name taken until a {@link DropSpace} says

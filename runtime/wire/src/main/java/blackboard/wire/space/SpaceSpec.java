@@ -9,6 +9,7 @@ import java.util.List;
  * @param program the SHA-256 of the program's jar, in hex
  * @param layout the encoded {@code Layout}: the ids and fields of its tuple types
  * @param firstVersion 0, unless it goes on from a backup, or above a dropped space of its name
+ * @param pausedRules the stored form of its {@link #pauses}
  */
 public record SpaceSpec(
     int id,
@@ -20,12 +21,6 @@ public record SpaceSpec(
     String program,
     byte[] layout,
     List<String> pausedRules) {
-  /**
-   * Among the paused rules, this says that a deploy holds the space: no task starts and no write is
-   * taken.
-   */
-  public static final String HOLD = "(all, while a deploy checks the stored tuples)";
-
   /** Ends the name of a space that is not whole yet. No user can choose such a name. */
   public static final String RESTORING = " (being restored)";
 
@@ -38,12 +33,11 @@ public record SpaceSpec(
     return "revision %d of %s does not load".formatted(revision, name);
   }
 
-  public boolean isHeld() {
-    return pausedRules.contains(HOLD);
+  public Pauses pauses() {
+    return Pauses.decode(pausedRules);
   }
 
-  /** The paused rules without a {@link #HOLD}. */
-  public List<String> rulesPausedByName() {
-    return pausedRules.stream().filter(rule -> !rule.equals(HOLD)).toList();
+  public boolean isHeld() {
+    return Pauses.isHeld(pausedRules);
   }
 }

@@ -1,0 +1,188 @@
+package blackboard.core.partition;
+
+import blackboard.core.channel.ChannelPace;
+import blackboard.core.channel.Outgoing;
+import blackboard.core.channel.Receivers;
+import blackboard.core.channel.Senders;
+import blackboard.core.engine.Engine;
+import blackboard.core.engine.StagePredictor;
+import blackboard.core.engine.tuples.Ages;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.ledger.Ledger;
+import blackboard.core.limits.PartitionLimits;
+import blackboard.core.machine.Leadership;
+import blackboard.core.room.LeadersRoom;
+import blackboard.core.room.LeadersSurroundings;
+import blackboard.core.room.Surroundings;
+import blackboard.core.room.Surroundings.Code;
+import blackboard.core.store.Store;
+import blackboard.core.verbs.Calls;
+import blackboard.core.verbs.LeaderInspection;
+import blackboard.core.verbs.Refusal;
+import blackboard.core.verbs.Returns;
+import blackboard.program.Schema;
+import blackboard.wire.Group;
+import blackboard.wire.space.SpaceSpec;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parts of one term of leading, wired together, and the facts that follow from several of them.
+ * All here but the store is thrown away when the term ends.
+ */
+final class LeaderParts {
+  final Surroundings surroundings;
+  final LeadersRoom room;
+  final long term;
+  final Context context;
+  final Ledger ledger;
+  final Tiering tiering;
+  final Joining joining;
+  final Ages ages;
+  final Outgoing outgoing;
+  final ChannelPace pace;
+  final RunAdmission admission;
+  final Receivers receivers;
+  final Senders senders;
+  final Calls calls;
+  final Returns returns;
+  final Revisions revisions;
+  final Regrouper regrouper;
+  final Tracker tracker;
+  final Opening opening;
+  final Cutting cutting;
+  final Blockers blockers;
+  private final long zeroNanos;
+  private @Nullable Engine engine;
+  private @Nullable StagePredictor predictor;
+  private int engineRevision;
+
+  LeaderParts(
+      Group group,
+      SpaceSpec spec,
+      LeadersSurroundings surroundings,
+      Leadership leadership,
+      UncommittedEntries log,
+      Supplier<LeaderInspection> inspection) {
+    this.surroundings = surroundings;
+    room = surroundings.room();
+    term = leadership.term();
+    Store store = log.newest().fork();
+    tiering = new Tiering(store, spec);
+    context = new Context(store, group.partition(), tiering.table(), spec.traced());
+    context.raiseLevel(surroundings.level());
+    ledger = new Ledger(context, spec.firstVersion());
+    joining = new Joining(context);
+    ages = new Ages(context);
+    zeroNanos = surroundings.nanos() - context.clockMillis * 1_000_000;
+    context.runningClock = () -> millisAt(surroundings.nanos());
+    outgoing = new Outgoing(leadership, group.space(), ledger.life().number());
+    long channelBytes = surroundings.limits().channelBytes();
+    pace = new ChannelPace(surroundings.limits().unpacedChannels());
+    admission = new RunAdmission(context, ledger);
+    receivers = new Receivers(context, ledger, outgoing, pace, admission, channelBytes);
+    senders = new Senders(context, ledger, outgoing, receivers, channelBytes);
+    calls =
+        new Calls(context, term, ledger, outgoing, surroundings, this::isBacklogged, inspection);
+    returns = new Returns(context);
+    revisions = new Revisions(context, ledger, surroundings);
+    regrouper = new Regrouper(context, ledger, surroundings, room);
+    tracker = new Tracker(context, ledger, log, outgoing, revisions, term);
+    opening = new Opening(context, receivers, tracker::opening);
+    cutting = new Cutting(context, outgoing);
+    blockers = new Blockers(context, ledger, admission, receivers, tracker::question);
+  }
+
+  Mode mode() {
+    if (regrouper.isUnderWay()) {
+      return Mode.REGROUPING;
+    } else if (currentEngine() == null) {
+      return Mode.AWAITING_PROGRAM;
+    } else if (cutting.standsStill()) {
+      return Mode.CUTTING;
+    }
+    return switch (blockers.ofRun()) {
+      case TAKER, OLD_ROUND -> Mode.RUN_HELD;
+      case WRITES -> Mode.ADMITTING;
+      case NONE -> isStageOpen() ? Mode.RUNNING : Mode.AWAITING_STAGE;
+    };
+  }
+
+  /** Whether tasks may run and chunks be accepted, as far as the stage's opening goes. */
+  boolean isStageOpen() {
+    return !isInRuns() || opening.isPassed(ledger.phase());
+  }
+
+  /** Replaces the engine by one that runs this code. */
+  void use(Code code) {
+    Schema schema = code.schema();
+    List<String> pausedRules = code.spec().pauses().rules();
+    engineRevision = code.spec().revision();
+    var next = new Engine(context, senders, room, schema, pausedRules, calls);
+    engine = next;
+    predictor = schema.inRuns() ? new StagePredictor(schema, pausedRules) : null;
+    context.revision = engineRevision;
+    ages.use(schema);
+    calls.use(next);
+  }
+
+  /** The engine, even if the phase has left its revision behind. */
+  @Nullable Engine lastEngine() {
+    return engine;
+  }
+
+  /** The engine, if it is of the phase's revision or of a later one, which may only drain. */
+  @Nullable Engine currentEngine() {
+    return engineRevision >= ledger.phase().revision() ? engine : null;
+  }
+
+  Engine requireEngine() {
+    Engine current = currentEngine();
+    if (current == null) {
+      throw Refusal.noProgram();
+    }
+    return current;
+  }
+
+  @Nullable StagePredictor predictor() {
+    return mayStartTasks() ? predictor : null;
+  }
+
+  boolean isAtPhasesRevision() {
+    return engineRevision == ledger.phase().revision();
+  }
+
+  boolean mayStartTasks() {
+    return !ledger.phase().paused() && isAtPhasesRevision();
+  }
+
+  boolean isInRuns() {
+    return engine != null && engine.schema().inRuns();
+  }
+
+  long backlog() {
+    return (engine == null ? 0 : engine.backlog())
+        + receivers.arrivalBytes() / PartitionLimits.TASK_BYTES;
+  }
+
+  private boolean isBacklogged() {
+    return backlog() > surroundings.limits().backlogTasks();
+  }
+
+  long nextTimerMillis() {
+    return Math.min(
+        calls.nextLeaseEndMillis(), engine == null ? Long.MAX_VALUE : engine.nextTimerMillis());
+  }
+
+  /** Moves the partition's clock on, and returns the reading that it used. */
+  long readClock() {
+    long nanos = surroundings.nanos();
+    context.clockMillis = Math.max(context.clockMillis, millisAt(nanos));
+    return nanos;
+  }
+
+  private long millisAt(long nanos) {
+    return (nanos - zeroNanos) / 1_000_000;
+  }
+}
