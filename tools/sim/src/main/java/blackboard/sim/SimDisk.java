@@ -10,9 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A data folder in memory that knows which of its bytes and names a power cut could take. */
+/**
+ * A data folder in memory that knows which of its bytes and names a power cut could take. As on
+ * Linux, what a failed sync did not save can still be read, and no later sync saves it.
+ */
 final class SimDisk {
   private static final long ROOMY_BYTES = 1L << 40;
 
@@ -128,7 +132,9 @@ final class SimDisk {
   void restore(Map<String, byte[]> files) {
     names.clear();
     new TreeMap<>(files).forEach((name, bytes) -> names.put(name, Content.of(bytes)));
-    syncNames();
+    unsyncedNamings.clear();
+    durableNames.clear();
+    durableNames.putAll(names);
   }
 
   /** A folder that no node is using, with the witness that it had. */
@@ -193,10 +199,15 @@ final class SimDisk {
     unsyncedNamings.add(naming);
   }
 
-  private void syncNames() {
-    unsyncedNamings.clear();
-    durableNames.clear();
-    durableNames.putAll(names);
+  /** Saves the changes and forgets them, or only some of them if this sync is to fail. */
+  private <T> void sync(List<T> changes, Consumer<T> save) {
+    boolean fails = failNextSync;
+    failNextSync = false;
+    changes.stream().filter(_ -> !fails || dice.chance(0.3)).forEach(save);
+    changes.clear();
+    if (fails) {
+      throw new UncheckedIOException(new InjectedException());
+    }
   }
 
   /** The cause of every I/O error that the simulator injects. */
@@ -209,6 +220,7 @@ final class SimDisk {
   private final class Mount implements Disk {
     private final Runnable step;
     private final Runnable waiting;
+    private boolean namesFailed;
 
     Mount(Runnable step, Runnable waiting) {
       this.step = step;
@@ -256,7 +268,9 @@ final class SimDisk {
     @Override
     public void syncNames() {
       step.run();
-      SimDisk.this.syncNames();
+      failNextSync |= namesFailed;
+      namesFailed = failNextSync;
+      sync(unsyncedNamings, naming -> naming.applyTo(durableNames));
     }
 
     @Override
@@ -325,14 +339,9 @@ final class SimDisk {
     public void sync() {
       waiting.run();
       step.run();
-      if (failNextSync) {
-        failNextSync = false;
-        throw new UncheckedIOException(new InjectedException());
-      }
-      for (Write write : content.unsynced) {
-        content.durable.write(write.position, write.bytes, 0, write.bytes.length);
-      }
-      content.unsynced.clear();
+      SimDisk.this.sync(
+          content.unsynced,
+          write -> content.durable.write(write.position, write.bytes, 0, write.bytes.length));
     }
 
     @Override

@@ -415,7 +415,11 @@ final class SimNode {
     for (Throwable cause = thrown; cause != null; cause = cause.getCause()) {
       if (cause instanceof SimDisk.InjectedException) {
         world.coverage().count("node: stopped by a failed sync");
-        dropCache();
+        if (world.dice().chance(0.2)) {
+          dropCache();
+        } else {
+          kill();
+        }
         world.timeline().after(world.weather().longDelayNanos(), this::start);
         return;
       }

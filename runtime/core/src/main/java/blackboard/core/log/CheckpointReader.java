@@ -52,13 +52,12 @@ public final class CheckpointReader implements Iterator<byte[]>, AutoCloseable {
     return piece;
   }
 
-  /** Reads the whole file, and syncs it in case it has just been copied here. */
-  void checkAndSync() {
+  /** Reads the whole file. */
+  void check() {
     if (!Frames.salt(name, file).equals(OptionalLong.of(checkpoint.id()))) {
       throw new DamagedException(name, 0);
     }
     forEachRemaining(_ -> {});
-    file.sync();
   }
 
   @Override

@@ -7,7 +7,7 @@ import java.util.List;
  * A node's data folder, as a flat set of files. Any thread may use it. A power cut may lose any
  * part of a file's writes since its last {@link File#sync}, and any change of names since the last
  * {@link #syncNames}. Failures are {@link java.io.UncheckedIOException}s, except {@link
- * FullException}.
+ * FullException}. What a failed sync did not save may still be read, and no later sync saves it.
  */
 public interface Disk {
   /** The files' names, sorted. */
@@ -22,7 +22,10 @@ public interface Disk {
   /** Deletes a file if it exists. */
   void delete(String name);
 
-  /** Makes every creation, rename and delete so far durable. */
+  /**
+   * Makes every creation, rename and delete so far durable. Once it has failed it always does,
+   * since the failure may have cost another thread its names.
+   */
   void syncNames();
 
   long freeBytes();

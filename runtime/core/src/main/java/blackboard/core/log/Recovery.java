@@ -52,6 +52,9 @@ public final class Recovery {
   /** The position after the last good frame. */
   private long endPosition;
 
+  /** What the {@link SyncedMark} says, or 0. */
+  private long syncedPosition;
+
   /** Why the log last had a gap between two segments, as the end of a sentence. */
   private String gap = "";
 
@@ -70,8 +73,9 @@ public final class Recovery {
   private void checkEnd() {
     Optional<Long> synced =
         names.contains(SyncedMark.NAME) ? SyncedMark.read(disk) : Optional.empty();
-    if (synced.filter(position -> position > endPosition).isPresent()) {
-      damage.add(describeGapBefore(Segment.numberAt(synced.get())));
+    syncedPosition = synced.orElse(0L);
+    if (syncedPosition > endPosition) {
+      damage.add(describeGapBefore(Segment.numberAt(syncedPosition)));
     } else if (synced.isEmpty() && !witnessed && goesOnAfterItsEnd()) {
       // This may be a torn tail, but nothing shows that it is one.
       damage.add(describeGapBefore(Segment.numberAt(endPosition)));
@@ -127,13 +131,37 @@ public final class Recovery {
 
   /** Makes what was found the state to go on from. */
   void accept() {
+    var rewriter = new Rewriter(disk, names);
+    saveLog(rewriter);
+    for (String blob : Blobs.namesAmong(names)) {
+      rewriter.rewriteSmall(Blobs.fileName(blob), Blobs.salt(blob));
+    }
     if (!damage.isEmpty()) {
       // It may be ahead of the log that now goes on.
       disk.delete(SyncedMark.NAME);
+    } else if (names.contains(SyncedMark.NAME)) {
+      rewriter.rewriteSmall(SyncedMark.NAME, SyncedMark.SALT);
     }
-    disk.syncNames();
+    rewriter.finish();
     // The groups may acknowledge any entry found here, so the witness must cover them all.
     disk.writeWitness(doubt().isEmpty() ? end.toWitness() : Frames.NO_BYTES);
+  }
+
+  /**
+   * Only the newest segment can hold what a failed sync has left. Each other one was synced before
+   * the next began, and each checkpoint before the log named it.
+   */
+  private void saveLog(Rewriter rewriter) {
+    segments.forEach((segment, length) -> {
+      if (segment.position(length) == endPosition && endPosition > syncedPosition) {
+        rewriter.rewrite(segment.name(), segment.salt(), length);
+      } else {
+        rewriter.sync(segment.name(), segment.salt(), length);
+      }
+    });
+    groups.forEach((group, found) ->
+        found.replica.checkpoint().ifPresent(
+            it -> rewriter.sync(CheckpointReader.name(group, it.id()), it.id(), it.sizeBytes())));
   }
 
   /** Why the folder may lack something that this node has acknowledged. */
@@ -217,8 +245,6 @@ public final class Recovery {
       endPosition = segment.position(offset);
       witnessed |=
           witness.filter(w -> w.salt() == end.salt() && w.offset() <= end.offset()).isPresent();
-      // A killed process leaves writes that can be read but that a power cut would still lose.
-      file.sync();
     }
   }
 
@@ -320,7 +346,7 @@ public final class Recovery {
       return Optional.of(name + " is missing");
     }
     try (CheckpointReader reader = new CheckpointReader(disk, group, checkpoint)) {
-      reader.checkAndSync();
+      reader.check();
       return Optional.empty();
     } catch (DamagedException damaged) {
       return Optional.of(String.valueOf(damaged.getMessage()));

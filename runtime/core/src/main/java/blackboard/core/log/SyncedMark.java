@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SyncedMark {
   static final String NAME = "synced";
+  static final long SALT = NAME.hashCode();
 
   private final Disk disk;
   private final ByteBuffer scratch = ByteBuffer.allocate(64);
@@ -29,7 +30,7 @@ final class SyncedMark {
 
   /** The position in the file, which must exist; empty if it is damaged. */
   static Optional<Long> read(Disk disk) {
-    return Blobs.readFile(disk, NAME, NAME.hashCode())
+    return Blobs.readFile(disk, NAME, SALT)
         .filter(bytes -> bytes.length == Long.BYTES)
         .map(bytes -> ByteBuffer.wrap(bytes).getLong());
   }
@@ -39,7 +40,7 @@ final class SyncedMark {
       if (file == null) {
         file = disk.open(NAME);
       }
-      var frames = new FrameWriter(file, NAME.hashCode(), 0, scratch);
+      var frames = new FrameWriter(file, SALT, 0, scratch);
       frames.add(Frames.NO_BYTES, ByteBuffer.allocate(Long.BYTES).putLong(position).array());
       frames.flush();
       if (!durable) {

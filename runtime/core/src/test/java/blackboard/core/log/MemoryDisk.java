@@ -4,12 +4,18 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
-/** A disk that can stop at any of its operations, lose power, fill up and be tampered with. */
+/**
+ * A disk that can stop at any of its operations, lose power, fill up and be tampered with. As on
+ * Linux, what a failed sync did not save can still be read, and no later sync saves it.
+ */
 public final class MemoryDisk implements Disk {
   /** The process was killed. */
   static final class Killed extends Error {}
@@ -19,21 +25,31 @@ public final class MemoryDisk implements Disk {
   static final class Content {
     byte[] bytes = {};
     byte[] synced = {};
+
+    /** The bytes that the next sync will save. */
+    final BitSet dirty = new BitSet();
   }
 
   TreeMap<String, Content> files = new TreeMap<>();
   private TreeMap<String, Content> syncedNames = new TreeMap<>();
+  private final Set<String> dirtyNames = new TreeSet<>();
   byte[] witness = {};
   long capacityBytes = 1L << 40;
   long operationsLeft = Long.MAX_VALUE;
-  boolean failSyncs;
+
+  /** This many syncs of files or names succeed, and the next one fails. */
+  long goodSyncsLeft = Long.MAX_VALUE;
+
+  /** Whether this process has seen a sync of the names fail. */
+  boolean namesFailed;
+
   int syncs;
   int reads;
 
   /** Keeps a random half of the unsynced sectors and names, and forgets the witness. */
   void cutPower(RandomGenerator random) {
     for (Map.Entry<String, Content> file : files.entrySet()) {
-      if (random.nextBoolean()) {
+      if (dirtyNames.contains(file.getKey()) && random.nextBoolean()) {
         syncedNames.values().remove(file.getValue());
         syncedNames.put(file.getKey(), file.getValue());
       }
@@ -44,13 +60,24 @@ public final class MemoryDisk implements Disk {
       byte[] left = Arrays.copyOf(content.synced, length);
       for (int at = 0; at < length; at += SECTOR_BYTES) {
         if (random.nextBoolean()) {
-          System.arraycopy(content.bytes, at, left, at, Math.min(SECTOR_BYTES, length - at));
+          saveDirty(content, left, at, Math.min(length, at + SECTOR_BYTES));
         }
       }
+      content.dirty.clear();
       content.bytes = left;
       content.synced = left.clone();
     }
+    dirtyNames.clear();
     witness = new byte[0];
+  }
+
+  private static void saveDirty(Content content, byte[] into, int from, int to) {
+    int start = content.dirty.nextSetBit(from);
+    while (start >= 0 && start < to) {
+      int end = Math.min(to, content.dirty.nextClearBit(start));
+      System.arraycopy(content.bytes, start, into, start, end - start);
+      start = content.dirty.nextSetBit(end);
+    }
   }
 
   Map<String, byte[]> copy() {
@@ -69,6 +96,13 @@ public final class MemoryDisk implements Disk {
       files.put(name, content);
     });
     syncedNames = new TreeMap<>(files);
+    dirtyNames.clear();
+  }
+
+  /** Replaces the folder as {@code cp} does, which syncs nothing. */
+  void restoreUnsynced(Map<String, byte[]> copy) {
+    restore(Map.of());
+    copy.forEach((name, bytes) -> open(name).write(0, ByteBuffer.wrap(bytes)));
   }
 
   long usedBytes() {
@@ -83,6 +117,9 @@ public final class MemoryDisk implements Disk {
   @Override
   public File open(String name) {
     operate();
+    if (!files.containsKey(name)) {
+      dirtyNames.add(name);
+    }
     return new Handle(files.computeIfAbsent(name, _ -> new Content()));
   }
 
@@ -90,18 +127,27 @@ public final class MemoryDisk implements Disk {
   public void rename(String from, String to) {
     operate();
     files.put(to, files.remove(from));
+    dirtyNames.addAll(List.of(from, to));
   }
 
   @Override
   public void delete(String name) {
     operate();
-    files.remove(name);
+    if (files.remove(name) != null) {
+      dirtyNames.add(name);
+    }
   }
 
   @Override
   public void syncNames() {
     operate();
-    syncedNames = new TreeMap<>(files);
+    List<String> changed = List.copyOf(dirtyNames);
+    dirtyNames.clear();
+    namesFailed |= goodSyncsLeft-- == 0;
+    if (namesFailed) {
+      throw failedSync();
+    }
+    changed.forEach(name -> syncedNames.compute(name, (_, _) -> files.get(name)));
   }
 
   @Override
@@ -118,6 +164,10 @@ public final class MemoryDisk implements Disk {
   public void writeWitness(byte[] bytes) {
     operate();
     witness = bytes;
+  }
+
+  private static UncheckedIOException failedSync() {
+    return new UncheckedIOException(new IOException("Input/output error"));
   }
 
   private void operate() {
@@ -156,6 +206,7 @@ public final class MemoryDisk implements Disk {
           content.bytes = Arrays.copyOf(content.bytes, (int) position + count);
         }
         from.get(content.bytes, (int) position, count);
+        content.dirty.set((int) position, (int) position + count);
       }
       operate();
       if (from.hasRemaining()) {
@@ -166,11 +217,14 @@ public final class MemoryDisk implements Disk {
     @Override
     public void sync() {
       operate();
-      if (failSyncs) {
-        throw new UncheckedIOException(new IOException("Input/output error"));
+      if (goodSyncsLeft-- == 0) {
+        content.dirty.clear();
+        throw failedSync();
       }
       syncs++;
-      content.synced = content.bytes.clone();
+      content.synced = Arrays.copyOf(content.synced, content.bytes.length);
+      saveDirty(content, content.synced, 0, content.bytes.length);
+      content.dirty.clear();
     }
 
     @Override

@@ -3,6 +3,7 @@ package blackboard.core.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.wire.Group;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +16,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Random work, cut short by a kill, a power cut or damage. After a kill or a power cut, the storage
+ * Random work, cut short by a kill, a failed sync, a power cut or damage. After a kill or a power cut, the storage
  * must be exactly as it was at some moment no earlier than the last sync that it acknowledged.
  * After damage it must either be the same, or be unsure and hold a prefix of a log that it once
  * had.
@@ -71,11 +72,13 @@ class StorageFuzzTest {
     void run() {
       for (int life = 0; life < 12; life++) {
         disk.operationsLeft = random.nextInt(600);
+        disk.goodSyncsLeft = random.nextBoolean() ? random.nextInt(100) : Long.MAX_VALUE;
         try {
           while (true) {
             act();
           }
-        } catch (MemoryDisk.Killed _) {
+        } catch (MemoryDisk.Killed | UncheckedIOException _) {
+          disk.goodSyncsLeft = Long.MAX_VALUE;
           disk.operationsLeft = Long.MAX_VALUE;
           disk.capacityBytes = Long.MAX_VALUE / 2;
         }

@@ -332,12 +332,11 @@ class StorageTest {
   @Test
   void aFailedSyncStopsTheNodeAndItsNextStartIsUnsure() {
     GroupLog log = sureGroup(A, 1);
-    disk.failSyncs = true;
+    disk.goodSyncsLeft = 0;
     log.append(new Entry(1, 0, body(2)));
     List<String> heard = new ArrayList<>();
     rig.storage.sync(() -> heard.add("synced"));
     assertThatThrownBy(rig::settle).isInstanceOf(UncheckedIOException.class);
-    disk.failSyncs = false;
     append(log, 1);
     assertThat(heard).isEmpty();
     assertThat(rig.restart().group(A).sure()).isFalse();

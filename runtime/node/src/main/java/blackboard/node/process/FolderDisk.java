@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A real data folder, locked against other nodes for as long as this is open. */
 public final class FolderDisk implements Disk, AutoCloseable {
@@ -37,6 +38,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
   private final FileChannel lock;
   private final FileStore store;
   private final Optional<WitnessFile> witness;
+  private @Nullable IOException namesFailure;
 
   private FolderDisk(Path folder, FileChannel lock) throws IOException {
     this.folder = folder;
@@ -134,11 +136,14 @@ public final class FolderDisk implements Disk, AutoCloseable {
   }
 
   @Override
-  public void syncNames() {
+  public synchronized void syncNames() {
     try {
       syncFolder(folder);
     } catch (IOException e) {
-      throw failure("sync", folder, e);
+      namesFailure = e;
+    }
+    if (namesFailure != null) {
+      throw failure("sync", folder, namesFailure);
     }
   }
 
