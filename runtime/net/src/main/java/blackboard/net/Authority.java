@@ -49,7 +49,7 @@ public final class Authority {
     Files.createDirectories(folder);
     Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
     if (!renewal) {
-      make(key, draft -> generate(draft, "ca", "-ext", "bc:c", "-ext", "ku:c=keyCertSign"));
+      make(key, Authority::writeAuthority);
     }
     UsersFiles.keepPrivate(key);
     Path certificate = folder.resolve(Credentials.AUTHORITY_FILE);
@@ -83,8 +83,8 @@ public final class Authority {
     Path draft = draftOf(file);
     try {
       Files.deleteIfExists(draft);
+      UsersFiles.createPrivate(draft);
       writer.write(draft);
-      UsersFiles.keepPrivate(draft);
       sync(draft);
       Files.move(draft, file, ATOMIC_MOVE);
       sync(Objects.requireNonNull(file.getParent()));
@@ -95,6 +95,18 @@ public final class Authority {
 
   private static Path draftOf(Path file) {
     return file.resolveSibling(file.getFileName() + ".new");
+  }
+
+  private static void writeAuthority(Path draft) throws IOException {
+    // Keytool refuses an empty file, and would create a missing one for all to read.
+    try (OutputStream out = Files.newOutputStream(draft)) {
+      KeyStore empty = KeyStore.getInstance("PKCS12");
+      empty.load(null, null);
+      empty.store(out, PASSWORD);
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot write " + draft + ": " + e.getMessage(), e);
+    }
+    generate(draft, "ca", "-ext", "bc:c", "-ext", "ku:c=keyCertSign");
   }
 
   private static void writeMember(Path draft, Path key, String names) throws IOException {

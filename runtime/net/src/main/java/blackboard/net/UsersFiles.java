@@ -6,12 +6,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
+import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 import java.util.Set;
 
 /** What must be minded in files that a user names: links, devices, and other users. */
 public final class UsersFiles {
   private static final int MOST_LINKS = 40;
+  private static final FileAttribute<Set<PosixFilePermission>> OWNER_ONLY =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
   private UsersFiles() {}
 
@@ -36,6 +44,23 @@ public final class UsersFiles {
       throw new IOException("there is no folder " + folder);
     }
     return file;
+  }
+
+  /**
+   * Opens a file. If it must create it, only the owner may use it, whatever the folder and the umask
+   * allow.
+   */
+  public static FileChannel openPrivate(Path file, OpenOption... options) throws IOException {
+    Set<OpenOption> all = new HashSet<>(List.of(options));
+    all.add(StandardOpenOption.CREATE);
+    return FileChannel.open(file, all, OWNER_ONLY);
+  }
+
+  /** Makes an empty file for its owner alone, unless it exists, for something else to write to. */
+  public static void createPrivate(Path file) throws IOException {
+    if (!Files.exists(file)) {
+      openPrivate(file, StandardOpenOption.WRITE).close();
+    }
   }
 
   /**

@@ -7,6 +7,7 @@ import blackboard.node.cluster.ClusterFolder.Settings;
 import blackboard.node.command.CommandException;
 import blackboard.node.process.JvmFlags;
 import com.sun.management.OperatingSystemMXBean;
+import blackboard.net.UsersFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -162,6 +163,7 @@ final class Processes {
       // By default the C library keeps free memory apart for each thread.
       builder.environment().put("MALLOC_ARENA_MAX", "1");
     }
+    UsersFiles.createPrivate(folder.log(node));
     Process process = builder.start();
     children.put(node, process);
     try {

@@ -1,7 +1,6 @@
 package blackboard.node.process;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -12,7 +11,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
+import java.nio.file.LinkOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -58,10 +59,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
     }
     FileChannel lock = null;
     try {
-      lock = FileChannel.open(folder.resolve(LOCK_FILE), CREATE, WRITE);
+      lock = UsersFiles.openPrivate(folder.resolve(LOCK_FILE), WRITE);
       if (lock.tryLock() == null) {
         throw new IOException(inUse);
       }
+      keepFilesPrivate(folder);
       return new FolderDisk(folder, lock);
     } catch (IOException e) {
       if (lock != null) {
@@ -69,6 +71,17 @@ public final class FolderDisk implements Disk, AutoCloseable {
       }
       OPEN_HERE.remove(folder);
       throw e;
+    }
+  }
+
+  /** An earlier release or a copy may have left them open, in a folder that is another user's. */
+  private static void keepFilesPrivate(Path folder) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
+      for (Path file : files) {
+        if (Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+          UsersFiles.keepPrivate(file);
+        }
+      }
     }
   }
 
@@ -111,7 +124,7 @@ public final class FolderDisk implements Disk, AutoCloseable {
   public File open(String name) {
     Path path = folder.resolve(name);
     try {
-      return new OpenFile(path, FileChannel.open(path, CREATE, READ, WRITE));
+      return new OpenFile(path, UsersFiles.openPrivate(path, READ, WRITE));
     } catch (IOException e) {
       throw fullOrFailure("open", path, e);
     }

@@ -46,6 +46,7 @@ public final class NodeLog implements Consumer<String> {
 
   /** A log that is appended to a file, whose older lines move to FILE.1 as it fills. */
   public static NodeLog toFile(Path file) throws IOException {
+    UsersFiles.createPrivate(file);
     var out = new PrintStream(Files.newOutputStream(file, CREATE, APPEND), true, UTF_8);
     UsersFiles.keepPrivate(file);
     UsersFiles.keepPrivate(older(file));
