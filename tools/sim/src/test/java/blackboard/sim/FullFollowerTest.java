@@ -4,10 +4,14 @@ import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import blackboard.client.AsyncSpace;
+import blackboard.client.Match;
 import blackboard.sim.TreeSum.Note;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullFollowerTest {
   private final Script script = new Script(3, 1, new TreeSum(false));
@@ -37,6 +41,23 @@ class FullFollowerTest {
     makeRoom.run();
     script.runFor(SECONDS);
     write(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onceItIsDeadItsLastWordOnItsRoomHoldsNothingBack(boolean disk) {
+    write(1);
+    if (disk) {
+      follower.disk.fill(100 << 10);
+    } else {
+      follower.crowd(0);
+    }
+    script.runFor(SECONDS / 4);
+    follower.kill();
+    script.runFor(2 * SECONDS);
+    AsyncSpace hasty = script.space.within(Duration.ofMillis(500));
+    assertThat(script.await(hasty.once("take").take(Match.of(Note.class)))).isPresent();
+    script.await(hasty.write(new Note(2, new long[1000])));
   }
 
   private void fill() {

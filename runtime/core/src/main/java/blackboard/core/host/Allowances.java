@@ -4,13 +4,18 @@ import blackboard.core.machine.Allowance;
 import blackboard.core.raft.Raft;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 
 /** What one replica has told its leader of its room, and what its followers have told it. */
 final class Allowances {
+  /** A follower that is only slow must not be overrun. */
+  private static final long HEED_SLOW_NANOS = 30_000_000_000L;
+
   /**
-   * A follower that is only slow must not be overrun, but a dead one must not hold back for ever.
+   * One that cannot be reached may only be pausing. If it returns later than this, its {@link
+   * Headroom} keeps it from a state that has outgrown it.
    */
-  private static final long HEED_ABSENT_NANOS = 30_000_000_000L;
+  private static final long HEED_UNREACHABLE_NANOS = 1_000_000_000L;
 
   private record Heard(Allowance allowance, long presentNanos) {}
 
@@ -24,11 +29,12 @@ final class Allowances {
   }
 
   /** What all followers allow. */
-  Allowance ofFollowers(Raft raft, long nanos) {
+  Allowance ofFollowers(Raft raft, IntPredicate reachable, long nanos) {
     Allowance all = Allowance.UNLIMITED;
     for (Raft.Peer peer : raft.peers()) {
       Heard last = heard.get(peer.node());
-      if (last != null && (peer.answering() || nanos - last.presentNanos < HEED_ABSENT_NANOS)) {
+      long heedNanos = reachable.test(peer.node()) ? HEED_SLOW_NANOS : HEED_UNREACHABLE_NANOS;
+      if (last != null && (peer.answering() || nanos - last.presentNanos < heedNanos)) {
         all = all.and(last.allowance);
         if (peer.answering()) {
           heard(peer.node(), last.allowance, nanos);

@@ -232,7 +232,7 @@ final class Replica implements Environment {
               .filter(peer -> peer.matchIndex() > 0 || members.voters().contains(peer.node()))
               .flatMap(peer -> links.full(peer.node()).stream())
               .findFirst(),
-          allowances.ofFollowers(raft, loop.nanos()));
+          allowances.ofFollowers(raft, links::reachable, loop.nanos()));
     } else if (leader != 0 && leader != self && !group.equals(Group.CONTROL)) {
       Allowance own = owner.allowance(group);
       if (allowances.isNews(raft, own, shared.roomSlackBytes().getAsLong())) {
