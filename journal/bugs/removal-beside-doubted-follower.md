@@ -8,4 +8,4 @@
 
 **Not tried,** for lack of time before the release.
 
-**Test.** `CampaignTest.aRemovalBesideAFollowerInDoubtIsExpectedToHang`.
+**Test.** None yet. The seed shows it on the code of 0.4.0.

@@ -1,18 +1,18 @@
 package blackboard.net;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.nio.channels.FileChannel;
-import java.nio.file.OpenOption;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileAttribute;
 import java.util.Set;
 
 /** What must be minded in files that a user names: links, devices, and other users. */
@@ -47,8 +47,8 @@ public final class UsersFiles {
   }
 
   /**
-   * Opens a file. If it must create it, only the owner may use it, whatever the folder and the umask
-   * allow.
+   * Opens a file. If it must create it, only the owner may use it, whatever the folder and the
+   * umask allow.
    */
   public static FileChannel openPrivate(Path file, OpenOption... options) throws IOException {
     Set<OpenOption> all = new HashSet<>(List.of(options));

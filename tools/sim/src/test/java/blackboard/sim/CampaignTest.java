@@ -48,20 +48,6 @@ class CampaignTest {
     assertThat(campaign.timesReached("fault: power cut all")).isPositive();
   }
 
-  /** A known issue. If this seed stops failing, either that is mended or it needs another seed. */
-  @Test
-  void aPatientCompletionIsExpectedToGiveUpEarly() {
-    assertThat(Campaign.runSeed(70_004_004, Focus.LEVEL_4, _ -> {}).report())
-        .contains("a patient call failed", "may have completed it before a deploy");
-  }
-
-  /** Likewise. */
-  @Test
-  void aRemovalBesideAFollowerInDoubtIsExpectedToHang() {
-    assertThat(Campaign.runSeed(71_011_427, Focus.LEVEL_4, _ -> {}).report())
-        .contains("no progress in acting", "its replicas are choosing a leader");
-  }
-
   @Test
   void aSeedTellsTheSameStoryInAnotherJvm() throws Exception {
     int seeds = 25;

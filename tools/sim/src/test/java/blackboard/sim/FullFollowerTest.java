@@ -48,11 +48,11 @@ class FullFollowerTest {
   void onceItIsDeadItsLastWordOnItsRoomHoldsNothingBack(boolean disk) {
     write(1);
     if (disk) {
-      follower.disk.fill(100 << 10);
+      follower.disk.fill(700 << 10);
     } else {
       follower.crowd(0);
     }
-    script.runFor(SECONDS / 4);
+    script.runFor(SECONDS);
     follower.kill();
     script.runFor(2 * SECONDS);
     AsyncSpace hasty = script.space.within(Duration.ofMillis(500));

@@ -160,8 +160,11 @@ public final class Recovery {
       }
     });
     groups.forEach((group, found) ->
-        found.replica.checkpoint().ifPresent(
-            it -> rewriter.sync(CheckpointReader.name(group, it.id()), it.id(), it.sizeBytes())));
+        found
+            .replica
+            .checkpoint()
+            .ifPresent(it ->
+                rewriter.sync(CheckpointReader.name(group, it.id()), it.id(), it.sizeBytes())));
   }
 
   /** Why the folder may lack something that this node has acknowledged. */

@@ -71,7 +71,9 @@ final class Rewriter {
     disk.delete(UNFINISHED_START);
   }
 
-  /** Checks each frame again, since the kernel may have dropped its page after the first reading. */
+  /**
+   * Checks each frame again, since the kernel may have dropped its page after the first reading.
+   */
   private void copy(String from, String to, long salt, long endOffset) {
     try (Disk.File source = disk.open(from);
         Disk.File target = disk.open(to)) {

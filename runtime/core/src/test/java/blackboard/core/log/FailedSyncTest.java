@@ -136,7 +136,9 @@ class FailedSyncTest {
         rig.disk.cutPower(rig.random);
         String story = "sync %d, step %d".formatted(good, steps);
         assertThat(new Recovery(rig.disk).loss()).as(story).isEmpty();
-        assertThat(rig.restart().group(GROUP).lastIndex()).as(story).isGreaterThanOrEqualTo(acknowledged);
+        assertThat(rig.restart().group(GROUP).lastIndex())
+            .as(story)
+            .isGreaterThanOrEqualTo(acknowledged);
         assertThat(rig.storage.readBlob("map")).as(story).isPresent();
       }
     }

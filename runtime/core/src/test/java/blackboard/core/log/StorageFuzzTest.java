@@ -16,10 +16,10 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Random work, cut short by a kill, a failed sync, a power cut or damage. After a kill or a power cut, the storage
- * must be exactly as it was at some moment no earlier than the last sync that it acknowledged.
- * After damage it must either be the same, or be unsure and hold a prefix of a log that it once
- * had.
+ * Random work, cut short by a kill, a failed sync, a power cut or damage. After a kill or a power
+ * cut, the storage must be exactly as it was at some moment no earlier than the last sync that it
+ * acknowledged. After damage it must either be the same, or be unsure and hold a prefix of a log
+ * that it once had.
  */
 class StorageFuzzTest {
   private static final int SEEDS = Integer.getInteger("storage.seeds", 150);

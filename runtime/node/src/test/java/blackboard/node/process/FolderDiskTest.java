@@ -11,7 +11,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FolderDiskTest {
   @Test
-  void everyFileIsItsOwnersAloneSinceTheFolderMayBeAnothers(@TempDir Path parent) throws IOException {
+  void everyFileIsItsOwnersAloneSinceTheFolderMayBeAnothers(@TempDir Path parent)
+      throws IOException {
     Path folder = Files.createDirectory(parent.resolve("data"));
     Path old = Files.createFile(folder.resolve("log-00000001"));
     Files.setPosixFilePermissions(old, PosixFilePermissions.fromString("rw-r--r--"));
