@@ -83,12 +83,14 @@ final class Auditor {
   private record Proposal(byte[] entry, long nanos) {}
 
   private final World world;
+  private final LevelAudit levels;
   private final UnaryOperator<Machine> tamper;
   private final Map<Group, Truth> groups = new TreeMap<>();
   private long lateCount;
 
   /** {@code tamper} may wrap each partition's machine, to plant a bug in it. */
-  Auditor(World world, UnaryOperator<Machine> tamper) {
+  Auditor(World world, LevelAudit levels, UnaryOperator<Machine> tamper) {
+    this.levels = levels;
     this.world = world;
     this.tamper = tamper;
   }
@@ -373,6 +375,7 @@ final class Auditor {
       private void note(byte[] entry) {
         node.step();
         require(leading, "a follower proposed an entry");
+        levels.proposed(group, entry);
         proposals.add(new Proposal(entry, world.timeline().nanos()));
       }
 

@@ -7,11 +7,13 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import blackboard.check.workload.RelayProgram;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.Client;
 import blackboard.core.health.Health;
 import blackboard.core.health.Removal;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeRequest;
@@ -224,13 +226,18 @@ final class Operator {
   }
 
   /** Raises the level. Every simulated process reads the newest, so there is nothing to check. */
-  CompletableFuture<?> finalizeUpgrade() {
-    return cluster
-        .liveMap()
-        .<CompletableFuture<?>>map(map ->
-            clients.change(
-                new ControlRequest.RaiseLevel(world.dice().nextLong(), FormatLevel.NEWEST, map)))
-        .orElseGet(() -> clients.sleep(100).thenCompose(_ -> finalizeUpgrade()));
+  CompletableFuture<ControlReply> finalizeUpgrade() {
+    cluster.levels().allowNewForms();
+    Client client = clients.operator();
+    CompletableFuture<ControlReply> raised =
+        clients.insist(() ->
+            client
+                .map()
+                .thenCompose(map ->
+                    client.change(
+                        token -> new ControlRequest.RaiseLevel(token, FormatLevel.NEWEST, map))));
+    requests.add(raised);
+    return raised;
   }
 
   /** Creates another space, and soon drops it. */

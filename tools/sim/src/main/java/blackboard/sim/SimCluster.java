@@ -33,6 +33,7 @@ final class SimCluster {
   private final World world;
   private final Sizes sizes;
   private final Auditor auditor;
+  private final LevelAudit levels;
   private final List<SimNode> nodes = new ArrayList<>();
   private final List<Program> programs = new ArrayList<>();
   private final Map<Loading, Schema> schemas = new HashMap<>();
@@ -46,7 +47,8 @@ final class SimCluster {
   SimCluster(World world, Sizes sizes, int nodeCount, UnaryOperator<Machine> tamper) {
     this.world = world;
     this.sizes = sizes;
-    auditor = new Auditor(world, tamper);
+    levels = new LevelAudit(world, sizes.firstLevel());
+    auditor = new Auditor(world, levels, tamper);
     for (int i = 0; i < nodeCount; i++) {
       add();
     }
@@ -98,6 +100,10 @@ final class SimCluster {
 
   Sizes sizes() {
     return sizes;
+  }
+
+  LevelAudit levels() {
+    return levels;
   }
 
   Auditor auditor() {

@@ -24,6 +24,7 @@ import blackboard.wire.space.SpaceSpec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -36,6 +37,13 @@ import java.util.function.UnaryOperator;
 final class Simulation {
   private static final String SPACE = "trial";
   private static final double LONG_SHARE = 0.008;
+
+  /**
+   * The share of seeds that start at level 4, and the share of those that leave it in the storm.
+   */
+  private static final double UPGRADING_SHARE = 0.4;
+
+  private static final double FINALIZING_SHARE = 0.75;
 
   /**
    * What is to happen. A seed draws all of it; a scripted test may then change some.
@@ -119,6 +127,7 @@ final class Simulation {
   private final Operator operator;
   private final Nemesis nemesis;
   private double cutChance = 0.1;
+  private OptionalLong finalizeAfterNanos = OptionalLong.empty();
   private boolean stopping;
 
   Simulation(World world, Plan plan, UnaryOperator<Machine> tamper) {
@@ -145,7 +154,17 @@ final class Simulation {
 
   static Simulation of(long seed, Focus focus, Consumer<String> log) {
     World world = World.of(seed, log);
-    FormatLevel first = focus == Focus.LEVEL_4 ? FormatLevel.V4 : FormatLevel.NEWEST;
+    // With dice of their own, the levels leave the rest of a seed's plan as it is.
+    Dice levels = new Dice(~seed);
+    boolean upgrades = focus == Focus.LEVEL_4 || levels.chance(UPGRADING_SHARE);
+    Simulation simulation = draw(world, focus, upgrades ? FormatLevel.V4 : FormatLevel.NEWEST);
+    if (upgrades && focus != Focus.LEVEL_4 && levels.chance(FINALIZING_SHARE)) {
+      simulation.finalizeAfterNanos = OptionalLong.of(levels.nextLong(simulation.plan.stormNanos));
+    }
+    return simulation;
+  }
+
+  private static Simulation draw(World world, Focus focus, FormatLevel first) {
     if (focus == Focus.LONG || (focus.isEven() && world.dice().chance(LONG_SHARE))) {
       // Keys are promised only to clocks that gain less than a minute in ten.
       world.weather().keepClocksTrue();
@@ -183,6 +202,7 @@ final class Simulation {
       clients.await(starting, () -> "creating the space");
     }
     var cutOffs = world.network().cutOffsOf(clients.process.address());
+    finalizeAfterNanos.ifPresent(nanos -> world.timeline().after(nanos, this::finalizeUpgrade));
     nemesis.rage(plan.faults, plan.faultGapNanos);
     world.timeline().runFor(plan.stormNanos);
 
@@ -206,6 +226,12 @@ final class Simulation {
       cluster.checkReplicasAgree();
     }
     return verdict;
+  }
+
+  private void finalizeUpgrade() {
+    world.note("the operator finalizes the upgrade");
+    world.demand(
+        operator.finalizeUpgrade(), _ -> world.coverage().count("levels: finalized in a storm"));
   }
 
   private void rest() {

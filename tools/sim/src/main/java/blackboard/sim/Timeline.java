@@ -1,7 +1,10 @@
 package blackboard.sim;
 
+import blackboard.wire.codec.NewForms;
+import java.lang.reflect.AnnotatedElement;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Simulated time. Events run in order of their time, and then of their scheduling. */
 final class Timeline {
@@ -18,6 +21,7 @@ final class Timeline {
   }
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private Consumer<AnnotatedElement> newFormsWitness = _ -> {};
   private long nanos;
   private long scheduled;
   private long fingerprint;
@@ -39,6 +43,10 @@ final class Timeline {
     fingerprint = (Long.rotateLeft(fingerprint, 23) ^ fact) * 0x9E3779B97F4A7C15L;
   }
 
+  void witnessNewForms(Consumer<AnnotatedElement> witness) {
+    newFormsWitness = witness;
+  }
+
   void after(long delayNanos, Runnable job) {
     events.add(new Event(nanos + delayNanos, scheduled++, job));
   }
@@ -49,6 +57,11 @@ final class Timeline {
 
   /** Returns whether the goal was reached within the limit. */
   boolean runUntil(BooleanSupplier goal, long limitNanos) {
+    return ScopedValue.where(NewForms.WITNESS, newFormsWitness)
+        .call(() -> runEvents(goal, limitNanos));
+  }
+
+  private boolean runEvents(BooleanSupplier goal, long limitNanos) {
     long end = nanos + limitNanos;
     while (!goal.getAsBoolean()) {
       Event next = events.peek();

@@ -103,6 +103,10 @@ final class Script {
         FormatLevel.NEWEST);
   }
 
+  Script(Program program, FormatLevel firstLevel, BiFunction<World, Machine, Machine> tamper) {
+    this(1, 3, 2, program, Limits.forHeap(1L << 30), tamper, 1L << 30, Tuning.DEFAULT, firstLevel);
+  }
+
   /** It has a real node's timings, and a log small enough to be trimmed. */
   private Script(
       long seed,

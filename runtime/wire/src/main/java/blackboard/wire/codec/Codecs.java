@@ -25,7 +25,7 @@ final class Codecs {
         protected Codec<Object> computeValue(Class<?> type) {
           BUILDING.get().add(type);
           try {
-            return build(type);
+            return NewForms.witnessed(type, build(type));
           } finally {
             BUILDING.get().remove(type);
           }
