@@ -1,5 +1,7 @@
 package blackboard.client;
 
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
 import blackboard.client.idempotency.IdempotentCall;
 import blackboard.client.idempotency.IdempotentWrite;
 import blackboard.client.idempotency.Replay;
@@ -17,9 +19,8 @@ public final class HomelessWrites {
     Partitions partitions = async.open.partitions;
     WriteBatch batch = async.types().batch(List.of(tuple));
     Key session = batch.content().add(key).finish();
-    var replay = new Replay(partitions, key, session, 0, partitions.millis(), () -> {});
-    var write =
-        new IdempotentWrite(new IdempotentCall(async, key, partitions.millis()), replay, batch);
-    async.settingOut(write::send).join();
+    int partition = batch.pieces.keySet().iterator().next();
+    async.settingOut(() ->
+        partitions.changeAs(session, 1, partition, id -> new Request.Write(id, batch.tuples()), Reply.Saved.class, partitions.millis(), 30_000)).join();
   }
 }

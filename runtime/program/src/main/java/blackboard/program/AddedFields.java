@@ -91,7 +91,8 @@ public final class AddedFields {
     return all;
   }
 
-  private int fieldCount(byte[] tuple) {
+  /** How many fields a tuple's writer gave. */
+  public int fieldCount(byte[] tuple) {
     return walk(shapes.size(), new Input(tuple));
   }
 

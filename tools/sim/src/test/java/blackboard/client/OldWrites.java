@@ -1,5 +1,6 @@
 package blackboard.client;
 
+import blackboard.wire.space.FirstUse;
 import blackboard.client.idempotency.Replay;
 import blackboard.client.transport.Partitions;
 import blackboard.client.writes.WriteBatch;
@@ -12,22 +13,40 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** The requests that 0.3.0 made for a keyed write of one tuple. */
-public record OldWrites(AsyncSpace space, String key, Record tuple) {
+/** The requests that releases up to 0.4.0 made for a keyed write of a few tuples. */
+public record OldWrites(AsyncSpace space, String key, List<? extends Record> tuples) {
+  public OldWrites(AsyncSpace space, String key, Record tuple) {
+    this(space, key, List.of(tuple));
+  }
+
+  /** Notes the key's use as 0.4.0 did. */
+  public CompletableFuture<Reply> tellHomeItsPlaces() {
+    int program = space.storedSpec().program().hashCode() | 1;
+    return tellHome(new FirstUse(session(), program, batch().cut() + anchor()).encode());
+  }
+
+  /** Notes the key's use as 0.3.0 did. */
   public CompletableFuture<Reply> tellHome() {
+    return tellHome(Codec.of(Key.class).encode(session()));
+  }
+
+  private CompletableFuture<Reply> tellHome(byte[] use) {
     Key alone = new Replay.Content("key").add(key).finish();
-    byte[] use = Codec.of(Key.class).encode(session());
     return send(alone, space.open.partitions.home(alone), id -> new Request.Remember(id, use));
   }
 
+  /** Sends only the first partition's piece. */
   public CompletableFuture<Reply> write() {
-    WriteBatch batch = batch();
-    int partition = batch.pieces.keySet().iterator().next();
-    return send(session(), partition, id -> new Request.Write(id, batch.tuples()));
+    var piece = batch().allPieces().findFirst().orElseThrow();
+    return send(session(), piece.partition, id -> new Request.Write(id, piece.tuples));
+  }
+
+  private int anchor() {
+    return batch().pieces.keySet().iterator().next();
   }
 
   private WriteBatch batch() {
-    return space.types().batch(List.of(tuple));
+    return space.types().batch(tuples);
   }
 
   private Key session() {

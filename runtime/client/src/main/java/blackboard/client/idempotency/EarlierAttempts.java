@@ -34,12 +34,12 @@ record EarlierAttempts(IdempotentCall call, IdempotentCall.Forms<?> forms) {
   record Attempt(FirstUse use, int anchor, Set<Integer> replying) {}
 
   /**
-   * The use to claim the key for. 0.3.0 went on if the home did not answer, so just after an
+   * The use to claim the key for in place of the caller's own. 0.3.0 went on if the home did not answer, so just after an
    * upgrade from it, a call may be known by nothing but its replies.
    */
-  CompletableFuture<FirstUse> proposal(Attempt own, FirstUses.Anchor anchor) {
+  CompletableFuture<Optional<FirstUse>> proposal(Attempt own, FirstUses.Anchor anchor) {
     OpenSpace open = call.space().open;
-    if (anchor.revision() <= open.noOldCallsUpTo) return completedFuture(own.use());
+    if (anchor.revision() <= open.noOldCallsUpTo) return completedFuture(Optional.empty());
     return open.partitions
         .ask(
             anchor.partition(),
@@ -53,7 +53,7 @@ record EarlierAttempts(IdempotentCall call, IdempotentCall.Forms<?> forms) {
           return completedFuture(List.of(own));
         })
         .thenCompose(all -> answered(all, false))
-        .thenApply(it -> it.orElse(own).use());
+        .thenApply(it -> it.map(Attempt::use));
   }
 
   /** Gives the use that a call must go on with, or refuses it if that cannot be known. */

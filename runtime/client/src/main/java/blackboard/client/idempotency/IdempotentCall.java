@@ -65,6 +65,27 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
     }
   }
 
+  /** What a kind of call notes in its key's use, and how that lets it know its own repeats. */
+  interface Notes<F> {
+    /** Adds to a use that has only its session, its program and its places. */
+    default FirstUse addTo(FirstUse use) {
+      return use;
+    }
+
+    /**
+     * The form that the call had at a use which is not plainly its own.
+     *
+     * @param byProgram works that out with the use's program, or refuses the call
+     */
+    default CompletableFuture<F> asFirst(FirstUse first, Supplier<CompletableFuture<F>> byProgram) {
+      return byProgram.get();
+    }
+
+    static <F> Notes<F> none() {
+      return new Notes<>() {};
+    }
+  }
+
   /** For a call that is the same under every program. */
   public <T> CompletableFuture<T> run(
       Replay.Content content, OptionalInt anchor, Function<Replay, CompletableFuture<T>> make) {
@@ -75,13 +96,19 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
         Request.Write.UNFENCED,
         content,
         forms,
+        Notes.none(),
         (replay, _) -> make.apply(replay));
   }
 
   /** Makes a call in the form that its first attempt had. */
   public <F, T> CompletableFuture<T> run(
       Types types, F form, Forms<F> forms, BiFunction<Replay, F, CompletableFuture<T>> make) {
-    return run(markOf(types.spec), types.spec.revision(), form, forms, make);
+    return run(types, form, forms, Notes.none(), make);
+  }
+
+  <F, T> CompletableFuture<T> run(
+      Types types, F form, Forms<F> forms, Notes<F> notes, BiFunction<Replay, F, CompletableFuture<T>> make) {
+    return run(markOf(types.spec), types.spec.revision(), form, forms, notes, make);
   }
 
   private <F, T> CompletableFuture<T> run(
@@ -89,16 +116,17 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
       int revision,
       F form,
       Forms<F> forms,
+      Notes<F> notes,
       BiFunction<Replay, F, CompletableFuture<T>> make) {
     Attempt own = attemptOf(program, forms, form);
-    FirstUse mine = own.use();
+    FirstUse mine = notes.addTo(own.use());
     Function<FirstUse, CompletableFuture<F>> asFirst =
         first -> {
-          boolean isSame = first.session().equals(mine.session());
-          if (first.isAcrossDeployFrom(mine) && !(isSame && first.places() == mine.places())) {
-            return asFirstMade(first, forms, () -> different(key));
+          boolean isAcrossDeploy = first.isAcrossDeployFrom(mine);
+          if (first.session().equals(mine.session()) && (!isAcrossDeploy || first.places() == mine.places())) {
+            return completedFuture(form);
           }
-          return isSame ? completedFuture(form) : failedFuture(different(key));
+          return notes.asFirst(first, () -> isAcrossDeploy ? asFirstMade(first, forms, () -> different(key)) : failedFuture(different(key)));
         };
     var earlier = new EarlierAttempts(this, forms);
     return space.settingOut(() ->
@@ -108,20 +136,20 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
             anchor ->
                 earlier
                     .proposal(own, anchor)
-                    .thenCompose(use -> uses().claim(use, anchor))
+                    .thenCompose(found -> uses().claim(found.orElse(mine), anchor))
                     .thenCompose(seen -> earlier.consider(seen, own, anchor.partition()))
                     .thenCompose(seen -> begin(seen, anchor, forms, asFirst, make))));
   }
 
   /** For a call that the present program refuses, which can only be a repeat. It uses no key up. */
   <F, T> CompletableFuture<T> repeat(
-      Refused otherwise, Forms<F> forms, BiFunction<Replay, F, CompletableFuture<T>> make) {
+      Refused otherwise, Forms<F> forms, Notes<F> notes, BiFunction<Replay, F, CompletableFuture<T>> make) {
     int revision = space.types().spec.revision();
     Function<FirstUse, CompletableFuture<F>> asFirst =
         first ->
             first.program() == FirstUse.ANY_PROGRAM
                 ? failedFuture(otherwise)
-                : asFirstMade(first, forms, () -> otherwise);
+                : notes.asFirst(first, () -> asFirstMade(first, forms, () -> otherwise));
     Supplier<CompletableFuture<Seen>> lookUp =
         () ->
             uses()
@@ -146,7 +174,7 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
     return Futures.cause(failure) instanceof Refused refused
             && (refused.reason() == Reason.INVALID || refused.reason() == Reason.NOT_FOUND)
             && space.types().spec.revision() > 1
-        ? repeat(refused, forms, make)
+        ? repeat(refused, forms, Notes.none(), make)
         : failedFuture(failure);
   }
 
@@ -220,8 +248,12 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
   private <F> Attempt attemptOf(int program, Forms<F> forms, F form) {
     Key session = sessionOf(forms, form);
     int anchor = anchorOf(forms, form, session);
-    var use = new FirstUse(session, program, forms.cut().applyAsInt(form) + anchor);
+    var use = new FirstUse(session, program, placesOf(forms, form, session));
     return new Attempt(use, anchor, forms.replying().apply(form));
+  }
+
+  <F> int placesOf(Forms<F> forms, F form, Key session) {
+    return forms.cut().applyAsInt(form) + anchorOf(forms, form, session);
   }
 
   long leftMillis() {
@@ -233,7 +265,7 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
     return new IdempotentCall(space, key + "\n" + name, begunMillis);
   }
 
-  private <F> Key sessionOf(Forms<F> forms, F form) {
+  <F> Key sessionOf(Forms<F> forms, F form) {
     return forms.content().apply(form).add(key).finish();
   }
 
@@ -255,7 +287,7 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
     return new Replay(
         partitions,
         key,
-        seen.first().session(),
+        seen.first(),
         stepsAt,
         begunMillis,
         () ->

@@ -1,5 +1,10 @@
 package blackboard.client.idempotency;
 
+import blackboard.client.BlackboardException.Unknown;
+import java.util.function.Supplier;
+import blackboard.program.Layout;
+import blackboard.wire.space.FirstUse;
+import blackboard.client.idempotency.IdempotentCall.Forms;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -22,24 +27,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
-/**
- * A write under an idempotency key. It keeps its own order, and shares no request with another.
- *
- * <p>Each piece goes where the first attempt sent it, since only that partition knows if it
- * applied. If it did not, and a deploy has moved its tuples since, it is withdrawn there for good
- * and becomes a keyed write of its own.
- */
-public final class IdempotentWrite {
+/** A write under an idempotency key: what it notes of itself, and how it knows its own repeat. */
+public final class IdempotentWrite implements IdempotentCall.Notes<WriteBatch> {
   private final IdempotentCall call;
-  private final Replay replay;
-  private final WriteBatch batch;
-  private final long timeoutMillis;
+  private final Forms<WriteBatch> forms;
 
-  public IdempotentWrite(IdempotentCall call, Replay replay, WriteBatch batch) {
+  /** The write as the present program makes it, unless that refuses it. */
+  private final Optional<WriteBatch> own;
+
+  private IdempotentWrite(IdempotentCall call, Optional<WriteBatch> own, List<Function<Types, WriteBatch>> others) {
     this.call = call;
-    this.replay = replay;
-    this.batch = batch;
-    timeoutMillis = replay.left(call.space().timeoutMillis);
+    this.own = own;
+    forms =
+        new Forms<>(
+            WriteBatch::content,
+            it -> it.pieces.keySet().stream().mapToInt(p -> p).findFirst(),
+            WriteBatch::cut,
+            it -> it.pieces.keySet(),
+            others);
   }
 
   /**
@@ -50,11 +55,12 @@ public final class IdempotentWrite {
   public static CompletableFuture<Saved> of(
       IdempotentCall call, WriteBatch batch, Optional<TupleSource> source) {
     int lastRevision = batch.lastRevision;
-    List<Function<Types, WriteBatch>> forms = new ArrayList<>();
-    forms.add(first -> first.place(batch.tuples(), lastRevision));
-    forms.add(first -> first.place(first.encodeAgain(batch.tuples(), batch.types), lastRevision));
-    source.ifPresent(it -> forms.add(formOf(it, lastRevision)));
-    return call.run(batch.types, batch, writes(forms), sender(call));
+    List<Function<Types, WriteBatch>> others = new ArrayList<>();
+    others.add(first -> first.place(batch.tuples(), lastRevision));
+    others.add(first -> first.place(first.encodeAgain(batch.tuples(), batch.types), lastRevision));
+    source.ifPresent(it -> others.add(formOf(it, lastRevision)));
+    var write = new IdempotentWrite(call, Optional.of(batch), others);
+    return call.run(batch.types, batch, write.forms, write, write::send);
   }
 
   /**
@@ -62,24 +68,19 @@ public final class IdempotentWrite {
    */
   public static CompletableFuture<Saved> repeat(
       IdempotentCall call, TupleSource source, Refused otherwise) {
-    return call.repeat(
-        otherwise, writes(List.of(formOf(source, Request.Write.UNFENCED))), sender(call));
+    var write = refused(call, source, Request.Write.UNFENCED);
+    return call.repeat(otherwise, write.forms, write, write::send);
   }
 
   /** The same for records that could not be encoded or placed. */
   public static CompletableFuture<Saved> repeatIfRefused(
       IdempotentCall call, TupleSource source, int lastRevision, Throwable failure) {
-    return call.repeatIfRefused(
-        failure, writes(List.of(formOf(source, lastRevision))), sender(call));
+    var write = refused(call, source, lastRevision);
+    return call.repeatIfRefused(failure, write.forms, write::send);
   }
 
-  private static IdempotentCall.Forms<WriteBatch> writes(List<Function<Types, WriteBatch>> forms) {
-    return new IdempotentCall.Forms<>(
-        WriteBatch::content,
-        it -> it.pieces.keySet().stream().mapToInt(p -> p).findFirst(),
-        WriteBatch::cut,
-        it -> it.pieces.keySet(),
-        forms);
+  private static IdempotentWrite refused(IdempotentCall call, TupleSource source, int lastRevision) {
+    return new IdempotentWrite(call, Optional.empty(), List.of(formOf(source, lastRevision)));
   }
 
   private static Function<Types, WriteBatch> formOf(TupleSource source, int lastRevision) {
@@ -90,57 +91,49 @@ public final class IdempotentWrite {
     };
   }
 
-  private static BiFunction<Replay, WriteBatch, CompletableFuture<Saved>> sender(
-      IdempotentCall call) {
-    return (replay, asFirst) -> new IdempotentWrite(call, replay, asFirst).send();
+  /** Release 0.4.0 only compares places for equality, so they can carry the fields' mark too. */
+  @Override
+  public FirstUse addTo(FirstUse use) {
+    WriteBatch batch = own.orElseThrow();
+    return new FirstUse(use.session(), use.program(), use.places() + new GivenFields(batch).mark(batch));
   }
 
-  public CompletableFuture<Saved> send() {
-    List<CompletableFuture<Long>> sent = new ArrayList<>();
-    for (List<WriteBatch.Piece> pieces : batch.pieces.values()) {
-      CompletableFuture<Long> previous = completedFuture(0L);
-      for (int i = 0; i < pieces.size(); i++) {
-        WriteBatch.Piece piece = pieces.get(i);
-        long sequence = i + 1L;
-        previous =
-            previous
-                .thenCompose(_ -> send(piece, sequence))
-                .thenApply(version -> piece.version = version);
-        sent.add(previous);
-      }
-    }
-    return Writes.outcome(batch, sent);
+  @Override
+  public CompletableFuture<WriteBatch> asFirst(FirstUse first, Supplier<CompletableFuture<WriteBatch>> byProgram) {
+    return own.filter(it -> hasOnlyGainedFields(first, it)).map(CompletableFuture::completedFuture).orElseGet(byProgram);
   }
 
-  private CompletableFuture<Long> send(WriteBatch.Piece piece, long sequence) {
-    return change(piece, sequence, id -> new Request.Write(id, piece.tuples, batch.lastRevision))
-        .exceptionallyCompose(failure ->
-            Futures.isRefusal(failure, Reason.INVALID) && hasOtherProgram()
-                ? change(piece, sequence, Request.Withdraw::new)
-                : failedFuture(failure))
-        .thenCompose(reply ->
-            reply instanceof Reply.Saved(long version)
-                ? completedFuture(version)
-                : move(piece, sequence));
+  /** Whether a deploy has added fields since the first use, which the write leaves off. */
+  private boolean hasOnlyGainedFields(FirstUse first, WriteBatch batch) {
+    return markOf(first, batch) == GivenFields.NO_MARK
+        && call.sessionOf(forms, batch).equals(first.session())
+        && !new GivenFields(batch).givesDefault();
   }
 
-  private CompletableFuture<Reply> change(
-      WriteBatch.Piece piece, long sequence, Function<RequestId, Request.Change> change) {
-    return replay.change(sequence, piece.partition, change, Reply.class, timeoutMillis);
+  private int markOf(FirstUse first, WriteBatch asFirst) {
+    return first.places() - call.placesOf(forms, asFirst, first.session());
   }
 
-  private boolean hasOtherProgram() {
-    return !call.space().types().spec.program().equals(batch.types.spec.program());
+  private CompletableFuture<Saved> send(Replay replay, WriteBatch asFirst) {
+    var sender = new PieceSender(call, replay, asFirst);
+    return switch (compareFields(replay.first(), asFirst)) {
+      case SAME -> sender.send();
+      case OTHER -> failedFuture(new Refused(Reason.INVALID,
+          ("the idempotency key '%s' was already used for these tuples, with different fields given;"
+           + " repeat that write as it was, or use a new key for a new one").formatted(call.key())));
+      // The write may well be a true repeat, which must finish what its first attempt began.
+      case UNSURE -> sender.send().thenApply(_ -> {
+        throw new Unknown(Reason.INVALID,
+            ("a write of these tuples is saved under the idempotency key '%s', but an older release"
+             + " did not note whether it gave the fields that have their defaults here; read the rows").formatted(call.key()));
+      });
+    };
   }
 
-  private CompletableFuture<Long> move(WriteBatch.Piece piece, long sequence) {
-    Client client = call.space().open.client;
-    IdempotentCall part =
-        call.part("piece %d of partition %d".formatted(sequence, piece.partition));
-    return CompletableFuture.supplyAsync(
-            () -> call.space().types().place(piece.tuples, batch.lastRevision), client.background)
-        .thenCompose(moved -> of(part, moved, Optional.empty()))
-        .thenApply(Saved::version)
-        .whenCompleteAsync((_, _) -> {}, client.network);
+  private GivenFields.Verdict compareFields(FirstUse first, WriteBatch asFirst) {
+    int mark = markOf(first, asFirst);
+    var given = new GivenFields(own.orElse(asFirst));
+    List<Layout.Type> then = asFirst.types.schema.layout().types();
+    return given.compare(mark, asFirst, type -> then.get(type).fields().size());
   }
 }

@@ -1,5 +1,6 @@
 package blackboard.client.idempotency;
 
+import blackboard.wire.space.FirstUse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -34,7 +35,7 @@ public final class Replay {
 
   private final Partitions partitions;
   private final String key;
-  private final Key session;
+  private final FirstUse first;
   private final Runnable renewKey;
 
   /** A partition tells a repeat from a new use of the key by when the call was made. */
@@ -51,14 +52,14 @@ public final class Replay {
   public Replay(
       Partitions partitions,
       String key,
-      Key session,
+      FirstUse first,
       int home,
       long begunMillis,
       Runnable renewKey) {
     this.renewKey = renewKey;
     this.partitions = partitions;
     this.key = key;
-    this.session = session;
+    this.first = first;
     this.home = home;
     this.begunMillis = begunMillis;
     endMillis = begunMillis + Timings.RETRY_CHANGE_MILLIS;
@@ -115,6 +116,11 @@ public final class Replay {
     return length;
   }
 
+  /** The use of the key that the call goes on with. */
+  FirstUse first() {
+    return first;
+  }
+
   /** What the call has left of its time. */
   long left(long timeoutMillis) {
     return Math.max(1, begunMillis + timeoutMillis - partitions.millis());
@@ -126,7 +132,7 @@ public final class Replay {
     if (proposedMillis >= endMillis)
       return failedFuture(tooLate("the call was held up for minutes"));
     lastProposed = step;
-    var proposal = new Request.Advance(session, after, step);
+    var proposal = new Request.Advance(first.session(), after, step);
     return partitions
         .ask(
             home,
@@ -178,7 +184,7 @@ public final class Replay {
       Class<R> reply,
       long timeoutMillis) {
     return partitions
-        .changeAs(session, sequence, partition, change, reply, begunMillis, timeoutMillis)
+        .changeAs(first.session(), sequence, partition, change, reply, begunMillis, timeoutMillis)
         .exceptionallyCompose(failure ->
             failedFuture(
                 Futures.isRefusal(failure, Reason.EXPIRED)

@@ -1,5 +1,7 @@
 package blackboard.client.writes;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
 import blackboard.client.Saved;
 import blackboard.client.idempotency.Replay;
 import blackboard.client.typing.Types;
@@ -86,16 +88,39 @@ public final class WriteBatch {
         .toList();
   }
 
+  public boolean anyTuple(Predicate<Tuple> test) {
+    return allPieces().anyMatch(piece -> piece.tuples.stream().anyMatch(test));
+  }
+
+  /** Each tuple's index in the caller's order, piece after piece. */
+  public int[] indexesByPiece() {
+    Map<Piece, Integer> next = new HashMap<>();
+    int start = 0;
+    for (Piece piece : allPieces().toList()) {
+      next.put(piece, start);
+      start += piece.tuples.size();
+    }
+    int[] indexes = new int[start];
+    for (int i = 0; i < indexes.length; i++) {
+      indexes[next.merge(pieceOfTuple.get(i), 1, Integer::sum) - 1] = i;
+    }
+    return indexes;
+  }
+
+  public Stream<Piece> allPieces() {
+    return pieces.values().stream().flatMap(List::stream);
+  }
+
   public Replay.Content content() {
     var content = new Replay.Content("write");
-    pieces.values().forEach(all -> all.forEach(piece -> piece.tuples.forEach(content::add)));
+    allPieces().forEach(piece -> piece.tuples.forEach(content::add));
     return content;
   }
 
   /** A hash of which of the content's tuples go to which partition. */
   public int cut() {
     var cut = new Replay.Content("cut");
-    pieces.values().forEach(all -> all.forEach(it -> cut.add(it.partition).add(it.tuples.size())));
+    allPieces().forEach(it -> cut.add(it.partition).add(it.tuples.size()));
     return (int) cut.finish().low();
   }
 

@@ -1,0 +1,93 @@
+package blackboard.client.idempotency;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.Client;
+import blackboard.client.Saved;
+import blackboard.client.TupleSource;
+import blackboard.client.transport.Futures;
+import blackboard.client.typing.Types;
+import blackboard.client.writes.WriteBatch;
+import blackboard.client.writes.Writes;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/**
+ * Sends a write under an idempotency key. It keeps its own order, and shares no request.
+ *
+ * <p>Each piece goes where the first attempt sent it, since only that partition knows if it
+ * applied. If it did not, and a deploy has moved its tuples since, it is withdrawn there for good
+ * and becomes a keyed write of its own.
+ */
+final class PieceSender {
+  private final IdempotentCall call;
+  private final Replay replay;
+  private final WriteBatch batch;
+  private final long timeoutMillis;
+
+  PieceSender(IdempotentCall call, Replay replay, WriteBatch batch) {
+    this.call = call;
+    this.replay = replay;
+    this.batch = batch;
+    timeoutMillis = replay.left(call.space().timeoutMillis);
+  }
+
+  CompletableFuture<Saved> send() {
+    List<CompletableFuture<Long>> sent = new ArrayList<>();
+    for (List<WriteBatch.Piece> pieces : batch.pieces.values()) {
+      CompletableFuture<Long> previous = completedFuture(0L);
+      for (int i = 0; i < pieces.size(); i++) {
+        WriteBatch.Piece piece = pieces.get(i);
+        long sequence = i + 1L;
+        previous =
+            previous
+                .thenCompose(_ -> send(piece, sequence))
+                .thenApply(version -> piece.version = version);
+        sent.add(previous);
+      }
+    }
+    return Writes.outcome(batch, sent);
+  }
+
+  private CompletableFuture<Long> send(WriteBatch.Piece piece, long sequence) {
+    return change(piece, sequence, id -> new Request.Write(id, piece.tuples, batch.lastRevision))
+        .exceptionallyCompose(failure ->
+            Futures.isRefusal(failure, Reason.INVALID) && hasOtherProgram()
+                ? change(piece, sequence, Request.Withdraw::new)
+                : failedFuture(failure))
+        .thenCompose(reply ->
+            reply instanceof Reply.Saved(long version)
+                ? completedFuture(version)
+                : move(piece, sequence));
+  }
+
+  private CompletableFuture<Reply> change(
+      WriteBatch.Piece piece, long sequence, Function<RequestId, Request.Change> change) {
+    return replay.change(sequence, piece.partition, change, Reply.class, timeoutMillis);
+  }
+
+  private boolean hasOtherProgram() {
+    return !call.space().types().spec.program().equals(batch.types.spec.program());
+  }
+
+  private CompletableFuture<Long> move(WriteBatch.Piece piece, long sequence) {
+    Client client = call.space().open.client;
+    IdempotentCall part =
+        call.part("piece %d of partition %d".formatted(sequence, piece.partition));
+    return CompletableFuture.supplyAsync(
+            () -> call.space().types().place(piece.tuples, batch.lastRevision), client.background)
+        .thenCompose(moved -> IdempotentWrite.of(part, moved, Optional.empty()))
+        .thenApply(Saved::version)
+        .whenCompleteAsync((_, _) -> {}, client.network);
+  }
+}
