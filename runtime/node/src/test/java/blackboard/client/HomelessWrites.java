@@ -14,6 +14,13 @@ import java.util.List;
 public final class HomelessWrites {
   private HomelessWrites() {}
 
+  /** For how much longer a keyed call looks for such a write. */
+  public static long soughtForMillis(Space space) {
+    AsyncSpace async = space.async();
+    var request = new Request.GetOldCallsTime();
+    return async.settingOut(() -> async.open.partitions.ask(0, request, Reply.Counted.class, 0, 30_000)).join().count();
+  }
+
   public static void write(Space space, String key, Record tuple) {
     AsyncSpace async = space.async();
     Partitions partitions = async.open.partitions;

@@ -394,10 +394,7 @@ class KeysWithoutHomeTest {
 
   private void deploy(Shop program) {
     script.finish();
-    var spec = script.await(script.clients.upgradeJudged(script.spec.id(), program));
-    var other = new SimClients("other", script.world, script.cluster).operator();
-    script.await(other.awaitRevision(spec));
-    space = script.await(other.space("test")).within(Duration.ofSeconds(8));
+    space = script.deploy(program).within(Duration.ofSeconds(8));
   }
 
   private Runnable loseTwo() {

@@ -53,10 +53,10 @@ class RepeatedFieldsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aWriteThatGivesAFieldWhichTheFirstLeftOffIsRefusedAsSuch(boolean acrossDeploy) {
-    AsyncSpace space = deploy(new Wide());
+    AsyncSpace space = script.deploy(new Wide());
     script.await(space.write(new Wide.Account(1, 1, 500)));
     long first = script.await(space.once("k").write(LEAVES_OFF)).version();
-    if (acrossDeploy) space = deploy(new Wider());
+    if (acrossDeploy) space = script.deploy(new Wider());
 
     assertThat(Depot.failureOf(script, space.once("k").write(GIVES_ZERO)))
         .isInstanceOf(Refused.class)
@@ -67,7 +67,7 @@ class RepeatedFieldsTest {
 
   @Test
   void soIsOneThatLeavesOffWhatTheFirstGaveOrGivesItInAnotherRow() {
-    AsyncSpace space = deploy(new Wide());
+    AsyncSpace space = script.deploy(new Wide());
     var second = new Wide.Account(2, 7, 0);
     script.await(space.once("k").write(GIVES_ZERO, new Partial(second, 2)));
 
@@ -80,21 +80,21 @@ class RepeatedFieldsTest {
   @Test
   void aRepeatIsComparedOnlyInTheFieldsThatBothProgramsKnow() {
     long narrow = script.await(script.space.once("narrow").write(LEAVES_OFF)).version();
-    AsyncSpace space = deploy(new Wide());
+    AsyncSpace space = script.deploy(new Wide());
     script.await(space.once("wide").write(GIVES_ZERO));
     script.await(space.write(new Wide.Account(1, 1, 500)));
 
     assertThat(script.await(space.once("narrow").write(GIVES_ZERO)).version()).isEqualTo(narrow);
-    space = deploy(new Wider());
+    space = script.deploy(new Wider());
     script.await(space.once("wide").write(new Wider.Account(1, 7, 0, 0)));
-    space = deploy(new Narrow());
+    space = script.deploy(new Narrow());
     script.await(space.once("wide").write(LEAVES_OFF));
     assertThat(accounts(space)).containsExactly(new Wide.Account(1, 1, 500));
   }
 
   @Test
   void whereAnOlderReleaseNotedNoFieldsADefaultIsNeverAcknowledgedThoughItsWriteIsFinished() {
-    AsyncSpace space = deploy(new Wide());
+    AsyncSpace space = script.deploy(new Wide());
     script.await(space.write(new Wide.Account(1, 1, 500)));
     var applied = new OldWrites(space, "applied", LEAVES_OFF);
     script.await(applied.tellHomeItsPlaces());
@@ -113,10 +113,4 @@ class RepeatedFieldsTest {
     return script.await(space.readAll(Match.of(Wide.Account.class)));
   }
 
-  private AsyncSpace deploy(Program program) {
-    var spec = script.await(script.clients.upgradeJudged(script.spec.id(), program));
-    var other = new SimClients("other", script.world, script.cluster).operator();
-    script.await(other.awaitRevision(spec));
-    return script.await(other.space("test"));
-  }
 }

@@ -169,6 +169,14 @@ final class Script {
     return await(clients.insist(() -> space.readAll(Match.of(type))));
   }
 
+  /** Deploys a program, and gives the space as a new client has it. */
+  AsyncSpace deploy(Program program) {
+    var deployed = await(clients.upgradeJudged(spec.id(), program));
+    var other = new SimClients("other", world, cluster).operator();
+    await(other.awaitRevision(deployed));
+    return await(other.space("test"));
+  }
+
   long clusterId() {
     return cluster.map().orElseThrow().cluster();
   }

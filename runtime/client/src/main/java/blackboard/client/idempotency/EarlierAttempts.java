@@ -1,5 +1,11 @@
 package blackboard.client.idempotency;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toSet;
+import blackboard.client.BlackboardException.Unknown;
+import java.util.LinkedHashSet;
+import blackboard.wire.space.Key;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
@@ -26,12 +32,11 @@ import java.util.stream.IntStream;
  * lost partition, or one of 0.3.0, which named no program and left no copy. On the loop thread.
  */
 record EarlierAttempts(IdempotentCall call, IdempotentCall.Forms<?> forms) {
-  /**
-   * The call as one program makes it.
-   *
-   * @param replying the partitions at which its request number 1 leaves a reply
-   */
-  record Attempt(FirstUse use, int anchor, Set<Integer> replying) {}
+  /** The call as one program makes it. */
+  record Attempt(FirstUse use, int anchor, List<Trace> traces) {}
+
+  /** A trace of the attempts that share a session. */
+  private record Clue(Key session, int partition, Trace trace) {}
 
   /**
    * The use to claim the key for in place of the caller's own. 0.3.0 went on if the home did not answer, so just after an
@@ -53,7 +58,14 @@ record EarlierAttempts(IdempotentCall call, IdempotentCall.Forms<?> forms) {
           return completedFuture(List.of(own));
         })
         .thenCompose(all -> answered(all, false))
-        .thenApply(it -> it.map(Attempt::use));
+        .thenApply(it -> it.map(Attempt::use))
+        .exceptionallyCompose(this::unlessHomeKnows);
+  }
+
+  /** Replies that fit several programs are no matter if the key's use names the true one. */
+  private CompletableFuture<Optional<FirstUse>> unlessHomeKnows(Throwable failure) {
+    if (!(Futures.cause(failure) instanceof Unknown unclear)) return failedFuture(failure);
+    return call.uses().askHome().thenApply(known -> Optional.of(known.filter(it -> !it.hasNoPlace()).orElseThrow(() -> unclear)));
   }
 
   /** Gives the use that a call must go on with, or refuses it if that cannot be known. */
@@ -126,26 +138,42 @@ record EarlierAttempts(IdempotentCall call, IdempotentCall.Forms<?> forms) {
         .whenCompleteAsync((_, _) -> {}, open.client.network);
   }
 
-  /** If there is a choice: the attempt with the most replies, and then the fewest that it lacks. */
+  /** If there is a choice: the attempt that has left traces. It fails if those fit several. */
   private CompletableFuture<Optional<Attempt>> answered(List<Attempt> all, boolean mayBeLost) {
     if (all.size() < 2) return completedFuture(Optional.empty());
-    return Futures.all(all.stream().map(it -> replies(it, mayBeLost)).toList())
-        .thenApply(counts ->
-            IntStream.range(0, all.size())
-                .filter(i -> counts.get(i) > 0)
-                .boxed()
-                .max(
-                    Comparator.<Integer>comparingLong(counts::get)
-                        .thenComparingInt(i -> -all.get(i).replying().size()))
-                .map(all::get));
+    List<Clue> sought = all.stream().flatMap(it -> cluesOf(it).stream()).distinct().toList();
+    return Futures.all(sought.stream().map(it -> find(it, mayBeLost)).toList())
+        .thenApply(answers -> answers.stream().flatMap(Optional::stream).collect(toSet()))
+        .thenApply(found -> found.isEmpty() ? Optional.empty() : Optional.of(whoLeft(found, all)));
   }
 
-  private CompletableFuture<Long> replies(Attempt attempt, boolean mayBeLost) {
+  /**
+   * Programs that order a write's tuples alike give it one session, though they cut it differently.
+   * Going on with the wrong cut would save some tuples twice, or never.
+   */
+  private Attempt whoLeft(Set<Clue> found, List<Attempt> all) {
+    List<Attempt> fitting = all.stream().filter(it -> cluesOf(it).containsAll(found)).toList();
+    if (fitting.size() == 1
+        || (!fitting.isEmpty() && fitting.stream().allMatch(it -> found.equals(cluesOf(it))))) {
+      return fitting.getFirst();
+    }
+    throw new Unknown(
+        Reason.INVALID,
+        ("release 0.3.0 made a call under the idempotency key '%s', and since a deploy it is not"
+         + " clear how much of it applied; this repeat has changed nothing").formatted(call.key()));
+  }
+
+  private static Set<Clue> cluesOf(Attempt attempt) {
+    return attempt.traces().stream()
+        .map(it -> new Clue(attempt.use().session(), it.equals(Trace.STEPS) ? attempt.anchor() : it.partition(), it))
+        .collect(toCollection(LinkedHashSet::new));
+  }
+
+  private CompletableFuture<Optional<Clue>> find(Clue clue, boolean mayBeLost) {
     FirstUses uses = call.uses();
-    return Futures.all(
-            attempt.replying().stream()
-                .map(partition -> uses.hasReply(attempt.use().session(), partition, mayBeLost))
-                .toList())
-        .thenApply(answers -> answers.stream().filter(it -> it).count());
+    return (clue.trace().equals(Trace.STEPS)
+            ? uses.hasSteps(clue.session(), clue.partition())
+            : uses.hasReply(clue.session(), clue.trace(), mayBeLost))
+        .thenApply(isThere -> Optional.of(clue).filter(_ -> isThere));
   }
 }

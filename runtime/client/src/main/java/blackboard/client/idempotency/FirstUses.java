@@ -1,5 +1,7 @@
 package blackboard.client.idempotency;
 
+import java.util.Arrays;
+import blackboard.wire.space.TakeStep;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -71,6 +73,9 @@ final class FirstUses {
     }
   }
 
+  /** A proposal after this becomes step 0, which a take's first proposal follows as it does none. */
+  private static final long BEFORE_STEP_ZERO = -2;
+
   private static final Router.Leader AWAITED = new Router.Leader();
   private static final Router.Leader UNLESS_LOST = new Router.Leader(true);
 
@@ -124,18 +129,26 @@ final class FirstUses {
     return ask(home, AWAITED);
   }
 
-  /** Whether a partition has answered a call's first request there. It changes nothing. */
-  CompletableFuture<Boolean> hasReply(Key call, int partition, boolean mayBeLost) {
+  /** Whether a partition has answered one of a call's requests. It changes nothing. */
+  CompletableFuture<Boolean> hasReply(Key call, Trace trace, boolean mayBeLost) {
     var reply =
         partitions.changeAs(
             call,
-            1,
-            partition,
+            trace.sequence(),
+            trace.partition(),
             mayBeLost ? UNLESS_LOST : AWAITED,
             id -> new Request.Remember(id, new byte[0]),
             begunMillis,
             leftMillis());
     return unlessLost(ifKnown(asLookup(reply)), () -> {}).thenApply(Optional::isPresent);
+  }
+
+  /** Whether a take has logged a step. If not, this leaves a step that any attempt passes over. */
+  CompletableFuture<Boolean> hasSteps(Key take, int partition) {
+    byte[] probe = TakeStep.CODEC.encode(new TakeStep(TakeStep.WAIT, 0));
+    return partitions
+        .ask(partition, new Request.Advance(take, BEFORE_STEP_ZERO, probe), Reply.Step.class, 0, leftMillis())
+        .thenApply(latest -> !Arrays.equals(latest.value(), probe));
   }
 
   private boolean hasNoCopy(Anchor anchor) {

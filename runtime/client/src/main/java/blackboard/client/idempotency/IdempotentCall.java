@@ -49,14 +49,14 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
    *
    * @param anchor a partition that it cannot do without; if none, its session's home is one
    * @param cut a hash of how it is shared out among partitions, if it can need several
-   * @param replying the partitions at which its request number 1 leaves a reply
+   * @param traces what an attempt at it leaves once it has been made whole
    * @param others the forms that it may have had under another program, the truest last
    */
   public record Forms<F>(
       Function<F, Replay.Content> content,
       Function<F, OptionalInt> anchor,
       ToIntFunction<F> cut,
-      Function<F, Set<Integer>> replying,
+      Function<F, List<Trace>> traces,
       List<Function<Types, F>> others) {
     List<F> under(Types program) {
       return others.stream()
@@ -90,7 +90,7 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
   public <T> CompletableFuture<T> run(
       Replay.Content content, OptionalInt anchor, Function<Replay, CompletableFuture<T>> make) {
     // The cut tells its use from one that has no place.
-    var forms = new Forms<Replay.Content>(it -> it, _ -> anchor, _ -> 1, _ -> Set.of(), List.of());
+    var forms = new Forms<Replay.Content>(it -> it, _ -> anchor, _ -> 1, _ -> List.of(), List.of());
     return run(
         FirstUse.ANY_PROGRAM,
         Request.Write.UNFENCED,
@@ -249,7 +249,7 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
     Key session = sessionOf(forms, form);
     int anchor = anchorOf(forms, form, session);
     var use = new FirstUse(session, program, placesOf(forms, form, session));
-    return new Attempt(use, anchor, forms.replying().apply(form));
+    return new Attempt(use, anchor, forms.traces().apply(form));
   }
 
   <F> int placesOf(Forms<F> forms, F form, Key session) {

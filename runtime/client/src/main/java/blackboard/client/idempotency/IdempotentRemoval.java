@@ -29,7 +29,7 @@ public record IdempotentRemoval(IdempotentCall call, Match<?> key, long row) {
         it -> new Replay.Content("remove").add(it.search().identity()).add(row),
         it -> OptionalInt.of(it.search().first()),
         _ -> 0,
-        it -> Set.of(it.search().first()),
+        it -> List.of(new Trace(it.search().first(), 1)),
         List.of(program -> TableKey.of(program, key)));
   }
 

@@ -43,7 +43,7 @@ public final class IdempotentWrite implements IdempotentCall.Notes<WriteBatch> {
             WriteBatch::content,
             it -> it.pieces.keySet().stream().mapToInt(p -> p).findFirst(),
             WriteBatch::cut,
-            it -> it.pieces.keySet(),
+            it -> it.allPieces().map(piece -> new Trace(piece.partition, piece.sequence)).toList(),
             others);
   }
 

@@ -46,12 +46,10 @@ final class PieceSender {
     List<CompletableFuture<Long>> sent = new ArrayList<>();
     for (List<WriteBatch.Piece> pieces : batch.pieces.values()) {
       CompletableFuture<Long> previous = completedFuture(0L);
-      for (int i = 0; i < pieces.size(); i++) {
-        WriteBatch.Piece piece = pieces.get(i);
-        long sequence = i + 1L;
+      for (WriteBatch.Piece piece : pieces) {
         previous =
             previous
-                .thenCompose(_ -> send(piece, sequence))
+                .thenCompose(_ -> send(piece))
                 .thenApply(version -> piece.version = version);
         sent.add(previous);
       }
@@ -59,31 +57,31 @@ final class PieceSender {
     return Writes.outcome(batch, sent);
   }
 
-  private CompletableFuture<Long> send(WriteBatch.Piece piece, long sequence) {
-    return change(piece, sequence, id -> new Request.Write(id, piece.tuples, batch.lastRevision))
+  private CompletableFuture<Long> send(WriteBatch.Piece piece) {
+    return change(piece, id -> new Request.Write(id, piece.tuples, batch.lastRevision))
         .exceptionallyCompose(failure ->
             Futures.isRefusal(failure, Reason.INVALID) && hasOtherProgram()
-                ? change(piece, sequence, Request.Withdraw::new)
+                ? change(piece, Request.Withdraw::new)
                 : failedFuture(failure))
         .thenCompose(reply ->
             reply instanceof Reply.Saved(long version)
                 ? completedFuture(version)
-                : move(piece, sequence));
+                : move(piece));
   }
 
   private CompletableFuture<Reply> change(
-      WriteBatch.Piece piece, long sequence, Function<RequestId, Request.Change> change) {
-    return replay.change(sequence, piece.partition, change, Reply.class, timeoutMillis);
+      WriteBatch.Piece piece, Function<RequestId, Request.Change> change) {
+    return replay.change(piece.sequence, piece.partition, change, Reply.class, timeoutMillis);
   }
 
   private boolean hasOtherProgram() {
     return !call.space().types().spec.program().equals(batch.types.spec.program());
   }
 
-  private CompletableFuture<Long> move(WriteBatch.Piece piece, long sequence) {
+  private CompletableFuture<Long> move(WriteBatch.Piece piece) {
     Client client = call.space().open.client;
     IdempotentCall part =
-        call.part("piece %d of partition %d".formatted(sequence, piece.partition));
+        call.part("piece %d of partition %d".formatted(piece.sequence, piece.partition));
     return CompletableFuture.supplyAsync(
             () -> call.space().types().place(piece.tuples, batch.lastRevision), client.background)
         .thenCompose(moved -> IdempotentWrite.of(part, moved, Optional.empty()))

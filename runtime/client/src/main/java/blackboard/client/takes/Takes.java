@@ -1,5 +1,6 @@
 package blackboard.client.takes;
 
+import blackboard.client.idempotency.Trace;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -135,7 +136,7 @@ public record Takes<T extends Record>(
         search.andThen(
             it -> it.inOnePartition() ? OptionalInt.of(it.first()) : OptionalInt.empty()),
         _ -> 0,
-        _ -> Set.of(),
+        _ -> List.of(Trace.STEPS),
         List.of(under));
   }
 

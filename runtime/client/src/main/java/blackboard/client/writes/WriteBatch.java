@@ -29,12 +29,17 @@ public final class WriteBatch {
   /** Tuples for one partition, which applies them all or none. */
   public static final class Piece {
     public final int partition;
+
+    /** Its number among its partition's pieces, from 1. */
+    public final long sequence;
+
     public final List<Tuple> tuples = new ArrayList<>();
     int bytes;
     public long version;
     boolean isSaved;
 
-    Piece(int partition) {
+    Piece(int partition, long sequence) {
+      this.sequence = sequence;
       this.partition = partition;
     }
   }
@@ -60,7 +65,7 @@ public final class WriteBatch {
     int size = Replay.stableLength(tuple) + TUPLE_OVERHEAD_BYTES;
     Piece piece = filling[partition];
     if (piece == null || piece.bytes + size > PIECE_BYTES) {
-      piece = new Piece(partition);
+      piece = new Piece(partition, piece == null ? 1 : piece.sequence + 1);
       filling[partition] = piece;
       pieces.computeIfAbsent(partition, _ -> new ArrayList<>()).add(piece);
     }

@@ -156,10 +156,11 @@ final class Revisions {
         pledges.sealed == 0 ? Long.MAX_VALUE : context.clockMillis - pledges.sealedMillis);
   }
 
+  /** Release 0.3.0 sealed no hold for its own deploys, so any of them may have moved a call. */
   Reply oldCallsTime() {
     byte[] since = context.store.get(Trees.META, Trees.META_INHERITED, 0, 0);
-    if (since == null || pledges.sealed == 0) {
-      return new Reply.Counted(0);
+    if (since == null) {
+      return new Reply.Counted(inherits ? Timings.KEEP_SHARED_ID_MILLIS : 0);
     }
     long endMillis = INHERITED.decode(since).millis() + Timings.KEEP_SHARED_ID_MILLIS;
     return new Reply.Counted(Math.max(0, endMillis - context.clockMillis));

@@ -161,6 +161,15 @@ class BusyFixtureTest {
     }
   }
 
+  /** Nothing in the data tells whether one of that release's own deploys has moved a keyed call. */
+  @Test
+  void repeatsAreSoughtAmongItsCallsThoughNoDeployFollowsTheUpgrade() throws IOException {
+    unpack("busy-node-3.zip");
+    try (Embedded embedded = Embedded.start(folder.resolve("data"))) {
+      assertThat(HomelessWrites.soughtForMillis(embedded.client().space("all"))).isPositive();
+    }
+  }
+
   /** The part of {@link #write} that depends on timing, so that every build tries it. */
   @Test
   void aBackupUnderChurnHasWhatCameBeforeItAndNothingOfWhatCameAfter() throws IOException {
