@@ -1,4 +1,4 @@
-# A late completion gives up before its timeout (open)
+# A late completion gives up before its timeout
 
 **Found** by the simulator's campaign for the release, in seeds 70,004,004 and 70,016,282. It was not tried on real processes.
 
@@ -8,4 +8,6 @@
 
 **The attempt.** The first guess was that it shared a less patient call's request for the history. Repeating that request changed neither seed, and was undone.
 
-**Test.** `CampaignTest.aPatientCompletionIsExpectedToGiveUpEarly`.
+**Fix.** Calls share the fetches of the list and of each jar, so no fetch can have every caller's timeout. `PastPrograms` now repeats a fetch that was unavailable until the call's own time is up, and stops waiting then.
+
+**Test.** `KeysWithoutHomeTest.aLateCompletionWaitsForTheEarlierPrograms...`, which needs no lucky seed.

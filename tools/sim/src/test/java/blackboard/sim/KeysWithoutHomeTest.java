@@ -175,8 +175,9 @@ class KeysWithoutHomeTest {
     assertShippedOnce();
   }
 
-  @Test
-  void norIsItByAClientThatLacksTheMemoryForTheEarlierProgram() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsItByAClientThatCannotLoadTheEarlierProgram(boolean lacksMemory) {
     succeed(orders(lost, there));
     deployMove();
     var small =
@@ -187,7 +188,7 @@ class KeysWithoutHomeTest {
             (jar, layout) -> {
               Schema schema = script.cluster.load(jar, layout);
               if (schema.program().equals(new Shop(true))) return schema;
-              throw new ProgramException("it cannot start", new OutOfMemoryError());
+              throw new ProgramException("it cannot start", lacksMemory ? new OutOfMemoryError() : new UnsupportedClassVersionError());
             });
     space = script.await(small.operator().space("test")).within(Duration.ofSeconds(8));
     Runnable mend = loseTwo();
@@ -195,6 +196,31 @@ class KeysWithoutHomeTest {
     mend.run();
 
     assertShippedOnce();
+  }
+
+  @Test
+  void aLateCompletionWaitsForTheEarlierProgramsForAsLongAsItsCallerDoes() {
+    deployMove();
+    chooseTwo(true);
+    script.await(space.write(new Job(here, 1)));
+    var job = space.lease(Match.of(Job.class), Duration.ofMillis(1), Duration.ZERO);
+    String lease = script.await(job).orElseThrow().lease();
+    Function<Duration, CompletableFuture<?>> complete =
+        patience -> space.within(patience).complete(lease, List.of(new Done(1)));
+    script.runFor(5 * SECONDS);
+    // The client keeps the list of programs from this call, but not their jars.
+    Depot.failureOf(script, complete.apply(Duration.ofSeconds(8)));
+    script.runFor(70 * SECONDS);
+    Runnable mend = loseTwo();
+    CompletableFuture<?> patient = complete.apply(Duration.ofMinutes(4));
+    CompletableFuture<?> hasty = complete.apply(Duration.ofSeconds(3));
+    script.runFor(10 * SECONDS);
+    assertThat(hasty).isCompletedExceptionally();
+    script.runFor(80 * SECONDS);
+    assertThat(patient).isNotDone();
+    mend.run();
+
+    assertThat(Depot.failureOf(script, patient).reason()).isEqualTo(Reason.EXPIRED);
   }
 
   @Test

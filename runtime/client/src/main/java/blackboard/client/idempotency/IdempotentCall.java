@@ -297,7 +297,7 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
 
   private CompletableFuture<Types> programOf(FirstUse first) {
     PastPrograms past = space.open.past;
-    return past.history(space.timeoutMillis)
+    return past.history(leftMillis())
         .thenCompose(revisions ->
             past.load(
                 revisions.reversed().stream()
@@ -307,7 +307,7 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
                         new Unknown(
                             Reason.UNAVAILABLE,
                             "the idempotency key '%s' was used too many deploys ago to tell for what"
-                                .formatted(key)))));
+                                .formatted(key))), leftMillis()));
   }
 
   public static Refused different(String key) {

@@ -1,5 +1,10 @@
 package blackboard.client.idempotency;
 
+import blackboard.wire.space.Timings;
+import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
@@ -34,6 +39,8 @@ public final class PastPrograms {
   /** A load holds its whole jar, and a space may have had hundreds. */
   private static final int LOADS_AT_ONCE = 4;
 
+  private static final long RETRY_MILLIS = 1000;
+
   private final Client client;
   private final Partitions partitions;
 
@@ -42,6 +49,11 @@ public final class PastPrograms {
 
   private CompletableFuture<List<SpaceSpec>> history = completedFuture(List.of());
   private int historyRevision = 1;
+
+  /** The newest revision that a call has met, and since when it has been the newest at least. */
+  private int seenRevision;
+
+  private long seenMillis;
 
   public PastPrograms(Client client, Partitions partitions) {
     this.client = client;
@@ -56,45 +68,106 @@ public final class PastPrograms {
   }
 
   /** May complete on any thread. */
-  CompletableFuture<Types> load(SpaceSpec spec) {
+  CompletableFuture<Types> load(SpaceSpec spec, long timeoutMillis) {
+    return insist(() -> load(spec), partitions.millis() + timeoutMillis)
+        .exceptionally(failure -> {
+          // The refusal of a program says nothing about the call, which may have applied.
+          throw Futures.isRefusal(failure, Reason.INVALID) ? cannotTell(failure) : new CompletionException(Futures.cause(failure));
+        });
+  }
+
+  private CompletableFuture<Types> load(SpaceSpec spec) {
     if (loaded.isEmpty()) partitions.network.schedule(KEEP_MILLIS, loaded::clear);
     return loaded.computeIfAbsent(spec.revision(), _ -> new ProgramCopy(client::download)).at(spec);
   }
 
-  /** Loads all but the caller's own. May complete on any thread. */
-  public CompletableFuture<List<Types>> allBut(Predicate<SpaceSpec> own, long timeoutMillis) {
-    if (partitions.savedRevision() > historyRevision || history.isCompletedExceptionally()) {
-      historyRevision = partitions.savedRevision();
-      history = history(timeoutMillis);
+  /**
+   * Loads all but the caller's own. Each of them has loaded somewhere, or it could not have been
+   * deployed, so one that does not load here may still have made a first attempt. It is passed over only once its calls are too old to repeat. May complete on
+   * any thread.
+   */
+  CompletableFuture<List<Types>> allBut(Predicate<SpaceSpec> own, long timeoutMillis) {
+    if (partitions.savedRevision() > seenRevision) {
+      seenRevision = partitions.savedRevision();
+      seenMillis = partitions.millis();
     }
-    return history
-        .thenCompose(all -> fewAtATime(all.stream().filter(own.negate()).toList()))
+    boolean areOver = partitions.millis() - seenMillis > Timings.KEEP_SHARED_ID_MILLIS;
+    return loadAll(own.negate(), areOver, timeoutMillis);
+  }
+
+  /** For a caller who loses nothing by passing over a program that this process cannot load. */
+  public CompletableFuture<List<Types>> allThatLoadBut(Predicate<SpaceSpec> own, long timeoutMillis) {
+    return loadAll(own.negate(), true, timeoutMillis);
+  }
+
+  private CompletableFuture<List<Types>> loadAll(Predicate<SpaceSpec> wanted, boolean mayPassOver, long timeoutMillis) {
+    long endMillis = partitions.millis() + timeoutMillis;
+    return insist(() -> sharedHistory(endMillis), endMillis)
+        .thenCompose(all -> fewAtATime(all.stream().filter(wanted).toList(), it -> ifOfUse(it, mayPassOver, endMillis)))
         .thenApply(all -> all.stream().flatMap(Optional::stream).toList());
   }
 
-  private CompletableFuture<List<Optional<Types>>> fewAtATime(List<SpaceSpec> specs) {
-    List<CompletableFuture<Optional<Types>>> loads = new ArrayList<>();
+  private CompletableFuture<List<SpaceSpec>> sharedHistory(long endMillis) {
+    if (partitions.savedRevision() > historyRevision || history.isCompletedExceptionally()) {
+      historyRevision = partitions.savedRevision();
+      history = history(Math.max(1, endMillis - partitions.millis()));
+    }
+    return history;
+  }
+
+  /** A fetch is shared among calls and has a timeout of its own, so each call keeps its own time. */
+  private <T> CompletableFuture<T> insist(Supplier<CompletableFuture<T>> fetch, long endMillis) {
+    CompletableFuture<T> first = fetch.get();
+    if (first.state() == Future.State.SUCCESS) return first;
+    var result = new CompletableFuture<T>();
+    var trouble = new AtomicReference<>("the control group has yet to answer");
+    partitions.network.schedule(
+        Math.max(0, endMillis - partitions.millis()),
+        () -> result.completeExceptionally(new Refused(Reason.UNAVAILABLE, "cannot fetch the space's earlier programs: " + trouble.get())));
+    follow(first, fetch, trouble, result);
+    return result;
+  }
+
+  private <T> void follow(CompletableFuture<T> attempt, Supplier<CompletableFuture<T>> fetch, AtomicReference<String> trouble, CompletableFuture<T> result) {
+    var _ = attempt.whenCompleteAsync((value, failure) -> {
+      if (failure == null) {
+        result.complete(value);
+      } else if (client.isClosed() || !Futures.isRefusal(failure, Reason.UNAVAILABLE)) {
+        result.completeExceptionally(failure);
+      } else {
+        trouble.set(String.valueOf(Futures.cause(failure).getMessage()));
+        partitions.network.schedule(RETRY_MILLIS, () -> {
+          if (!result.isDone()) follow(fetch.get(), fetch, trouble, result);
+        });
+      }
+    }, client.network);
+  }
+
+  private <T> CompletableFuture<List<T>> fewAtATime(List<SpaceSpec> specs, Function<SpaceSpec, CompletableFuture<T>> load) {
+    List<CompletableFuture<T>> loads = new ArrayList<>();
     for (SpaceSpec spec : specs) {
       loads.add(
           loads.size() < LOADS_AT_ONCE
-              ? ifOfUse(spec)
+              ? load.apply(spec)
               : loads
                   .get(loads.size() - LOADS_AT_ONCE)
-                  .thenComposeAsync(_ -> ifOfUse(spec), client.network));
+                  .thenComposeAsync(_ -> load.apply(spec), client.network));
     }
     return Futures.all(loads);
   }
 
-  /** No call can be repeated under a program that does not load, or whose time is over. */
-  private CompletableFuture<Optional<Types>> ifOfUse(SpaceSpec spec) {
-    return load(spec)
+  /** No call can be repeated under a program whose time is over, and whose jar has gone. */
+  private CompletableFuture<Optional<Types>> ifOfUse(SpaceSpec spec, boolean mayPassOver, long endMillis) {
+    return insist(() -> load(spec), endMillis)
         .thenApply(Optional::of)
         .exceptionallyCompose(failure -> {
           requireVerdict(failure);
           if (Futures.isRefusal(failure, Reason.NOT_FOUND)) {
-            client.network.execute(() -> historyRevision = 1);
+            historyRevision = 1;
           } else if (!Futures.isRefusal(failure, Reason.INVALID)) {
             return CompletableFuture.failedFuture(failure);
+          } else if (!mayPassOver) {
+            throw cannotTell(failure);
           }
           return completedFuture(Optional.empty());
         });
@@ -114,11 +187,14 @@ public final class PastPrograms {
   private static void requireVerdict(Throwable failure) {
     for (Throwable each = failure; each != null; each = each.getCause()) {
       if (each instanceof VirtualMachineError) {
-        throw new Unknown(
-            Reason.UNAVAILABLE,
-            "cannot tell here if the call is a repeat from before a deploy: "
-                + Futures.cause(failure).getMessage());
+        throw cannotTell(failure);
       }
     }
+  }
+
+  private static Unknown cannotTell(Throwable failure) {
+    return new Unknown(
+        Reason.UNAVAILABLE,
+        "cannot tell here if the call is a repeat from before a deploy: " + Futures.cause(failure).getMessage());
   }
 }

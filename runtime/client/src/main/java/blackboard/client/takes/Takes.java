@@ -301,7 +301,7 @@ public record Takes<T extends Record>(
               own.isPresent() || !typing.followsUpgrades(match)
                   ? completedFuture(own)
                   : client
-                      .onLoop(() -> space.open.past.allBut(_ -> false, order.timeoutMillis()))
+                      .onLoop(() -> space.open.past.allThatLoadBut(_ -> false, order.timeoutMillis()))
                       .thenApplyAsync(
                           all -> firstWhole(all.reversed(), order, tuples), client.background));
     }
