@@ -7,6 +7,8 @@
   and for 16 minutes after the upgrade if a deploy may have moved tuples. What it finds replaces the old use.
 - **Cost.** In those 16 minutes, keyed calls after such a deploy need the control group, and the partitions that earlier programs would have sent them to.
   A client asks one more question with its first keyed calls at each revision.
-- **Left.** If 0.3.0 both skipped the home and made the deploy, nothing prompts the search. A take has no reply to ask for, so it is only found through its home.
-  A write that was saved in part may fit two programs that order its tuples alike; the one with more replies is taken.
-- **Tests.** `KeysWithoutHomeTest.aWriteOfAnOlderRelease...` and `aUseOfAnOlderRelease...`; `BusyFixtureTest.aWriteOfWhichItsKeysHomeNeverHeard...`.
+- **Second fix.** Reading found three gaps, and a test then showed each. A deploy by 0.3.0 sealed no hold, so nothing prompted the search; it now runs after every such upgrade, in spaces past their first revision.
+  A take was only found through its home; it is now found by its steps. A write that was saved in part could fit two programs, and the one with more replies was taken, which could acknowledge a tuple that was never saved.
+  Now every piece is asked for, and the call ends as `Unknown` unless one program fits, or the write is whole under all that do.
+- **Rejected.** Asking every partition. Those that no kept program names could only answer for an attempt from over ten deploys ago, and every keyed call would need all of them for 16 minutes.
+- **Tests.** `KeysWithoutHomeTest.aWriteOfAnOlderRelease...` and `aUseOfAnOlderRelease...`; `BusyFixtureTest.aWriteOfWhichItsKeysHomeNeverHeard...`; `RepeatsOfOldCallsTest`.

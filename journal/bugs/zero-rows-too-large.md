@@ -1,4 +1,4 @@
-# A write of many rows that end in zeros is refused as too large (open)
+# A write of many rows that end in zeros is refused as too large
 
 **Found** by an outside test of the core, by a model.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `Batch.stableSize` counts a tuple without its trailing zeros, or rounded down to 4,096 bytes. A piece that should have 512 KiB has 62 MB.
 
-**Not tried.** A keyed write's repeat must be cut as its first attempt was, also across a deploy or a release. Writes without a key could be cut by their real size.
+**Fix.** A piece also ends at 1 MiB of real bytes, and queued writes share a request by their real size. The old rule stays beside the new one, so that other writes are cut as before.
 
-**Test.** `tools/known-issues/zero-rows-too-large.py`, which is expected to fail.
+**Left.** A keyed write's repeat must be cut as its first attempt was, so it keeps the old cut. So does a completion, whose requests are named by their content.
+
+**Test.** `ZeroRowsTest`. Its first form passed without the fix, because a simulated node takes larger calls than a real one. It now measures the calls.

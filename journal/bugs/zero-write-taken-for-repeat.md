@@ -1,4 +1,4 @@
-# A different write under a used key is taken for a repeat (open)
+# A different write under a used key is taken for a repeat
 
 **Found** by an outside test of the core, by a model.
 
@@ -6,7 +6,19 @@
 
 **Cause.** `Replay.stableLength` hashes a tuple without its trailing zeros, so that a repeat is known across a deploy that adds a field.
 
-**Not mended.** The exact lengths could go into `FirstUse.places`, and be compared when both uses name one program. But a true repeat has other lengths too, if its caller was restarted with the newer record.
-That repeat would be refused, and a caller that believed the refusal would write twice. The bytes cannot tell the two cases apart, so this favours the caller that keeps the rule. It was weighed by reading; no code was tried.
+**Why it stayed open.** A true repeat has other lengths too, if its caller was restarted with the newer record, and the bytes cannot tell the two apart.
+We now refuse both, with a message that says what differs, because a refusal can be seen and a false acknowledgement cannot.
 
-**Test.** `tools/known-issues/zero-write-taken-for-repeat.py`, which is expected to fail.
+**Fix.** `GivenFields` hashes how many fields each row gives, for tables and merged bags that have gained fields. The mark is added to `FirstUse.places`.
+Release 0.4.0 only compares that number, and fetches the first program if it differs, so the fix needs no new format. Across a deploy, only the fields that both programs know count.
+
+**A use that 0.4.0 noted has no mark.** Then there are two cases.
+
+- The repeat leaves its trailing defaults off. If the first write gave them, making the repeat as well would change no row, so it succeeds.
+- The repeat gives a default. It finishes the write, since it is most likely a true repeat, and ends as `Unknown`.
+  Refusing it before sending was rejected: a write that 0.4.0 had saved in part could then never be finished.
+
+**Cost.** One more pass over such rows, which was not measured. During a rolling upgrade, that second case gets `Unknown` where 0.4.0 answered it.
+A client of 0.4.0 still takes the different write for a repeat.
+
+**Test.** `RepeatedFieldsTest`.

@@ -8,4 +8,9 @@ import java.util.List;
 public interface TupleSource {
   /** Throws {@link BlackboardException.Refused} if that program does not accept them. */
   List<Record> under(Schema program);
+
+  /** Whether the tuples go on with a long text, of which an earlier call has written the start. */
+  default boolean isLaterPart() {
+    return false;
+  }
 }

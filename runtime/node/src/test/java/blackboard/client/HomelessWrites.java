@@ -1,13 +1,10 @@
 package blackboard.client;
 
-import blackboard.wire.space.Reply;
-import blackboard.wire.space.Request;
-import blackboard.client.idempotency.IdempotentCall;
-import blackboard.client.idempotency.IdempotentWrite;
-import blackboard.client.idempotency.Replay;
 import blackboard.client.transport.Partitions;
 import blackboard.client.writes.WriteBatch;
 import blackboard.wire.space.Key;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
 import java.util.List;
 
 /** A keyed write as 0.3.0 made it when the key's home did not answer. */
@@ -18,7 +15,10 @@ public final class HomelessWrites {
   public static long soughtForMillis(Space space) {
     AsyncSpace async = space.async();
     var request = new Request.GetOldCallsTime();
-    return async.settingOut(() -> async.open.partitions.ask(0, request, Reply.Counted.class, 0, 30_000)).join().count();
+    return async
+        .settingOut(() -> async.open.partitions.ask(0, request, Reply.Counted.class, 0, 30_000))
+        .join()
+        .count();
   }
 
   public static void write(Space space, String key, Record tuple) {
@@ -27,7 +27,16 @@ public final class HomelessWrites {
     WriteBatch batch = async.types().batch(List.of(tuple));
     Key session = batch.content().add(key).finish();
     int partition = batch.pieces.keySet().iterator().next();
-    async.settingOut(() ->
-        partitions.changeAs(session, 1, partition, id -> new Request.Write(id, batch.tuples()), Reply.Saved.class, partitions.millis(), 30_000)).join();
+    async
+        .settingOut(() ->
+            partitions.changeAs(
+                session,
+                1,
+                partition,
+                id -> new Request.Write(id, batch.tuples()),
+                Reply.Saved.class,
+                partitions.millis(),
+                30_000))
+        .join();
   }
 }

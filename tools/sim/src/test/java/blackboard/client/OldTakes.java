@@ -22,6 +22,13 @@ public final class OldTakes {
     return space.settingOut(() ->
         all.ask(at, first, Reply.Step.class, 0, 5000)
             .thenCompose(step ->
-                all.changeAs(session, step.number() + 1, at, id -> new Request.Take(id, search.filter(), 1, 0), Reply.class, all.millis(), 5000)));
+                all.changeAs(
+                    session,
+                    step.number() + 1,
+                    at,
+                    id -> new Request.Take(id, search.filter(), 1, 0),
+                    Reply.class,
+                    all.millis(),
+                    5000)));
   }
 }

@@ -1,10 +1,10 @@
 package blackboard.client;
 
-import blackboard.wire.space.FirstUse;
 import blackboard.client.idempotency.Replay;
 import blackboard.client.transport.Partitions;
 import blackboard.client.writes.WriteBatch;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.space.FirstUse;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;

@@ -188,7 +188,9 @@ class KeysWithoutHomeTest {
             (jar, layout) -> {
               Schema schema = script.cluster.load(jar, layout);
               if (schema.program().equals(new Shop(true))) return schema;
-              throw new ProgramException("it cannot start", lacksMemory ? new OutOfMemoryError() : new UnsupportedClassVersionError());
+              throw new ProgramException(
+                  "it cannot start",
+                  lacksMemory ? new OutOfMemoryError() : new UnsupportedClassVersionError());
             });
     space = script.await(small.operator().space("test")).within(Duration.ofSeconds(8));
     Runnable mend = loseTwo();

@@ -105,12 +105,12 @@ class RepeatedFieldsTest {
     assertThat(Depot.failureOf(script, space.once("applied").write(GIVES_ZERO)))
         .isInstanceOf(Unknown.class);
     script.await(space.once("applied").write(LEAVES_OFF));
-    assertThat(Depot.failureOf(script, space.once("begun").write(begun))).isInstanceOf(Unknown.class);
+    assertThat(Depot.failureOf(script, space.once("begun").write(begun)))
+        .isInstanceOf(Unknown.class);
     assertThat(accounts(space)).containsExactlyInAnyOrder(new Wide.Account(1, 7, 500), begun);
   }
 
   private List<Wide.Account> accounts(AsyncSpace space) {
     return script.await(space.readAll(Match.of(Wide.Account.class)));
   }
-
 }

@@ -33,7 +33,10 @@ class RepeatsOfOldCallsTest {
   record Jobs(boolean moved) implements Program {
     @Override
     public void define(Rules rules) {
-      rules.bag(Job.class, rules.ranged(4), moved ? it -> it.kind() == RARE ? it.after() : it.before() : Job::before);
+      rules.bag(
+          Job.class,
+          rules.ranged(4),
+          moved ? it -> it.kind() == RARE ? it.after() : it.before() : Job::before);
     }
   }
 
@@ -95,7 +98,8 @@ class RepeatsOfOldCallsTest {
     script.await(space.once("k").write(jobs));
     script.await(space.once("k").write(jobs));
 
-    assertThat(script.await(space.take(ALL, 9, Duration.ZERO))).containsExactlyInAnyOrderElementsOf(jobs);
+    assertThat(script.await(space.take(ALL, 9, Duration.ZERO)))
+        .containsExactlyInAnyOrderElementsOf(jobs);
   }
 
   private AsyncSpace deployMove() {

@@ -1,31 +1,29 @@
 package blackboard.client.idempotency;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.toCollection;
 import static java.util.stream.Collectors.toSet;
-import blackboard.client.BlackboardException.Unknown;
-import java.util.LinkedHashSet;
-import blackboard.wire.space.Key;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.OpenSpace;
 import blackboard.client.idempotency.FirstUses.Seen;
 import blackboard.client.transport.Futures;
 import blackboard.wire.space.FirstUse;
+import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Timings;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * Looks for an attempt under another program that its key does not lead to: one whose copy is at a
@@ -39,8 +37,8 @@ record EarlierAttempts(IdempotentCall call, IdempotentCall.Forms<?> forms) {
   private record Clue(Key session, int partition, Trace trace) {}
 
   /**
-   * The use to claim the key for in place of the caller's own. 0.3.0 went on if the home did not answer, so just after an
-   * upgrade from it, a call may be known by nothing but its replies.
+   * The use to claim the key for in place of the caller's own. 0.3.0 went on if the home did not
+   * answer, so just after an upgrade from it, a call may be known by nothing but its replies.
    */
   CompletableFuture<Optional<FirstUse>> proposal(Attempt own, FirstUses.Anchor anchor) {
     OpenSpace open = call.space().open;
@@ -65,7 +63,10 @@ record EarlierAttempts(IdempotentCall call, IdempotentCall.Forms<?> forms) {
   /** Replies that fit several programs are no matter if the key's use names the true one. */
   private CompletableFuture<Optional<FirstUse>> unlessHomeKnows(Throwable failure) {
     if (!(Futures.cause(failure) instanceof Unknown unclear)) return failedFuture(failure);
-    return call.uses().askHome().thenApply(known -> Optional.of(known.filter(it -> !it.hasNoPlace()).orElseThrow(() -> unclear)));
+    return call.uses()
+        .askHome()
+        .thenApply(
+            known -> Optional.of(known.filter(it -> !it.hasNoPlace()).orElseThrow(() -> unclear)));
   }
 
   /** Gives the use that a call must go on with, or refuses it if that cannot be known. */
@@ -160,12 +161,17 @@ record EarlierAttempts(IdempotentCall call, IdempotentCall.Forms<?> forms) {
     throw new Unknown(
         Reason.INVALID,
         ("release 0.3.0 made a call under the idempotency key '%s', and since a deploy it is not"
-         + " clear how much of it applied; this repeat has changed nothing").formatted(call.key()));
+                + " clear how much of it applied; this repeat has changed nothing")
+            .formatted(call.key()));
   }
 
   private static Set<Clue> cluesOf(Attempt attempt) {
     return attempt.traces().stream()
-        .map(it -> new Clue(attempt.use().session(), it.equals(Trace.STEPS) ? attempt.anchor() : it.partition(), it))
+        .map(it ->
+            new Clue(
+                attempt.use().session(),
+                it.equals(Trace.STEPS) ? attempt.anchor() : it.partition(),
+                it))
         .collect(toCollection(LinkedHashSet::new));
   }
 

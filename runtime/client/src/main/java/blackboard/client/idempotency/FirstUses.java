@@ -1,7 +1,5 @@
 package blackboard.client.idempotency;
 
-import java.util.Arrays;
-import blackboard.wire.space.TakeStep;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -18,6 +16,8 @@ import blackboard.wire.space.FirstUse;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
+import blackboard.wire.space.TakeStep;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -73,7 +73,9 @@ final class FirstUses {
     }
   }
 
-  /** A proposal after this becomes step 0, which a take's first proposal follows as it does none. */
+  /**
+   * A proposal after this becomes step 0, which a take's first proposal follows as it does none.
+   */
   private static final long BEFORE_STEP_ZERO = -2;
 
   private static final Router.Leader AWAITED = new Router.Leader();
@@ -147,7 +149,12 @@ final class FirstUses {
   CompletableFuture<Boolean> hasSteps(Key take, int partition) {
     byte[] probe = TakeStep.CODEC.encode(new TakeStep(TakeStep.WAIT, 0));
     return partitions
-        .ask(partition, new Request.Advance(take, BEFORE_STEP_ZERO, probe), Reply.Step.class, 0, leftMillis())
+        .ask(
+            partition,
+            new Request.Advance(take, BEFORE_STEP_ZERO, probe),
+            Reply.Step.class,
+            0,
+            leftMillis())
         .thenApply(latest -> !Arrays.equals(latest.value(), probe));
   }
 

@@ -39,7 +39,8 @@ final class GivenFields {
 
   GivenFields(WriteBatch batch) {
     types = batch.types;
-    tuples = batch.anyTuple(it -> addedFields(batch.types, it) != null) ? batch.tuples() : List.of();
+    tuples =
+        batch.anyTuple(it -> addedFields(batch.types, it) != null) ? batch.tuples() : List.of();
     counts = tuples.stream().mapToInt(it -> count(batch.types, it)).toArray();
   }
 
@@ -87,8 +88,11 @@ final class GivenFields {
       // Leaving a field off changes nothing that the same write with its default has not changed.
       return givesDefault(shared) ? Verdict.UNSURE : Verdict.SAME;
     }
-    IntUnaryOperator whole = i -> counts[i] >= knownNow(i) ? knownThen.applyAsInt(i) : shared.applyAsInt(i);
-    return firstMark == mark(placed) || firstMark == mark(placed, shared) || firstMark == mark(placed, whole)
+    IntUnaryOperator whole =
+        i -> counts[i] >= knownNow(i) ? knownThen.applyAsInt(i) : shared.applyAsInt(i);
+    return firstMark == mark(placed)
+            || firstMark == mark(placed, shared)
+            || firstMark == mark(placed, whole)
         ? Verdict.SAME
         : Verdict.OTHER;
   }

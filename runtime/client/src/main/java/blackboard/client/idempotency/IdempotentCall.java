@@ -21,7 +21,6 @@ import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -107,7 +106,11 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
   }
 
   <F, T> CompletableFuture<T> run(
-      Types types, F form, Forms<F> forms, Notes<F> notes, BiFunction<Replay, F, CompletableFuture<T>> make) {
+      Types types,
+      F form,
+      Forms<F> forms,
+      Notes<F> notes,
+      BiFunction<Replay, F, CompletableFuture<T>> make) {
     return run(markOf(types.spec), types.spec.revision(), form, forms, notes, make);
   }
 
@@ -123,10 +126,16 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
     Function<FirstUse, CompletableFuture<F>> asFirst =
         first -> {
           boolean isAcrossDeploy = first.isAcrossDeployFrom(mine);
-          if (first.session().equals(mine.session()) && (!isAcrossDeploy || first.places() == mine.places())) {
+          if (first.session().equals(mine.session())
+              && (!isAcrossDeploy || first.places() == mine.places())) {
             return completedFuture(form);
           }
-          return notes.asFirst(first, () -> isAcrossDeploy ? asFirstMade(first, forms, () -> different(key)) : failedFuture(different(key)));
+          return notes.asFirst(
+              first,
+              () ->
+                  isAcrossDeploy
+                      ? asFirstMade(first, forms, () -> different(key))
+                      : failedFuture(different(key)));
         };
     var earlier = new EarlierAttempts(this, forms);
     return space.settingOut(() ->
@@ -143,7 +152,10 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
 
   /** For a call that the present program refuses, which can only be a repeat. It uses no key up. */
   <F, T> CompletableFuture<T> repeat(
-      Refused otherwise, Forms<F> forms, Notes<F> notes, BiFunction<Replay, F, CompletableFuture<T>> make) {
+      Refused otherwise,
+      Forms<F> forms,
+      Notes<F> notes,
+      BiFunction<Replay, F, CompletableFuture<T>> make) {
     int revision = space.types().spec.revision();
     Function<FirstUse, CompletableFuture<F>> asFirst =
         first ->
@@ -307,7 +319,8 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
                         new Unknown(
                             Reason.UNAVAILABLE,
                             "the idempotency key '%s' was used too many deploys ago to tell for what"
-                                .formatted(key))), leftMillis()));
+                                .formatted(key))),
+                leftMillis()));
   }
 
   public static Refused different(String key) {

@@ -10,7 +10,6 @@ import blackboard.wire.space.Reply;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**

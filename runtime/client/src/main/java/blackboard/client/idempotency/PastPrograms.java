@@ -1,10 +1,5 @@
 package blackboard.client.idempotency;
 
-import blackboard.wire.space.Timings;
-import java.util.function.Function;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Future;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
@@ -18,6 +13,7 @@ import blackboard.client.typing.Types;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.space.SpaceSpec;
+import blackboard.wire.space.Timings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,6 +21,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -72,7 +72,9 @@ public final class PastPrograms {
     return insist(() -> load(spec), partitions.millis() + timeoutMillis)
         .exceptionally(failure -> {
           // The refusal of a program says nothing about the call, which may have applied.
-          throw Futures.isRefusal(failure, Reason.INVALID) ? cannotTell(failure) : new CompletionException(Futures.cause(failure));
+          throw Futures.isRefusal(failure, Reason.INVALID)
+              ? cannotTell(failure)
+              : new CompletionException(Futures.cause(failure));
         });
   }
 
@@ -83,8 +85,8 @@ public final class PastPrograms {
 
   /**
    * Loads all but the caller's own. Each of them has loaded somewhere, or it could not have been
-   * deployed, so one that does not load here may still have made a first attempt. It is passed over only once its calls are too old to repeat. May complete on
-   * any thread.
+   * deployed, so one that does not load here may still have made a first attempt. It is passed over
+   * only once its calls are too old to repeat. May complete on any thread.
    */
   CompletableFuture<List<Types>> allBut(Predicate<SpaceSpec> own, long timeoutMillis) {
     if (partitions.savedRevision() > seenRevision) {
@@ -96,14 +98,18 @@ public final class PastPrograms {
   }
 
   /** For a caller who loses nothing by passing over a program that this process cannot load. */
-  public CompletableFuture<List<Types>> allThatLoadBut(Predicate<SpaceSpec> own, long timeoutMillis) {
+  public CompletableFuture<List<Types>> allThatLoadBut(
+      Predicate<SpaceSpec> own, long timeoutMillis) {
     return loadAll(own.negate(), true, timeoutMillis);
   }
 
-  private CompletableFuture<List<Types>> loadAll(Predicate<SpaceSpec> wanted, boolean mayPassOver, long timeoutMillis) {
+  private CompletableFuture<List<Types>> loadAll(
+      Predicate<SpaceSpec> wanted, boolean mayPassOver, long timeoutMillis) {
     long endMillis = partitions.millis() + timeoutMillis;
     return insist(() -> sharedHistory(endMillis), endMillis)
-        .thenCompose(all -> fewAtATime(all.stream().filter(wanted).toList(), it -> ifOfUse(it, mayPassOver, endMillis)))
+        .thenCompose(all ->
+            fewAtATime(
+                all.stream().filter(wanted).toList(), it -> ifOfUse(it, mayPassOver, endMillis)))
         .thenApply(all -> all.stream().flatMap(Optional::stream).toList());
   }
 
@@ -115,7 +121,9 @@ public final class PastPrograms {
     return history;
   }
 
-  /** A fetch is shared among calls and has a timeout of its own, so each call keeps its own time. */
+  /**
+   * A fetch is shared among calls and has a timeout of its own, so each call keeps its own time.
+   */
   private <T> CompletableFuture<T> insist(Supplier<CompletableFuture<T>> fetch, long endMillis) {
     CompletableFuture<T> first = fetch.get();
     if (first.state() == Future.State.SUCCESS) return first;
@@ -123,27 +131,41 @@ public final class PastPrograms {
     var trouble = new AtomicReference<>("the control group has yet to answer");
     partitions.network.schedule(
         Math.max(0, endMillis - partitions.millis()),
-        () -> result.completeExceptionally(new Refused(Reason.UNAVAILABLE, "cannot fetch the space's earlier programs: " + trouble.get())));
+        () ->
+            result.completeExceptionally(
+                new Refused(
+                    Reason.UNAVAILABLE,
+                    "cannot fetch the space's earlier programs: " + trouble.get())));
     follow(first, fetch, trouble, result);
     return result;
   }
 
-  private <T> void follow(CompletableFuture<T> attempt, Supplier<CompletableFuture<T>> fetch, AtomicReference<String> trouble, CompletableFuture<T> result) {
-    var _ = attempt.whenCompleteAsync((value, failure) -> {
-      if (failure == null) {
-        result.complete(value);
-      } else if (client.isClosed() || !Futures.isRefusal(failure, Reason.UNAVAILABLE)) {
-        result.completeExceptionally(failure);
-      } else {
-        trouble.set(String.valueOf(Futures.cause(failure).getMessage()));
-        partitions.network.schedule(RETRY_MILLIS, () -> {
-          if (!result.isDone()) follow(fetch.get(), fetch, trouble, result);
-        });
-      }
-    }, client.network);
+  private <T> void follow(
+      CompletableFuture<T> attempt,
+      Supplier<CompletableFuture<T>> fetch,
+      AtomicReference<String> trouble,
+      CompletableFuture<T> result) {
+    var _ =
+        attempt.whenCompleteAsync(
+            (value, failure) -> {
+              if (failure == null) {
+                result.complete(value);
+              } else if (client.isClosed() || !Futures.isRefusal(failure, Reason.UNAVAILABLE)) {
+                result.completeExceptionally(failure);
+              } else {
+                trouble.set(String.valueOf(Futures.cause(failure).getMessage()));
+                partitions.network.schedule(
+                    RETRY_MILLIS,
+                    () -> {
+                      if (!result.isDone()) follow(fetch.get(), fetch, trouble, result);
+                    });
+              }
+            },
+            client.network);
   }
 
-  private <T> CompletableFuture<List<T>> fewAtATime(List<SpaceSpec> specs, Function<SpaceSpec, CompletableFuture<T>> load) {
+  private <T> CompletableFuture<List<T>> fewAtATime(
+      List<SpaceSpec> specs, Function<SpaceSpec, CompletableFuture<T>> load) {
     List<CompletableFuture<T>> loads = new ArrayList<>();
     for (SpaceSpec spec : specs) {
       loads.add(
@@ -157,7 +179,8 @@ public final class PastPrograms {
   }
 
   /** No call can be repeated under a program whose time is over, and whose jar has gone. */
-  private CompletableFuture<Optional<Types>> ifOfUse(SpaceSpec spec, boolean mayPassOver, long endMillis) {
+  private CompletableFuture<Optional<Types>> ifOfUse(
+      SpaceSpec spec, boolean mayPassOver, long endMillis) {
     return insist(() -> load(spec), endMillis)
         .thenApply(Optional::of)
         .exceptionallyCompose(failure -> {
@@ -195,6 +218,7 @@ public final class PastPrograms {
   private static Unknown cannotTell(Throwable failure) {
     return new Unknown(
         Reason.UNAVAILABLE,
-        "cannot tell here if the call is a repeat from before a deploy: " + Futures.cause(failure).getMessage());
+        "cannot tell here if the call is a repeat from before a deploy: "
+            + Futures.cause(failure).getMessage());
   }
 }

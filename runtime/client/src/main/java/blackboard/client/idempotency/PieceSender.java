@@ -4,12 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
-import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Client;
 import blackboard.client.Saved;
-import blackboard.client.TupleSource;
 import blackboard.client.transport.Futures;
-import blackboard.client.typing.Types;
 import blackboard.client.writes.WriteBatch;
 import blackboard.client.writes.Writes;
 import blackboard.wire.space.Reply;
@@ -19,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -48,9 +44,7 @@ final class PieceSender {
       CompletableFuture<Long> previous = completedFuture(0L);
       for (WriteBatch.Piece piece : pieces) {
         previous =
-            previous
-                .thenCompose(_ -> send(piece))
-                .thenApply(version -> piece.version = version);
+            previous.thenCompose(_ -> send(piece)).thenApply(version -> piece.version = version);
         sent.add(previous);
       }
     }
@@ -64,9 +58,7 @@ final class PieceSender {
                 ? change(piece, Request.Withdraw::new)
                 : failedFuture(failure))
         .thenCompose(reply ->
-            reply instanceof Reply.Saved(long version)
-                ? completedFuture(version)
-                : move(piece));
+            reply instanceof Reply.Saved(long version) ? completedFuture(version) : move(piece));
   }
 
   private CompletableFuture<Reply> change(

@@ -1,6 +1,5 @@
 package blackboard.client.takes;
 
-import blackboard.client.idempotency.Trace;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -15,6 +14,7 @@ import blackboard.client.ReplyRoom;
 import blackboard.client.idempotency.IdempotentCall;
 import blackboard.client.idempotency.PastPrograms;
 import blackboard.client.idempotency.Replay;
+import blackboard.client.idempotency.Trace;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
 import blackboard.client.typing.Decoding;
@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -301,7 +300,8 @@ public record Takes<T extends Record>(
               own.isPresent() || !typing.followsUpgrades(match)
                   ? completedFuture(own)
                   : client
-                      .onLoop(() -> space.open.past.allThatLoadBut(_ -> false, order.timeoutMillis()))
+                      .onLoop(
+                          () -> space.open.past.allThatLoadBut(_ -> false, order.timeoutMillis()))
                       .thenApplyAsync(
                           all -> firstWhole(all.reversed(), order, tuples), client.background));
     }

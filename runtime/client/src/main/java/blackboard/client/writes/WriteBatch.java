@@ -1,7 +1,5 @@
 package blackboard.client.writes;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import blackboard.client.Saved;
 import blackboard.client.idempotency.Replay;
 import blackboard.client.typing.Types;
@@ -14,14 +12,18 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The tuples of one write, encoded and cut into pieces for their partitions. The cut depends only
- * on the tuples, so a repeat under an idempotency key makes the same pieces in any client.
- */
+/** The tuples of one write, encoded and cut into pieces for their partitions. */
 public final class WriteBatch {
   public static final int PIECE_BYTES = 512 << 10;
+
+  /** Only a piece of tuples that are mostly zeros reaches this before it is full. */
+  private static final int MOST_PIECE_BYTES = 2 * PIECE_BYTES;
 
   /** Counted for each tuple on top of its bytes, which bounds the count of tiny ones. */
   private static final int TUPLE_OVERHEAD_BYTES = 24;
@@ -35,6 +37,7 @@ public final class WriteBatch {
 
     public final List<Tuple> tuples = new ArrayList<>();
     int bytes;
+    private int stableBytes;
     public long version;
     boolean isSaved;
 
@@ -62,17 +65,55 @@ public final class WriteBatch {
   }
 
   public void add(int partition, Tuple tuple) {
-    int size = Replay.stableLength(tuple) + TUPLE_OVERHEAD_BYTES;
+    add(partition, tuple, (piece, next) -> isFull(piece, next) || isTooLarge(piece, next));
+  }
+
+  private void add(int partition, Tuple tuple, BiPredicate<Piece, Tuple> endsBefore) {
     Piece piece = filling[partition];
-    if (piece == null || piece.bytes + size > PIECE_BYTES) {
+    if (piece == null || endsBefore.test(piece, tuple)) {
       piece = new Piece(partition, piece == null ? 1 : piece.sequence + 1);
       filling[partition] = piece;
       pieces.computeIfAbsent(partition, _ -> new ArrayList<>()).add(piece);
     }
     piece.tuples.add(tuple);
-    piece.bytes += stableSize(tuple);
+    piece.bytes += size(tuple);
+    piece.stableBytes += stableSize(tuple);
     pieceOfTuple.add(piece);
-    bytes += tuple.bytes().length + TUPLE_OVERHEAD_BYTES;
+    bytes += size(tuple);
+  }
+
+  /** This ignores trailing zeros, so a deploy that adds a field moves no cut. */
+  private static boolean isFull(Piece piece, Tuple next) {
+    return piece.stableBytes + Replay.stableLength(next) + TUPLE_OVERHEAD_BYTES > PIECE_BYTES;
+  }
+
+  private static boolean isTooLarge(Piece piece, Tuple next) {
+    return piece.bytes + size(next) > MOST_PIECE_BYTES;
+  }
+
+  private static int size(Tuple tuple) {
+    return tuple.bytes().length + TUPLE_OVERHEAD_BYTES;
+  }
+
+  /**
+   * The write in the pieces that any client of 0.4.0 makes of it, however large those are. A keyed
+   * write whose cut is not stored must have this one.
+   */
+  public WriteBatch withStableCut() {
+    return allPieces().count() == pieces.size()
+        ? this
+        : rearranged(i -> pieceOfTuple.get(i).partition, WriteBatch::isFull);
+  }
+
+  private WriteBatch rearranged(
+      IntUnaryOperator partitionOfTuple, BiPredicate<Piece, Tuple> endsBefore) {
+    var other = new WriteBatch(types);
+    other.lastRevision = lastRevision;
+    List<Tuple> tuples = tuples();
+    for (int i = 0; i < tuples.size(); i++) {
+      other.add(partitionOfTuple.applyAsInt(i), tuples.get(i), endsBefore);
+    }
+    return other;
   }
 
   /** A tuple of mostly zeros must count in full. Rounding keeps an upgrade from moving a cut. */

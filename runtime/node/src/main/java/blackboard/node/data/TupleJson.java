@@ -161,15 +161,23 @@ public final class TupleJson {
 
   /** The tuples of a text, or as many of them from an index on, as any revision reads them. */
   public TupleSource source(String name, Supplier<InputStream> json, long from, long most) {
-    return program -> {
-      List<Record> part = new ArrayList<>();
-      long[] index = {-from};
-      Consumer<Record> each =
-          tuple -> {
-            if (index[0]++ >= 0 && part.size() < most) part.add(tuple);
-          };
-      tuples(program, name, json.get(), each);
-      return part;
+    return new TupleSource() {
+      @Override
+      public List<Record> under(Schema program) {
+        List<Record> part = new ArrayList<>();
+        long[] index = {-from};
+        Consumer<Record> each =
+            tuple -> {
+              if (index[0]++ >= 0 && part.size() < most) part.add(tuple);
+            };
+        tuples(program, name, json.get(), each);
+        return part;
+      }
+
+      @Override
+      public boolean isLaterPart() {
+        return from > 0;
+      }
     };
   }
 

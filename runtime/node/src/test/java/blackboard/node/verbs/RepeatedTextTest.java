@@ -154,7 +154,7 @@ class RepeatedTextTest extends OnCluster {
   }
 
   @Test
-  void aLongInputIsSavedWholeThoughARollbackLeavesOutItsField() throws Exception {
+  void aLongInputIsSavedWholeAndRepeatedThoughARollbackLeavesOutItsField() throws Exception {
     cluster.deploy(name, Wider.class, Deployment.withPartitions(PARTITIONS));
     var space = cluster.space(name);
     String input = "{'id':1,'email':'a','rank':1}\n".repeat(600_000);
@@ -164,6 +164,8 @@ class RepeatedTextTest extends OnCluster {
     assertThat(post("/rollback", "back", "")).startsWith("200");
 
     assertThat(write.get()).contains("'saved':600000");
+    assertThat(runOn(input, 0, "write", "Order", "--once", "a", "--space", name))
+        .isEqualTo(write.get());
     assertThat(space.count(Match.of("Order"))).isEqualTo(600_000);
     cluster.drop(name);
   }
