@@ -78,6 +78,7 @@ public final class Engine {
   private final TaskTurns turns;
 
   private boolean mayStartTasks;
+  private long timerMillis;
 
   /** What keeps a partition from being quiet. */
   public enum Activity {
@@ -100,7 +101,7 @@ public final class Engine {
     this.audience = audience;
     plan = new TypePlan(schema, pausedRules);
     memory = new TaskMemory(room, context.partition, schema.rules().size());
-    agenda = new Agenda(schema.rules().size(), this::isCurrent, memory);
+    agenda = new Agenda(context, schema.rules().size(), this::isCurrent, memory);
     overflow = new UntriedTasks(memory, agenda, schema.rules().size());
     lanes = agenda.lanes;
     fences = new Fences(context, plan, agenda, overflow);
@@ -143,9 +144,15 @@ public final class Engine {
     runner.openRun = plan.schema.inRuns() ? version : 0;
     intake.defers = !plan.ordersTasks && mayStartTasks && stage >= 0;
     tally.beginBatch();
-    agenda.open(stage, timerMillis);
+    this.timerMillis = timerMillis;
+    openAgenda(stage);
     matcher.paused.open(timerMillis);
     throttle.beginBatch(runner::hasTrigger);
+  }
+
+  /** The stored triggers are found by key, so their timers wait until all can be put in order. */
+  private void openAgenda(int stage) {
+    agenda.open(stage, matcher.isRebuilding() ? 0 : timerMillis);
   }
 
   /** Adds a tuple to its bag or stores a row, at a key of this partition. */
@@ -319,6 +326,7 @@ public final class Engine {
     }
     if (matcher.isRebuilding()) {
       matcher.rebuildSome();
+      openAgenda(agenda.openStage());
       return true;
     }
     turns.wakeCrowds();

@@ -40,15 +40,19 @@ final class Engines implements Audience {
 
   private final class Partition implements Post {
     final Context context;
-    final Engine engine;
+    Engine engine;
     final ArrayDeque<Consumer<Engine>> inbox = new ArrayDeque<>();
 
     Partition(int index, int count) {
       var table = new PartitionTable(PartitionTable.ONE_TIER, count);
       context = new Context(new Store(), index, table, false);
       context.runningClock = () -> millis;
+      engine = newEngine();
+    }
+
+    Engine newEngine() {
       var room = new EngineTest.PlentyOfRoom();
-      engine = new Engine(context, this, room, schema, List.of(), Engines.this);
+      return new Engine(context, this, room, schema, List.of(), Engines.this);
     }
 
     void batch() {
@@ -115,6 +119,15 @@ final class Engines implements Audience {
 
   void batch(int partition) {
     partitions.get(partition).batch();
+  }
+
+  /** Gives an idle partition an engine that knows only its store, as a new leader's does. */
+  void restart(int partition) {
+    partitions.get(partition).engine = partitions.get(partition).newEngine();
+  }
+
+  long oldestWaitMillis(int partition) {
+    return partitions.get(partition).engine.oldestWaitMillis();
   }
 
   /** Runs batches until all are idle, and returns how many each could have had. */

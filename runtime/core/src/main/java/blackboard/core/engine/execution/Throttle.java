@@ -211,11 +211,11 @@ public final class Throttle {
   }
 
   public long oldestMillis() {
-    long oldest = cramped.first().map(first -> first.task().createdMillis).orElse(Long.MAX_VALUE);
+    long oldest = cramped.first().map(first -> first.task().enabledMillis).orElse(Long.MAX_VALUE);
     for (ArrayDeque<Task> tasks : byChannel.values()) {
-      oldest = Math.min(oldest, tasks.getFirst().createdMillis);
+      oldest = Math.min(oldest, tasks.getFirst().enabledMillis);
     }
-    return wide.isEmpty() ? oldest : Math.min(oldest, wide.getFirst().createdMillis);
+    return wide.isEmpty() ? oldest : Math.min(oldest, wide.getFirst().enabledMillis);
   }
 
   private int fullChannel(Attempt attempt) {

@@ -135,8 +135,7 @@ public final class Crowds {
       blocked.remove(task);
       task.waiting().wokenBy = crowd;
       task.waiting().wokenFor = task.waiting().wanted;
-      task.waiting().wokenAt = crowd.stirredSince;
-      agenda.add(task);
+      agenda.wake(task, crowd.stirredSince);
     });
     crowd.stirredSince = Long.MAX_VALUE;
     crowd.burst = 1;

@@ -174,7 +174,7 @@ public final class Matcher {
     task.low = parcel.low;
     task.row = context.newNumber();
     task.age = task.row;
-    task.createdMillis = context.clockMillis;
+    task.enabledMillis = context.clockMillis;
     task.hadTurn = false;
     task.hold(parcel.array, parcel.offset, parcel.length);
     announce(parcel);
@@ -355,17 +355,12 @@ public final class Matcher {
   public void wake(Spot spot) {
     if (!blocked.isEmpty()) {
       dozers.changed(spot);
-      blocked.wake(spot, task -> ready(task, cause()));
+      blocked.wake(spot, task -> agenda.wake(task, cause()));
     }
   }
 
   private long cause() {
     return Math.min(committingSince, context.nextNumber);
-  }
-
-  private void ready(Task task, long cause) {
-    task.waiting().wokenAt = cause;
-    agenda.add(task);
   }
 
   public boolean hasAudience() {

@@ -161,7 +161,7 @@ public final class Rounds {
   public long oldestMillis() {
     long oldest = Long.MAX_VALUE;
     for (Round round : byNumber.values()) {
-      oldest = Math.min(oldest, round.tasks.getFirst().createdMillis);
+      oldest = Math.min(oldest, round.tasks.getFirst().enabledMillis);
     }
     return oldest;
   }

@@ -1,5 +1,6 @@
 package blackboard.core.engine.scheduling;
 
+import blackboard.core.engine.tuples.Context;
 import java.util.ArrayDeque;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -9,7 +10,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tasks that wait only for their turn, their stage or their time. Of equals the oldest goes.
+ * The tasks that wait only for their turn, their stage or their time. Of equals the oldest goes,
+ * but timers go in the order in which they came due.
  */
 public final class Agenda {
   public static final int NO_STAGE = Integer.MAX_VALUE;
@@ -20,6 +22,11 @@ public final class Agenda {
   private final ArrayDeque<Task> plain = new ArrayDeque<>();
 
   private final PriorityQueue<Task> ranked = new PriorityQueue<>(Agenda::compare);
+
+  /** The timers of priority 0 that have come due. Only the first competes with other tasks. */
+  private final PriorityQueue<Task> due = new PriorityQueue<>(Postponed.BY_TIME);
+
+  private final Context context;
   private final Postponed timers;
   private final TreeMap<Integer, Postponed> laterStages = new TreeMap<>();
   private final Predicate<Task> isCurrent;
@@ -29,7 +36,8 @@ public final class Agenda {
   private long timerMillis;
 
   /** The test says whether a task still stands for a tuple as that is now. */
-  public Agenda(int ruleCount, Predicate<Task> isCurrent, TaskMemory memory) {
+  public Agenda(Context context, int ruleCount, Predicate<Task> isCurrent, TaskMemory memory) {
+    this.context = context;
     this.memory = memory;
     this.isCurrent = isCurrent;
     timers = new Postponed(true, isCurrent);
@@ -41,7 +49,12 @@ public final class Agenda {
     if (a.priority != b.priority) {
       return Long.compare(a.priority, b.priority);
     }
-    return a.age != b.age ? Long.compare(a.age, b.age) : a.rule.index() - b.rule.index();
+    if (a.age != b.age) {
+      return Long.compare(a.age, b.age);
+    }
+    return a.dueMillis != b.dueMillis
+        ? Long.compare(a.dueMillis, b.dueMillis)
+        : a.rule.index() - b.rule.index();
   }
 
   /** A task in a lane is always made ready. If it is not enabled, {@link #postpone} follows. */
@@ -54,6 +67,24 @@ public final class Agenda {
       lanes.readied(task);
     } else {
       postpone(task);
+    }
+  }
+
+  /** Readies a blocked task, given the {@link Task#since} of the change that woke it. */
+  public void wake(Task task, long cause) {
+    task.waiting().wokenAt = cause;
+    task.enabledMillis = context.clockMillis;
+    add(task);
+  }
+
+  /** Takes up a task whose time or stage has come. A timer joins its lane only in its turn. */
+  private void enable(Task task, long millis) {
+    task.enabledMillis = Math.max(task.enabledMillis, millis);
+    if (task.isTimer() && task.priority == 0 && isEnabled(task)) {
+      readyByRule[task.rule.index()]++;
+      due.add(task);
+    } else {
+      add(task);
     }
   }
 
@@ -73,9 +104,12 @@ public final class Agenda {
 
   private Queue<Task> nextQueue() {
     Task first = ranked.peek();
-    return first != null && (plain.isEmpty() || compare(first, plain.element()) < 0)
-        ? ranked
-        : plain;
+    Queue<Task> next = first != null && goesBefore(first, plain) ? ranked : plain;
+    return !due.isEmpty() && goesBefore(due.element(), next) ? due : next;
+  }
+
+  private static boolean goesBefore(Task task, Queue<Task> others) {
+    return others.isEmpty() || compare(task, others.element()) < 0;
   }
 
   public @Nullable Task poll() {
@@ -93,9 +127,13 @@ public final class Agenda {
     }
   }
 
-  /** No ready task that keeps order is older than this. */
+  /**
+   * No ready task that keeps order was enabled before this number was drawn. A timer behind the
+   * first may be older, but came due after that one had arrived.
+   */
   long oldestAge() {
     long age = plain.isEmpty() ? Long.MAX_VALUE : plain.element().age;
+    age = due.isEmpty() ? age : Math.min(age, due.element().age);
     Task first = ranked.peek();
     if (first == null || first.priority > 0) {
       return age;
@@ -111,6 +149,7 @@ public final class Agenda {
   void forEachReady(Consumer<Task> visitor) {
     plain.forEach(visitor);
     ranked.forEach(visitor);
+    due.forEach(visitor);
   }
 
   public boolean nextIsUnstored() {
@@ -132,10 +171,11 @@ public final class Agenda {
       }
     }
     while (timers.size() > 0 && timers.firstDueMillis() <= millis) {
-      add(timers.removeFirstDue());
+      Task timer = timers.removeFirstDue();
+      enable(timer, timer.dueMillis);
     }
     while (!laterStages.isEmpty() && laterStages.firstKey() <= stage) {
-      laterStages.pollFirstEntry().getValue().forEach(this::add);
+      laterStages.pollFirstEntry().getValue().forEach(task -> enable(task, context.clockMillis));
     }
   }
 
@@ -156,7 +196,7 @@ public final class Agenda {
   }
 
   public int readyCount() {
-    return plain.size() + ranked.size();
+    return plain.size() + ranked.size() + due.size();
   }
 
   public long readyCount(int rule) {
@@ -164,9 +204,10 @@ public final class Agenda {
   }
 
   public long oldestMillis() {
-    long oldest = plain.isEmpty() ? Long.MAX_VALUE : plain.element().createdMillis;
+    long oldest = plain.isEmpty() ? Long.MAX_VALUE : plain.element().enabledMillis;
+    oldest = due.isEmpty() ? oldest : Math.min(oldest, due.element().enabledMillis);
     for (Task task : ranked) {
-      oldest = Math.min(oldest, task.createdMillis);
+      oldest = Math.min(oldest, task.enabledMillis);
     }
     return oldest;
   }

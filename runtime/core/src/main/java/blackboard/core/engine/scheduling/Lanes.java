@@ -45,20 +45,27 @@ public final class Lanes {
   }
 
   /**
-   * Unsettled tasks at one key. Those of one trigger are equally old, and none waits for another.
+   * Unsettled tasks at one key. Those of one trigger are equally old, and none waits for another,
+   * except that a timer waits for one that came due before it.
    */
   static final class Lane {
     private static final Comparator<Task> ORDER =
-        (a, b) ->
-            a.age != b.age
-                ? Long.compare(a.age, b.age)
-                : Long.compare(a.waiting().ticket, b.waiting().ticket);
+        (a, b) -> {
+          if (a.waiting().laneAge != b.waiting().laneAge) {
+            return Long.compare(a.waiting().laneAge, b.waiting().laneAge);
+          }
+          int order = compareTimers(a, b);
+          return order != 0 ? order : Long.compare(a.waiting().ticket, b.waiting().ticket);
+        };
 
     private final Name name;
     private final TreeSet<Task> tasks = new TreeSet<>(ORDER);
 
     /** One that has lost its turn to older ones that woke, without having been tried. */
     private @Nullable Task starving;
+
+    /** The last of its timers. Once that has left, so have those before it. */
+    private @Nullable Task lastTimer;
 
     private Lane(Name name) {
       this.name = name;
@@ -112,7 +119,7 @@ public final class Lanes {
   }
 
   private static void noteBehind(Task task, Lane lane) {
-    if (task.waiting().wasBehind && (lane.starving == null || task.age < lane.starving.age)) {
+    if (task.waiting().wasBehind && (lane.starving == null || precedes(task, lane.starving))) {
       lane.starving = task;
     }
     task.waiting().wasBehind = true;
@@ -122,13 +129,33 @@ public final class Lanes {
   public @Nullable Task ahead(Task task) {
     Lane lane = task.lane();
     Task first = lane == null ? task : lane.tasks.first();
-    return first.age < task.age ? first : null;
+    if (lane != null && task.isTimer() && !precedes(first, task)) {
+      // Only the other rules of one trigger can lie before the first timer.
+      for (var rest = lane.tasks.iterator(); !first.isTimer(); ) {
+        first = rest.next();
+      }
+    }
+    return first != task && precedes(first, task) ? first : null;
+  }
+
+  /** Whether the second of two tasks of a lane must wait for the first. */
+  private static boolean precedes(Task a, Task b) {
+    return a.waiting().laneAge != b.waiting().laneAge
+        ? a.waiting().laneAge < b.waiting().laneAge
+        : a.isTimer() && compareTimers(a, b) < 0;
+  }
+
+  /** Tasks without a timer come first. */
+  private static int compareTimers(Task a, Task b) {
+    return a.dueMillis != b.dueMillis
+        ? Long.compare(a.dueMillis, b.dueMillis)
+        : Long.compare(a.age, b.age);
   }
 
   /** Keeps the place of a task that has gone to a round. */
   public void keep(Task task) {
     if (task.lane() == null && task.rule.keepsOrder()) {
-      join(task, lanes.computeIfAbsent(new Name(task.high, task.low, ANY_RULE), Lane::new));
+      enter(task, lanes.computeIfAbsent(new Name(task.high, task.low, ANY_RULE), Lane::new));
       task.waiting().place = Place.AWAY;
     }
   }
@@ -145,7 +172,7 @@ public final class Lanes {
     sidingCount++;
     for (Task other : List.copyOf(lane.tasks)) {
       if (other.rule == task.rule) {
-        lane.tasks.remove(other);
+        remove(other, lane);
         join(other, siding);
       }
     }
@@ -161,7 +188,7 @@ public final class Lanes {
   public void leave(Task task) {
     Lane lane = task.lane();
     if (lane != null) {
-      lane.tasks.remove(task);
+      remove(task, lane);
       task.waiting().lane = null;
       task.waiting().wasBehind = false;
       if (lane.starving == task) {
@@ -198,7 +225,7 @@ public final class Lanes {
 
   private Optional<Lane> starvedBy(Task task) {
     return Optional.ofNullable(lanes.get(new Name(task.high, task.low, ANY_RULE)))
-        .filter(it -> it.starving != null && task.age < it.starving.age && task.rule.keepsOrder());
+        .filter(it -> it.starving != null && task.rule.keepsOrder() && precedes(task, it.starving));
   }
 
   /** For a follower that goes along to a round. */
@@ -216,7 +243,7 @@ public final class Lanes {
       Lane lane = lanes.get(new Name(high, low, rule));
       if (lane != null
           && lane.tasks.stream()
-              .takeWhile(task -> task.age < number)
+              .takeWhile(task -> task.waiting().laneAge < number)
               .anyMatch(task -> task.since() <= number)) {
         return true;
       }
@@ -230,16 +257,37 @@ public final class Lanes {
           sidingCount == 0 ? null : lanes.get(new Name(task.high, task.low, task.rule.index()));
       lane = lane == null ? lanes.get(new Name(task.high, task.low, ANY_RULE)) : lane;
       if (lane != null) {
-        join(task, lane);
+        enter(task, lane);
       }
     }
     return task.lane() != null;
+  }
+
+  /** A timer that could not fire when it came due has the place of its trigger once it can. */
+  private void enter(Task task, Lane lane) {
+    Task last = lane.lastTimer;
+    task.waiting().laneAge =
+        last != null && last.dueMillis <= task.dueMillis && task.waiting().wokenAt == 0
+            ? Math.max(task.age, last.waiting().laneAge)
+            : task.age;
+    join(task, lane);
   }
 
   private void join(Task task, Lane lane) {
     task.waiting().ticket = nextTicket++;
     task.waiting().lane = lane;
     lane.tasks.add(task);
+    if (task.isTimer()
+        && (lane.lastTimer == null || Lane.ORDER.compare(lane.lastTimer, task) < 0)) {
+      lane.lastTimer = task;
+    }
+  }
+
+  private static void remove(Task task, Lane lane) {
+    lane.tasks.remove(task);
+    if (lane.lastTimer == task) {
+      lane.lastTimer = null;
+    }
   }
 
   private void advance(Lane lane) {
@@ -248,9 +296,8 @@ public final class Lanes {
       sidingCount -= lane.name.rule == ANY_RULE ? 0 : 1;
       return;
     }
-    long age = lane.tasks.first().age;
     for (Task task : lane.tasks) {
-      if (task.age != age) {
+      if (ahead(task) != null) {
         break;
       }
       if (task.waiting().place == Place.BEHIND) {

@@ -23,8 +23,8 @@ final class Postponed {
   private record Subject(
       int rule, long high, long low, long row, long dueMillis, int stage, long priority) {}
 
-  private static final Comparator<Task> BY_TIME =
-      Comparator.<Task>comparingLong(task -> task.dueMillis).thenComparingLong(task -> task.age);
+  static final Comparator<Task> BY_TIME =
+      Comparator.<Task>comparingLong(task -> task.dueMillis).thenComparing(Agenda::compare);
 
   private final boolean areTimers;
   private final Predicate<Task> isCurrent;

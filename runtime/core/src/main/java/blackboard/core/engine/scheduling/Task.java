@@ -14,7 +14,9 @@ public final class Task {
   public long high;
   public long low;
   public long row;
-  public long createdMillis;
+
+  /** When it was made or, if later, when its time came, its stage opened or a change woke it. */
+  public long enabledMillis;
 
   /** Lower for a trigger that arrived earlier: its row, unless its bag has a merge. */
   public long age;
@@ -38,6 +40,8 @@ public final class Task {
 
   public int stage;
   public long priority;
+
+  /** When its timer is due, or 0 if it has none. */
   public long dueMillis;
 
   /** Whether it once tried for a key in vain, so that it now queues for all. */
@@ -86,6 +90,9 @@ public final class Task {
     Lanes.@Nullable Lane lane;
     public Lanes.Place place = Lanes.Place.AWAY;
 
+    /** Its age in its lane: its own or, for a timer, that of one there which came due before it. */
+    long laneAge;
+
     /** Tells it from equally old tasks in its lane. */
     long ticket;
 
@@ -101,12 +108,12 @@ public final class Task {
     TaskMemory.Kind kind = TaskMemory.Kind.BLOCKED;
   }
 
-  public Task(RuleDef rule, long high, long low, long row, long createdMillis) {
+  public Task(RuleDef rule, long high, long low, long row, long enabledMillis) {
     this.rule = rule;
     this.high = high;
     this.low = low;
     this.row = row;
-    this.createdMillis = createdMillis;
+    this.enabledMillis = enabledMillis;
   }
 
   public void hold(byte[] array, int offset, int length) {
@@ -133,6 +140,10 @@ public final class Task {
 
   public @Nullable Crowd wokenBy() {
     return wait == null ? null : wait.wokenBy;
+  }
+
+  boolean isTimer() {
+    return dueMillis != 0;
   }
 
   public int type() {

@@ -130,12 +130,7 @@ public final class UnindexedWaiters {
       return false;
     }
     forget(key);
-    blocked.wake(
-        key,
-        task -> {
-          task.waiting().wokenAt = context.nextNumber;
-          agenda.add(task);
-        });
+    blocked.wake(key, task -> agenda.wake(task, context.nextNumber));
     return true;
   }
 }

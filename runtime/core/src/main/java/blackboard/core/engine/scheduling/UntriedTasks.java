@@ -1,5 +1,6 @@
 package blackboard.core.engine.scheduling;
 
+import java.util.Comparator;
 import blackboard.core.engine.tuples.TupleOverheads;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +15,11 @@ import java.util.stream.Stream;
  * themselves, and other rules go on, which may be what makes room.
  */
 public final class UntriedTasks {
+  private static final Comparator<Task> ORDER =
+      Comparator.<Task>comparingLong(task -> task.priority)
+          .thenComparingLong(task -> task.dueMillis)
+          .thenComparing(Agenda::compare);
+
   private final TaskMemory memory;
   private final Agenda agenda;
   private final List<PriorityQueue<Task>> byRule;
@@ -22,8 +28,7 @@ public final class UntriedTasks {
   public UntriedTasks(TaskMemory memory, Agenda agenda, int ruleCount) {
     this.memory = memory;
     this.agenda = agenda;
-    byRule =
-        Stream.generate(() -> new PriorityQueue<>(1, Agenda::compare)).limit(ruleCount).toList();
+    byRule = Stream.generate(() -> new PriorityQueue<>(1, ORDER)).limit(ruleCount).toList();
   }
 
   /** Takes a task whose turn has come, if it must wait. One that has had a turn never must. */
@@ -42,7 +47,7 @@ public final class UntriedTasks {
 
   private boolean isBehind(Task task) {
     Task first = byRule.get(task.rule.index()).peek();
-    return first != null && Agenda.compare(first, task) < 0;
+    return first != null && ORDER.compare(first, task) < 0;
   }
 
   /** Readies the first task of each rule that has room again. */
