@@ -218,7 +218,7 @@ public final class Blackboard implements AutoCloseable {
     if (now.id() != seen.id() || now.revision() != seen.revision()) {
       throw Upgrade.changed(seen.name());
     }
-    return upgrade(now, jar, OptionalLong.empty());
+    return upgrade(now, jar);
   }
 
   /** Refused if the space has had another revision since it was seen. */
@@ -230,12 +230,12 @@ public final class Blackboard implements AutoCloseable {
   }
 
   private SpaceInfo upgradeAndReplicate(SpaceSpec old, byte[] jar, OptionalInt wanted) {
-    if (wanted.isEmpty()) return upgrade(old, jar, OptionalLong.empty());
+    if (wanted.isEmpty()) return upgrade(old, jar);
     // The number is judged first and changed last, so that either refusal leaves both as they were.
     int replicas = wanted.getAsInt();
     Optional<String> objection = currentMap().objectionToReplicas(replicas);
     if (objection.isPresent()) throw new Refused(Reason.INVALID, objection.get());
-    SpaceInfo upgraded = upgrade(old, jar, OptionalLong.empty());
+    SpaceInfo upgraded = upgrade(old, jar);
     try {
       Futures.await(
           client.change(token -> new ControlRequest.Replicate(token, old.id(), replicas)));
@@ -247,8 +247,11 @@ public final class Blackboard implements AutoCloseable {
     return upgraded;
   }
 
-  private SpaceInfo upgrade(SpaceSpec old, byte[] jar, OptionalLong token) {
-    Schema next = check(jar, Layout.decode(old.layout()));
+  private SpaceInfo upgrade(SpaceSpec old, byte[] jar) {
+    return upgrade(old, jar, check(jar, Layout.decode(old.layout())), OptionalLong.empty());
+  }
+
+  private SpaceInfo upgrade(SpaceSpec old, byte[] jar, Schema next, OptionalLong token) {
     return SpaceInfo.of(
         Futures.await(
             Upgrade.to(client, old, jar, next, token).thenCompose(client::awaitRevision)));
@@ -327,8 +330,9 @@ public final class Blackboard implements AutoCloseable {
     var jar =
         (ControlReply.Jar)
             Futures.await(client.control(new ControlRequest.GetJar(history.get(index).program())));
+    Schema earlier = refusing(() -> Programs.load(jar.bytes(), Layout.decode(now.layout())));
     try {
-      return upgrade(now, jar.bytes(), token);
+      return upgrade(now, jar.bytes(), earlier, token);
     } catch (Unknown unknown) {
       if (revision.isPresent() || key.isPresent()) throw unknown;
       throw new Unknown(

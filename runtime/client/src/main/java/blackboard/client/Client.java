@@ -6,6 +6,7 @@ import blackboard.api.Program;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
+import blackboard.client.deploy.FieldCheck;
 import blackboard.client.deploy.RevisionWait;
 import blackboard.client.takes.OpenTakes;
 import blackboard.client.transport.Futures;
@@ -192,8 +193,9 @@ public final class Client implements AutoCloseable {
   /** A space whose tuples are the records of the caller's own copy of its program. */
   public CompletableFuture<AsyncSpace> space(String name, Program program) {
     var copy =
-        new ProgramCopy(
-            spec -> define(spec, () -> Schema.of(program, Layout.decode(spec.layout()))));
+        new ProgramCopy(spec ->
+            define(spec, () -> Schema.of(program, Layout.decode(spec.layout())))
+                .thenCompose(schema -> FieldCheck.ofCopy(this, spec, schema)));
     return open(name, _ -> copy);
   }
 

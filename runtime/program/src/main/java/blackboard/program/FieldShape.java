@@ -5,8 +5,10 @@ import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.PackedArrays;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * A field's type, read back from the text that {@link Shapes#describe} put in a layout. It can pass
@@ -34,6 +36,31 @@ final class FieldShape {
 
   static FieldShape parse(String text) {
     return new Parser(text).type();
+  }
+
+  /**
+   * Whether two texts that differ at most in numbers and constants have the same kind of type at
+   * each place, and name the same earlier type where they name one.
+   */
+  static boolean areKin(String one, String other) {
+    return parse(one).isKin(parse(other), new IdentityHashMap<>());
+  }
+
+  private boolean isKin(FieldShape other, Map<FieldShape, FieldShape> paired) {
+    FieldShape partner = paired.putIfAbsent(this, other);
+    if (partner != null) return partner.equals(other);
+    if (kind != other.kind || !name.equals(other.name)) return false;
+    return kind == Kind.ENUM
+        || (parts.size() == other.parts.size()
+            && IntStream.range(0, parts.size())
+                .allMatch(i -> parts.get(i).isKin(other.parts.get(i), paired)));
+  }
+
+  /** Whether 0.3.0, which numbered no namesakes and no constants, may have meant another type. */
+  static boolean isAmbiguous(String text) {
+    var parser = new Parser(text);
+    var _ = parser.type();
+    return parser.hasGuessed && !text.contains("#");
   }
 
   /** Passes over this as a record's field. */
@@ -133,6 +160,7 @@ final class FieldShape {
 
     private final Map<String, Integer> namesakes = new HashMap<>();
     private int at;
+    private boolean hasGuessed;
 
     Parser(String text) {
       this.text = text;
@@ -154,6 +182,7 @@ final class FieldShape {
         shape = compound(name);
       } else {
         shape = spelt.getOrDefault(name, new FieldShape(Kind.PLAIN, name));
+        hasGuessed |= namesakes.getOrDefault(name, 0) > 1;
       }
       while (accept("[]")) shape = around(Kind.ARRAY, shape);
       return shape;
@@ -163,6 +192,7 @@ final class FieldShape {
       var shape = new FieldShape(Kind.RECORD, name);
       spelt.put(name, shape);
       spelt.put(name + "#" + namesakes.merge(name, 1, Integer::sum), shape);
+      int speltBefore = spelt.size();
       boolean hasFields = false;
       while (!accept(")")) {
         shape.parts.add(type());
@@ -176,6 +206,7 @@ final class FieldShape {
         // A constant is a bare name of nothing, while every case is a type.
         boolean constants = shape.parts.stream().anyMatch(part -> part.kind == Kind.PLAIN);
         shape.kind = constants ? Kind.ENUM : Kind.SEALED;
+        hasGuessed |= !constants && spelt.size() == speltBefore;
       }
       return shape;
     }

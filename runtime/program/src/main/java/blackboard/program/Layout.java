@@ -51,6 +51,11 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
       return Keying.placing(keys).partitionOf(key.high(), partitions);
     }
 
+    /** Whether the record or a function has thrown for some made-up tuple. */
+    boolean hasRefusedProbes() {
+      return keyProbes.contains(OptionalLong.empty()) || rowProbes.contains(OptionalLong.empty());
+    }
+
     /** Whether a record with these fields is this type at some time in its life. */
     public boolean covers(List<Field> own) {
       return own.size() >= required
@@ -163,17 +168,6 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
 
     public boolean isBag() {
       return this != TABLE && this != TABLE_OF_ROWS;
-    }
-  }
-
-  /** Throws {@link ProgramException} if a later layout gives one of these fields another type. */
-  public void checkFieldsOf(Layout later) {
-    for (Type type : types) {
-      later
-          .type(type.name)
-          .ifPresent(next -> {
-            var _ = type.joinFields(next.fields);
-          });
     }
   }
 

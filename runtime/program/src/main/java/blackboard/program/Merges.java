@@ -41,9 +41,7 @@ public final class Merges {
     if (result == arrival && Arrays.equals(bytes, asRead.apply(arrived))) {
       boolean inherits = mayErase || (type.wouldLoseData(waiting) && !added.isWhole(arrived));
       // A merge that chose a winner, even of a tie, must give it nothing of the loser's.
-      if (inherits
-          && !(keepsSecond(codec, merge, arrived, waiting)
-              && type.replacesWith(codec.decode(arrived)))) {
+      if (inherits && !type.ignoresWaiting()) {
         throw new IllegalStateException(UNCLEAR);
       }
       return outcome.of(type, result, added.complete(arrived, waiting));
@@ -57,14 +55,6 @@ public final class Merges {
         AddedFields.join(
             added.trimmed(bytes, waiting, arrived, asRead),
             unmerged(added, type, waiting, arrived)));
-  }
-
-  /** Tries a merge that kept the arrival with the sides swapped. */
-  @SuppressWarnings("ReferenceEquality") // As in fold.
-  private static boolean keepsSecond(
-      Codec<Object> codec, BinaryOperator<Object> merge, byte[] first, byte[] second) {
-    Object arrival = codec.decode(second);
-    return merge.apply(codec.decode(first), arrival) == arrival;
   }
 
   /** The fields that a rolled-back merge does not know, if one choice of them loses nothing. */

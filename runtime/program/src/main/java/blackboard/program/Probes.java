@@ -18,12 +18,12 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
-import java.util.function.BinaryOperator;
 import java.util.function.ToLongFunction;
 
 /**
  * Judges a program's functions by what they give for a few made-up tuples. Comparing code instead
- * would refuse a renamed key function, and miss a change in a method that it calls.
+ * would refuse a renamed key function, and miss a change in a method that it calls. A probe can
+ * show that two functions differ, but never that they do not.
  */
 final class Probes {
   private static final int COUNT = 8;
@@ -53,30 +53,6 @@ final class Probes {
       }
     }
     return false;
-  }
-
-  /**
-   * Whether a merge returns the arrival without a look at the waiting tuple. One that compares the
-   * two fails where none waits or, if it expects that, keeps the waiting one of some pair.
-   */
-  @SuppressWarnings({"NullAway", "ReferenceEquality"}) // Null is the tuple that cannot be read.
-  static boolean ignoresWaiting(Class<?> record, BinaryOperator<Object> merge, Object arrival) {
-    var tuples = new ArrayList<>(List.of(arrival));
-    for (int probe = 0; probe < COUNT; probe++) {
-      try {
-        tuples.add(sample(record, probe, 0));
-      } catch (RuntimeException | ReflectiveOperationException _) {
-        // The record refuses it.
-      }
-    }
-    try {
-      return merge.apply(null, arrival) == arrival
-          && tuples.stream()
-              .allMatch(other ->
-                  merge.apply(other, arrival) == arrival && merge.apply(arrival, other) == other);
-    } catch (RuntimeException | AssertionError _) {
-      return false;
-    }
   }
 
   /** A value that depends only on the seed, so that a field keeps it when others are appended. */

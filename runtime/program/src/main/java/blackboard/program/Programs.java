@@ -16,6 +16,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,30 +31,52 @@ public final class Programs {
    * @throws ProgramException if it cannot be deployed, with the file, line and cause
    */
   public static Schema load(byte[] jar, @Nullable Layout previous) {
-    return define(LoadedClasses.find(jar).orElseGet(() -> loadClasses(jar)), previous);
+    return define(LoadedClasses.find(jar).orElseGet(() -> loadShared(jar)), previous);
   }
 
   /**
    * Loads a program that is about to be deployed. A second copy of its classes stands for another
-   * process, and must compute the same keys and rows.
+   * process, and must compute the same keys and rows. These checks grow stricter with releases, so
+   * a program that a space has run before comes back without them.
    *
    * @throws ProgramException as {@link #load} does
    */
   public static Schema loadToDeploy(byte[] jar, @Nullable Layout previous) {
+    ProgramCode code = readingClasses(() -> ProgramJar.open(jar));
     readingClasses(() -> {
-      ProgramCode code = ProgramJar.open(jar);
-      // An early jar comes back only by a rollback, which no later check may forbid.
-      if (!code.isEarlyEdition()) Purity.checkToDeploy(code);
+      Purity.checkToDeploy(code);
       return code;
     });
-    List<Layout.Type> here = load(jar, null).layout().types();
-    List<Layout.Type> elsewhere = define(loadClasses(jar), null).layout().types();
+    Schema here = load(jar, null);
+    FieldKinds.checkNames(here);
+    requireAlike(here.layout().types(), typesOfCopy(code));
+    if (here.layout().types().stream().anyMatch(Layout.Type::hasRefusedProbes)) {
+      ProgramCode unchecked = readingClasses(() -> UncheckedRecords.of(code));
+      typesIfLoaded(unchecked)
+          .ifPresent(one -> typesIfLoaded(unchecked).ifPresent(other -> requireAlike(one, other)));
+    }
+    return load(jar, previous);
+  }
+
+  private static void requireAlike(List<Layout.Type> here, List<Layout.Type> elsewhere) {
     for (Layout.Type type : here) {
       if (!elsewhere.contains(type)) {
         throw new ProgramException(type.name() + "'s " + IdentityHashes.ADVICE);
       }
     }
-    return load(jar, previous);
+  }
+
+  private static List<Layout.Type> typesOfCopy(ProgramCode code) {
+    return define(loadClasses(code), null).layout().types();
+  }
+
+  /** A program's initializers may depend on what its constructors do. */
+  private static Optional<List<Layout.Type>> typesIfLoaded(ProgramCode unchecked) {
+    try {
+      return Optional.of(typesOfCopy(unchecked));
+    } catch (ProgramException _) {
+      return Optional.empty();
+    }
   }
 
   private static Schema define(Class<?> main, @Nullable Layout previous) {
@@ -79,8 +102,14 @@ public final class Programs {
     }
   }
 
-  private static Class<?> loadClasses(byte[] jar) {
+  private static Class<?> loadShared(byte[] jar) {
     ProgramCode code = readingClasses(() -> ProgramJar.open(jar));
+    Class<?> main = loadClasses(code);
+    LoadedClasses.offer(jar, code, main);
+    return main;
+  }
+
+  private static Class<?> loadClasses(ProgramCode code) {
     Map<String, byte[]> classes =
         readingClasses(() -> {
           Purity.check(code);
@@ -101,9 +130,7 @@ public final class Programs {
       for (String name : order) {
         Class.forName(name.replace('/', '.'), true, loader);
       }
-      Class<?> main = loader.loadClass(code.main().replace('/', '.'));
-      LoadedClasses.offer(jar, code, main);
-      return main;
+      return loader.loadClass(code.main().replace('/', '.'));
     });
   }
 

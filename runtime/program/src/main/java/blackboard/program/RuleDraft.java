@@ -4,8 +4,8 @@ import blackboard.api.Out;
 import blackboard.api.Rule;
 import blackboard.api.Template;
 import blackboard.program.InputDef.Kind;
+import blackboard.program.bytecode.LambdaSite;
 import blackboard.program.gates.Gates;
-import blackboard.program.gates.TestSite;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,7 +106,7 @@ final class RuleDraft implements Rule<Object> {
 
   private void addGuard(int arity, RuleDef.Guard next) {
     requireOpen(arity);
-    guards.add(new Gates.Guard(TestSite.here(), arity));
+    guards.add(new Gates.Guard(LambdaSite.here(), arity));
     RuleDef.Guard first = inputGuard;
     inputGuard = first == null ? next : (t, args) -> first.test(t, args) && next.test(t, args);
   }

@@ -154,6 +154,28 @@ final class Shapes {
     return classesIn(type).stream().anyMatch(part -> part == Set.class || part == Map.class);
   }
 
+  /** Whether making a value runs a constructor of the program's. */
+  static boolean holdsRecord(Type type) {
+    return classesIn(type).stream().anyMatch(Class::isRecord);
+  }
+
+  /** A name that a description gives both to a type that it spells out and to a plain one. */
+  static Optional<String> shadowedName(Type type) {
+    Set<Class<?>> parts = classesIn(type);
+    return parts.stream()
+        .filter(part -> part.isRecord() || part.isEnum() || part.isSealed())
+        .map(Class::getSimpleName)
+        .filter(name -> parts.stream().anyMatch(part -> isPlain(part, name)))
+        .findAny();
+  }
+
+  private static boolean isPlain(Class<?> type, String name) {
+    return type.getClassLoader() == null
+        && type.getTypeParameters().length == 0
+        && type.getSimpleName().equals(name)
+        && describe(type).equals(name);
+  }
+
   /** The classes of a value and of all its parts. */
   private static Set<Class<?>> classesIn(Type type) {
     var open = new ArrayList<>(List.of(type));

@@ -1,10 +1,10 @@
 package blackboard.program;
 
-import blackboard.program.gates.TestSite;
+import blackboard.program.bytecode.LambdaSite;
 import java.util.function.BiPredicate;
 
 /** The test of a {@code take}, and where the program wrote it. */
-public record Suits(BiPredicate<Object, Object> test, TestSite site)
+public record Suits(BiPredicate<Object, Object> test, LambdaSite site)
     implements BiPredicate<Object, Object> {
   @Override
   public boolean test(Object trigger, Object tuple) {

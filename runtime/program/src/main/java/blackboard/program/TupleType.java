@@ -9,7 +9,7 @@ import blackboard.api.Template;
 import blackboard.api.View;
 import blackboard.program.InputDef.Kind;
 import blackboard.program.budget.Budget;
-import blackboard.program.gates.TestSite;
+import blackboard.program.bytecode.LambdaSite;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Key;
@@ -53,6 +53,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   private final boolean keySeesOrder;
   private @Nullable ToLongFunction<Object> row;
   private @Nullable BinaryOperator<Object> merge;
+  private boolean ignoresWaiting;
   private boolean guarded;
   private boolean inOrder;
   private @Nullable AddedFields lacked;
@@ -331,9 +332,9 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     return merge;
   }
 
-  /** Whether the merge keeps this arrival whatever waits, as a write replaces a row. */
-  public boolean replacesWith(Object arrival) {
-    return merge != null && Probes.ignoresWaiting(recordClass(), merge, arrival);
+  /** Whether the merge is sure never to read the waiting tuple, as a write replaces a row. */
+  boolean ignoresWaiting() {
+    return ignoresWaiting;
   }
 
   /** Whether no tuple may overtake a parked one at its key. */
@@ -355,6 +356,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     owner.require(bag && merge == null, name + " can have one merge, and only if it is a bag");
     owner.require(!inOrder, name + " keeps its tuples in order, so it cannot have a merge");
     merge = Objects.requireNonNull(waitingThenNew);
+    ignoresWaiting = MergeCode.ignoresWaiting(waitingThenNew, recordClass, LambdaSite.here());
     return this;
   }
 
@@ -431,7 +433,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   private <T, A> Template<T, A> template(
       Kind kind, @Nullable Function<T, ?> key, @Nullable BiPredicate<T, Object> suits) {
     Suits test =
-        suits == null ? null : new Suits((BiPredicate<Object, Object>) suits, TestSite.here());
+        suits == null ? null : new Suits((BiPredicate<Object, Object>) suits, LambdaSite.here());
     return (Template<T, A>) new InputDef(kind, this, (Function<Object, Object>) key, test);
   }
 }

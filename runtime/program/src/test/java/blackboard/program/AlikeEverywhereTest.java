@@ -41,7 +41,11 @@ class AlikeEverywhereTest {
   }
 
   private static void assertShows(byte[] jar, String expected) {
-    Schema schema = Programs.loadToDeploy(jar, null);
+    // An early jar comes back only by a rollback, which makes no checks of a deploy.
+    Schema schema =
+        ProgramJar.open(jar).isEarlyEdition()
+            ? Programs.load(jar, null)
+            : Programs.loadToDeploy(jar, null);
     assertThatThrownBy(() -> Sources.run(schema)).hasMessage(expected);
   }
 

@@ -12,7 +12,6 @@ import blackboard.client.backup.Export;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.KeepAlive;
 import blackboard.program.Layout;
-import blackboard.program.ProgramException;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.Digests;
@@ -34,6 +33,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,14 +135,12 @@ public final class Upgrade {
   }
 
   private CompletableFuture<?> compareWithPresent() {
-    if (present == null) return completedFuture(true);
-    try {
-      // It tells namesakes apart, as a layout that 0.3.0 stored does not.
-      present.layout().checkFieldsOf(next.layout());
-    } catch (ProgramException e) {
-      throw new Refused(Reason.INVALID, String.valueOf(e.getMessage()));
-    }
-    return new ProgramRoom(client, old, present, next).check();
+    return FieldCheck.of(
+            client, old, next, () -> completedFuture(Stream.ofNullable(present).toList()))
+        .thenCompose(_ ->
+            present == null
+                ? completedFuture(true)
+                : new ProgramRoom(client, old, present, next).check().thenApply(_ -> true));
   }
 
   private CompletableFuture<List<Long>> taskGrowths() {

@@ -88,7 +88,7 @@ public final class PastPrograms {
    * deployed, so one that does not load here may still have made a first attempt. It is passed over
    * only once its calls are too old to repeat. May complete on any thread.
    */
-  CompletableFuture<List<Types>> allBut(Predicate<SpaceSpec> own, long timeoutMillis) {
+  public CompletableFuture<List<Types>> allBut(Predicate<SpaceSpec> own, long timeoutMillis) {
     if (partitions.savedRevision() > seenRevision) {
       seenRevision = partitions.savedRevision();
       seenMillis = partitions.millis();

@@ -6,6 +6,7 @@ import blackboard.client.Match;
 import blackboard.client.Partial;
 import blackboard.client.writes.WriteBatch;
 import blackboard.program.AddedFields;
+import blackboard.program.FieldKinds;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
@@ -97,7 +98,7 @@ public final class Types {
     TupleType type = named(recordClass.getSimpleName());
     Layout.Type stored = deployed.types().get(type.id());
     List<Layout.Field> fields = Layout.fieldsOf(recordClass);
-    if (!stored.covers(fields)) {
+    if (!stored.covers(fields) || !FieldKinds.agree(recordClass, type.recordClass())) {
       throw new Refused(
           Reason.INVALID,
           "%s has the fields %s, but in %s it has %s"

@@ -88,6 +88,11 @@ public final class ValueFlow {
     }
   }
 
+  /** The mark of the value on top of the stack, as {@link #operands} would give it. */
+  public BitSet top() {
+    return fallsThrough ? stack.get(Math.max(0, height - 1), height) : new BitSet();
+  }
+
   /** Says anew whether the value on top of the stack is marked. */
   public void markTop(boolean marked) {
     if (height > 0) {

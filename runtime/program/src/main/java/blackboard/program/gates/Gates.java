@@ -3,6 +3,7 @@ package blackboard.program.gates;
 import blackboard.program.InputDef;
 import blackboard.program.InputDef.Kind;
 import blackboard.program.Suits;
+import blackboard.program.bytecode.LambdaSite;
 import blackboard.program.gates.Term.Fact;
 import blackboard.program.gates.Term.Known;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The {@link Gate} of each input of a rule. Its tests are read when one is first asked for. */
 public final class Gates {
   /** A call of {@code when}, after so many inputs. */
-  public record Guard(TestSite site, int inputCount) {}
+  public record Guard(LambdaSite site, int inputCount) {}
 
   private record Sides(UnaryOperator<Object> trigger, UnaryOperator<Object> tuple) {}
 

@@ -2,6 +2,7 @@ package blackboard.program.gates;
 
 import static blackboard.program.gates.Term.UNKNOWN;
 
+import blackboard.program.bytecode.LambdaSite;
 import blackboard.program.gates.Term.Below;
 import blackboard.program.gates.Term.Equal;
 import blackboard.program.gates.Term.Fact;
@@ -61,7 +62,7 @@ final class TestReader {
     this.loader = loader;
   }
 
-  static List<Fact> read(TestSite site, List<Term> arguments) {
+  static List<Fact> read(LambdaSite site, List<Term> arguments) {
     var reader = new TestReader(site.caller().getClassLoader());
     try {
       site.code().filter(reader::isPlain).ifPresent(test -> reader.follow(test, arguments));
@@ -72,7 +73,7 @@ final class TestReader {
   }
 
   /** Whether the code is sure to be what runs, and cannot pass by way of a handler. */
-  private boolean isPlain(TestSite.Code test) {
+  private boolean isPlain(LambdaSite.Code test) {
     int flags = test.body().parent().orElseThrow().flags().flagsMask();
     return test.body().exceptionHandlers().isEmpty()
         && (Modifier.isStatic(flags)
@@ -80,7 +81,7 @@ final class TestReader {
             || valueClass(test.method().owner()).filter(Class::isRecord).isPresent());
   }
 
-  private void follow(TestSite.Code test, List<Term> arguments) {
+  private void follow(LambdaSite.Code test, List<Term> arguments) {
     for (CodeElement element : test.body()) {
       if (element instanceof LabelTarget target) {
         labels.put(target.label(), code.size());

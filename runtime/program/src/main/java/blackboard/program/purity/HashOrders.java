@@ -6,6 +6,7 @@ import blackboard.program.bytecode.MemberRef;
 import blackboard.program.bytecode.ValueFlow;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
+import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
@@ -62,14 +63,20 @@ final class HashOrders {
   /**
    * An element of a method's code.
    *
-   * @param unsteady which of its operands are; for a method reference, also its first argument
+   * @param unsteady which of its operands are; for a method reference, also its first argument; for
+   *     a label or a plain jump, the value that it carries; for an array that is read, its elements
    * @param callees the program's methods that it calls or refers to
    */
   record Step(CodeElement element, BitSet unsteady, List<Body> callees, String where) {}
 
   /** A method as one kind of caller enters it. No record, since it may reach itself. */
   static final class Body {
+    final MethodModel method;
     final List<Step> steps = new ArrayList<>();
+
+    Body(MethodModel method) {
+      this.method = method;
+    }
   }
 
   /** The lines of a method that depend on such an order, and those that return it. */

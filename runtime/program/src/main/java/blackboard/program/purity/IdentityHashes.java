@@ -17,6 +17,7 @@ import java.lang.classfile.Signature;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.TypeCheckInstruction;
@@ -32,6 +33,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
@@ -99,6 +101,10 @@ public final class IdentityHashes {
     for (MemberRef callee : MemberRef.usedBy(function)) {
       for (Body body : follow(callee)) {
         orders.linesIn(body).forEach(line -> problems.add(line + whose + HashOrders.ADVICE));
+        if (hashingLines.isEmpty()) {
+          HiddenHashes.linesIn(body, code, this)
+              .forEach(line -> problems.add(line + whose + HiddenHashes.ADVICE));
+        }
       }
     }
     hashingLines.forEach(line -> problems.add(line + whose + ADVICE));
@@ -127,21 +133,38 @@ public final class IdentityHashes {
     var bodies = new ArrayList<Body>();
     for (MethodModel method : code.targets(callee)) {
       var entry = new Entry(method, (BitSet) values.clone(), (BitSet) elements.clone());
-      int slot = 0;
-      if (!method.flags().has(AccessFlag.STATIC)) {
-        entry.values.set(slot++, isUnsteadyClass(ProgramCode.memberOf(method).owner()));
-      }
-      for (String type : parametersOf(method)) {
-        if (isUnsteady(type)) entry.values.set(slot);
-        if (holdsUnsteady(type)) entry.elements.set(slot);
-        slot += type.equals("J") || type.equals("D") ? 2 : 1;
-      }
-      var body = new Body();
+      if (!method.flags().has(AccessFlag.STATIC)) entry.values.clear(0);
+      entry.values.or(unsteadyParameters(method));
+      entry.elements.or(parameters(method, this::holdsUnsteady));
+      var body = new Body(method);
       Body known = entered.putIfAbsent(entry, body);
       if (known == null) read(entry, body.steps);
       bodies.add(known == null ? body : known);
     }
     return bodies;
+  }
+
+  BitSet unsteadyParameters(MethodModel method) {
+    return parameters(method, this::isUnsteady);
+  }
+
+  /** The slots of a method's receiver and parameters whose declared types pass a test. */
+  private static BitSet parameters(MethodModel method, Predicate<String> test) {
+    var slots = new BitSet();
+    int slot = 0;
+    if (!method.flags().has(AccessFlag.STATIC)) {
+      slots.set(slot++, test.test("L" + ProgramCode.memberOf(method).owner() + ";"));
+    }
+    for (String type : parametersOf(method)) {
+      slots.set(slot, test.test(type));
+      slot += type.equals("J") || type.equals("D") ? 2 : 1;
+    }
+    return slots;
+  }
+
+  /** What a call of a method gives, as {@link #resultType} sees it. */
+  String returnType(MethodModel method) {
+    return typeOf(ProgramCode.memberOf(method), method.methodTypeSymbol().returnType());
   }
 
   /** With type arguments, unless the compiler has added parameters that the signature lacks. */
@@ -165,12 +188,13 @@ public final class IdentityHashes {
       if (element instanceof LineNumber number) line = number.line();
       String where = ProgramCode.where(owner, line);
       if (!(element instanceof Instruction next)) {
-        steps.add(new Step(element, new BitSet(), List.of(), where));
+        BitSet carried = element instanceof LabelTarget ? values.top() : new BitSet();
+        steps.add(new Step(element, carried, List.of(), where));
         values.step(element, false);
         elements.step(element, false);
         continue;
       }
-      BitSet given = values.operands(next);
+      BitSet given = next.opcode() == Opcode.GOTO ? values.top() : values.operands(next);
       BitSet inside = elements.operands(next);
       var callees = new ArrayList<Body>();
       if (hashesUnsteady(next, owner, given, inside)) {
@@ -178,7 +202,9 @@ public final class IdentityHashes {
       } else {
         MemberRef.usedBy(next).forEach(callee -> callees.addAll(follow(callee, given, inside)));
       }
-      steps.add(new Step(next, withFirstArgument(next, given), callees, where));
+      boolean usesElements = callees.isEmpty() && readsElements(next);
+      steps.add(
+          new Step(next, usesElements ? inside : withFirstArgument(next, given), callees, where));
       String result = resultType(next);
       boolean collected = next instanceof InvokeInstruction call && collects(call, given, inside);
       values.step(next, collected || isUnsteady(result));
@@ -190,6 +216,15 @@ public final class IdentityHashes {
         elements.markTop(true);
       }
     }
+  }
+
+  /** Whether an instruction takes an array only for what that holds. */
+  private static boolean readsElements(Instruction next) {
+    return next.opcode() == Opcode.AALOAD
+        || (next instanceof InvokeInstruction call
+            && call.opcode() == Opcode.INVOKESTATIC
+            && call.typeSymbol().parameterCount() == 1
+            && call.typeSymbol().parameterType(0).isArray());
   }
 
   private BitSet withFirstArgument(Instruction next, BitSet given) {
@@ -232,7 +267,7 @@ public final class IdentityHashes {
   }
 
   /** The signature of what an instruction gives, with type arguments where a field has them. */
-  private String resultType(Instruction instruction) {
+  String resultType(Instruction instruction) {
     return switch (instruction) {
       case NewObjectInstruction created -> created.className().asSymbol().descriptorString();
       case TypeCheckInstruction cast -> cast.type().asSymbol().descriptorString();
@@ -258,7 +293,7 @@ public final class IdentityHashes {
             .orElse(erased.descriptorString());
   }
 
-  private static String typeOf(FieldModel field) {
+  static String typeOf(FieldModel field) {
     return field
         .findAttribute(Attributes.signature())
         .map(generic -> generic.signature().stringValue())
@@ -269,7 +304,7 @@ public final class IdentityHashes {
     return signature.startsWith("[") && isUnsteady(signature.substring(1));
   }
 
-  private boolean isUnsteady(String signature) {
+  boolean isUnsteady(String signature) {
     return signature.contains("[")
         || CLASS_IN_SIGNATURE
             .matcher(signature)

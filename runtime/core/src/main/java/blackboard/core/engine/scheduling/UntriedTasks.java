@@ -1,7 +1,7 @@
 package blackboard.core.engine.scheduling;
 
-import java.util.Comparator;
 import blackboard.core.engine.tuples.TupleOverheads;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;

@@ -1,14 +1,14 @@
-package blackboard.program.gates;
+package blackboard.program.bytecode;
 
 import blackboard.program.Checks;
 import blackboard.program.ProgramLoader;
 import blackboard.program.RuleDraft;
 import blackboard.program.TupleType;
-import blackboard.program.bytecode.ValueFlow;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.Instruction;
@@ -22,20 +22,20 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * The call at which a program handed over a test. A lambda does not tell where its code is, but if
- * it is written in place, the instruction before that call does.
+ * The call at which a program handed over a function. A lambda does not tell where its code is, but
+ * if it is written in place, the instruction before that call does.
  */
-public record TestSite(Class<?> caller, String method, String descriptor, int offset) {
+public record LambdaSite(Class<?> caller, String method, String descriptor, int offset) {
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
-  private static final Set<String> TAKE_TESTS = Set.of("when", "take");
+  private static final Set<String> TAKE_FUNCTIONS = Set.of("when", "take", "merge");
   private static final Set<Class<?>> OURS =
-      Set.of(TestSite.class, RuleDraft.class, TupleType.class);
+      Set.of(LambdaSite.class, RuleDraft.class, TupleType.class);
 
-  /** The code of a test. Its last parameters are the trigger and the inputs. */
-  record Code(DirectMethodHandleDesc method, CodeModel body) {}
+  /** The code of a function. Its own parameters come after what it has captured. */
+  public record Code(DirectMethodHandleDesc method, CodeModel body) {}
 
-  public static TestSite here() {
+  public static LambdaSite here() {
     StackWalker.StackFrame frame =
         STACK
             .walk(frames ->
@@ -43,25 +43,18 @@ public record TestSite(Class<?> caller, String method, String descriptor, int of
                     .filter(it -> !OURS.contains(it.getDeclaringClass().getNestHost()))
                     .findFirst())
             .orElseThrow();
-    return new TestSite(
+    return new LambdaSite(
         frame.getDeclaringClass(),
         frame.getMethodName(),
         frame.getDescriptor(),
         frame.getByteCodeIndex());
   }
 
-  /** Empty unless the test is a lambda or a method reference that is written at the call. */
-  Optional<Code> code() {
-    return bodyOf(caller.getName().replace('.', '/'), method, descriptor)
+  /** Empty unless the function is a lambda or a method reference that is written at the call. */
+  public Optional<Code> code() {
+    return bodyOf(new MemberRef(caller.getName().replace('.', '/'), method, descriptor))
         .flatMap(this::lambda)
-        .flatMap(target -> {
-          String owner = target.owner().descriptorString();
-          return bodyOf(
-                  owner.substring(1, owner.length() - 1),
-                  target.methodName(),
-                  target.lookupDescriptor())
-              .map(body -> new Code(target, body));
-        });
+        .flatMap(target -> bodyOf(MemberRef.of(target)).map(body -> new Code(target, body)));
   }
 
   private Optional<DirectMethodHandleDesc> lambda(CodeModel body) {
@@ -76,7 +69,7 @@ public record TestSite(Class<?> caller, String method, String descriptor, int of
         if (at == offset) {
           return made != null
                   && instruction instanceof InvokeInstruction call
-                  && TAKE_TESTS.contains(call.name().stringValue())
+                  && TAKE_FUNCTIONS.contains(call.name().stringValue())
                   && made.bootstrapMethod().owner().displayName().equals("LambdaMetafactory")
                   && made.bootstrapArgs().get(1) instanceof DirectMethodHandleDesc target
               ? Optional.of(target)
@@ -94,10 +87,16 @@ public record TestSite(Class<?> caller, String method, String descriptor, int of
     return Optional.empty();
   }
 
-  private Optional<CodeModel> bodyOf(String owner, String name, String type) {
-    return classFile(owner).stream()
-        .flatMap(bytes -> ClassFile.of().parse(bytes).methods().stream())
-        .filter(it -> it.methodName().equalsString(name) && it.methodType().equalsString(type))
+  /** A class of the program that made the call, by its internal name. */
+  public Optional<ClassModel> classNamed(String name) {
+    return classFile(name).map(ClassFile.of()::parse);
+  }
+
+  /** Empty unless the class that is named declares the method. */
+  public Optional<CodeModel> bodyOf(MemberRef wanted) {
+    return classNamed(wanted.owner()).stream()
+        .flatMap(type -> type.methods().stream())
+        .filter(it -> ProgramCode.memberOf(it).equals(wanted))
         .flatMap(it -> it.code().stream())
         .findFirst();
   }
