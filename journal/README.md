@@ -28,6 +28,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A partition slows its rhythm as its fan-out grows](pacing-by-fan-out.md)
 - [What a tiny task costs, and where relay and hot stop](cost-of-a-tiny-task.md)
 - [Writes that share an entry](writes-that-share-an-entry.md)
+- [A leader's modes, and what holds up a version](the-leaders-modes.md)
 
 ## Runs and versions
 
@@ -158,4 +159,5 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 ## The source tree
 
 - [A tree that shows the system](a-tree-that-shows-the-system.md)
+- [Splitting the flat packages](splitting-the-packages.md)
 - [Keeping the tools out of the product](tools-apart.md)

@@ -58,7 +58,7 @@ In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earl
 | Engine | "Retry all" lasts as long as a feed outruns its pages. Throughput falls sharply once a remote key passes 256 rows. A large key's `View` cannot be read after its query returns. |
 | Programs | A node that missed a deploy may build a query's question with the old constructor. A layout may take a sealed interface for an enum. An enum's own `hashCode` behind `Object` escapes `deploy`. A merge that tests for null may keep a loser's added field in a tie. A command cannot name text that holds U+FFFD. |
 | Meridian | Pages of traffic and of reach sets may repeat rows across a release. A loader that is frozen inside its own deploy may add tiers late. `stale=ok` waits for rows whose version no live replica has. Origins files with notes of two lines can be refused. |
-| Takes | A leader without its engine skips `admitRun`, so released leases may miss that run. `Sifting` ignores earmarks. A backup may revive a late return that waits behind a removal. |
+| Takes | `Sifting` ignores earmarks. A backup may revive a late return that waits behind a removal. |
 | Repeats | After a drop, a 503 advises a repeat under the same key, but a restored space has no keys. A stalled leader refuses a saved write's repeat. A past program that fails to load on one machine, but not for memory, is passed over. No program that `deploy` accepts is known to fail so. |
 
 ## Tests

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Mode} says which of those it may do.
  */
 final class Leader {
-  /** How often to look whether a full node has room again. */
+  /** How often to look whether a full node has room again, or an awaited program has come. */
   private static final long FULL_MILLIS = 100;
 
   /** Where writes start tasks at once, a batch takes few enough to run them all unwritten. */
@@ -129,7 +129,7 @@ final class Leader {
     long dueMillis;
     if (parts.regrouper.isUnderWay()) {
       takeUpProgram(loaded, startNanos);
-      dueMillis = endRegroupingBatch(loaded);
+      dueMillis = endSilentBatch(loaded);
     } else {
       dueMillis = runBatch(loaded, startNanos);
     }
@@ -140,8 +140,6 @@ final class Leader {
   private long waitUntil(long dueMillis) {
     if (dueMillis == AT_ONCE) {
       return 0;
-    } else if (parts.regrouper.isUnderWay()) {
-      return FULL_MILLIS;
     }
     return dueMillis == Long.MAX_VALUE ? dueMillis : Math.max(1, dueMillis - context.nowMillis());
   }
@@ -160,11 +158,14 @@ final class Leader {
   private long runBatch(Optional<Loaded> loaded, long startNanos) {
     context.raiseLevel(surroundings.level());
     calls.beginBatch();
-    Entered entered = enterPhase(loaded);
+    boolean awaitsEngine = runNeedsEngine();
+    Standing heard = tracker.heard();
+    Entered entered =
+        enterPhase(awaitsEngine ? ledger.standing().withProgramOf(heard.first()) : heard, loaded);
     takeUpProgram(loaded, startNanos);
     long dueMillis = parts.revisions.review();
-    if (parts.regrouper.isUnderWay()) {
-      return endRegroupingBatch(loaded);
+    if (parts.regrouper.isUnderWay() || awaitsEngine) {
+      return endSilentBatch(loaded);
     }
     Engine engine = parts.currentEngine();
     cutting.enter(ledger.phase(), Optional.ofNullable(engine).map(Engine::schema));
@@ -192,13 +193,24 @@ final class Leader {
     return Math.min(dueMillis, Math.min(nextTimeToAct(), cutting.dueMillis()));
   }
 
-  /** Enters the latest phase that is known. An entry lies within one, so an open entry waits. */
-  private Entered enterPhase(Optional<Loaded> loaded) {
+  /**
+   * Whether a run has begun that this leader may not enter yet. Leases that have ended return only
+   * in the batch that enters a run, and that takes an engine of the run's revision.
+   */
+  private boolean runNeedsEngine() {
+    Phase heard = tracker.heard().first();
+    return !entryIsOpen
+        && heard.isInRun()
+        && heard.nextRun() > ledger.phase().nextRun()
+        && !parts.hasEngineFor(heard.revision())
+        && calls.nextLeaseEndMillis() <= context.clockMillis;
+  }
+
+  /** An entry lies within one phase, so the next must wait while one is open. */
+  private Entered enterPhase(Standing next, Optional<Loaded> loaded) {
     Standing before = ledger.standing();
     boolean admitsRun =
-        !entryIsOpen
-            && !tracker.heard().equals(before)
-            && ledger.enter(tracker.heard(), senders::isAcknowledged);
+        !entryIsOpen && !next.equals(before) && ledger.enter(next, senders::isAcknowledged);
     var entered = new Entered(admitsRun, before.mustLog(ledger.standing()));
     if (ledger.phase().revision() > before.first().revision() && before.first().paused()) {
       loaded.ifPresent(this::followTiers);
@@ -219,15 +231,17 @@ final class Leader {
     parts.regrouper.work(startNanos).ifPresent(parts::use);
   }
 
-  /** A regrouping leader reports nothing, so the space waits as for a leader whose log is full. */
-  private long endRegroupingBatch(Optional<Loaded> loaded) {
+  /** Ends a batch without a report, so that the space waits as for a leader whose log is full. */
+  private long endSilentBatch(Optional<Loaded> loaded) {
     boolean hasChanged = proposer.hasChanges();
     if (hasChanged) {
       proposer.propose(false);
     }
     loaded.ifPresent(tracker::passPhaseDown);
     outgoing.flush(ledger.phase(), parts.pace.lingerMillis());
-    return hasChanged ? AT_ONCE : context.clockMillis + FULL_MILLIS;
+    return hasChanged || parts.currentEngine() != null
+        ? AT_ONCE
+        : context.clockMillis + FULL_MILLIS;
   }
 
   private void reviewTiers(Engine engine, Optional<Loaded> loaded) {

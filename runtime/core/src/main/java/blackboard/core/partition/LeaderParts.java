@@ -134,7 +134,11 @@ final class LeaderParts {
 
   /** The engine, if it is of the phase's revision or of a later one, which may only drain. */
   @Nullable Engine currentEngine() {
-    return engineRevision >= ledger.phase().revision() ? engine : null;
+    return hasEngineFor(ledger.phase().revision()) ? engine : null;
+  }
+
+  boolean hasEngineFor(int revision) {
+    return engine != null && engineRevision >= revision;
   }
 
   Engine requireEngine() {

@@ -73,6 +73,14 @@ public record Phase(
     return stage != BETWEEN_RUNS;
   }
 
+  /**
+   * Whether this is certainly a run under way, for one who lacks the program. A free-running space
+   * leaves a version long before it closes it, and so never enters a phase like this.
+   */
+  public boolean isInRun() {
+    return isAdmitted() && closed == version - 1;
+  }
+
   /** The run that a write saved in this phase belongs to. */
   public long nextRun() {
     return isAdmitted() ? version + 1 : version;

@@ -81,6 +81,12 @@ public record Standing(List<Phase> phases, List<Ending> endings) {
     return new Standing(List.copyOf(changed), endings);
   }
 
+  /** Takes the revision and the pause from another phase, and stays in its own runs. */
+  public Standing withProgramOf(Phase other) {
+    return withEach(phase ->
+        phase.withProgram(other.revision(), other.paused()).withCallOffs(other.callOffs()));
+  }
+
   Standing withEach(UnaryOperator<Phase> step) {
     return new Standing(phases.stream().map(step).toList(), endings);
   }
