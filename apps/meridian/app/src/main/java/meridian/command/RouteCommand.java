@@ -69,7 +69,9 @@ public final class RouteCommand implements Callable<Integer> {
     for (String end : List.of("from", "to")) {
       JsonNode snap = reply.path(end + "_snap");
       if (!json && !snap.isMissingNode()) {
-        System.err.printf("--%s is %.0f m from its road%n", end, snap.path("distance").asDouble());
+        System.err.printf(
+            "--%s is %.0f m from its road%s%n",
+            end, snap.path("distance").asDouble(), snap.has("closed") ? ", which is closed" : "");
       }
     }
     if (json) {

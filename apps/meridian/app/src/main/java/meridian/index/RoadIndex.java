@@ -17,6 +17,7 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import meridian.graph.BadInputException;
 import meridian.graph.Copy;
@@ -26,6 +27,7 @@ import meridian.index.position.Atlas;
 import meridian.index.position.Box;
 import meridian.index.position.Located;
 import meridian.index.position.Snap;
+import meridian.index.position.TripEnd;
 import meridian.index.position.Trips;
 import meridian.index.region.Errand;
 import meridian.index.region.Errands;
@@ -363,7 +365,7 @@ public final class RoadIndex {
     return origin.source() == source(origin.name(), map);
   }
 
-  /** The box around all vertices. This and the next six are empty without coordinates. */
+  /** The box around all vertices. This and the searches by position are empty without coordinates. */
   public Optional<Box> bounds() {
     return atlas().map(Atlas::bounds);
   }
@@ -378,8 +380,8 @@ public final class RoadIndex {
   }
 
   /**
-   * On a map, the nearest point of an open road. Other graphs' edges need not be straight roads, so
-   * there it is the nearest vertex, as it is on a map that has no road open.
+   * On a map, the nearest point of a loaded road. Other graphs' edges need not be straight roads, so
+   * there it is the nearest vertex, as it is on a map that has only ferries.
    */
   public Optional<Snap> snap(int longitude, int latitude, Snap.End end) {
     return atlas()
@@ -391,9 +393,22 @@ public final class RoadIndex {
                     new Snap(at, at.metresTo(longitude, latitude), at.id(), at.id(), 0, true)));
   }
 
-  /** The nearest point of a map's connected network, if there is one within a distance. */
-  public Optional<Snap> snapToNetwork(int longitude, int latitude, Snap.End end, double metres) {
-    return atlas().flatMap(atlas -> atlas.snap(longitude, latitude, end, true, metres));
+  /** A position as one end of trips. It moves off a scrap of road only within the radius. */
+  public Optional<TripEnd> tripEnd(int longitude, int latitude, Snap.End end, double radius) {
+    Supplier<Optional<Snap>> toNetwork =
+        () -> atlas().flatMap(atlas -> atlas.snap(longitude, latitude, end, true, radius));
+    return snap(longitude, latitude, end)
+        .map(nearest -> TripEnd.of(new Trips(tables, nodes), nearest, end, toNetwork));
+  }
+
+  /** A vertex as one end of trips. It never moves. */
+  public TripEnd tripEnd(long vertex, Snap.End end) {
+    return TripEnd.of(new Trips(tables, nodes), Snap.node(vertex), end, Optional::empty);
+  }
+
+  /** Where a trip from an origin to a place finishes. */
+  public Snap finishFor(String origin, TripEnd to) {
+    return to.finishFor(tables.climbs().of(origin, this::standing).origin().members());
   }
 
   /** The edge between two vertices, if it was loaded or is open now. */

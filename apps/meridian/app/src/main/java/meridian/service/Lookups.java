@@ -13,6 +13,7 @@ import meridian.index.RoadIndex;
 import meridian.index.Route;
 import meridian.index.position.Located;
 import meridian.index.position.Snap;
+import meridian.index.position.TripEnd;
 import org.jspecify.annotations.Nullable;
 
 /** Routes and tables of times. */
@@ -81,12 +82,13 @@ final class Lookups {
     Snap to;
     Route route;
     if (origin == null) {
-      Ends ends = Ends.of(index, List.of(trip.from()), List.of(trip.to()), trip.radius());
-      from = ends.from().getFirst();
-      to = ends.to().getFirst();
+      TripEnd start = trip.from().snap(index, Snap.End.START, trip.radius());
+      TripEnd finish = trip.to().snap(index, Snap.End.FINISH, trip.radius());
+      from = start.startFor(finish);
+      to = finish.finishFor(start);
       route = index.route(from, to, true);
     } else {
-      to = Ends.from(origin, index, trip.to(), trip.radius());
+      to = index.finishFor(origin, trip.to().snap(index, Snap.End.FINISH, trip.radius()));
       route = index.route(origin, to, true);
     }
     var reply = new RouteReply(run, route, trip.path());
@@ -127,23 +129,34 @@ final class Lookups {
         call,
         view -> {
           RoadIndex index = RoadIndex.of(view);
-          Ends ends = Ends.of(index, from, to, radius);
+          List<TripEnd> starts = snap(index, from, Snap.End.START, radius);
+          List<TripEnd> finishes = snap(index, to, Snap.End.FINISH, radius);
           Map<String, Object> reply = new LinkedHashMap<>();
           reply.put("run", view.version());
-          reply.put("from", ends.from().stream().map(snap -> snap.at().id()).toList());
-          reply.put("to", ends.to().stream().map(snap -> snap.at().id()).toList());
-          putDistances(reply, "from_snap_distances", from, ends.from());
-          putDistances(reply, "to_snap_distances", to, ends.to());
-          long[][] times = index.table(ends.from(), ends.to());
+          putSide(reply, "from", from, starts);
+          putSide(reply, "to", to, finishes);
+          long[][] times = TripEnd.table(starts, finishes, index::table);
           reply.put("times", Arrays.stream(times).map(Lookups::withNulls).toList());
           return Response.json(reply);
         });
   }
 
-  private static void putDistances(
-      Map<String, Object> reply, String name, List<Place> places, List<Snap> snaps) {
+  private static List<TripEnd> snap(RoadIndex index, List<Place> places, Snap.End end, int radius) {
+    return places.stream().map(place -> place.snap(index, end, radius)).toList();
+  }
+
+  /** Says where each place's trips to or from the rest of the map end, whatever else is asked. */
+  private static void putSide(
+      Map<String, Object> reply, String side, List<Place> places, List<TripEnd> ends) {
+    List<Snap> snaps = ends.stream().map(TripEnd::onNetwork).toList();
+    reply.put(side, snaps.stream().map(snap -> snap.at().id()).toList());
     if (places.stream().anyMatch(Place.Position.class::isInstance)) {
-      reply.put(name, snaps.stream().map(snap -> RouteReply.rounded(snap.metres())).toList());
+      reply.put(
+          side + "_snap_distances",
+          snaps.stream().map(snap -> RouteReply.rounded(snap.metres())).toList());
+    }
+    if (snaps.stream().anyMatch(Snap::closed)) {
+      reply.put(side + "_snap_closed", snaps.stream().map(Snap::closed).toList());
     }
   }
 

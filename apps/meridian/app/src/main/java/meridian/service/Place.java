@@ -6,6 +6,7 @@ import meridian.graph.Numbers;
 import meridian.index.RoadIndex;
 import meridian.index.position.Box;
 import meridian.index.position.Snap;
+import meridian.index.position.TripEnd;
 
 /** One end of a trip as a request names it: a vertex id, or {@code longitude,latitude}. */
 sealed interface Place {
@@ -15,31 +16,25 @@ sealed interface Place {
   /** Half the way round the Earth, which is as good as no limit. */
   int LARGEST_RADIUS_METRES = 20_100_000;
 
-  /**
-   * Where it is on the graph.
-   *
-   * @param preferNetwork whether to pass over scraps of road, if the radius holds anything better
-   */
-  Snap snap(RoadIndex index, Snap.End end, int radius, boolean preferNetwork);
+  /** Where it is on the graph. */
+  TripEnd snap(RoadIndex index, Snap.End end, int radius);
 
   record Vertex(long id) implements Place {
     @Override
-    public Snap snap(RoadIndex index, Snap.End end, int radius, boolean preferNetwork) {
-      return Snap.node(id);
+    public TripEnd snap(RoadIndex index, Snap.End end, int radius) {
+      return index.tripEnd(id, end);
     }
   }
 
   /** In millionths of a degree. */
   record Position(int longitude, int latitude) implements Place {
     @Override
-    public Snap snap(RoadIndex index, Snap.End end, int radius, boolean preferNetwork) {
-      Snap nearest = index.snap(longitude, latitude, end).orElseThrow(Place::noCoordinates);
-      if (nearest.metres() > radius) {
-        throw tooFar(nearest, radius, index.bounds().orElseThrow());
+    public TripEnd snap(RoadIndex index, Snap.End end, int radius) {
+      TripEnd found = index.tripEnd(longitude, latitude, end, radius).orElseThrow(Place::noCoordinates);
+      if (found.nearest().metres() > radius) {
+        throw tooFar(found.nearest(), radius, index.bounds().orElseThrow());
       }
-      return preferNetwork && !nearest.connected()
-          ? index.snapToNetwork(longitude, latitude, end, radius).orElse(nearest)
-          : nearest;
+      return found;
     }
 
     private HttpError tooFar(Snap nearest, int radius, Box map) {

@@ -44,7 +44,8 @@ final class RouteReply {
       json.append(",\"").append(name).append("_snap\":{\"position\":");
       position(snap.at());
       json.append(",\"distance\":").append(rounded(snap.metres()));
-      json.append(",\"connected\":").append(snap.connected()).append('}');
+      json.append(",\"connected\":").append(snap.connected());
+      json.append(snap.closed() ? ",\"closed\":true}" : "}");
     }
   }
 

@@ -170,7 +170,7 @@ function describe(route) {
 
 // Which ends have no way to or from the middle of the map, if that tells them apart.
 async function cutOffEnds(route, [from, to]) {
-  const flagged = [route.from_snap, route.to_snap].map((snap) => !snap.connected);
+  const flagged = [route.from_snap, route.to_snap].map((snap) => !snap.connected || !!snap.closed);
   if (flagged.includes(true)) return flagged;
   const [west, south, east, north] = state.bounds;
   const middle = [(west + east) / 2, (south + north) / 2];
@@ -183,8 +183,9 @@ async function cutOffEnds(route, [from, to]) {
 
 async function describeEnds(route, ends) {
   const cutOff = route.reachable ? [] : await cutOffEnds(route, ends);
-  const notes = [route.from_snap, route.to_snap].flatMap(({ distance }, i) => [
-    cutOff[i] && `${"AB"[i]} is cut off from the other roads.`,
+  const notes = [route.from_snap, route.to_snap].flatMap(({ distance, closed }, i) => [
+    closed && `The road at ${"AB"[i]} is closed.`,
+    !closed && cutOff[i] && `${"AB"[i]} is cut off from the other roads.`,
     distance >= NOTABLE_METRES && `${"AB"[i]} is ${Math.round(distance)} m from its road.`,
   ]);
   return notes.filter(Boolean).join(" ");

@@ -332,8 +332,8 @@ class MapRulesTest {
     RoadIndex index = load("", "");
     assertThat(index.snap(1000, -500, Snap.End.START).orElseThrow().connected()).isTrue();
     assertThat(index.snap(1000, -500, Snap.End.FINISH).orElseThrow().connected()).isFalse();
-    assertThat(index.snapToNetwork(1000, -500, Snap.End.FINISH, 60).orElseThrow().at().id())
+    assertThat(index.tripEnd(1000, -500, Snap.End.FINISH, 60).orElseThrow().onNetwork().at().id())
         .isEqualTo(1);
-    assertThat(index.snapToNetwork(1000, -500, Snap.End.FINISH, 50)).isEmpty();
+    assertThat(index.tripEnd(1000, -500, Snap.End.FINISH, 50).orElseThrow().onNetwork().metres()).isZero();
   }
 }

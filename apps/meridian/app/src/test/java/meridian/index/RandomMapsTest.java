@@ -275,7 +275,6 @@ class RandomMapsTest {
       Snap snap = index.snap(x, y, end).orElseThrow();
       double least =
           index.roads(index.bounds().orElseThrow(), 1000).stream()
-              .filter(road -> road.weight() >= 0)
               .mapToDouble(road ->
                   Line2D.ptSegDist(
                       road.from().longitude(),
@@ -330,6 +329,9 @@ class RandomMapsTest {
     }
 
     long leastTime(Snap from, Snap to) {
+      if (from.at().equals(to.at())) {
+        return 0;
+      }
       List<Long> times = new ArrayList<>();
       for (Car start : sides(from)) {
         for (Car end : sides(to)) {

@@ -88,7 +88,7 @@ public final class Atlas {
     return finder.nearest;
   }
 
-  /** The nearest point of a map's open roads, or of those in a connected network. */
+  /** The nearest point of a map's loaded roads, or of those in a connected network. */
   public Optional<Snap> snap(
       int longitude, int latitude, Snap.End end, boolean onlyConnected, double withinMetres) {
     var snapper = new Snapper(tables, this, longitude, latitude, end, onlyConnected, withinMetres);

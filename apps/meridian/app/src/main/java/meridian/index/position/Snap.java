@@ -9,8 +9,13 @@ package meridian.index.position;
  * @param to the same node, or else the other end
  * @param share how far along the segment it is, from 0 to 1
  * @param connected false on a scrap of road that is cut off from the network
+ * @param closed whether traffic has closed every road by which a trip could start or finish here
  */
-public record Snap(Located at, double metres, long from, long to, double share, boolean connected) {
+public record Snap(Located at, double metres, long from, long to, double share, boolean connected, boolean closed) {
+  public Snap(Located at, double metres, long from, long to, double share, boolean connected) {
+    this(at, metres, from, to, share, connected, false);
+  }
+
   /** Which end of a trip it is for. A one-way road off the map's edge is good for only one. */
   public enum End {
     START,
@@ -24,5 +29,13 @@ public record Snap(Located at, double metres, long from, long to, double share, 
 
   public boolean isNode() {
     return from == to;
+  }
+
+  boolean isAt(Snap other) {
+    return from == other.from && to == other.to && share == other.share;
+  }
+
+  Snap with(boolean isConnected, boolean isClosed) {
+    return new Snap(at, metres, from, to, share, isConnected, isClosed);
   }
 }

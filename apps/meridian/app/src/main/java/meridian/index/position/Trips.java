@@ -1,11 +1,12 @@
 package meridian.index.position;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import meridian.graph.Copy;
 import meridian.index.Nodes;
 import meridian.index.Route;
@@ -23,17 +24,24 @@ import meridian.rules.Shape;
 public record Trips(Tables tables, Nodes nodes) {
   private static final long NO_NODE = -1;
 
+  /** The weight of every segment where only the order of points along it matters. */
+  private static final int NOMINAL_WEIGHT = 1 << 30;
+
   /**
    * The part of a segment between an end and a vertex.
    *
    * @param beyond the segment's node on the far side of the end, or {@link #NO_NODE}
    */
-  private record Leg(long vertex, long time, long beyond) {}
+  record Leg(long vertex, long time, long beyond) {}
 
   /** One open direction of an end's segment, and the time from its first node to the end. */
-  private record Side(long from, long to, Segment edges, int weight, long before) {}
+  record Side(long from, long to, Segment edges, int weight, long before) {}
 
-  private record Stop(List<Side> sides, List<Leg> legs) {}
+  record Stop(Snap snap, List<Side> sides, List<Leg> legs) {
+    long[] vertices() {
+      return legs.stream().mapToLong(Leg::vertex).toArray();
+    }
+  }
 
   public interface Searcher {
     Route between(long from, long to);
@@ -99,11 +107,15 @@ public record Trips(Tables tables, Nodes nodes) {
   }
 
   private static long[] vertices(List<Stop> stops) {
-    return stops.stream().flatMap(stop -> stop.legs().stream()).mapToLong(Leg::vertex).toArray();
+    return stops.stream().map(Stop::vertices).flatMapToLong(Arrays::stream).toArray();
   }
 
   /** The route that stays within one segment, if there is one. */
-  private static Route direct(Stop start, Stop finish) {
+  static Route direct(Stop start, Stop finish) {
+    if (start.sides().isEmpty() && start.snap().isAt(finish.snap())) {
+      // A trip that goes nowhere needs no open road.
+      return new Route(0, new long[] {start.snap().at().id()});
+    }
     Route best = Route.NONE;
     for (Side one : start.sides()) {
       for (Side other : finish.sides()) {
@@ -118,13 +130,22 @@ public record Trips(Tables tables, Nodes nodes) {
     return best;
   }
 
+  /** An end as it would be if no road were closed. Its times mean nothing. */
+  Stop ignoringClosures(Snap snap, Snap.End end) {
+    List<Side> sides = sides(snap, this::nominalWeight);
+    return end == Snap.End.START ? start(snap, sides) : finish(snap, sides);
+  }
+
   private Stop start(Snap snap) {
+    return start(snap, sides(snap, this::liveWeight));
+  }
+
+  private Stop start(Snap snap, List<Side> sides) {
     if (snap.isNode()) {
-      return new Stop(List.of(), List.of(new Leg(nodes.start(snap.from()), 0, NO_NODE)));
+      return new Stop(snap, sides, List.of(new Leg(nodes.start(snap.from()), 0, NO_NODE)));
     }
-    List<Side> sides = sides(snap);
     return new Stop(
-        sides,
+ snap, sides,
         sides.stream()
             .map(side ->
                 new Leg(departure(side.edges()), side.weight() - side.before(), side.from()))
@@ -142,12 +163,15 @@ public record Trips(Tables tables, Nodes nodes) {
   }
 
   private Stop finish(Snap snap) {
+    return finish(snap, sides(snap, this::liveWeight));
+  }
+
+  private Stop finish(Snap snap, List<Side> sides) {
     if (snap.isNode()) {
-      return new Stop(List.of(), List.of(new Leg(nodes.end(snap.from()), 0, NO_NODE)));
+      return new Stop(snap, sides, List.of(new Leg(nodes.end(snap.from()), 0, NO_NODE)));
     }
-    List<Side> sides = sides(snap);
     return new Stop(
-        sides,
+ snap, sides,
         sides.stream()
             .flatMap(side ->
                 approaches(side.edges()).mapToObj(tail -> new Leg(tail, side.before(), side.to())))
@@ -161,23 +185,33 @@ public record Trips(Tables tables, Nodes nodes) {
         .mapToLong(edge -> edges.tails()[edge]);
   }
 
-  private List<Side> sides(Snap snap) {
-    List<Side> sides = new ArrayList<>();
-    addSide(sides, snap.from(), snap.to(), snap.share());
-    addSide(sides, snap.to(), snap.from(), 1 - snap.share());
-    return sides;
+  /** {@code weights} gives an edge's weight by its ends, or -1 if it is not to be used. */
+  private List<Side> sides(Snap snap, LongBinaryOperator weights) {
+    return snap.isNode()
+        ? List.of()
+        : Stream.concat(
+                side(snap.from(), snap.to(), snap.share(), weights),
+                side(snap.to(), snap.from(), 1 - snap.share(), weights))
+            .toList();
   }
 
-  private void addSide(List<Side> sides, long from, long to, double share) {
+  private Stream<Side> side(long from, long to, double share, LongBinaryOperator weights) {
     Segment edges = nodes.segment(from, to);
-    if (edges != null) {
-      Shape shape = tables.shape(Names.entry(edges.tails()[0], edges.heads()[0]));
-      int slot = shape.slot(edges.tails()[0], edges.heads()[0]);
-      int weight = slot < 0 ? -1 : tables.weights(shape.cell()).edges()[slot];
-      if (weight >= 0) {
-        sides.add(new Side(from, to, edges, weight, Math.round(share * weight)));
-      }
-    }
+    int weight = edges == null ? -1 : (int) weights.applyAsLong(edges.tails()[0], edges.heads()[0]);
+    return edges == null || weight < 0
+        ? Stream.empty()
+        : Stream.of(new Side(from, to, edges, weight, Math.round(share * weight)));
+  }
+
+  private int liveWeight(long tail, long head) {
+    Shape shape = tables.shape(Names.entry(tail, head));
+    int slot = shape.slot(tail, head);
+    return slot < 0 ? -1 : tables.weights(shape.cell()).edges()[slot];
+  }
+
+  private int nominalWeight(long tail, long head) {
+    long cell = Names.entry(tail, head);
+    return Scrap.hasEdge(tables.shape(cell), tables.weights(cell), tail, head) ? NOMINAL_WEIGHT : -1;
   }
 
   private static Route joined(long before, Route route, long after, long extraTime) {

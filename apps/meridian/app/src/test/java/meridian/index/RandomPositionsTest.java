@@ -1,0 +1,239 @@
+package meridian.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import meridian.graph.Graph;
+import meridian.graph.Origin;
+import meridian.graph.TrafficRow;
+import meridian.index.build.CellTree;
+import meridian.index.position.Located;
+import meridian.index.position.Snap;
+import meridian.index.position.TripEnd;
+import meridian.osm.MapText;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Trips between positions, on maps that are full of scraps, one-way stubs and barriers. */
+class RandomPositionsTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 40);
+  private static final int SIDE = 7;
+  private static final int PLACES = 14;
+  private static final int RADIUS = 10_000;
+
+  @TempDir Path folder;
+
+  @Test
+  void aCellEqualsTheRouteOfItsPairAndAPlaceIsNoTimeFromItself() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var town = new Town(seed, 0.1);
+      town.addSegments();
+      town.closeSome();
+      List<TripEnd> starts = town.ends(Snap.End.START);
+      List<TripEnd> finishes = town.ends(Snap.End.FINISH);
+      long[][] table = TripEnd.table(starts, finishes, town.index::table);
+      for (int i = 0; i < PLACES; i++) {
+        assertThat(table[i][i]).as("seed %d, place %d", seed, i).isZero();
+        for (int j = 0; j < PLACES; j++) {
+          assertThat(table[i][j])
+              .as("seed %d, from %d to %d", seed, i, j)
+              .isEqualTo(town.trip(starts.get(i), finishes.get(j)).time());
+        }
+      }
+    }
+  }
+
+  /** The index's own search says which nearest points are joined. It shares no code with scraps. */
+  @Test
+  void aTripLeavesItsNearestPointsJustIfNoRoadJoinsThem() {
+    int stayed = 0;
+    int moved = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var town = new Town(seed, 0);
+      if (seed % 2 == 0) {
+        town.addSegments();
+      }
+      List<TripEnd> starts = town.ends(Snap.End.START);
+      for (TripEnd to : town.ends(Snap.End.FINISH)) {
+        boolean served = town.index.route("depots", to.nearest(), false).reachable();
+        assertThat(town.index.finishFor("depots", to))
+            .as("seed %d", seed)
+            .isEqualTo(served ? to.nearest() : to.onNetwork());
+        for (TripEnd from : starts) {
+          boolean joined = town.index.route(from.nearest(), to.nearest(), false).reachable();
+          assertThat(List.of(from.startFor(to), to.finishFor(from)))
+              .as("seed %d", seed)
+              .isEqualTo(
+                  joined
+                      ? List.of(from.nearest(), to.nearest())
+                      : List.of(from.onNetwork(), to.onNetwork()));
+          if (!from.nearest().equals(from.onNetwork())) {
+            stayed += joined ? 1 : 0;
+            moved += joined ? 0 : 1;
+          }
+        }
+      }
+    }
+    assertThat(List.of(stayed, moved)).allMatch(count -> count > SEEDS);
+  }
+
+  @Test
+  void aClosureMovesNoEndAndShortensNoTrip() {
+    int cutOff = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var town = new Town(seed, 0);
+      town.addSegments();
+      List<Trip> before = town.trips();
+      for (int round = 0; round < 3; round++) {
+        town.closeSome();
+        List<Trip> after = town.trips();
+        for (int i = 0; i < after.size(); i++) {
+          Trip was = before.get(i);
+          Trip is = after.get(i);
+          assertThat(is.ends()).as("seed %d", seed).isEqualTo(was.ends());
+          if (is.time() != Route.UNREACHABLE) {
+            assertThat(was.time()).as("seed %d: %s", seed, is).isBetween(0L, is.time());
+          } else if (was.time() != Route.UNREACHABLE) {
+            cutOff++;
+          }
+        }
+        before = after;
+      }
+    }
+    assertThat(cutOff).isGreaterThan(SEEDS);
+  }
+
+  @Test
+  void aPointIsClosedJustIfEveryRoadThatServesItIs() {
+    int closed = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var town = new Town(seed, 0.1);
+      town.closeSome();
+      town.closeSome();
+      List<Road> roads = town.index.roads(town.index.bounds().orElseThrow(), 1000);
+      for (Snap.End end : Snap.End.values()) {
+        for (TripEnd place : town.ends(end).subList(1, PLACES)) {
+          Snap snap = place.nearest();
+          List<Road> serving = roads.stream().filter(road -> serves(road, snap, end)).toList();
+          assertThat(snap.closed())
+              .as("seed %d: %s", seed, snap)
+              .isEqualTo(!serving.isEmpty() && serving.stream().allMatch(it -> it.weight() < 0));
+          closed += snap.closed() ? 1 : 0;
+        }
+      }
+    }
+    assertThat(closed).isGreaterThan(SEEDS);
+  }
+
+  private static boolean serves(Road road, Snap snap, Snap.End end) {
+    return snap.isNode()
+        ? snap.from() == (end == Snap.End.START ? road.from() : road.to()).id()
+        : List.of(snap.from(), snap.to()).containsAll(List.of(road.from().id(), road.to().id()));
+  }
+
+  private record Trip(List<Located> ends, long time) {}
+
+  private final class Town {
+    final SplittableRandom random;
+    final Interpreter space = new Interpreter();
+    final Graph graph;
+    final RoadIndex index;
+    final List<long[]> segments = new ArrayList<>();
+    final List<int[]> positions;
+
+    Town(long seed, double localShare) {
+      random = new SplittableRandom(seed);
+      var text = new MapText();
+      long way = 0;
+      for (long node = 0; node < SIDE * SIDE; node++) {
+        double east = node % SIDE + random.nextDouble(0.4);
+        double north = Math.floorDiv(node, SIDE) + random.nextDouble(0.4);
+        text.node(node, east, north, random.nextInt(15) == 0 ? "barrier=bollard" : "");
+        for (long other : new long[] {node % SIDE == 0 ? -1 : node - 1, node - SIDE}) {
+          if (other >= 0 && random.nextInt(3) > 0) {
+            String oneWay = List.of("yes", "-1", "no", "no", "no").get(random.nextInt(5));
+            String access = random.nextDouble() < localShare ? ",access=destination" : "";
+            text.way(++way, "highway=road,oneway=" + oneWay + access, node, other);
+          }
+        }
+      }
+      graph = text.read(folder);
+      var depots = new Origin("depots", new long[] {node(), node()}, OptionalLong.empty());
+      space.load(graph, List.of(depots), new CellTree.Sizes(4, 2, seed % 3 == 0 ? 8 : 1000));
+      index = new RoadIndex(space);
+      for (int edge = 0; edge < graph.edgeCount(); edge++) {
+        segments.add(new long[] {graph.ids()[graph.tail(edge)], graph.ids()[graph.heads()[edge]]});
+      }
+      // Places come in close pairs, so that many share a scrap.
+      positions =
+          Stream.generate(() -> new int[] {random.nextInt(SIDE * 1000), random.nextInt(SIDE * 1000)})
+              .flatMap(at -> Stream.of(at, new int[] {at[0] + 300, at[1] - 300}))
+              .limit(PLACES)
+              .toList();
+    }
+
+    long node() {
+      return graph.ids()[random.nextInt(graph.vertexCount())];
+    }
+
+    /** The first place is a node, by its id. */
+    List<TripEnd> ends(Snap.End end) {
+      long node = index.nearest(positions.get(1)[0], positions.get(1)[1]).orElseThrow().id();
+      return Stream.concat(
+              Stream.of(index.tripEnd(node, end)),
+              positions.stream()
+                  .skip(1)
+                  .map(at -> index.tripEnd(at[0], at[1], end, RADIUS).orElseThrow()))
+          .toList();
+    }
+
+    Trip trip(TripEnd start, TripEnd finish) {
+      Snap from = start.startFor(finish);
+      Snap to = finish.finishFor(start);
+      return new Trip(List.of(from.at(), to.at()), index.route(from, to, true).time());
+    }
+
+    /** Between all pairs of places, and from the depots. */
+    List<Trip> trips() {
+      List<TripEnd> starts = ends(Snap.End.START);
+      List<Trip> trips = new ArrayList<>();
+      for (TripEnd finish : ends(Snap.End.FINISH)) {
+        starts.forEach(start -> trips.add(trip(start, finish)));
+        Snap to = index.finishFor("depots", finish);
+        trips.add(new Trip(List.of(to.at()), index.route("depots", to, false).time()));
+      }
+      return trips;
+    }
+
+    /** Some lead anywhere, and some the other way along a street. */
+    void addSegments() {
+      List<long[]> added =
+          IntStream.range(0, 6)
+              .mapToObj(i -> {
+                long[] street = segments.get(random.nextInt(segments.size()));
+                return i % 2 == 0 ? new long[] {node(), node()} : new long[] {street[1], street[0]};
+              })
+              .toList();
+      segments.addAll(added);
+      send(added, 5000);
+    }
+
+    void closeSome() {
+      send(segments.stream().filter(_ -> random.nextInt(5) == 0).toList(), TrafficRow.CLOSED);
+    }
+
+    void send(List<long[]> ends, int weight) {
+      index
+          .traffic(ends.stream().map(both -> new TrafficRow(both[0], both[1], weight)).toList())
+          .tuples()
+          .forEach(space::write);
+      space.runInStages();
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package meridian.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.client.Deployment;
+import blackboard.node.Embedded;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import meridian.index.load.Loader;
+import meridian.osm.MapText;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** What replies say of positions on a scrap of road, and on a road that is closed. */
+@Timeout(120)
+class PositionsTest {
+  private static final String SHOP = "0.0025,0.0";
+  private static final String HOUSE = "0.0095,0.0";
+  private static final String GATE = "0.003,-0.0012";
+  private static final String FARM = "0.003,-0.0029";
+
+  private static Embedded node;
+  private static Service service;
+  private static ServiceClient client;
+
+  /** A street of ten nodes, and a lane behind a private road. */
+  @BeforeAll
+  static void serve(@TempDir Path folder) throws Exception {
+    var map = new MapText();
+    LongStream.rangeClosed(1, 10).forEach(id -> map.node(id, (double) id, 0, ""));
+    map.way(1, "highway=road", LongStream.rangeClosed(1, 10).toArray());
+    map.node(11, 3, -1, "").node(12, 3, -3, "");
+    map.way(2, "highway=road,access=private", 3, 11).way(3, "highway=road", 11, 12);
+    node = Embedded.start();
+    new Loader(node.client(), "town", Deployment.withPartitions(1), _ -> {})
+        .load(map.read(folder), List.of(), false);
+    service = new Service(node.client(), "town", Service.Options.privately(false), _ -> {});
+    client = new ServiceClient(service.url(), Optional.empty());
+  }
+
+  @AfterAll
+  static void stop() {
+    service.close();
+    node.close();
+  }
+
+  private static JsonNode route(String from, String to) {
+    return client.get("/v1/route?geometry=true&from=" + from + "&to=" + to);
+  }
+
+  private static JsonNode table(List<String> places) {
+    String list = String.join("%7C", places);
+    return client.get("/v1/table?from=" + list + "&to=" + list);
+  }
+
+  @Test
+  void onlyTheTripsThatLeaveAScrapMoveOffIt() {
+    List<String> places = List.of(GATE, FARM, SHOP, "12");
+    JsonNode table = table(places);
+    for (int i = 0; i < places.size(); i++) {
+      for (int j = 0; j < places.size(); j++) {
+        assertThat(table.path("times").path(i).path(j))
+            .isEqualTo(route(places.get(i), places.get(j)).path("time"));
+      }
+    }
+    assertThat(route(GATE, FARM).path("length").asInt()).isEqualTo(189);
+    assertThat(route(SHOP, FARM).at("/to_snap/distance"))
+        .isEqualTo(table.at("/to_snap_distances/1"))
+        .isEqualTo(table(List.of(GATE, FARM)).at("/to_snap_distances/1"));
+  }
+
+  @Test
+  void aPlaceOnAClosedRoadIsUnreachableAndTheReplySaysWhy() {
+    client.post("/v1/traffic", "10,9,closed");
+    assertThat(route(SHOP, HOUSE).path("to_snap").has("closed")).isFalse();
+    assertThat(table(List.of(SHOP, HOUSE)).has("to_snap_closed")).isFalse();
+    client.post("/v1/traffic", "9,10,closed");
+    JsonNode route = route(SHOP, HOUSE);
+    assertThat(route.path("reachable").asBoolean()).isFalse();
+    assertThat(route.path("to_snap"))
+        .hasToString(
+            "{\"position\":[0.0095,0.0],\"distance\":0.0,\"connected\":true,\"closed\":true}");
+    assertThat(route(HOUSE, HOUSE).path("time")).hasToString("0");
+    JsonNode table = table(List.of(SHOP, HOUSE));
+    assertThat(table.path("times")).hasToString("[[0,null],[null,0]]");
+    assertThat(table.path("to_snap_closed")).hasToString("[false,true]");
+  }
+}
