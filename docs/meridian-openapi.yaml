@@ -148,6 +148,8 @@ paths:
                   to: { $ref: "#/components/schemas/Wholes" }
                   from_snap_distances: { type: array, items: { type: number }, description: "Metres, if a start was a position." }
                   to_snap_distances: { type: array, items: { type: number }, description: "Metres, if an end was a position." }
+                  from_snap_closed: { type: array, items: { type: boolean }, description: "For each start, whether its road is closed; absent if none is." }
+                  to_snap_closed: { type: array, items: { type: boolean }, description: "For each end, whether its road is closed; absent if none is." }
                   times:
                     type: array
                     items: { type: array, items: { $ref: "#/components/schemas/WholeOrNull" } }
@@ -425,10 +427,11 @@ components:
         position: { type: array, items: { type: number }, minItems: 2, maxItems: 2 }
         distance: { type: number }
         connected: { type: boolean }
+        closed: { type: boolean, description: True if traffic has closed that road; otherwise absent. }
     Whole: { type: integer, format: int64, minimum: 0 }
     WholeOrNull: { type: [integer, "null"], format: int64, minimum: 0 }
     Wholes: { type: array, items: { $ref: "#/components/schemas/Whole" } }
-    Next: { type: string, description: The URL of the next page; absent on the last. }
+    Next: { type: string, description: The URL of the next page; absent on the last. It gets 404 expired once another map is served. }
     Place:
       type: string
       description: A vertex id, or longitude,latitude in degrees. That means the nearest point of a road on a map, and the nearest vertex in a DIMACS graph.

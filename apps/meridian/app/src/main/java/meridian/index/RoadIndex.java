@@ -365,6 +365,11 @@ public final class RoadIndex {
     return origin.source() == source(origin.name(), map);
   }
 
+  /** The number of an origin's map, which is all that tells the low halves of its sources apart. */
+  public static long mapOf(Standing origin) {
+    return Integer.toUnsignedLong((int) (origin.source() ^ source(origin.name(), 0)));
+  }
+
   /** The box around all vertices. This and the searches by position are empty without coordinates. */
   public Optional<Box> bounds() {
     return atlas().map(Atlas::bounds);

@@ -121,18 +121,20 @@ final class Origins implements AutoCloseable {
     String origin = Place.required(call, "origin");
     int size = (int) call.number("page_size", 1, LARGEST_PAGE).orElse(USUAL_PAGE);
     OptionalLong start = call.number("start", 0, Long.MAX_VALUE);
-    long run = call.number("run", 0, Long.MAX_VALUE).orElse(-1);
+    OptionalLong run = call.number("run", 0, Long.MAX_VALUE);
     int place = (int) call.number("place", 0, SLAB_VERTICES).orElse(0);
     int space = link.space().spec().id();
-    var asked = new KeptSets.Name(space, origin, run);
+    var asked = new KeptSets.Name(space, call.query(Cursors.MAP), origin, run.orElse(-1));
     Optional<ReachPage> later = kept.page(asked, place, start.orElse(-1), size);
     if (later.isPresent()) {
       return reply(asked, later.get(), place, size).now();
     }
+    Cursors cursors = link.cursors();
     return link.longJob(
         call,
         view -> {
-          var set = new KeptSets.Name(space, origin, view.version());
+          cursors.requireSameMap(call, run, view);
+          var set = new KeptSets.Name(space, cursors.mapOf(view), origin, view.version());
           ReachPage whole = RoadIndex.of(view).reach(origin, start, SLAB_VERTICES);
           return reply(set, kept.begin(set, whole, size), 0, size);
         });
@@ -149,7 +151,8 @@ final class Origins implements AutoCloseable {
             reply.put(
                 "next",
                 "/v1/reach?origin=%s&page_size=%d&start=%d&run=%d&place=%d"
-                    .formatted(origin, size, vertex, set.run(), place + page.vertices().length)));
+                    .formatted(origin, size, vertex, set.run(), place + page.vertices().length)
+                    + Cursors.parameter(set.map())));
     return Response.json(reply);
   }
 

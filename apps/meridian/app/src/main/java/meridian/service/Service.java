@@ -183,11 +183,11 @@ public final class Service implements AutoCloseable {
     Routes routes =
         routes(lookups, traffic)
             .post("/v1/speeds", RouteInput.BODY, traffic::postSpeeds)
-            .get("/v1/traffic", AT_A_RUN.and("start"), traffic::changes)
+            .get("/v1/traffic", AT_A_RUN.and("start", Cursors.MAP), traffic::changes)
             .get("/v1/table", AT_A_RUN.and("from", "to", "radius"), lookups::table)
             .get(
                 "/v1/reach",
-                AT_A_RUN.and("origin", "page_size", "start", "run", "place"),
+                AT_A_RUN.and("origin", "page_size", "start", "run", "place", Cursors.MAP),
                 origins::reach)
             .get("/v1/regions", RouteInput.parameters("at"), call -> RegionList.get(call, link))
             .get("/v1/origins", origins::list)

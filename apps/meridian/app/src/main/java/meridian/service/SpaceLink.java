@@ -53,7 +53,7 @@ final class SpaceLink implements AutoCloseable {
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
   /** All that belongs to one space. A write keeps to the one whose names it has used. */
-  record Open(Space space, Mirror mirror, Backlog backlog, GrowthBudget budget, boolean hasDoors) {}
+  record Open(Space space, Mirror mirror, Backlog backlog, GrowthBudget budget, boolean hasDoors, Cursors cursors, Currency currency) {}
 
   /**
    * What else makes a service ready, each time that a cache is filled.
@@ -89,6 +89,8 @@ final class SpaceLink implements AutoCloseable {
   /** The last map that was fetched before it was served. */
   private volatile long warmedAhead;
 
+  private CompletableFuture<Long> sighting = CompletableFuture.completedFuture(0L);
+
   SpaceLink(
       Blackboard cluster,
       String name,
@@ -123,6 +125,7 @@ final class SpaceLink implements AutoCloseable {
       while (!closed) {
         warmUp();
         warmAhead();
+        watchMap();
         firstWarming.countDown();
         cache.set(cachedBytes());
         Thread.sleep(POLL);
@@ -143,6 +146,7 @@ final class SpaceLink implements AutoCloseable {
       } else if (old == null || old.space().spec().id() != spec.get().id()) {
         forget();
         Space space = MeridianSpace.open(cluster, spec.get());
+        var cursors = new Cursors(cluster.client().map().join().cluster(), space.spec(), () -> false);
         Mirror mirror = space.mirror(options.cacheBytes(), RoadIndex.TABLES);
         if (regions != null) {
           regions.join(space, mirror);
@@ -154,9 +158,9 @@ final class SpaceLink implements AutoCloseable {
                 mirror,
                 new Backlog(System::nanoTime, options.maxLag()),
                 new GrowthBudget(new NodeRooms(cluster.client(), space.spec())),
-                MeridianSpace.hasDoors(space.spec()));
+                MeridianSpace.hasDoors(space.spec()), cursors, Currency.of(space, mirror));
       }
-    } catch (BlackboardException | BadInputException e) {
+    } catch (BlackboardException | BadInputException | CompletionException e) {
       report(String.valueOf(e.getMessage()));
     }
   }
@@ -272,6 +276,22 @@ final class SpaceLink implements AutoCloseable {
     }
   }
 
+  /** Learns ahead of need what writes and cursors must know of the served map. It never waits. */
+  private void watchMap() {
+    Open now = open;
+    if (now == null) {
+      return;
+    }
+    now.currency().renew();
+    try {
+      if (sighting.isDone()) {
+        sighting = now.mirror().latest().compute(now.cursors()::note);
+      }
+    } catch (BlackboardException _) {
+      // The space is gone, and the next refresh lets go of it.
+    }
+  }
+
   private static Catalog newestMap(MirrorView view) {
     return RoadIndex.releases(view)
         .next()
@@ -321,7 +341,13 @@ final class SpaceLink implements AutoCloseable {
         };
     Writer.Saver timely =
         (space, tuples) -> saver.save(space.checking(call::requireTimely), tuples);
-    return new Writer(opened(), call.idempotencyKey(), translator, runner, timely).write();
+    Open now = opened();
+    return now.currency()
+        .whenTrusted(new Writer(now, call.idempotencyKey(), translator, runner, timely)::write);
+  }
+
+  Cursors cursors() {
+    return opened().cursors();
   }
 
   Mirror mirror() {

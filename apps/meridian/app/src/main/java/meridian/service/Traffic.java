@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -134,16 +135,20 @@ final class Traffic {
 
   CompletableFuture<Response> changes(Call call) {
     var start = call.number("start", 0, Long.MAX_VALUE);
+    OptionalLong madeAt =
+        start.isPresent() ? call.number("min_run", 0, Long.MAX_VALUE) : OptionalLong.empty();
+    Cursors cursors = link.cursors();
     return link.longJob(
         call,
         view -> {
+          cursors.requireSameMap(call, madeAt, view);
           ChangePage page = RoadIndex.of(view).changes(start, CHANGES_PER_PAGE);
           Map<String, Object> reply = new LinkedHashMap<>();
           reply.put("run", view.version());
           reply.put("rows", page.rows().stream().map(Traffic::columns).toList());
           // Later pages are at least as fresh as this one, without each waiting for a run.
-          String run = "&stale=ok&min_run=" + view.version();
-          page.next().ifPresent(next -> reply.put("next", "/v1/traffic?start=" + next + run));
+          String rest = "&stale=ok&min_run=" + view.version() + Cursors.parameter(cursors.mapOf(view));
+          page.next().ifPresent(next -> reply.put("next", "/v1/traffic?start=" + next + rest));
           return Response.json(reply);
         });
   }

@@ -3,6 +3,8 @@ package meridian.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Blackboard;
+import blackboard.client.Deployment;
+import blackboard.client.Match;
 import blackboard.client.Restore;
 import blackboard.node.cluster.LocalCluster;
 import java.io.IOException;
@@ -20,6 +22,11 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import meridian.graph.EdgeList;
+import meridian.index.MeridianSpace;
+import meridian.index.load.Loader;
+import meridian.rules.Catalog;
+import meridian.rules.Names;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -89,6 +96,44 @@ class LostClusterTest {
         client.pauseRule("meridian", "repair cell", false);
         awaitStatus(service, "/ready", 200);
       }
+    }
+  }
+
+  /** Services and cursors may hold on to the lost map's names for any length of time. */
+  @Test
+  void theReleaseAfterALostOneGetsNeitherItsNumberNorItsCells() throws Exception {
+    LocalCluster cluster = LocalCluster.create(folder.resolve("c"), LocalCluster.Options.small(3), _ -> {});
+    made.add(cluster);
+    cluster.up();
+    release(cluster.address(1));
+    cluster.awaitHealthy(Duration.ofSeconds(60));
+    cluster.kill(3);
+    Catalog lost = release(cluster.address(1));
+    cluster.kill(List.of(1, 2));
+    cluster.start(3);
+    String launcher = Path.of(System.getProperty("blackboard.home"), "blackboard").toString();
+    var remove =
+        new ProcessBuilder(launcher, "cluster", "remove", "1", "2", "--accept-data-loss", "--cluster", cluster.address(3))
+            .redirectErrorStream(true)
+            .redirectOutput(folder.resolve("remove.txt").toFile());
+    while (remove.start().waitFor() != 0) {
+      Thread.sleep(200);
+    }
+
+    Catalog next = release(cluster.address(3));
+    assertThat(next.map()).isGreaterThan(lost.map());
+    assertThat(next.firstCell()).isGreaterThan(Names.number(lost.root()));
+  }
+
+  private static Catalog release(String address) {
+    var edges = new EdgeList(2);
+    edges.addBothWays(0, 1, 10);
+    try (var client = Blackboard.connect(address)) {
+      new Loader(client, "roads", Deployment.withPartitions(1), _ -> {})
+          .load(edges.toGraph(2), List.of(), true);
+      return MeridianSpace.open(client, client.find("roads").orElseThrow())
+          .read(Match.of(Catalog.class).at(Catalog.KEY))
+          .orElseThrow();
     }
   }
 

@@ -492,7 +492,7 @@ class ReleaseTest {
                       mirror,
                       backlog,
                       new GrowthBudget(new NodeRooms(node.client().client(), space.spec())),
-                      MeridianSpace.hasDoors(space.spec())),
+                      MeridianSpace.hasDoors(space.spec()), new Cursors(0, space.spec(), () -> true), Currency.of(space, mirror)),
                   Optional.empty(),
                   (index, wanted) -> index.rows(wanted).weights(rows, false),
                   MirrorView::compute,

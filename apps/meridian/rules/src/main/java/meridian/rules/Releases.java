@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The maps that a space holds beside the one that it serves. Each map has a number, from 0, and its
- * own ranges of cells and keys.
+ * The maps that a space holds beside the one that it serves. Each map has a number that no other
+ * has had, rising from 0 with gaps, and its own ranges of cells and keys.
  *
  * @param key always {@link Catalog#KEY}
  * @param lastMap the highest number that a load has been given

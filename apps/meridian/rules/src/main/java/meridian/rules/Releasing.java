@@ -225,7 +225,7 @@ public final class Releasing {
 
   private Releases begin(
       Steer.Begin begin, long turn, Releases state, Slot<Catalog> served, Out out) {
-    if (begin.map() != state.lastMap() + 1 || state.hasOvertaken(turn, out.run())) {
+    if (begin.map() <= state.lastMap() || state.hasOvertaken(turn, out.run())) {
       return state;
     }
     state.next().ifPresent(rival -> abandon(rival.map(), true, state, served, out));

@@ -16,7 +16,7 @@ public record Steer(Step step, long turn) {
   /** What has happened. */
   public sealed interface Step {}
 
-  /** A load takes the next number, and supersedes any other that started no later. */
+  /** A load takes a higher number than the last, and supersedes any other that started no later. */
   public record Begin(long map, long loader, int nextCell) implements Step {}
 
   /** The loader lives. */

@@ -1,8 +1,10 @@
 package meridian.index.region;
 
 import blackboard.client.MirrorView;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -11,6 +13,7 @@ import meridian.rules.Catalog;
 import meridian.rules.Clique;
 import meridian.rules.Names;
 import meridian.rules.Places;
+import meridian.rules.Releases;
 import meridian.rules.Shape;
 import meridian.rules.Weights;
 
@@ -30,7 +33,6 @@ public final class Territory {
   /** For an errand that any run of its map can do. */
   public static final long ANY_RUN = -1;
 
-  private static final int MAPS_KEPT = 3;
   static final List<Class<? extends Record>> CELL_TABLES =
       List.of(Shape.class, Weights.class, Clique.class, Places.class);
 
@@ -99,8 +101,20 @@ public final class Territory {
       return known;
     }
     var plan = new RegionPlan(tables, catalog, regions);
-    chartsByMap.keySet().removeIf(map -> map <= catalog.map() - MAPS_KEPT);
+    chartsByMap.keySet().retainAll(mapsInUse(tables));
     return chartsByMap.computeIfAbsent(
         catalog.map(), _ -> new Charts(plan, new Directory(catalog, plan)));
+  }
+
+  /** The served map, the one before it and the one being built. Their numbers may be far apart. */
+  private static List<Long> mapsInUse(Tables tables) {
+    Releases releases =
+        Objects.requireNonNullElse(tables.get(Releases.class, Catalog.KEY), Releases.NONE);
+    List<Long> maps = new ArrayList<>(List.of(tables.require(Catalog.class, Catalog.KEY).map()));
+    releases.next().ifPresent(next -> maps.add(next.map()));
+    if (!releases.retired().isEmpty()) {
+      maps.add(releases.retired().getLast().map());
+    }
+    return maps;
   }
 }

@@ -137,11 +137,16 @@ public final class Release {
       if (job.source().isPresent() && job.source().get().map() != before.served().map()) {
         throw new SourceReplaced();
       }
-      long number = before.releases().lastMap() + 1;
-      int end = freeCells(before) + plan.cellCount();
-      space.write(new Steer(new Steer.Begin(number, loader, end), turn));
+      var numbers = MapNumbers.at(before.run(), before.releases(), space.spec().firstVersion());
+      int end = numbers.firstCell(plan.cellCount(), keptMaps(before)) + plan.cellCount();
+      if (numbers.skipped() > 0) {
+        // The rules of 0.4.0 and before accept only the very next number.
+        settings.deployRules(() -> {});
+      }
+      space.write(new Steer(new Steer.Begin(numbers.map(), loader, end), turn));
       after = state();
-      if (after.releases().lastMap() < number) {
+      if (after.releases().lastMap() < numbers.map()
+          && !after.releases().hasOvertaken(turn, after.run())) {
         throw new BadInputException("this load could not begin; 'blackboard parked' says why");
       }
     } while (!isBuilding(after.releases()) || after.served().map() != before.served().map());
@@ -222,11 +227,15 @@ public final class Release {
     own();
     permit.fence();
     permit.renew();
-    for (long given = old.map() + 1; given < map; given++) {
-      if (space.read(Match.of(Roster.class).at(given)).isPresent()) {
-        permit.save(List.of(new Steer(new Steer.Abandon(given))));
-      }
-    }
+    List<Steer> abandons =
+        space
+            .scan(Match.of(Roster.class))
+            .map(Roster::map)
+            .filter(given -> given > old.map() && given < map)
+            .distinct()
+            .map(given -> new Steer(new Steer.Abandon(given)))
+            .toList();
+    abandons.forEach(abandon -> permit.save(List.of(abandon)));
     own();
   }
 
@@ -267,22 +276,12 @@ public final class Release {
         new Pace(progress, MATCHING, old.vertexCount()));
   }
 
-  /** Numbers go round, so a late write for a deleted map finds no cell of a newer one. */
-  private int freeCells(State state) {
-    int count = plan.cellCount();
-    int after = Math.max(state.releases().nextCell(), Names.number(state.served().root()) + 1);
-    int first = after + count > Names.MAX_CELLS ? 0 : after;
+  private List<Catalog> keptMaps(State state) {
     List<Catalog> kept = new ArrayList<>(List.of(state.served()));
     for (Releases.Retired retired : state.releases().retired()) {
       space.read(Match.of(Catalog.class).at(Catalog.spareKey(retired.map()))).ifPresent(kept::add);
     }
-    if (kept.stream()
-        .anyMatch(one -> first <= Names.number(one.root()) && first + count > one.firstCell())) {
-      throw new BadInputException(
-          "the space has no run of %,d free cell numbers beside the maps that it holds; load into another with --space"
-              .formatted(count));
-    }
-    return first;
+    return kept;
   }
 
   /** Adds to the next map's roster, which must know of a tuple before that is written. */

@@ -78,7 +78,7 @@ final class Settlement {
   }
 
   private boolean isRetired(Standing origin) {
-    return LongStream.rangeClosed(0, old.map()).anyMatch(map -> RoadIndex.isOf(map, origin));
+    return RoadIndex.mapOf(origin) <= old.map();
   }
 
   private void reportOrigins() {
