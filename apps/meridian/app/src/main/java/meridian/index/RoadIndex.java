@@ -370,7 +370,9 @@ public final class RoadIndex {
     return Integer.toUnsignedLong((int) (origin.source() ^ source(origin.name(), 0)));
   }
 
-  /** The box around all vertices. This and the searches by position are empty without coordinates. */
+  /**
+   * The box around all vertices. This and the searches by position are empty without coordinates.
+   */
   public Optional<Box> bounds() {
     return atlas().map(Atlas::bounds);
   }
@@ -385,8 +387,8 @@ public final class RoadIndex {
   }
 
   /**
-   * On a map, the nearest point of a loaded road. Other graphs' edges need not be straight roads, so
-   * there it is the nearest vertex, as it is on a map that has only ferries.
+   * On a map, the nearest point of a loaded road. Other graphs' edges need not be straight roads,
+   * so there it is the nearest vertex, as it is on a map that has only ferries.
    */
   public Optional<Snap> snap(int longitude, int latitude, Snap.End end) {
     return atlas()

@@ -10,9 +10,9 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Knows how lately a mirror was seen to be up to date. A service that comes back from a cut or a pause
- * still shows the map of that time, whose cell numbers may since have gone to another. A row that
- * it wrote in those names would change some other road. Any thread may use it.
+ * Knows how lately a mirror was seen to be up to date. A service that comes back from a cut or a
+ * pause still shows the map of that time, whose cell numbers may since have gone to another. A row
+ * that it wrote in those names would change some other road. Any thread may use it.
  */
 final class Currency {
   /** Far less than the 11 minutes for which a replaced map keeps its cell numbers. */

@@ -1,13 +1,15 @@
 package meridian.service;
 
+import blackboard.client.Client;
 import blackboard.client.MirrorView;
 import blackboard.client.SpaceInfo;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
+import blackboard.wire.FormatLevel;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import meridian.index.RoadIndex;
 import meridian.rules.Releases;
 
@@ -27,21 +29,24 @@ final class Cursors {
 
   private final long cluster;
   private final SpaceInfo space;
-  private final BooleanSupplier mayNameMap;
+  private final Supplier<FormatLevel> level;
   private final AtomicReference<Sighting> earliest;
 
-  /** {@code mayNameMap} is false while a service of 0.4.0 may run, which refuses the parameter. */
-  Cursors(long cluster, SpaceInfo space, BooleanSupplier mayNameMap) {
+  private Cursors(long cluster, SpaceInfo space, Supplier<FormatLevel> level) {
     this.cluster = cluster;
     this.space = space;
-    this.mayNameMap = mayNameMap;
+    this.level = level;
     earliest = new AtomicReference<>(new Sighting(0, space.firstVersion()));
   }
 
-  /** What a cursor that is made at this view says of its map. */
+  static Cursors of(Client client, SpaceInfo space) {
+    return new Cursors(client.map().join().cluster(), space, client::level);
+  }
+
+  /** What a cursor says of this view's map. A service of 0.4.0 would refuse the parameter. */
   Optional<String> mapOf(MirrorView view) {
     long map = note(view);
-    return mayNameMap.getAsBoolean() ? Optional.of(identity(map)) : Optional.empty();
+    return level.get().isAtLeast(FormatLevel.V5) ? Optional.of(identity(map)) : Optional.empty();
   }
 
   /** The end of a next page's URL. */
@@ -76,8 +81,8 @@ final class Cursors {
         map == 0
             ? space.firstVersion()
             : retired.isEmpty() ? view.version() : retired.getLast().lastRun();
-    earliest.updateAndGet(known ->
-        known.map() == map && known.run() <= since ? known : new Sighting(map, since));
+    earliest.updateAndGet(
+        known -> known.map() == map && known.run() <= since ? known : new Sighting(map, since));
     return map;
   }
 

@@ -151,7 +151,7 @@ final class Origins implements AutoCloseable {
             reply.put(
                 "next",
                 "/v1/reach?origin=%s&page_size=%d&start=%d&run=%d&place=%d"
-                    .formatted(origin, size, vertex, set.run(), place + page.vertices().length)
+                        .formatted(origin, size, vertex, set.run(), place + page.vertices().length)
                     + Cursors.parameter(set.map())));
     return Response.json(reply);
   }

@@ -30,7 +30,8 @@ sealed interface Place {
   record Position(int longitude, int latitude) implements Place {
     @Override
     public TripEnd snap(RoadIndex index, Snap.End end, int radius) {
-      TripEnd found = index.tripEnd(longitude, latitude, end, radius).orElseThrow(Place::noCoordinates);
+      TripEnd found =
+          index.tripEnd(longitude, latitude, end, radius).orElseThrow(Place::noCoordinates);
       if (found.nearest().metres() > radius) {
         throw tooFar(found.nearest(), radius, index.bounds().orElseThrow());
       }

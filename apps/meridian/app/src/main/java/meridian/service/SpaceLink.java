@@ -53,7 +53,14 @@ final class SpaceLink implements AutoCloseable {
   private static final Executor VIRTUAL_THREADS = Thread::startVirtualThread;
 
   /** All that belongs to one space. A write keeps to the one whose names it has used. */
-  record Open(Space space, Mirror mirror, Backlog backlog, GrowthBudget budget, boolean hasDoors, Cursors cursors, Currency currency) {}
+  record Open(
+      Space space,
+      Mirror mirror,
+      Backlog backlog,
+      GrowthBudget budget,
+      boolean hasDoors,
+      Cursors cursors,
+      Currency currency) {}
 
   /**
    * What else makes a service ready, each time that a cache is filled.
@@ -146,7 +153,7 @@ final class SpaceLink implements AutoCloseable {
       } else if (old == null || old.space().spec().id() != spec.get().id()) {
         forget();
         Space space = MeridianSpace.open(cluster, spec.get());
-        var cursors = new Cursors(cluster.client().map().join().cluster(), space.spec(), () -> false);
+        var cursors = Cursors.of(cluster.client(), space.spec());
         Mirror mirror = space.mirror(options.cacheBytes(), RoadIndex.TABLES);
         if (regions != null) {
           regions.join(space, mirror);
@@ -158,7 +165,9 @@ final class SpaceLink implements AutoCloseable {
                 mirror,
                 new Backlog(System::nanoTime, options.maxLag()),
                 new GrowthBudget(new NodeRooms(cluster.client(), space.spec())),
-                MeridianSpace.hasDoors(space.spec()), cursors, Currency.of(space, mirror));
+                MeridianSpace.hasDoors(space.spec()),
+                cursors,
+                Currency.of(space, mirror));
       }
     } catch (BlackboardException | BadInputException | CompletionException e) {
       report(String.valueOf(e.getMessage()));

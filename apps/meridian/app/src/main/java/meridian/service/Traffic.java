@@ -147,7 +147,8 @@ final class Traffic {
           reply.put("run", view.version());
           reply.put("rows", page.rows().stream().map(Traffic::columns).toList());
           // Later pages are at least as fresh as this one, without each waiting for a run.
-          String rest = "&stale=ok&min_run=" + view.version() + Cursors.parameter(cursors.mapOf(view));
+          String rest =
+              "&stale=ok&min_run=" + view.version() + Cursors.parameter(cursors.mapOf(view));
           page.next().ifPresent(next -> reply.put("next", "/v1/traffic?start=" + next + rest));
           return Response.json(reply);
         });

@@ -334,6 +334,7 @@ class MapRulesTest {
     assertThat(index.snap(1000, -500, Snap.End.FINISH).orElseThrow().connected()).isFalse();
     assertThat(index.tripEnd(1000, -500, Snap.End.FINISH, 60).orElseThrow().onNetwork().at().id())
         .isEqualTo(1);
-    assertThat(index.tripEnd(1000, -500, Snap.End.FINISH, 50).orElseThrow().onNetwork().metres()).isZero();
+    assertThat(index.tripEnd(1000, -500, Snap.End.FINISH, 50).orElseThrow().onNetwork().metres())
+        .isZero();
   }
 }

@@ -172,7 +172,8 @@ class RandomPositionsTest {
       }
       // Places come in close pairs, so that many share a scrap.
       positions =
-          Stream.generate(() -> new int[] {random.nextInt(SIDE * 1000), random.nextInt(SIDE * 1000)})
+          Stream.generate(
+                  () -> new int[] {random.nextInt(SIDE * 1000), random.nextInt(SIDE * 1000)})
               .flatMap(at -> Stream.of(at, new int[] {at[0] + 300, at[1] - 300}))
               .limit(PLACES)
               .toList();

@@ -102,7 +102,8 @@ class LostClusterTest {
   /** Services and cursors may hold on to the lost map's names for any length of time. */
   @Test
   void theReleaseAfterALostOneGetsNeitherItsNumberNorItsCells() throws Exception {
-    LocalCluster cluster = LocalCluster.create(folder.resolve("c"), LocalCluster.Options.small(3), _ -> {});
+    LocalCluster cluster =
+        LocalCluster.create(folder.resolve("c"), LocalCluster.Options.small(3), _ -> {});
     made.add(cluster);
     cluster.up();
     release(cluster.address(1));
@@ -113,7 +114,15 @@ class LostClusterTest {
     cluster.start(3);
     String launcher = Path.of(System.getProperty("blackboard.home"), "blackboard").toString();
     var remove =
-        new ProcessBuilder(launcher, "cluster", "remove", "1", "2", "--accept-data-loss", "--cluster", cluster.address(3))
+        new ProcessBuilder(
+                launcher,
+                "cluster",
+                "remove",
+                "1",
+                "2",
+                "--accept-data-loss",
+                "--cluster",
+                cluster.address(3))
             .redirectErrorStream(true)
             .redirectOutput(folder.resolve("remove.txt").toFile());
     while (remove.start().waitFor() != 0) {

@@ -27,9 +27,14 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** A list's later pages are of the map of its first, at whichever service, or are refused. */
+@ParameterizedClass
+@ValueSource(ints = {4, 5})
 @Timeout(120)
 class PagesTest {
   private static final String SPACE = "roads";
@@ -37,11 +42,12 @@ class PagesTest {
   private static final int LENGTH = 600;
 
   private final List<Service> services = new ArrayList<>();
+  @Parameter int level;
   private Embedded node;
 
   @BeforeEach
   void startNode(@TempDir Path folder) {
-    node = Embedded.start(folder);
+    node = Embedded.start(folder, level);
   }
 
   @AfterEach
@@ -102,6 +108,15 @@ class PagesTest {
   }
 
   @Test
+  void aCursorNamesItsMapOnlyOnceNoServiceOf040CanMeetIt() throws Exception {
+    load(LENGTH);
+    JsonNode first = serve().get(REACH);
+    assertThat(first.path("next").asString().contains("&map=")).isEqualTo(level == 5);
+    node.finalizeUpgrade();
+    assertWhole(first, serve());
+  }
+
+  @Test
   void aCursorExpiresAlsoOnceItsMapIsForgotten() throws Exception {
     load(LENGTH);
     JsonNode first = serve().get(REACH);
@@ -153,7 +168,6 @@ class PagesTest {
       assertWhole(service.get(REACH), service);
       assertThat(space.count(Match.of(Standing.class))).isOne();
     }
-    assertThat(space.read(Match.of(Releases.class)).orElseThrow().lastMap())
-        .isEqualTo(70_002);
+    assertThat(space.read(Match.of(Releases.class)).orElseThrow().lastMap()).isEqualTo(70_002);
   }
 }

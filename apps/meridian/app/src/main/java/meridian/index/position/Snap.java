@@ -11,7 +11,14 @@ package meridian.index.position;
  * @param connected false on a scrap of road that is cut off from the network
  * @param closed whether traffic has closed every road by which a trip could start or finish here
  */
-public record Snap(Located at, double metres, long from, long to, double share, boolean connected, boolean closed) {
+public record Snap(
+    Located at,
+    double metres,
+    long from,
+    long to,
+    double share,
+    boolean connected,
+    boolean closed) {
   public Snap(Located at, double metres, long from, long to, double share, boolean connected) {
     this(at, metres, from, to, share, connected, false);
   }

@@ -67,9 +67,7 @@ final class Snapper {
     long tailLabel = tables.label(tail);
     long headLabel = tables.label(head);
     // An added edge is not known to follow a straight line.
-    if (loaded < 0
-        || tables.id(tail) == tables.id(head)
-        || Copy.has(headLabel, Copy.BY_FERRY)) {
+    if (loaded < 0 || tables.id(tail) == tables.id(head) || Copy.has(headLabel, Copy.BY_FERRY)) {
       return;
     }
     boolean connected =
@@ -118,7 +116,8 @@ final class Snapper {
             (int) Math.round(from.latitude() + share * north));
     double metres = at.metresTo(longitude, latitude);
     double nodeMetres = nearer.metresTo(longitude, latitude);
-    double fromNode = Math.min(share, 1 - share) * Math.sqrt(square) / 1e6 * Earth.METRES_PER_DEGREE;
+    double fromNode =
+        Math.min(share, 1 - share) * Math.sqrt(square) / 1e6 * Earth.METRES_PER_DEGREE;
     // Rounding can leave a point that is just beside a node no nearer than the node.
     return fromNode <= AT_NODE_METRES || nodeMetres <= metres
         ? new Snap(nearer, nodeMetres, nearer.id(), nearer.id(), 0, true)

@@ -2,8 +2,8 @@ package meridian.index.position;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongFunction;
 import java.util.function.LongBinaryOperator;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -145,7 +145,8 @@ public record Trips(Tables tables, Nodes nodes) {
       return new Stop(snap, sides, List.of(new Leg(nodes.start(snap.from()), 0, NO_NODE)));
     }
     return new Stop(
- snap, sides,
+        snap,
+        sides,
         sides.stream()
             .map(side ->
                 new Leg(departure(side.edges()), side.weight() - side.before(), side.from()))
@@ -171,7 +172,8 @@ public record Trips(Tables tables, Nodes nodes) {
       return new Stop(snap, sides, List.of(new Leg(nodes.end(snap.from()), 0, NO_NODE)));
     }
     return new Stop(
- snap, sides,
+        snap,
+        sides,
         sides.stream()
             .flatMap(side ->
                 approaches(side.edges()).mapToObj(tail -> new Leg(tail, side.before(), side.to())))
@@ -211,7 +213,9 @@ public record Trips(Tables tables, Nodes nodes) {
 
   private int nominalWeight(long tail, long head) {
     long cell = Names.entry(tail, head);
-    return Scrap.hasEdge(tables.shape(cell), tables.weights(cell), tail, head) ? NOMINAL_WEIGHT : -1;
+    return Scrap.hasEdge(tables.shape(cell), tables.weights(cell), tail, head)
+        ? NOMINAL_WEIGHT
+        : -1;
   }
 
   private static Route joined(long before, Route route, long after, long extraTime) {
