@@ -1,4 +1,4 @@
-# A hung disk stops the repair of partitions that are not on it (open)
+# A hung disk stops the repair of partitions that are not on it
 
 **Found** by an outside test of [the fix for moves to hung disks](move-to-hung-disk-never-ends.md), by a model. It is older than that fix.
 
@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `Tally.canChange` and `canGoOn` count the hung node as up. Moves begin for groups that have no working majority, and use up the sound nodes' turns.
 
-**Not tried,** for lack of time before the release.
+**Fix.** A node whose disk hangs now [withdraws, and counts as dead](../an-unfit-node-is-dead.md).
 
-**Test.** `tools/known-issues/hung-disk-stops-other-repairs.py`, which is expected to fail.
+**Test.** `HungDiskTest.anIdleOneIsRebuiltElsewhereAndSoIsADeadNodeBesideIt`.

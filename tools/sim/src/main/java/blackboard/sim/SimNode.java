@@ -177,6 +177,10 @@ final class SimNode {
     return isRunning() && node != null ? node.status() : Optional.empty();
   }
 
+  boolean isUnfit() {
+    return status().flatMap(status -> status.fitness().unfit()).isPresent();
+  }
+
   Optional<Auditor.Replica> replica(Group group) {
     return Optional.ofNullable(isRunning() ? replicas.get(group) : null);
   }
@@ -480,6 +484,8 @@ final class SimNode {
       world.note(SimNode.this + ": " + message);
       if (message.startsWith("this node is slow")) {
         world.coverage().count("node: limped");
+      } else if (message.startsWith("this node is unfit")) {
+        world.coverage().count("node: withdrew");
       }
     }
   }

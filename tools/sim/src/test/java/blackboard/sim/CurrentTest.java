@@ -3,7 +3,6 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.core.health.Health;
 import blackboard.wire.control.NodeStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,30 +19,24 @@ class CurrentTest {
 
     NodeStatus.Replica led = leader.status().orElseThrow().replicas().getLast();
     assertThat(led.current()).hasSize(2).doesNotContain(follower.id());
-    assertThat(health().healthy()).isFalse();
-    assertThat(health().groups()).noneMatch(group -> group.survives(List.of(leader.id())));
+    assertThat(script.health().healthy()).isFalse();
+    assertThat(script.health().groups()).noneMatch(group -> group.survives(List.of(leader.id())));
 
     follower.mendDisk();
     script.runFor(SECONDS);
-    assertThat(health().healthy()).isTrue();
+    assertThat(script.health().healthy()).isTrue();
   }
 
   @Test
   void aLeaderIsJudgedLikeAnyOther() {
     hangAndWrite(leader);
 
-    assertThat(health().groups()).noneMatch(group -> group.survives(List.of(follower.id())));
+    assertThat(script.health().groups()).noneMatch(group -> group.survives(List.of(follower.id())));
   }
 
   private void hangAndWrite(SimNode node) {
     node.hangDisk();
     script.await(script.space.write(script.onePerPartition()));
     script.runFor(2 * SECONDS + SECONDS / 10);
-  }
-
-  private Health health() {
-    return Health.of(
-        script.cluster.map().orElseThrow(),
-        script.cluster.nodes().stream().flatMap(node -> node.status().stream()).toList());
   }
 }

@@ -4,7 +4,6 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.core.health.Health;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -36,13 +35,13 @@ class LimpingTest {
     work(4);
     assertThat(leaders()).doesNotContain(victim);
     assertThat(work(20)).isLessThan(usual * 3 / 2);
-    assertThat(health().slowNodes()).containsExactly(victim.id());
-    assertThat(health().problems())
+    assertThat(script.health().slowNodes()).containsExactly(victim.id());
+    assertThat(script.health().problems())
         .anyMatch(line -> line.contains(victim.address() + " is slow") && line.contains(word));
 
     mend.run();
     work(25);
-    assertThat(health().slowNodes()).isEmpty();
+    assertThat(script.health().slowNodes()).isEmpty();
     assertThat(script.leader(script.partition(0))).isSameAs(victim);
   }
 
@@ -53,7 +52,7 @@ class LimpingTest {
     List<SimNode> before = leaders();
     script.cluster.nodes().forEach(node -> slowDown(node, part));
     work(10);
-    assertThat(health().problems()).noneMatch(line -> line.contains("slow"));
+    assertThat(script.health().problems()).noneMatch(line -> line.contains("slow"));
     assertThat(leaders()).isEqualTo(before);
   }
 
@@ -65,7 +64,7 @@ class LimpingTest {
     script.cluster.nodes().forEach(node -> node.starveOfProcessor(2));
     script.leader(script.partition(0)).starveOfProcessor(4);
     work(10);
-    assertThat(health().slowNodes()).isEmpty();
+    assertThat(script.health().slowNodes()).isEmpty();
     assertThat(leaders()).isEqualTo(before);
   }
 
@@ -117,11 +116,5 @@ class LimpingTest {
     return IntStream.range(0, PARTITIONS)
         .mapToObj(it -> script.leader(script.partition(it)))
         .toList();
-  }
-
-  private Health health() {
-    return Health.of(
-        script.cluster.map().orElseThrow(),
-        script.cluster.nodes().stream().flatMap(node -> node.status().stream()).toList());
   }
 }

@@ -5,6 +5,7 @@ import static blackboard.sim.SimClients.PROGRESS_NANOS;
 import blackboard.api.Program;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
+import blackboard.core.health.Health;
 import blackboard.core.limits.Limits;
 import blackboard.core.limits.Tuning;
 import blackboard.core.log.Storage;
@@ -175,6 +176,13 @@ final class Script {
     var other = new SimClients("other", world, cluster).operator();
     await(other.awaitRevision(deployed));
     return await(other.space("test"));
+  }
+
+  /** What {@code cluster status} would find. */
+  Health health() {
+    return Health.of(
+        cluster.map().orElseThrow(),
+        cluster.nodes().stream().flatMap(node -> node.status().stream()).toList());
   }
 
   long clusterId() {

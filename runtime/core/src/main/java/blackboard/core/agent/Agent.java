@@ -39,9 +39,6 @@ import java.util.function.Consumer;
  * also answers the calls that are addressed to the node itself.
  */
 public final class Agent implements Owner {
-  /** A move waits this long for the node's disk to save a map. */
-  private static final long MOST_SAVING_MILLIS = 10_000;
-
   /** Changes that do not concern this node reach its disk within this many beats. */
   private static final int BEATS_PER_SAVE = 30;
 
@@ -56,6 +53,8 @@ public final class Agent implements Owner {
   private final Jars jars;
   private final LoadMeter meter;
   private final Replicas replicas;
+  private final PartnerSurvey partners;
+  private final Withdrawal withdrawal;
 
   /** Addresses that nodes have announced and the map lacks; it cannot change without a majority. */
   private final Map<Integer, String> announced = new HashMap<>();
@@ -65,7 +64,6 @@ public final class Agent implements Owner {
   private ClusterMap saved;
   private boolean saving;
   private int beatsUnsaved;
-  private long savingMillis;
   private boolean joining;
   private boolean draining;
   private String joinProblem = "";
@@ -109,6 +107,8 @@ public final class Agent implements Owner {
     jars = new Jars(parts.storage(), calls, this::anyPeer);
     meter = new LoadMeter(self, config, parts, host, calls);
     replicas = new Replicas(self, map.cluster(), config, parts, host, calls, jars, meter, feed);
+    partners = new PartnerSurvey(self, parts.network(), config.tuning(), this::map, this::status);
+    withdrawal = new Withdrawal(self, parts, host, partners);
   }
 
   public void start() {
@@ -132,6 +132,7 @@ public final class Agent implements Owner {
     if (!closed) {
       closed = true;
       feed.close();
+      partners.close();
       host.close();
     }
   }
@@ -152,20 +153,17 @@ public final class Agent implements Owner {
     feed.beat();
     jars.beat();
     replicas.beat();
-    savingMillis = saving ? savingMillis + config.tuning().beatMillis() : 0;
-    // A full disk is reported as full, and all of them may be so at once.
-    boolean overdue =
-        savingMillis > MOST_SAVING_MILLIS && (draining || !parts.storage().hasNoRoomForBlob());
-    boolean stuck = overdue || parts.storage().stall().isPresent();
-    meter.beat(map(), stuck);
-    if (stuck) {
-      replicas.giveUpLeads(map(), draining);
-    }
+    meter.beat(map());
     joinIfNeeded();
 
     if (saved.version() < map().version() && ++beatsUnsaved >= BEATS_PER_SAVE) {
       save();
     }
+  }
+
+  @Override
+  public void tick(int millis) {
+    withdrawal.tick(millis);
   }
 
   private void mapChanged() {
@@ -227,7 +225,6 @@ public final class Agent implements Owner {
         map,
         () -> {
           saving = false;
-          savingMillis = 0;
           saved = map;
           if (!closed && !dismissed) {
             act(map);
@@ -348,8 +345,13 @@ public final class Agent implements Owner {
   public NodeStatus status() {
     List<String> problems = new ArrayList<>(replicas.problems());
     problems.addAll(meter.overload.problems());
-    parts.storage().stall().ifPresent(problems::add);
-    if (map().version() == 0) {
+    Optional<String> unfit = host.withdrawal().map(why -> host.diskHang().orElse(why));
+    if (unfit.isPresent()) {
+      problems.remove(unfit.get());
+      problems.addFirst("it is unfit, and counts as dead: " + unfit.get());
+    } else if (host.diskHang().filter(why -> !problems.contains(why)).isPresent()) {
+      problems.add(host.diskHang().orElseThrow());
+    } else if (map().version() == 0) {
       problems.add("it has lost its map, and waits for another from a node that --join names");
     } else if (!joinProblem.isEmpty()) {
       problems.add(joinProblem);
@@ -365,11 +367,17 @@ public final class Agent implements Owner {
         problems,
         replicas.statuses(),
         meter.overload.memory(),
-        new NodeStatus.Fitness(
-            host.successions().elections(),
-            host.successions().handovers(),
-            host.ailment(),
-            parts.storage().hasSavedNothingFor(HostTimings.CURRENT_MILLIS)));
+        fitness(unfit));
+  }
+
+  private NodeStatus.Fitness fitness(Optional<String> unfit) {
+    boolean stalled =
+        unfit.isPresent() || parts.storage().hasSavedNothingFor(HostTimings.HUNG_DISK_MILLIS);
+    return new NodeStatus.Fitness(
+        host.successions().elections(),
+        host.successions().handovers(),
+        stalled ? unfit : host.ailment(),
+        stalled);
   }
 
   @Override
@@ -497,6 +505,9 @@ public final class Agent implements Owner {
       }
       case NodeRequest.Forward forward when forward.request().isReport() && caller.isClient() ->
           answer(caller, new NodeReply.Refused("only a node may report that"));
+      // It would wait in vain, and a node that is joining asks one seed at a time.
+      case NodeRequest.Forward _ when host.withdrawal().isPresent() ->
+          answer(caller, new NodeReply.Refused("node " + self + " is unfit"));
       case NodeRequest.Forward(int hops, ControlRequest report) ->
           calls.forward(hops, report, reply -> answer(caller, new NodeReply.Forwarded(reply)));
       case NodeRequest.Abandon word -> {

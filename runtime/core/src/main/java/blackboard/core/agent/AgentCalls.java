@@ -31,6 +31,11 @@ final class AgentCalls {
     upstream = node;
   }
 
+  /** Whether the node has withdrawn, so that these calls reach no other. */
+  boolean hasWithdrawn() {
+    return host.withdrawal().isPresent();
+  }
+
   int upstream() {
     return upstream;
   }

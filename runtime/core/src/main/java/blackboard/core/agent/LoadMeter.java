@@ -56,7 +56,6 @@ final class LoadMeter {
   private long reportedInTerm;
   private boolean reporting;
   private boolean leaving;
-  private boolean stuck;
 
   LoadMeter(int self, NodeConfig config, NodeParts parts, Host host, AgentCalls calls) {
     this.self = self;
@@ -139,7 +138,7 @@ final class LoadMeter {
   }
 
   /** Takes a reading if a window has passed. */
-  void beat(ClusterMap map, boolean isStuck) {
+  void beat(ClusterMap map) {
     overload.beat();
     parts
         .storage()
@@ -150,9 +149,8 @@ final class LoadMeter {
       readAtNanos += elapsedNanos;
       latest = read(elapsedNanos);
     }
-    stuck = isStuck;
-    if (parts.storage().hasNoRoomForBlob() || stuck) {
-      // A disk that is full or hangs is a reason to leave, so that cannot wait for a saved map.
+    if (parts.storage().hasNoRoomForBlob()) {
+      // A disk that is full is a reason to leave, so that cannot wait for a saved map.
       leaving = isDraining(map);
     }
     noteUrgentChange();
@@ -185,7 +183,7 @@ final class LoadMeter {
         Math.min(Quota.ofLoneSpace(parts.memory()), parts.storage().capacityBytes()),
         overload.isFull(),
         leaving,
-        stuck,
+        false,
         gauges.keySet().stream()
             .map(group -> new NodeLoad.GroupSize(group, sizeBytes(group)))
             .toList(),
@@ -248,7 +246,6 @@ final class LoadMeter {
     long changedBytes = growth.values().stream().mapToLong(Math::abs).sum();
     return old.full() != now.full()
         || old.leaving() != now.leaving()
-        || old.stuck() != now.stuck()
         || !old.spare().fullSpaces().equals(now.spare().fullSpaces())
         || differs(old.spare().bytes(), now.spare().bytes(), 1)
         || differs(old.capacityBytes(), now.capacityBytes(), 1)

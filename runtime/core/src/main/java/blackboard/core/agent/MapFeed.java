@@ -184,6 +184,9 @@ final class MapFeed {
       return;
     }
     Collections.shuffle(addresses, parts.random());
+    // A node that has withdrawn wants the map's news too, but must give no sign of life.
+    NodeRequest request =
+        calls.hasWithdrawn() ? new NodeRequest.GetMap(history.map().version()) : request();
     Set<String> awaited = new HashSet<>();
     for (String address :
         addresses.stream().distinct().limit(isLarge() ? 1 : ASKED_AT_ONCE).toList()) {
@@ -192,7 +195,7 @@ final class MapFeed {
           parts.network(),
           address,
           new Envelope.ToNode(
-              1, history.map().cluster(), Codec.of(NodeRequest.class).encode(request())),
+              1, history.map().cluster(), Codec.of(NodeRequest.class).encode(request)),
           config.tuning().callMillis(),
           body -> {
             body.map(Codec.of(NodeReply.class)::decode).ifPresent(it -> learnFrom(address, it));

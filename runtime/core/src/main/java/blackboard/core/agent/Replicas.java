@@ -448,18 +448,6 @@ final class Replicas {
     }
   }
 
-  /** A leader that cannot save a map would never begin the moves which that orders. */
-  void giveUpLeads(ClusterMap unsaved, boolean draining) {
-    for (Group group : open.keySet()) {
-      var moving = unsaved.placement(group).filter(at -> draining || !at.settled());
-      for (int node : moving.map(Placement::holders).orElse(List.of())) {
-        if (node != self && host.transfer(group, node)) {
-          break;
-        }
-      }
-    }
-  }
-
   private Optional<GroupStatus> leading(Group group) {
     return host.status(group).filter(GroupStatus::serving);
   }

@@ -63,8 +63,7 @@ final class RollCall {
   /** Those who share a group with it come first, since they are told of a removal. */
   private static List<String> whomToAsk(
       int self, ClusterMap map, NodeConfig config, NodeParts parts) {
-    Set<Integer> partners = new TreeSet<>();
-    map.forEachGroup((_, at) -> partners.addAll(at.holds(self) ? at.holders() : List.of()));
+    Set<Integer> partners = PartnerSurvey.partnersOf(self, map);
     List<Member> members = new ArrayList<>(map.members());
     members.removeIf(member -> member.id() == self);
     Collections.shuffle(members, parts.random());

@@ -101,21 +101,23 @@ final class Planner {
         replicasWanted.computeIfAbsent(
             group.space(), space -> ReplicaSpread.replicasWanted(map, space));
     int size = placement.replicas().size();
-    // A move under way is turned only from a node that is not coming back, or can store nothing.
+    // A move under way is turned only from a node that is not coming back.
     int unwanted = first(placement, this::isLost);
-    if (unwanted == NOBODY && placement.settled()) {
+    int down = first(placement, node -> !tally.share(node).member.up());
+    // A move to too few nodes cannot end while one of them is down, but one more node frees it.
+    boolean mayGrow = placement.settled() || (size < wanted && down != NOBODY);
+    if (unwanted == NOBODY && mayGrow) {
       unwanted = first(placement, node -> tally.share(node).member.draining());
     } else if (unwanted == NOBODY && size <= wanted) {
       turnFromFullNode(group);
       return;
     }
     boolean mayStart = !placement.settled() || hasTurns(placement);
-    if (!mayStart || (unwanted == NOBODY && (size == wanted || !placement.settled()))) {
+    if (!mayStart || (unwanted == NOBODY && (size == wanted || !mayGrow))) {
       return;
     }
     List<Integer> replicas = new ArrayList<>(placement.replicas());
     if (size > wanted) {
-      int down = first(placement, node -> !tally.share(node).member.up());
       int dropped = unwanted != NOBODY ? unwanted : down != NOBODY ? down : replicas.getLast();
       replicas.remove(Integer.valueOf(dropped));
       tally.move(group, replicas);
@@ -167,8 +169,6 @@ final class Planner {
               .map(tally::share)
               .filter(share -> share.member.up() && !tally.lacksCopy(group, share))
               .findFirst();
-    } else if (instead.isEmpty() && room.isStuck(from)) {
-      homeless.add(group);
     }
     instead.ifPresent(to -> tally.replace(group, from.id(), to.id()));
   }
@@ -187,9 +187,7 @@ final class Planner {
   }
 
   private boolean isLost(int node) {
-    return isGivenUp(node)
-        || isDead.test(node)
-        || (tally.share(node).member.draining() && loads.holdings(node).stuck());
+    return isGivenUp(node) || isDead.test(node);
   }
 
   private boolean isGivenUp(int node) {

@@ -31,9 +31,6 @@ final class Room {
 
   /** Whether a node could hold a replica at all. A copy that ran it out of memory would stop it. */
   boolean fits(Group group, Share to) {
-    if (isStuck(to)) {
-      return false;
-    }
     return group.equals(Group.CONTROL)
         || (isKnown(group, to) && !isFullFor(group, to) && holds(to, tally.sizeBytes(group)));
   }
@@ -55,21 +52,14 @@ final class Room {
             .anyMatch(node -> tally.share(node).member.up() && loads.hasReported(node));
   }
 
-  /**
-   * Whether a move may never end, or end in a crash, because a node lacks room or its disk hangs.
-   */
+  /** Whether a move may never end, or end in a crash, because a node lacks room. */
   boolean hinders(Group group, Share node) {
     return node.member.up()
-        && (isStuck(node)
-            || isFullFor(group, node)
-            || (!holds(node, 0) && tally.lacksCopy(group, node)));
+        && (isFullFor(group, node) || (!holds(node, 0) && tally.lacksCopy(group, node)));
   }
 
   /** Whether a replica is worth the room that it would take, if it is safer there. */
   boolean fitsWell(Group group, Share to) {
-    if (isStuck(to)) {
-      return false;
-    }
     return group.equals(Group.CONTROL)
         || (isKnown(group, to) && !loads.wasLatelyFull(to.id()) && fillWith(group, to) <= TIGHT);
   }
@@ -134,10 +124,6 @@ final class Room {
 
   boolean isFullFor(Group group, Share node) {
     return loads.holdings(node.id()).isFullFor(group.space());
-  }
-
-  boolean isStuck(Share node) {
-    return loads.holdings(node.id()).stuck();
   }
 
   private boolean isFull(Share node) {

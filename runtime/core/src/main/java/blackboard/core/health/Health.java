@@ -105,6 +105,10 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
     for (NodeStatus status : statuses) {
       if (status.cluster() == map.cluster() && status.self().standingIn(map) == Standing.MEMBER) {
         nodes.put(status.node(), status);
+        if (status.fitness().unfit().isPresent()) {
+          // To its groups it is dead.
+          continue;
+        }
         for (NodeStatus.Replica replica : status.replicas()) {
           replicas
               .computeIfAbsent(replica.group(), _ -> new TreeMap<>())
@@ -157,7 +161,7 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
   /** The nodes that are too slow to lead. */
   public List<Integer> slowNodes() {
     return nodes.values().stream()
-        .filter(node -> node.fitness().ailment().isPresent())
+        .filter(node -> node.fitness().slowness().isPresent())
         .map(NodeStatus::node)
         .toList();
   }
@@ -217,12 +221,15 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
     map.roll()
         .remains()
         .forEach(it -> lines.add("the drop of " + it.name() + " is unfinished; drop it again"));
-    nodes.forEach(
-        (id, status) -> status.problems().forEach(each -> lines.add("node " + id + ": " + each)));
+    // An unfit node explains its groups' problems, and a long list is cut short.
+    nodes.forEach((id, status) ->
+        lines.addAll(
+            status.fitness().unfit().isPresent() ? 0 : lines.size(),
+            status.problems().stream().map(each -> "node " + id + ": " + each).toList()));
     nodes.forEach((id, status) ->
         status
             .fitness()
-            .ailment()
+            .slowness()
             .ifPresent(how ->
                 lines.add(
                     "node %d at %s is slow: %s".formatted(id, status.self().address(), how))));

@@ -75,6 +75,7 @@ public final class Host implements Network.Receiver {
   private final Clients clients;
   private final NodeCalls calls;
   private final Founding founding;
+  private final DiskWatch disk;
   private final Map<Group, Replica> byGroup = new ConcurrentHashMap<>();
   private final List<Replica> replicas = new ArrayList<>();
   private final ArrayDeque<Replica> unflushed = new ArrayDeque<>();
@@ -137,6 +138,7 @@ public final class Host implements Network.Receiver {
             shared.waitingBytes(),
             this::serve);
     calls = new NodeCalls(cluster, node, loop, owner, router, detours, this::serve, random);
+    disk = new DiskWatch(links, storage);
     founding = new Founding(node, storage);
     loop.schedule(links.beatMillis(), this::tick);
   }
@@ -281,6 +283,30 @@ public final class Host implements Network.Receiver {
   /** False while this node hands over whatever it leads. */
   public boolean isFitToLead() {
     return shared.checkup().isFitToLead();
+  }
+
+  /** Says so, in words for a user, if this node's disk hangs. */
+  public Optional<String> diskHang() {
+    return disk.hang();
+  }
+
+  /** The same, unless its partners' disks are no better. */
+  public Optional<String> diskHangsAlone() {
+    return disk.hangsAlone();
+  }
+
+  /** Cuts this node off from the others, which take it for dead. Clients can still reach it. */
+  public void withdraw(String why) {
+    links.withdraw(why);
+  }
+
+  public void rejoin() {
+    links.rejoin();
+  }
+
+  /** Why this node has withdrawn, if it has. */
+  public Optional<String> withdrawal() {
+    return links.withdrawal();
   }
 
   public Successions successions() {
@@ -485,7 +511,9 @@ public final class Host implements Network.Receiver {
 
   private void tick() {
     loop.schedule(links.beatMillis(), this::tick);
+    disk.tick(links.beatMillis());
     links.tick();
+    owner.tick(links.beatMillis());
     if (shared.checkup().tick(links.beatMillis()) && !isFitToLead()) {
       shedLeads();
     }

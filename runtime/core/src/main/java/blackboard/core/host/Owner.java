@@ -47,6 +47,9 @@ public interface Owner extends Peers {
     return false;
   }
 
+  /** Runs at each of the host's beats, given their length. */
+  default void tick(int millis) {}
+
   /** Asks that a replica be dropped and opened again empty. */
   default void startAfresh(Group group) {}
 

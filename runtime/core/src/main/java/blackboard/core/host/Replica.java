@@ -290,7 +290,13 @@ final class Replica implements Environment {
   }
 
   String reason() {
-    return raft.leader() == 0 ? Reasons.leaderless(raft, missingVoters()) : "";
+    if (raft.leader() != 0) {
+      return "";
+    }
+    return links
+        .withdrawal()
+        .map(why -> "node %d is unfit: %s".formatted(self, why))
+        .orElseGet(() -> Reasons.leaderless(raft, missingVoters()));
   }
 
   @Override

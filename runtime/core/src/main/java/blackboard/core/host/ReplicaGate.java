@@ -3,6 +3,7 @@ package blackboard.core.host;
 import blackboard.core.limits.HostTimings;
 import blackboard.core.limits.Limits;
 import blackboard.core.machine.Machine;
+import blackboard.core.mesh.Links;
 import blackboard.core.mesh.Loop;
 import blackboard.core.mesh.PeerMessage.Post;
 import java.util.ArrayDeque;
@@ -34,6 +35,7 @@ final class ReplicaGate {
   private final Limits limits;
   private final LeaderRouter router;
   private final Checkup checkup;
+  private final Links links;
   private final AtomicLong waitingBytes;
   private final Replica replica;
   private final Machine machine;
@@ -54,6 +56,7 @@ final class ReplicaGate {
     limits = shared.limits();
     router = shared.router();
     checkup = shared.checkup();
+    links = shared.links();
     waitingBytes = shared.waitingBytes();
     this.replica = replica;
     this.machine = machine;
@@ -177,6 +180,9 @@ final class ReplicaGate {
   }
 
   private boolean shedsReads() {
+    if (links.withdrawal().isPresent()) {
+      return true;
+    }
     return checkup.ailment().isPresent()
         && replica.raft.leader() != 0
         && replica.raft.leader() != self;

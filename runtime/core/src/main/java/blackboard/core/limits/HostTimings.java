@@ -94,8 +94,25 @@ public final class HostTimings {
    */
   public static final int HANDOVER_MILLIS = 1000;
 
-  /** A leader whose disk has written nothing for this long hands over. */
-  public static final int HUNG_DISK_MILLIS = 1000;
+  /** A disk hangs if the log has waited this long with no sync finished. */
+  public static final int HUNG_DISK_MILLIS = 2000;
+
+  /**
+   * The same for other files, whose steps are larger, and for the small nodes that share a disk by
+   * the hundred.
+   */
+  public static final int LONG_HUNG_DISK_MILLIS = 10_000;
+
+  /** How often an idle node tries its disk. */
+  public static final int PROBE_DISK_MILLIS = 5000;
+
+  /** A node that is unfit again soon after a return must then be well for this long, */
+  public static final int SHORTEST_ABSENCE_MILLIS = 2500;
+
+  /**
+   * and twice as long each time, up to this. By then its replicas are usually rebuilt elsewhere.
+   */
+  public static final int LONGEST_ABSENCE_MILLIS = 40_000;
 
   /** A replica is not current if its disk lacks anything that was committed this long ago. */
   public static final int CURRENT_MILLIS = 2000;
@@ -148,9 +165,7 @@ public final class HostTimings {
     require(
         OVERLOADED_PATIENCE_MILLIS + CLOSING_MILLIS < IDLE_LINK_MILLIS / 2,
         "a dead link fails before it is taken for idle");
-    require(
-        LEADER_TICK_MILLIS < Math.min(HANDOVER_MILLIS, HUNG_DISK_MILLIS),
-        "a leader's waits last several ticks");
+    require(LEADER_TICK_MILLIS < HANDOVER_MILLIS, "a leader's waits last several ticks");
   }
 
   private HostTimings() {}

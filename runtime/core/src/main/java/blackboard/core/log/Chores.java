@@ -18,6 +18,8 @@ final class Chores {
   private final Network loop;
   private final Executor background;
   private final Queue<Chore> queue = new ArrayDeque<>();
+  private final Stall stall = new Stall();
+  private long finishedCount;
   private boolean closed;
 
   Chores(Network loop, Executor background) {
@@ -48,6 +50,14 @@ final class Chores {
     loop.schedule(RETRY_MILLIS, retry);
   }
 
+  void tick(int millis) {
+    stall.tick(millis, !queue.isEmpty(), finishedCount);
+  }
+
+  long stallMillis() {
+    return stall.millis();
+  }
+
   void close() {
     closed = true;
   }
@@ -75,6 +85,7 @@ final class Chores {
 
   private void finish(boolean hadRoom) {
     Chore chore = queue.remove();
+    finishedCount++;
     startNext();
     if (!closed) {
       chore.done().accept(hadRoom);

@@ -35,6 +35,7 @@ final class SharedLog {
   private final TreeMap<Long, Disk.File> openForReading = new TreeMap<>();
   private final Queue<String> spares = new ArrayDeque<>();
   private final Queue<Waiter> waiters = new ArrayDeque<>();
+  private final Stall stall = new Stall();
 
   private Segment head;
   private long headOffset;
@@ -43,7 +44,6 @@ final class SharedLog {
   private Syncer.@Nullable Batch batch;
   private long durablePosition;
   private long unsyncedBytes;
-  private long waitingSinceNanos;
   private boolean flushDue;
   private boolean retryDue;
   private boolean closed;
@@ -109,9 +109,19 @@ final class SharedLog {
     return unsyncedBytes;
   }
 
-  /** How long writes have been waiting with none finished. */
-  long waitedNanos() {
-    return unsyncedBytes == 0 ? 0 : loop.nanos() - waitingSinceNanos;
+  void tick(int millis) {
+    stall.tick(millis, unsyncedBytes > 0 || syncer.isProbeDue(), syncer.syncCount());
+  }
+
+  long stallMillis() {
+    return stall.millis();
+  }
+
+  void probe() {
+    if (unsyncedBytes == 0 && !syncer.isProbeDue()) {
+      syncer.askForProbe();
+      startDrain();
+    }
   }
 
   boolean outOfRoom() {
@@ -210,9 +220,6 @@ final class SharedLog {
     if (batch == null) {
       batch = new Syncer.Batch(head, headOffset);
     }
-    if (unsyncedBytes == 0) {
-      waitingSinceNanos = loop.nanos();
-    }
     batch.parts.add(prefix);
     batch.parts.add(body);
     long position = head.position(headOffset);
@@ -272,7 +279,6 @@ final class SharedLog {
   private void synced(long position) {
     durablePosition = Math.max(durablePosition, position);
     unsyncedBytes = bytesAfter(durablePosition);
-    waitingSinceNanos = loop.nanos();
     if (syncer.outOfRoom() && !retryDue) {
       retryDue = true;
       loop.schedule(RETRY_MILLIS, this::retry);

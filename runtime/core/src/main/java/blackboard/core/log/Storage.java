@@ -38,7 +38,6 @@ public final class Storage implements AutoCloseable {
   }
 
   private static final long FREE_SPACE_PERIOD_NANOS = 100_000_000;
-  private static final int STALL_SECONDS = 10;
   private static final long CHECKPOINT_RETRY_NANOS = 1_000_000_000;
 
   /** What an entry costs beside its body, in memory and in time to read, as bytes of checkpoint. */
@@ -224,7 +223,12 @@ public final class Storage implements AutoCloseable {
 
   /** Why clients' writes should be refused, in words for a user. Any thread may call this. */
   public Optional<String> full() {
-    return outOfRoom() ? Optional.of("its disk is full; free some space") : room.full();
+    return noRoom().or(room::full);
+  }
+
+  /** The same, if a write is waiting for room. Any thread may call this. */
+  public Optional<String> noRoom() {
+    return outOfRoom() ? Optional.of("its disk is full; free some space") : Optional.empty();
   }
 
   /** Whether what is left must be kept for calls that free some. Any thread may call this. */
@@ -239,17 +243,28 @@ public final class Storage implements AutoCloseable {
 
   /** Whether the disk has no room for a write, or has been sitting on one for this long. */
   public boolean hasSavedNothingFor(long millis) {
-    return outOfRoom() || room.isUsedUp() || log.waitedNanos() / 1_000_000 >= millis;
+    return outOfRoom() || room.isUsedUp() || log.stallMillis() >= millis;
   }
 
-  /** Says so, in words for a user, if the disk has been sitting on one write for a while. */
-  public Optional<String> stall() {
-    long seconds = log.waitedNanos() / 1_000_000_000;
-    return seconds < STALL_SECONDS || log.outOfRoom()
-        ? Optional.empty()
-        : Optional.of(
-            "its disk has finished no write for %d s; check it, or stop the node"
-                .formatted(seconds));
+  /** Counts some time in which the node has been running, towards the stalls below. */
+  public void tick(int millis) {
+    log.tick(millis);
+    chores.tick(millis);
+  }
+
+  /** How long the log has waited with no sync finished. */
+  public long logStallMillis() {
+    return log.stallMillis();
+  }
+
+  /** How long checkpoints, blobs and deletes have waited with none of their steps finished. */
+  public long choreStallMillis() {
+    return chores.stallMillis();
+  }
+
+  /** Has an idle log sync something all the same, so that a disk that hangs shows as a stall. */
+  public void probe() {
+    log.probe();
   }
 
   /**

@@ -36,6 +36,10 @@ final class SyncedMark {
   }
 
   void write(long position) {
+    write(position, exact);
+  }
+
+  void write(long position, boolean sync) {
     try {
       if (file == null) {
         file = disk.open(NAME);
@@ -48,7 +52,7 @@ final class SyncedMark {
         file.sync();
         disk.syncNames();
         durable = true;
-      } else if (exact) {
+      } else if (sync) {
         file.sync();
       }
     } catch (Disk.FullException _) {

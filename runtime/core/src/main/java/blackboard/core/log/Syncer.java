@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,8 @@ final class Syncer {
   private long durablePosition;
   private boolean stopped;
   private volatile boolean outOfRoom;
+  private volatile boolean probeDue;
+  private final AtomicLong syncCount = new AtomicLong();
 
   Syncer(Disk disk, int segmentBytes) {
     this.disk = disk;
@@ -74,6 +77,20 @@ final class Syncer {
     return outOfRoom;
   }
 
+  /** How many syncs it has finished. Any thread may call this. */
+  long syncCount() {
+    return syncCount.get();
+  }
+
+  /** Has the next drain try the disk, even if there is nothing to write. */
+  void askForProbe() {
+    probeDue = true;
+  }
+
+  boolean isProbeDue() {
+    return probeDue;
+  }
+
   void keepMarkExact(boolean exact) {
     mark.exact = exact;
   }
@@ -88,6 +105,11 @@ final class Syncer {
     stopped = true;
     writeQueued();
     sync();
+    if (probeDue && durablePosition != 0 && !outOfRoom) {
+      mark.write(durablePosition, true);
+      syncCount.incrementAndGet();
+      probeDue = false;
+    }
     stopped = false;
     return durablePosition;
   }
@@ -170,5 +192,7 @@ final class Syncer {
     disk.writeWitness(new Mark(segment.salt(), writtenOffset).toWitness());
     durablePosition = segment.position(writtenOffset);
     mark.write(durablePosition);
+    syncCount.incrementAndGet();
+    probeDue = false;
   }
 }

@@ -39,6 +39,7 @@ final class Link implements Network.Receiver {
   private static final int FIRST_RETRY_MILLIS = 10;
   private static final int MAX_RETRY_MILLIS = 1000;
   private static final int OPENING_TURN_MILLIS = 10;
+  private static final String WITHDRAWN = "this node has withdrawn";
 
   final int node;
   private final Links links;
@@ -207,6 +208,20 @@ final class Link implements Network.Receiver {
       peer = null;
       closeInbound();
       fail("it is no longer a member");
+    }
+  }
+
+  /** This node has withdrawn. */
+  void hangUp() {
+    closeInbound();
+    if (outbound != null) {
+      fail(WITHDRAWN);
+    }
+  }
+
+  void dialAgain() {
+    if (outbound == null && !retired) {
+      connect();
     }
   }
 
@@ -380,6 +395,10 @@ final class Link implements Network.Receiver {
   }
 
   private void connect() {
+    if (links.withdrawal().isPresent()) {
+      fail(WITHDRAWN);
+      return;
+    }
     Optional<String> known = links.address(node);
     if (peer != null && (inbound != null || known.isEmpty())) {
       known = Optional.of(peer.address());
@@ -400,20 +419,16 @@ final class Link implements Network.Receiver {
     closeOutbound();
     batch.clear();
     goDown(reason);
-    links.schedule(
-        retryMillis,
-        () -> {
-          if (outbound == null && !retired) {
-            connect();
-          }
-        });
+    links.schedule(retryMillis, this::dialAgain);
     retryMillis = Math.clamp(2L * retryMillis, FIRST_RETRY_MILLIS, MAX_RETRY_MILLIS);
   }
 
   private void goDown(String reason) {
     if (!noted) {
       noted = true;
-      links.note(this + " is unreachable: " + reason);
+      if (links.withdrawal().isEmpty()) {
+        links.note(this + " is unreachable: " + reason);
+      }
     }
     if (!down) {
       down = true;

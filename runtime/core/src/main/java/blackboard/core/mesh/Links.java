@@ -83,6 +83,8 @@ public final class Links implements Detours.Direct {
   private String full = "";
 
   private Vitals vitals = Vitals.UNKNOWN;
+  private int syncWaitMillis;
+  private Optional<String> withdrawal = Optional.empty();
 
   public Links(
       long cluster,
@@ -146,6 +148,41 @@ public final class Links implements Detours.Direct {
   /** Sets what this node's beats say of it. */
   public void announce(Vitals own) {
     vitals = own;
+  }
+
+  /** Sets how long its beats say that it has been waiting for its disk. */
+  public void announceSyncWait(int millis) {
+    syncWaitMillis = millis;
+  }
+
+  /** The vitals of the partners that answer. */
+  public List<Vitals> vitalsOfPartners() {
+    return byNode.values().stream()
+        .filter(link -> !link.isGivenUp() && !link.isOpening() && listener.needs(link.node))
+        .map(Link::vitals)
+        .toList();
+  }
+
+  /** Whether a node that answers has told of a sync that took so long. */
+  public boolean knowsOfASyncOver(int millis) {
+    return byNode.values().stream()
+        .anyMatch(link -> !link.isGivenUp() && link.vitals().syncMillis() >= millis);
+  }
+
+  /** Hangs up on every node, and refuses them all with this reason until {@link #rejoin}. */
+  public void withdraw(String why) {
+    withdrawal = Optional.of(why);
+    List.copyOf(byNode.values()).forEach(Link::hangUp);
+  }
+
+  public void rejoin() {
+    withdrawal = Optional.empty();
+    List.copyOf(byNode.values()).forEach(Link::dialAgain);
+  }
+
+  /** Why this node has withdrawn, if it has. */
+  public Optional<String> withdrawal() {
+    return withdrawal;
   }
 
   /** Whether this is a small heap in a large cluster, which beats slowly. */
@@ -256,7 +293,15 @@ public final class Links implements Detours.Direct {
   }
 
   byte[] beat(int nextMillis, boolean deaf, long echoNanos) {
-    return new Beat(session, nextMillis, deaf, full, nanos(), echoNanos, vitals).frame();
+    return new Beat(
+            session,
+            nextMillis,
+            deaf,
+            full,
+            nanos(),
+            echoNanos,
+            vitals.withSyncWait(syncWaitMillis))
+        .frame();
   }
 
   private int mostIdleMillis() {
@@ -375,6 +420,8 @@ public final class Links implements Detours.Direct {
         refuse(from, "the node at " + address + " belongs to another cluster");
       } else if (standing(hello.from()) != Standing.MEMBER) {
         refuse(from, new Dismissal(peers.judge(hello.from())));
+      } else if (withdrawal.isPresent()) {
+        refuse(from, "it is unfit, and has withdrawn: " + withdrawal.get());
       } else if (hello.to() != self) {
         refuse(from, "the node at " + address + " is node " + self);
       } else if (hello.toSince() != Peers.UNKNOWN

@@ -11,4 +11,11 @@ package blackboard.core.mesh;
 public record Vitals(
     int roundTripMillis, int syncMillis, int stretchPercent, boolean limps, boolean takesLeads) {
   public static final Vitals UNKNOWN = new Vitals(0, 0, 100, false, false);
+
+  /** With a sync that has yet to finish, if that has already taken longer than the others. */
+  Vitals withSyncWait(int millis) {
+    return millis <= syncMillis
+        ? this
+        : new Vitals(roundTripMillis, millis, stretchPercent, limps, takesLeads);
+  }
 }

@@ -25,8 +25,6 @@ final class RaftLeader {
   private static final int NO_QUORUM_TICKS = 2;
   private static final int HANDOVER_TICKS =
       HostTimings.HANDOVER_MILLIS / HostTimings.LEADER_TICK_MILLIS;
-  private static final int STALLED_DISK_TICKS =
-      HostTimings.HUNG_DISK_MILLIS / HostTimings.LEADER_TICK_MILLIS;
 
   private static final int MAX_BATCH_BYTES = 512 << 10;
   private static final int ENTRY_OVERHEAD_BYTES = 32;
@@ -54,8 +52,6 @@ final class RaftLeader {
 
   private boolean aging;
   private int noQuorumTicks;
-  private long durableAtLastTick;
-  private int stalledDiskTicks;
   private @Nullable MemberProgress successor;
   private int handoverTicks;
   private boolean successorTold;
@@ -413,22 +409,11 @@ final class RaftLeader {
     if (successor != null && ++handoverTicks > HANDOVER_TICKS) {
       successor = null;
     }
-    handOverIfDiskHangs();
     noQuorumTicks = hasQuorum() ? 0 : noQuorumTicks + 1;
     if (noQuorumTicks >= NO_QUORUM_TICKS) {
       raft.resign();
     }
     environment.flushSoon();
-  }
-
-  /** The followers can commit without it, but only until its unwritten entries fill its memory. */
-  private void handOverIfDiskHangs() {
-    boolean stalled = own.matchIndex == durableAtLastTick && own.matchIndex < raft.commitIndex();
-    durableAtLastTick = own.matchIndex;
-    stalledDiskTicks = stalled ? stalledDiskTicks + 1 : 0;
-    if (stalledDiskTicks >= STALLED_DISK_TICKS) {
-      followers.forEach(follower -> transferLead(follower.node));
-    }
   }
 
   private boolean owesAnswer(MemberProgress follower) {

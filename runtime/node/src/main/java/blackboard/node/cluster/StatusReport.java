@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +35,14 @@ record StatusReport(
   /**
    * One node. Its figures are null unless it has answered.
    *
-   * @param state "up"; "unreachable" if its process runs here and does not answer; else "down"
+   * @param state "up"; "unfit" if it has withdrawn; "unreachable" if its process runs here and does
+   *     not answer; else "down"
    * @param busyCores what its process has lately used
    * @param sizeBytes the tuples that it holds
    * @param capacityBytes the most that its heap and its disk could take
    * @param elections how often it has replaced a lost leader since it started
    * @param slow how it is slow, while it is too slow to lead
+   * @param unfit why it has withdrawn, if it has
    */
   record NodeLine(
       int id,
@@ -58,7 +61,8 @@ record StatusReport(
       @Nullable Long sizeBytes,
       @Nullable Long capacityBytes,
       @Nullable Long elections,
-      @Nullable String slow) {}
+      @Nullable String slow,
+      @Nullable String unfit) {}
 
   /**
    * One space.
@@ -148,10 +152,12 @@ record StatusReport(
     Optional<Long> pid = local.flatMap(each -> each.pid(id).stream().boxed().findFirst());
     Optional<List<NodeStatus.Replica>> partitions =
         status.map(each -> each.replicas().stream().filter(it -> it.group().space() != 0).toList());
+    Optional<String> unfit = status.flatMap(each -> each.fitness().unfit());
+    String answering = unfit.isPresent() ? "unfit" : "up";
     return new NodeLine(
         id,
         pid.orElse(null),
-        status.isPresent() ? "up" : pid.isPresent() ? "unreachable" : "down",
+        status.isPresent() ? answering : pid.isPresent() ? "unreachable" : "down",
         local.map(each -> each.data(id).toString()).orElse(null),
         profile
             .map(Member.Profile::http)
@@ -173,7 +179,8 @@ record StatusReport(
             .orElse(null),
         status.map(each -> each.load().holdings().capacityBytes()).orElse(null),
         status.map(each -> each.fitness().elections()).orElse(null),
-        status.flatMap(each -> each.fitness().ailment()).orElse(null));
+        status.flatMap(each -> each.fitness().slowness()).orElse(null),
+        unfit.orElse(null));
   }
 
   private static boolean isFull(NodeStatus node) {
@@ -182,6 +189,14 @@ record StatusReport(
 
   private static String megabytes(@Nullable Long bytes) {
     return bytes == null ? "-" : Long.toString(bytes >> 20);
+  }
+
+  /** As in "; nodes 4, 9 are slow", or empty if there are none. */
+  private String nameThose(String word, Predicate<NodeLine> which) {
+    List<Integer> ids = nodes.stream().filter(which).map(NodeLine::id).toList();
+    return ids.isEmpty()
+        ? ""
+        : "; " + Health.name(ids) + (ids.size() == 1 ? " is " : " are ") + word;
   }
 
   void print(PrintWriter out) {
@@ -231,14 +246,12 @@ record StatusReport(
     if (problems.size() > PROBLEMS_SHOWN) {
       out.printf("and %d more, which --json lists%n", problems.size() - PROBLEMS_SHOWN);
     }
-    List<Integer> slow = nodes.stream().filter(it -> it.slow() != null).map(NodeLine::id).toList();
     out.printf(
-        "The cluster is %s%s%s%s.%n",
+        "The cluster is %s%s%s%s%s.%n",
         healthy ? "healthy" : available ? "serving, but not healthy" : "not serving in full",
         full ? "; it is short of room" : "",
-        slow.isEmpty()
-            ? ""
-            : "; " + Health.name(slow) + (slow.size() == 1 ? " is slow" : " are slow"),
+        nameThose("unfit", node -> node.unfit() != null),
+        nameThose("slow", node -> node.slow() != null),
         moves == 0 ? "" : "; " + moves + " groups are moving");
   }
 }

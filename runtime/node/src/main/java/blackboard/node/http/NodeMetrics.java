@@ -54,7 +54,12 @@ final class NodeMetrics {
         "slow",
         "1 while the node is too slow to lead; 'cluster status' says how.",
         none,
-        status.fitness().ailment().isPresent() ? 1 : 0);
+        status.fitness().slowness().isPresent() ? 1 : 0);
+    gauge(
+        "unfit",
+        "1 while the node has withdrawn and counts as dead; 'cluster status' says why.",
+        none,
+        status.fitness().unfit().isPresent() ? 1 : 0);
     gauge("replicas", "Replicas on this node.", none, replicas.size());
     gauge(
         "replicas_leading",

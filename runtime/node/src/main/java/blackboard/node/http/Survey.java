@@ -137,6 +137,10 @@ final class Survey {
   private static Map<String, Object> describe(Member member, @Nullable NodeStatus status) {
     Map<String, Object> node = describe(member, status != null);
     if (status != null) {
+      status
+          .fitness()
+          .unfit()
+          .ifPresent(why -> node.putAll(object("state", "unfit", "unfit", why)));
       node.putAll(
           object(
               "cpu_seconds", status.cpuNanos() / 1e9,

@@ -93,19 +93,19 @@ function showNodes(cluster) {
     ...node,
     used: rate(`node ${node.id}`, node.cpu_seconds),
   }));
-  const up = nodes.filter((node) => node.state !== "down").length;
+  const isOut = (node) => node.state === "down" || node.state === "unfit";
+  const up = nodes.filter((node) => !isOut(node)).length;
   byId("node-count").textContent = nodes.some((node) => node.state === "unknown")
     ? `${nodes.length} members`
     : `${up} of ${nodes.length} up${nodes.length > NODE_ROWS ? "; those down or busiest first" : ""}`;
   const tiles = nodes.map((node) => ({
     label: node.id,
     title: `node ${node.id} at ${node.address}: ${node.state}, ${node.used.toFixed(1)} cores`,
-    state: { down: "bad", draining: "warn", up: "", unknown: "" }[node.state],
+    state: { down: "bad", unfit: "bad", draining: "warn", up: "", unknown: "" }[node.state],
     busy: node.used / node.cores,
   }));
   fillTiles("node-tiles", nodes.length > NODE_ROWS ? tiles : []);
-  if (nodes.length > NODE_ROWS)
-    nodes.sort((a, b) => (b.state === "down") - (a.state === "down") || b.used - a.used);
+  if (nodes.length > NODE_ROWS) nodes.sort((a, b) => isOut(b) - isOut(a) || b.used - a.used);
   const figures = (node) => [
     `${node.used.toFixed(1)} of ${node.cores}`,
     `${node.leading} of ${node.replicas}`,

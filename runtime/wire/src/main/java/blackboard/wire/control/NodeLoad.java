@@ -17,8 +17,8 @@ public record NodeLoad(
    *
    * @param capacityBytes the most that both its heap and its disk could take
    * @param full whether it refuses writes, which it may do well below its capacity
-   * @param leaving whether it is being drained, and its disk knows that, is full or hangs
-   * @param stuck whether its disk hangs
+   * @param leaving whether it is being drained, and its disk knows that or is full
+   * @param stuck unused, since a node whose disk hangs withdraws; level 4 has the field
    */
   public record Holdings(
       long capacityBytes,

@@ -52,11 +52,22 @@ public record NodeStatus(
    *
    * @param elections how often one of its replicas has replaced a leader that was lost
    * @param handovers how often one has been handed the lead
-   * @param ailment how it is slow, in words for a user, while it is too slow to lead
-   * @param stalled whether its disk has hung or has no room, so that it can acknowledge nothing
+   * @param ailment why it is {@link #unfit} if it is stalled, and otherwise its {@link #slowness}
+   * @param stalled whether it can acknowledge nothing: it is unfit, or its disk has hung or has no
+   *     room
    */
   public record Fitness(long elections, long handovers, Optional<String> ailment, boolean stalled) {
     public static final Fitness UNKNOWN = new Fitness(0, 0, Optional.empty(), false);
+
+    /** How it is slow, in words for a user, while it is too slow to lead. */
+    public Optional<String> slowness() {
+      return stalled ? Optional.empty() : ailment;
+    }
+
+    /** Why it has withdrawn and counts as dead, in words for a user, if it has. */
+    public Optional<String> unfit() {
+      return stalled ? ailment : Optional.empty();
+    }
   }
 
   /** What is charged for one use. */
