@@ -1,5 +1,9 @@
 package blackboard.client;
 
+import org.jspecify.annotations.Nullable;
+import blackboard.client.transport.GivenUp;
+import blackboard.wire.space.RequestId;
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -51,7 +55,7 @@ import java.util.function.Supplier;
 /**
  * The verbs of a space, without blocking. {@link Space} documents each of them, and {@link Client}
  * says on which threads the futures complete. Cancelling the future of a take, a read, a poll or an
- * await makes it stop waiting.
+ * await makes it stop waiting. A write or a removal that is cancelled is not sent again.
  */
 public final class AsyncSpace {
   /** The most tuples on one page, or in one take. */
@@ -66,6 +70,7 @@ public final class AsyncSpace {
   final Typing typing;
   private final Optional<String> idempotencyKey;
   private final Runnable beforeChange;
+  private final BooleanSupplier isGivenUp;
   private final Client client;
   private final Partitions partitions;
 
@@ -76,7 +81,8 @@ public final class AsyncSpace {
         open.client.settings.timeoutMillis(),
         Optional.empty(),
         ReplyRoom.UNBOUNDED,
-        () -> {});
+        () -> {},
+        () -> false);
   }
 
   private AsyncSpace(
@@ -85,7 +91,9 @@ public final class AsyncSpace {
       long timeoutMillis,
       Optional<String> idempotencyKey,
       ReplyRoom room,
-      Runnable beforeChange) {
+      Runnable beforeChange,
+      BooleanSupplier isGivenUp) {
+    this.isGivenUp = isGivenUp;
     this.beforeChange = beforeChange;
     this.room = room;
     this.open = open;
@@ -119,24 +127,54 @@ public final class AsyncSpace {
 
   public AsyncSpace once(String idempotencyKey) {
     return new AsyncSpace(
-        open, typing, timeoutMillis, Optional.of(idempotencyKey), room, beforeChange);
+        open, typing, timeoutMillis, Optional.of(idempotencyKey), room, beforeChange, isGivenUp);
   }
 
   public AsyncSpace within(Duration timeout) {
     return new AsyncSpace(
-        open, typing, Math.max(1, millis(timeout)), idempotencyKey, room, beforeChange);
+        open, typing, Math.max(1, millis(timeout)), idempotencyKey, room, beforeChange, isGivenUp);
   }
 
   /** For a server: the space, with what its pages, polls and queries fetch charged to a room. */
   @Internal
   public AsyncSpace charging(ReplyRoom replyRoom) {
-    return new AsyncSpace(open, typing, timeoutMillis, idempotencyKey, replyRoom, beforeChange);
+    return new AsyncSpace(open, typing, timeoutMillis, idempotencyKey, replyRoom, beforeChange, isGivenUp);
   }
 
   /** For a server: runs a check as each change sets out, which stops the change by throwing. */
   @Internal
   public AsyncSpace checking(Runnable check) {
-    return new AsyncSpace(open, typing, timeoutMillis, idempotencyKey, room, check);
+    return new AsyncSpace(open, typing, timeoutMillis, idempotencyKey, room, check, isGivenUp);
+  }
+
+  /** For a server: no copy of a write or a removal is sent once its own caller has given up. */
+  @Internal
+  public AsyncSpace until(BooleanSupplier hasGivenUp) {
+    return new AsyncSpace(
+        open, typing, timeoutMillis, idempotencyKey, room, beforeChange,
+        () -> hasGivenUp.getAsBoolean() || isGivenUp.getAsBoolean());
+  }
+
+  /** Makes the copies of a change for as long as its caller waits. */
+  @Internal
+  public Function<RequestId, Request.Change> whileWanted(Function<RequestId, Request.Change> change) {
+    return id -> {
+      if (isGivenUp.getAsBoolean()) throw new GivenUp();
+      return change.apply(id);
+    };
+  }
+
+  /** A caller gives up on a change by cancelling its future, or by completing it. */
+  private <T> CompletableFuture<T> cancellable(Function<AsyncSpace, CompletableFuture<T>> change) {
+    var result = new AtomicReference<@Nullable CompletableFuture<T>>();
+    BooleanSupplier hasEnded =
+        () -> {
+          CompletableFuture<T> known = result.get();
+          return known != null && known.isDone();
+        };
+    CompletableFuture<T> callers = change.apply(until(hasEnded)).copy();
+    result.set(callers);
+    return callers;
   }
 
   /** Starts a change on the network's thread. */
@@ -183,13 +221,13 @@ public final class AsyncSpace {
 
   /** Refused as {@code BUSY} while the client has too many bytes of unfinished writes. */
   public CompletableFuture<Saved> write(List<? extends Record> tuples) {
-    return write(Request.Write.UNFENCED, tuples, Optional.empty(), keyed(), open.writes::write);
+    return cancellable(it -> it.write(Request.Write.UNFENCED, tuples, Optional.empty()));
   }
 
   /** Writes the records of a text, by which a repeat under a key is known after a deploy. */
   @Internal
   public CompletableFuture<Saved> writeFrom(Supplier<List<Record>> records, TupleSource text) {
-    return writeFrom(records, text, keyed());
+    return cancellable(it -> it.writeFrom(records, text, it.keyed()));
   }
 
   private CompletableFuture<Saved> writeFrom(
@@ -207,7 +245,7 @@ public final class AsyncSpace {
               tuples,
               Optional.of(text),
               keyed.map(call -> call.upTo(last)),
-              (batch, millis) -> open.writes.beginBy(last, batch, millis)),
+              (batch, millis) -> open.writes.beginBy(last, batch, millis, isGivenUp)),
           rest -> rest.writeFrom(() -> text.under(schema()), text, keyed));
     } catch (Refused refused) {
       return keyed
@@ -218,7 +256,7 @@ public final class AsyncSpace {
 
   /** A later part of a text whose write has begun, so that no deploy has it read again. */
   CompletableFuture<Saved> writeMoreFrom(List<Record> records, TupleSource text) {
-    return write(Request.Write.UNFENCED, records, Optional.of(text), keyed(), open.writes::write);
+    return cancellable(it -> it.write(Request.Write.UNFENCED, records, Optional.of(text)));
   }
 
   /** The last revision for what one has made of a text. A caller's own program is left alone. */
@@ -261,7 +299,13 @@ public final class AsyncSpace {
   /** A write that is refused as {@code INVALID} wherever the space has passed this revision. */
   public CompletableFuture<Saved> writeUpTo(int lastRevision, List<? extends Record> tuples) {
     if (lastRevision < 1) throw new IllegalArgumentException("revisions count from 1");
-    return write(lastRevision, tuples, Optional.empty(), keyed(), open.writes::write);
+    return cancellable(it -> it.write(lastRevision, tuples, Optional.empty()));
+  }
+
+  private CompletableFuture<Saved> write(
+      int lastRevision, List<? extends Record> tuples, Optional<TupleSource> source) {
+    return write(
+        lastRevision, tuples, source, keyed(), (batch, millis) -> open.writes.write(batch, millis, isGivenUp));
   }
 
   private CompletableFuture<Saved> write(
@@ -296,8 +340,7 @@ public final class AsyncSpace {
                             keyed.get(), source.orElse(_ -> copies.get()), lastRevision, failure));
     return saved
         .whenComplete((_, _) ->
-            Futures.when(encoded, it -> client.pendingBytes.addAndGet(-it.bytes()), _ -> {}))
-        .copy();
+            Futures.when(encoded, it -> client.pendingBytes.addAndGet(-it.bytes()), _ -> {}));
   }
 
   private void reserve(long bytes) {
@@ -316,13 +359,17 @@ public final class AsyncSpace {
   }
 
   public CompletableFuture<Long> remove(Match<?> key, long row) {
+    return cancellable(it -> it.removeRow(key, row));
+  }
+
+  private CompletableFuture<Long> removeRow(Match<?> key, long row) {
     Optional<IdempotentCall> keyed = keyed();
     if (keyed.isPresent()) return new IdempotentRemoval(keyed.get(), key, row).make(typing);
     return inOrder(
         typing
             .typed(types -> completedFuture(TableKey.of(types, key)))
             .thenApply(
-                it -> millis -> open.writes.inTurn(it.search().first(), it.removal(row), millis)));
+                it -> millis -> open.writes.inTurn(it.search().first(), whileWanted(it.removal(row)), millis)));
   }
 
   public <T extends Record> CompletableFuture<Optional<T>> read(Match<T> match) {

@@ -1,5 +1,6 @@
 package blackboard.client;
 
+import blackboard.client.transport.ControlCalls;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.api.Program;
@@ -83,6 +84,7 @@ public final class Client implements AutoCloseable {
   private final MapCache directory;
   private final NameConfirmations confirmations;
   private final Router router;
+  private final ControlCalls controlCalls;
   private final Map<Integer, OpenSpace> spaces = new HashMap<>();
   private final Set<CompletableFuture<?>> unfinished = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
@@ -112,6 +114,7 @@ public final class Client implements AutoCloseable {
         new NameConfirmations(
             network, directory, () -> control(new ControlRequest.GetMap(), CONFIRM));
     this.router = new Router(network, links, directory, confirmations, random);
+    this.controlCalls = new ControlCalls(router, directory);
   }
 
   private void mapChanged(ClusterMap map) {
@@ -276,7 +279,11 @@ public final class Client implements AutoCloseable {
 
   /** The jar of a revision. A node's own copy serves even while the control group is down. */
   public CompletableFuture<byte[]> jar(SpaceSpec spec) {
-    return map().thenComposeAsync(map -> new JarSearch(this, links, map, spec).run(), network);
+    // Asking for a newer map can spend its whole time on silent nodes, and any map names the others.
+    return map()
+        .exceptionallyCompose(failure ->
+            directory.known().map(CompletableFuture::completedFuture).orElseGet(() -> CompletableFuture.failedFuture(failure)))
+        .thenComposeAsync(map -> new JarSearch(this, links, map, spec).run(), network);
   }
 
   /** Calls the control group's leader. A refusal fails the future. */
@@ -285,36 +292,13 @@ public final class Client implements AutoCloseable {
   }
 
   public CompletableFuture<ControlReply> control(ControlRequest request, Duration timeout) {
-    byte[] body = Codec.of(ControlRequest.class).encode(request);
-    var errand =
-        new Router.Errand<>(
-            Group.CONTROL,
-            new Router.Leader(),
-            _ -> body,
-            Codec.of(ControlReply.class),
-            Client::judge,
-            request instanceof ControlRequest.Change,
-            0);
-    return onLoop(() ->
-        router
-            .send(errand, timeout.toMillis())
-            .thenApply(reply -> {
-              if (reply instanceof ControlReply.Current(ClusterMap map)) directory.learn(map);
-              return reply;
-            }));
+    return control(() -> request, timeout.toMillis());
   }
 
-  private static Optional<Router.Setback> judge(ControlReply reply) {
-    if (!(reply instanceof ControlReply.Refused(ControlReply.Why why, String message))) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        switch (why) {
-          case INVALID -> new Router.Setback(Reason.INVALID, message, Router.Remedy.NONE_EVER);
-          case NOT_FOUND -> new Router.Setback(Reason.NOT_FOUND, message, Router.Remedy.NONE_EVER);
-          case CONFLICT -> new Router.Setback(Reason.BUSY, message, Router.Remedy.NONE_EVER);
-          case NOT_YET -> new Router.Setback(Reason.UNAVAILABLE, message, Router.Remedy.WAIT);
-        });
+  private CompletableFuture<ControlReply> control(Supplier<ControlRequest> request, long timeoutMillis) {
+    var result = new CompletableFuture<ControlReply>();
+    Futures.pipe(onLoop(() -> controlCalls.send(request.get(), timeoutMillis, result::isDone)), result);
+    return result;
   }
 
   /** Calls one node, and once more if a new way to it is found. */
@@ -343,7 +327,7 @@ public final class Client implements AutoCloseable {
 
   /** Makes a change of the control group's under a fresh token. */
   public CompletableFuture<ControlReply> change(LongFunction<ControlRequest.Change> withToken) {
-    return onLoop(() -> control(withToken.apply(random.nextLong())));
+    return control(() -> withToken.apply(random.nextLong()), settings.timeoutMillis());
   }
 
   /** Waits until every partition runs a revision or a later one. */

@@ -45,6 +45,7 @@ final class NioConnection implements Network.Connection {
   private boolean readDue;
   private boolean flushDue;
   private boolean stallCheckDue;
+  private boolean discardsOnClose;
   private boolean closed;
 
   NioConnection(NioNetwork network, Network.Receiver receiver, String peer) {
@@ -87,6 +88,11 @@ final class NioConnection implements Network.Connection {
     decoder.allowLargeFrames();
     // Only peers get these, and they are not turned away.
     if (callers != null) callers.remove(this);
+  }
+
+  @Override
+  public void discardOnClose() {
+    discardsOnClose = true;
   }
 
   @Override
@@ -245,6 +251,7 @@ final class NioConnection implements Network.Connection {
       socket.setOption(StandardSocketOptions.SO_LINGER, 0);
       throw new IOException("Connection refused");
     }
+    if (discardsOnClose) socket.setOption(StandardSocketOptions.SO_LINGER, 0);
     begin(socket, false);
   }
 

@@ -31,9 +31,14 @@ public final class Call {
   /** No longer than a node goes on trying a change for its caller. */
   private static final Duration MAX_PAUSE = Duration.ofSeconds(8);
 
+  /** A client that hangs up sooner than this has sent its request without meaning to wait. */
+  private static final long NO_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   /**
    * The connection that a request came on, and the request's charge.
    *
+   * @param arrivedNanos when its last byte was read
+   * @param abandoned gives the time at which its client hung up
    * @param pausedNanos for how long the process may have stood still since the request arrived
    * @param lastWord if it is set, it is asked whether the reply's end may be sent
    * @param catchUp on the connection's thread, finds a hang-up that a write would not show
@@ -42,7 +47,8 @@ public final class Call {
       boolean secure,
       Channel channel,
       Executor thread,
-      CompletableFuture<Void> abandoned,
+      long arrivedNanos,
+      CompletableFuture<Long> abandoned,
       CompletableFuture<Boolean> sent,
       AtomicReference<@Nullable Supplier<CompletableFuture<Boolean>>> lastWord,
       Capacity capacity,
@@ -156,6 +162,14 @@ public final class Call {
    */
   public void requireTimely() {
     caller.requireTimely();
+  }
+
+  /**
+   * Whether the client has waited for the reply and then hung up. It may have gone on elsewhere, so
+   * its change must not be sent any more. Any thread may ask.
+   */
+  public boolean isGivenUp() {
+    return caller.abandoned().getNow(caller.arrivedNanos()) - caller.arrivedNanos() > NO_WAIT_NANOS;
   }
 
   public byte[] body() {

@@ -252,6 +252,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
         secure,
         context.channel(),
         context.executor(),
+        System.nanoTime(),
         new CompletableFuture<>(),
         new CompletableFuture<>(),
         new AtomicReference<>(),
@@ -539,7 +540,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     room.addAndGet(takeBody().length);
     while (!exchanges.isEmpty()) {
       Exchange exchange = dequeue();
-      exchange.caller.abandoned().complete(null);
+      exchange.caller.abandoned().complete(System.nanoTime());
       if (exchange.settled) exchange.caller.charge().close();
     }
   }

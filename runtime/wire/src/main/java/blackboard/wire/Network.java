@@ -51,6 +51,12 @@ public interface Network extends java.util.concurrent.Executor {
     /** Lifts the limit on frames, both ways. Between nodes a log entry of any size must pass. */
     default void allowLargeFrames() {}
 
+    /**
+     * Has the operating system discard what it has yet to deliver, once this closes or its process
+     * ends. Otherwise it goes on resending that for minutes. To be called straight after {@link #connect}.
+     */
+    default void discardOnClose() {}
+
     void close();
   }
 

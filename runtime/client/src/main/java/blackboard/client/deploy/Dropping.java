@@ -34,6 +34,9 @@ public final class Dropping {
   private final long deadlineNanos;
   private final Set<Integer> rid = ConcurrentHashMap.newKeySet();
 
+  /** If the caller cancels this before the space is retired, the space stays. */
+  private final CompletableFuture<ClusterMap> result = new CompletableFuture<>();
+
   private Dropping(Client client, String name) {
     this.client = client;
     this.name = name;
@@ -47,18 +50,19 @@ public final class Dropping {
    */
   public static CompletableFuture<ClusterMap> of(Client client, String name, boolean force) {
     var dropping = new Dropping(client, name);
-    return client
-        .currentMap()
-        .thenCompose(dropping::retire)
-        .thenCompose(map -> dropping.finish(map, force));
+    Futures.pipe(
+        client.currentMap().thenCompose(dropping::retire).thenCompose(map -> dropping.finish(map, force)),
+        dropping.result);
+    return dropping.result;
   }
 
   /** Drops just the space that the caller has seen, unless that has had another revision since. */
   public static CompletableFuture<ClusterMap> ifUnchanged(Client client, SpaceInfo seen) {
     var dropping = new Dropping(client, seen.name());
-    return dropping
-        .retire(seen.id(), seen.revision())
-        .thenCompose(map -> dropping.finish(map, false));
+    Futures.pipe(
+        dropping.retire(seen.id(), seen.revision()).thenCompose(map -> dropping.finish(map, false)),
+        dropping.result);
+    return dropping.result;
   }
 
   private CompletableFuture<ClusterMap> retire(ClusterMap map) {
@@ -68,8 +72,8 @@ public final class Dropping {
   }
 
   private CompletableFuture<ClusterMap> retire(int space, int lastRevision) {
-    return client
-        .change(token -> new ControlRequest.RetireSpace(token, space, lastRevision))
+    if (result.isDone()) return result;
+    return Futures.until(result, client.change(token -> new ControlRequest.RetireSpace(token, space, lastRevision)))
         .thenCompose(_ -> client.currentMap());
   }
 

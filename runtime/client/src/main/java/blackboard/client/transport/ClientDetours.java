@@ -279,6 +279,7 @@ final class ClientDetours {
         connection.send(
             Codec.of(Envelope.class).encode(new Envelope.Onward(map.cluster(), sought.get().id())));
       }
+      connection.discardOnClose();
       connection.send(ping.get());
       network.schedule(
           PATIENCE_TICKS * tickMillis,

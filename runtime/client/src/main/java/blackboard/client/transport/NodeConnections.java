@@ -336,6 +336,7 @@ public final class NodeConnections {
       if (failure != null && network.nanos() - openedNanos < REOPEN_NANOS) return;
       openedNanos = network.nanos();
       connection = network.connect(address, this);
+      connection.discardOnClose();
       connection.send(ping());
       pinging = true;
       keepTicking();

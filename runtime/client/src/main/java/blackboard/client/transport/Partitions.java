@@ -55,9 +55,6 @@ public final class Partitions {
   /** The sequence numbers of changes that have not ended, by partition. */
   private final Map<Integer, TreeSet<Long>> unsettled = new HashMap<>();
 
-  /** What each partition last said of its clock. */
-  private final Map<Integer, RequestId.Moment> clocks = new HashMap<>();
-
   /** The takes that each partition has yet to answer; an entry stays while its leader is pinged. */
   private final Map<Integer, Integer> openTakes = new HashMap<>();
 
@@ -136,7 +133,7 @@ public final class Partitions {
             age -> REQUESTS.encode(request.apply(age)),
             REPLIES,
             Partitions::judge,
-            false,
+            Optional.empty(),
             leaseMillis),
         leaseMillis + timeoutMillis);
   }
@@ -172,7 +169,7 @@ public final class Partitions {
     byte[] body = REQUESTS.encode(request);
     var group = new Group(space, partition);
     return router.send(
-        new Router.Errand<>(group, target, _ -> body, REPLIES, this::judgeRead, false, waitMillis),
+        new Router.Errand<>(group, target, _ -> body, REPLIES, this::judgeRead, Optional.empty(), waitMillis),
         timeoutMillis);
   }
 
@@ -187,7 +184,8 @@ public final class Partitions {
     open.add(sequence);
     return sendChange(
             partition,
-            age -> change.apply(id(session, sequence, open.first(), age, partition)),
+            age -> id(session, sequence, open.first(), age),
+            change,
             timeoutMillis)
         .whenComplete((_, _) -> open.remove(sequence))
         .thenApply(reply::cast);
@@ -212,7 +210,8 @@ public final class Partitions {
         Futures.when(
             sendChange(
                 partition,
-                age -> change.apply(id(session, sequence, open.first(), age, partition), isOld),
+                age -> id(session, sequence, open.first(), age),
+                id -> change.apply(id, isOld),
                 Timings.RETRY_CHANGE_MILLIS),
             result::complete,
             failure -> {
@@ -237,7 +236,7 @@ public final class Partitions {
     long sequence = ++lastSequence;
     return sendChange(
             partition,
-            age -> change.apply(id(orderedSession, sequence, sequence, age, partition)),
+            age -> id(orderedSession, sequence, sequence, age), change,
             timeoutMillis)
         .thenApply(Reply.Saved.class::cast);
   }
@@ -264,9 +263,8 @@ public final class Partitions {
       Function<RequestId, Request.Change> change,
       long begunMillis,
       long timeoutMillis) {
-    LongFunction<Request> request =
-        _ -> change.apply(id(shared, sequence, 0, millis() - begunMillis, partition));
-    return convoy.send(() -> sendChange(partition, target, request, timeoutMillis));
+    LongFunction<RequestId> id = _ -> id(shared, sequence, 0, millis() - begunMillis);
+    return convoy.send(() -> sendChange(partition, target, id, change, timeoutMillis));
   }
 
   /** Pings the leader until a take ends, since it consumes nothing for a client that is silent. */
@@ -291,14 +289,8 @@ public final class Partitions {
   public CompletableFuture<Reply> withdraw(int partition, RequestId take, long timeoutMillis) {
     return sendChange(
         partition,
-        age ->
-            new Request.Withdraw(
-                id(
-                    take.session(),
-                    take.sequence(),
-                    take.doneBelow(),
-                    take.ageMillis() + age,
-                    partition)),
+        age -> id(take.session(), take.sequence(), take.doneBelow(), take.ageMillis() + age),
+        Request.Withdraw::new,
         timeoutMillis);
   }
 
@@ -326,9 +318,8 @@ public final class Partitions {
     return Math.min(timeoutMillis, Timings.RETRY_CHANGE_MILLIS);
   }
 
-  private RequestId id(Key of, long sequence, long doneBelow, long ageMillis, int partition) {
-    var clock = Optional.of(clocks.getOrDefault(partition, RequestId.Moment.UNKNOWN));
-    return new RequestId(of, sequence, doneBelow, ageMillis, clock, savedRevision());
+  private RequestId id(Key of, long sequence, long doneBelow, long ageMillis) {
+    return new RequestId(of, sequence, doneBelow, ageMillis, Optional.empty(), savedRevision());
   }
 
   /** The newest revision in this client's map, or 0. */
@@ -341,20 +332,23 @@ public final class Partitions {
   }
 
   private CompletableFuture<Reply> sendChange(
-      int partition, LongFunction<Request> change, long timeoutMillis) {
-    return sendChange(partition, new Router.Leader(), change, timeoutMillis);
+      int partition, LongFunction<RequestId> id, Function<RequestId, Request.Change> change, long timeoutMillis) {
+    return sendChange(partition, new Router.Leader(), id, change, timeoutMillis);
   }
 
   private CompletableFuture<Reply> sendChange(
-      int partition, Router.Leader target, LongFunction<Request> change, long timeoutMillis) {
+      int partition, Router.Leader target, LongFunction<RequestId> id, Function<RequestId, Request.Change> change, long timeoutMillis) {
+    var group = new Group(space, partition);
+    Expiry expiry = router.expiry(group, patience(timeoutMillis));
+    var copies = new DatedChange(expiry, change);
     return router.send(
         new Router.Errand<>(
-            new Group(space, partition),
+            group,
             target,
-            age -> REQUESTS.encode(change.apply(age)),
+            age -> REQUESTS.encode(copies.nextCopy(id.apply(age))),
             REPLIES,
-            reply -> judgeChange(partition, reply),
-            true,
+            reply -> judgeChange(copies, reply),
+            Optional.of(expiry),
             0),
         patience(timeoutMillis));
   }
@@ -378,15 +372,14 @@ public final class Partitions {
     return enteredRevision;
   }
 
-  private Optional<Router.Setback> judgeChange(int partition, Reply reply) {
+  private Optional<Router.Setback> judgeChange(DatedChange copies, Reply reply) {
     noteRevision(reply);
+    copies.heard(reply);
     if (reply instanceof Reply.Passed(int last, int present)) {
       String why = "the write was for revision %d, and the space is at %d".formatted(last, present);
       return judge(new Reply.Refused(Reply.Why.INVALID, why));
     }
-    if (!(reply instanceof Reply.Redate(RequestId.Moment now, int _))) return judge(reply);
-    clocks.put(partition, now);
-    return Optional.of(new Router.Setback(Reason.UNAVAILABLE, "", Router.Remedy.AGAIN));
+    return reply instanceof Reply.Redate ? Optional.of(Router.Setback.REDATE) : judge(reply);
   }
 
   private static Optional<Router.Setback> judge(Reply reply) {

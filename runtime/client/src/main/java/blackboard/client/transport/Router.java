@@ -62,13 +62,15 @@ public final class Router {
     ELSEWHERE
   }
 
-  public record Setback(Reason reason, String message, Remedy remedy) {}
+  public record Setback(Reason reason, String message, Remedy remedy) {
+    static final Setback REDATE = new Setback(Reason.UNAVAILABLE, "", Remedy.AGAIN);
+  }
 
   /**
    * A call.
    *
-   * @param body encodes it, given how many milliseconds ago it was first sent
-   * @param changes whether it may change something
+   * @param body encodes it, given how many milliseconds ago it was first sent, or throws {@link GivenUp}
+   * @param expiry present if it may change something
    * @param waitMillis how long the node may hold it on purpose
    */
   public record Errand<R>(
@@ -77,7 +79,7 @@ public final class Router {
       LongFunction<byte[]> body,
       Codec<R> replies,
       Function<R, Optional<Setback>> judge,
-      boolean changes,
+      Optional<Expiry> expiry,
       long waitMillis) {}
 
   private final Network network;
@@ -87,6 +89,7 @@ public final class Router {
   private final NameConfirmations confirmations;
   private final RandomGenerator random;
   private final Map<Group, Integer> leaders = new HashMap<>();
+  private final Map<Group, LeaderClock> clocks = new HashMap<>();
   private final Outages outages = new Outages();
   private boolean closed;
 
@@ -119,6 +122,13 @@ public final class Router {
     return trip.result;
   }
 
+  /** For a change that is about to be sent with this timeout. */
+  Expiry expiry(Group group, long timeoutMillis) {
+    LeaderClock clock =
+        clocks.computeIfAbsent(group, _ -> new LeaderClock(Math.floorDiv(network.nanos(), 1_000_000)));
+    return new Expiry(clock, network, timeoutMillis);
+  }
+
   /** Lets a group's leader hear from this client. */
   void ping(Group group, long timeoutMillis) {
     Integer leader = leaders.get(group);
@@ -144,6 +154,7 @@ public final class Router {
 
   public void forgetDroppedSpaces(ClusterMap map) {
     leaders.keySet().removeIf(group -> map.placement(group).isEmpty());
+    clocks.keySet().removeIf(group -> map.placement(group).isEmpty());
     outages.forgetDropped(map);
   }
 
@@ -165,6 +176,7 @@ public final class Router {
 
     private boolean mayHaveApplied;
     private boolean wasRedirected;
+    private boolean isFailing;
     private Reason reason = Reason.UNAVAILABLE;
     private String advice = "";
     private String lastLoss = "no node was tried";
@@ -176,7 +188,11 @@ public final class Router {
     }
 
     void attempt() {
-      if (closed || result.isDone()) return;
+      attemptBefore(deadlineNanos);
+    }
+
+    private void attemptBefore(long endNanos) {
+      if (closed || isFailing || result.isDone()) return;
       ClusterMap map = directory.known().orElseThrow();
       Optional<Placement> placement = map.placement(errand.group());
       if (placement.isEmpty()) {
@@ -184,7 +200,7 @@ public final class Router {
         return;
       }
       long now = network.nanos();
-      if (pursuit.tries() > 0 && now - deadlineNanos >= 0) {
+      if (pursuit.tries() > 0 && now - endNanos >= 0) {
         // It may be a repeat under a key, and no leader need have looked for the first use.
         mayHaveApplied |= wasRedirected;
         String why = advice.isEmpty() ? lastLoss : advice;
@@ -219,7 +235,13 @@ public final class Router {
     }
 
     private void send(int node, String address, long now) {
-      byte[] body = errand.body().apply((now - startNanos) / 1_000_000);
+      byte[] body;
+      try {
+        body = errand.body().apply((now - startNanos) / 1_000_000);
+      } catch (GivenUp _) {
+        fail(Reason.UNAVAILABLE, GivenUp.MESSAGE);
+        return;
+      }
       boolean toLeader = errand.target() instanceof Leader;
       boolean movable = isMovable();
       long answerNanos = (errand.waitMillis() + Timings.ANSWER_MILLIS) * 1_000_000;
@@ -271,7 +293,7 @@ public final class Router {
             leaders.put(errand.group(), leader);
             if (asked == silentNode) {
               stalled.add(silentNode);
-              mayHaveApplied = true;
+              noteLostCopy();
               asked = 0;
             }
             if (asked == 0) attemptAfter(0);
@@ -342,13 +364,18 @@ public final class Router {
           }
         }
         case NodeConnections.Lost(boolean sent, String why) -> {
-          mayHaveApplied |= sent;
+          if (sent) noteLostCopy();
           lastLoss = "node " + node + ": " + why;
           leaders.remove(errand.group(), node);
           noteLeader(false);
           moveOn(node);
         }
       }
+    }
+
+    private void noteLostCopy() {
+      mayHaveApplied = true;
+      errand.expiry().ifPresent(Expiry::lost);
     }
 
     private void noteLeader(boolean exists) {
@@ -375,7 +402,7 @@ public final class Router {
       switch (setback.remedy()) {
         case NONE_EVER -> result.completeExceptionally(new Refused(reason, advice));
         case NONE -> fail(reason, advice);
-        case AGAIN -> attempt();
+        case AGAIN -> attemptBefore(deadlineNanos + Expiry.GRACE_MILLIS * 1_000_000);
         case WAIT -> {
           pursuit.fail(node);
           attemptAfter(pursuit.pauseMillis());
@@ -403,11 +430,17 @@ public final class Router {
       attemptAfter(pursuit.gapMillis());
     }
 
+    /** A change does not fail while a copy of it may yet apply. */
     private void fail(Reason why, String message) {
-      result.completeExceptionally(
-          errand.changes() && mayHaveApplied
-              ? new Unknown(why, message)
-              : new Refused(why, message));
+      isFailing = true;
+      long doubtMillis = errand.expiry().map(Expiry::millisInDoubt).orElse(0L);
+      if (doubtMillis > 0) {
+        network.schedule(doubtMillis, () -> fail(why, message));
+      } else if (errand.expiry().isPresent() && mayHaveApplied) {
+        result.completeExceptionally(new Unknown(why, message));
+      } else {
+        result.completeExceptionally(new Refused(why, message));
+      }
     }
   }
 }

@@ -1,5 +1,7 @@
 package blackboard.client.writes;
 
+import blackboard.client.transport.GivenUp;
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -34,6 +36,7 @@ public final class Writes {
       @Nullable Function<RequestId, Request.Change> other,
       long queuedMillis,
       long timeoutMillis,
+      BooleanSupplier isGivenUp,
       CompletableFuture<Long> version) {}
 
   /**
@@ -49,22 +52,22 @@ public final class Writes {
     this.partitions = partitions;
   }
 
-  public CompletableFuture<Saved> write(WriteBatch batch, long timeoutMillis) {
-    return outcome(batch, send(batch, batch.lastRevision, timeoutMillis));
+  public CompletableFuture<Saved> write(WriteBatch batch, long timeoutMillis, BooleanSupplier isGivenUp) {
+    return outcome(batch, send(batch, batch.lastRevision, timeoutMillis, isGivenUp));
   }
 
   /**
    * A write that is refused if all its partitions have passed a revision. If only some have, it
    * began before that deploy ended, and they get their pieces all the same.
    */
-  public CompletableFuture<Saved> beginBy(int revision, WriteBatch batch, long timeoutMillis) {
-    List<CompletableFuture<Long>> sent = send(batch, revision, timeoutMillis);
+  public CompletableFuture<Saved> beginBy(int revision, WriteBatch batch, long timeoutMillis, BooleanSupplier isGivenUp) {
+    List<CompletableFuture<Long>> sent = send(batch, revision, timeoutMillis, isGivenUp);
     return Futures.ended(sent)
         .thenCompose(allSaved ->
             outcome(
                 batch,
                 !allSaved && partitions.hasPassed(revision) && isPartlyRefused(sent)
-                    ? send(batch, Request.Write.UNFENCED, timeoutMillis)
+                    ? send(batch, Request.Write.UNFENCED, timeoutMillis, isGivenUp)
                     : sent));
   }
 
@@ -75,7 +78,7 @@ public final class Writes {
   }
 
   private List<CompletableFuture<Long>> send(
-      WriteBatch batch, int lastRevision, long timeoutMillis) {
+      WriteBatch batch, int lastRevision, long timeoutMillis, BooleanSupplier isGivenUp) {
     List<CompletableFuture<Long>> sent = new ArrayList<>();
     for (List<WriteBatch.Piece> pieces : batch.pieces.values()) {
       CompletableFuture<Long> previous = completedFuture(0L);
@@ -96,6 +99,7 @@ public final class Writes {
                     null,
                     partitions.millis(),
                     timeoutMillis,
+                    isGivenUp,
                     version));
         sent.add(
             version.thenApply(saved -> {
@@ -122,6 +126,7 @@ public final class Writes {
                 change,
                 partitions.millis(),
                 timeoutMillis,
+                () -> false,
                 version));
     return version;
   }
@@ -155,6 +160,39 @@ public final class Writes {
     return failures.size() == sent.size()
         ? first
         : new Unknown(first.reason(), "only part of " + call + " was saved: " + first.getMessage());
+  }
+
+  /**
+   * Makes the copies of one request for some turns. A turn whose caller has given up is left out of
+   * later copies. They keep their id, so the partition applies only one of them all.
+   */
+  private static final class SharedWrite implements Function<RequestId, Request.Change> {
+    private final List<Turn> wanted;
+    private List<Tuple> tuples;
+
+    SharedWrite(List<Turn> turns) {
+      wanted = new ArrayList<>(turns);
+      tuples = tuplesOf(turns);
+    }
+
+    @Override
+    public Request.Change apply(RequestId id) {
+      if (wanted.removeIf(SharedWrite::endIfGivenUp)) tuples = tuplesOf(wanted);
+      if (wanted.isEmpty()) throw new GivenUp();
+      return new Request.Write(id, tuples, wanted.getFirst().lastRevision());
+    }
+
+    private static boolean endIfGivenUp(Turn turn) {
+      if (!turn.isGivenUp().getAsBoolean()) return false;
+      turn.version().completeExceptionally(new Unknown(Reason.UNAVAILABLE, GivenUp.MESSAGE));
+      return true;
+    }
+
+    private static List<Tuple> tuplesOf(List<Turn> turns) {
+      return turns.size() == 1
+          ? turns.getFirst().tuples()
+          : turns.stream().flatMap(turn -> turn.tuples().stream()).toList();
+    }
   }
 
   private final class Lane {
@@ -224,14 +262,8 @@ public final class Writes {
       busy = !turns.isEmpty();
       if (!busy) return;
       Turn first = turns.getFirst();
-      List<Tuple> tuples =
-          turns.size() == 1
-              ? first.tuples()
-              : turns.stream().flatMap(turn -> turn.tuples().stream()).toList();
       Function<RequestId, Request.Change> change =
-          first.other() != null
-              ? first.other()
-              : id -> new Request.Write(id, tuples, first.lastRevision());
+          first.other() != null ? first.other() : new SharedWrite(turns);
       long timeoutMillis = millisLeft(turns.getLast());
       long dueMillis = partitions.millis() + timeoutMillis;
       Futures.when(

@@ -1,5 +1,6 @@
 package blackboard.core.control;
 
+import blackboard.wire.space.RequestId.Moment;
 import blackboard.core.control.ControlState.Adopted;
 import blackboard.core.control.ControlState.Changed;
 import blackboard.core.control.ControlState.Entry;
@@ -152,6 +153,11 @@ final class ControlLeader {
     }
     switch (request) {
       case ControlRequest.Change change -> change(caller, change);
+      case ControlRequest.Dated(Moment end, var change)
+          when end.term() == leadership.term() && millis() <= end.millis() ->
+          change(caller, change);
+      case ControlRequest.Dated _, ControlRequest.GetClock _ ->
+          answer(caller, new ControlReply.Redate(new Moment(leadership.term(), millis())));
       case ControlRequest.GetMap _ -> confirm(caller, new ControlReply.Current(latest.map()));
       case ControlRequest.GetHistory(int space) -> {
         OperatorChanges.spec(latest.map(), space);

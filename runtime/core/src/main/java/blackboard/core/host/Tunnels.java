@@ -81,6 +81,7 @@ final class Tunnels {
     Tunnel(Connection client, String address) {
       this.client = client;
       far = loop.network().connect(address, this);
+      far.discardOnClose();
       out = new Flow(client, far);
       back = new Flow(far, client);
     }

@@ -91,7 +91,7 @@ final class Attempts {
         && ledger.phase().revision() > take.taker().revision()) {
       return redate(call);
     }
-    return switch (sessions.earlier(change.id())) {
+    return switch (sessions.earlier(change.id(), dating.mostDelayMillis(change.id()))) {
       case Sessions.Earlier.Replied(byte[] reply) when !sessions.givesWay(reply, change) ->
           replay(call, change, reply, turn);
       case Sessions.Earlier.Replied _, Sessions.Earlier.None _ -> firstCopy(call, change, turn);
@@ -123,7 +123,8 @@ final class Attempts {
 
   /** Serves a change of which no copy has a stored reply. */
   private Outcome firstCopy(Call call, Request.Change change, Turn turn) {
-    if (dating.mayBeStale(change.id())) {
+    if (dating.hasEnded(change.id())) {
+      leases.spare(change, call.earliestMillis);
       return redate(call);
     }
     int revision = ledger.phase().revision();

@@ -105,7 +105,7 @@ public final class Calls implements Audience {
             watches,
             this::returned,
             isBacklogged);
-    dating = new Dating(context, term, ledger);
+    dating = new Dating(context, term, ledger, surroundings.nanos());
     waiting = new WaitingCalls(context, limits.queuingCallBytes());
     searches = new LongSearches(context, clock);
     attempts =
@@ -133,7 +133,7 @@ public final class Calls implements Audience {
       throw new Refusal(
           Reply.Why.BUSY, "partition %d has too many calls waiting".formatted(context.partition));
     }
-    if (request instanceof Request.Change change && dating.mayBeStale(change.id())) {
+    if (request instanceof Request.Change change && dating.comesLate(change)) {
       leases.spare(request, batchMillis);
       caller.answer(dating.redate());
       return;

@@ -83,7 +83,8 @@ final class Sessions {
     this.replyLog = new ReplyLog(store);
   }
 
-  Earlier earlier(RequestId id) {
+  /** The delay is the longest that this copy can have been on its way. */
+  Earlier earlier(RequestId id, long delayMillis) {
     if (id.sequence() < 0 || id.sequence() == LATEST_STEP || id.doneBelow() > id.sequence()) {
       throw Refusal.invalid(
           "request %d cannot be done below %d".formatted(id.sequence(), id.doneBelow()));
@@ -98,7 +99,6 @@ final class Sessions {
       if (ageAtCall <= Timings.KEEP_REPLY_MILLIS) {
         return new Earlier.Replied(logged.reply());
       }
-      long delayMillis = id.sentAfter().map(it -> context.clockMillis - it.millis()).orElse(0L);
       if (ageAtCall - delayMillis <= Timings.KEEP_REPLY_MILLIS - Timings.CALL_MILLIS) {
         return new Earlier.Unclear();
       }
@@ -271,7 +271,7 @@ final class Sessions {
   private Reply.@Nullable Step lastStepOfFormatTwo(Key session) {
     Reply.Step last = null;
     for (long number = 1; number <= (last == null ? 1 : last.number() + 2); number++) {
-      if (earlier(new RequestId(session, number, 0, 0)) instanceof Earlier.Replied(byte[] reply)
+      if (earlier(new RequestId(session, number, 0, 0), 0) instanceof Earlier.Replied(byte[] reply)
           && Outgoing.REPLIES.decode(reply) instanceof Reply.Remembered step) {
         last = new Reply.Step(number, step.value());
       }

@@ -79,7 +79,7 @@ class SessionsTest {
   }
 
   private byte @Nullable [] replyTo(RequestId id) {
-    Sessions.Earlier earlier = sessions.earlier(id);
+    Sessions.Earlier earlier = sessions.earlier(id, 0);
     assertThat(earlier).isNotInstanceOf(Sessions.Earlier.Unclear.class);
     return earlier instanceof Sessions.Earlier.Replied(byte[] reply) ? reply : null;
   }

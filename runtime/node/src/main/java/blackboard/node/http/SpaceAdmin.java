@@ -1,5 +1,6 @@
 package blackboard.node.http;
 
+import java.util.concurrent.FutureTask;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.SpaceInfo;
@@ -92,22 +93,35 @@ record SpaceAdmin(Blackboard cluster, Executor mayBlock) {
   }
 
   CompletableFuture<Response> drop(Call call) {
-    return CompletableFuture.runAsync(
-            () -> {
-              call.requireTimely();
-              cluster.drop(call.path("space"));
-            },
-            mayBlock)
-        .thenApply(_ -> Response.json(Map.of()));
+    return whileWanted(
+        call,
+        () -> {
+          cluster.drop(call.path("space"));
+          return Response.json(Map.of());
+        });
   }
 
   private CompletableFuture<Response> revise(Call call, Supplier<SpaceInfo> change) {
-    return CompletableFuture.supplyAsync(
-            () -> {
-              call.requireTimely();
-              return change.get();
-            },
-            mayBlock)
-        .thenApply(spec -> Response.json(Documents.spec(spec)));
+    return whileWanted(call, () -> Response.json(Documents.spec(change.get())));
+  }
+
+  /** Interrupts a change whose caller has given up, so that it cannot undo a later one. */
+  private CompletableFuture<Response> whileWanted(Call call, Supplier<Response> change) {
+    var reply = new CompletableFuture<Response>();
+    var task = new FutureTask<>(() -> {
+      try {
+        call.requireTimely();
+        return reply.complete(change.get());
+      } catch (RuntimeException | Error failure) {
+        return reply.completeExceptionally(failure);
+      }
+    });
+    call.onAbandoned(() -> {
+      if (call.isGivenUp() && task.cancel(true)) {
+        reply.completeExceptionally(HttpError.badRequest("the client has hung up"));
+      }
+    });
+    mayBlock.execute(task);
+    return reply;
   }
 }

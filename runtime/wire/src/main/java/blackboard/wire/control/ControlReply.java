@@ -1,5 +1,7 @@
 package blackboard.wire.control;
 
+import blackboard.wire.codec.Since;
+import blackboard.wire.space.RequestId.Moment;
 import blackboard.wire.Group;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
@@ -23,6 +25,10 @@ public sealed interface ControlReply {
 
   /** The change is in the map from this version on. */
   record Done(long mapVersion) implements ControlReply {}
+
+  /** A reading of the leader's clock, by which to date the next copy of a change. */
+  @Since(5)
+  record Redate(Moment now) implements ControlReply {}
 
   record Current(ClusterMap map) implements ControlReply {}
 

@@ -1,5 +1,6 @@
 package blackboard.wire.control;
 
+import blackboard.wire.space.RequestId.Moment;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Since;
@@ -32,6 +33,14 @@ public sealed interface ControlRequest {
   sealed interface Change extends ControlRequest {
     long token();
   }
+
+  /** A copy of a change. Past its end on the leader's clock, it gets {@link ControlReply.Redate}. */
+  @Since(5)
+  record Dated(Moment end, Change change) implements ControlRequest {}
+
+  /** Gets {@link ControlReply.Redate}. */
+  @Since(5)
+  record GetClock() implements ControlRequest {}
 
   /** Gets {@link ControlReply.Current}: a map that has every change acknowledged so far. */
   record GetMap() implements ControlRequest {}

@@ -62,6 +62,12 @@ public sealed interface Request {
               Timings.IDEMPOTENCY_MILLIS,
               Taker.ANY_REVISION));
     }
+
+    /** When this copy must have reached its leader. It was sent a taker's patience before its end. */
+    public long arrivalEndMillis() {
+      long patienceMillis = Math.clamp(taker.patienceMillis, 0, Timings.COPY_MILLIS);
+      return id.endMillis() - patienceMillis + Timings.TRAVEL_MILLIS;
+    }
   }
 
   /**
@@ -86,6 +92,10 @@ public sealed interface Request {
       int revision) {
     /** For a caller that has chosen its own record. */
     public static final int ANY_REVISION = Integer.MAX_VALUE;
+
+    public Taker withPatience(long millis) {
+      return new Taker(salt, fit, mostBytes, hasNoMore, mayGiveBack, millis, revision);
+    }
   }
 
   /** Under a take's own id: it gets {@link Reply.Untaken}, unless it already has a reply. */

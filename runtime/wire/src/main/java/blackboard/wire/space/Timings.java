@@ -38,6 +38,15 @@ public final class Timings {
    */
   public static final long HOLD_MILLIS = 5000;
 
+  /** A write or a take that is longer on its way is sent back, unless its leader has been slow. */
+  public static final long TRAVEL_MILLIS = 500;
+
+  /** A copy of a change ends about this long after it is sent, at the latest. */
+  public static final long COPY_MILLIS = 30_000;
+
+  /** A client's clock gains at most one millisecond on a leader's in so many. */
+  public static final long MILLIS_PER_DRIFT_MILLI = 100;
+
   /** A client whose take is unanswered pings the leader this often. */
   public static final long SIGN_OF_LIFE_MILLIS = 200;
 
@@ -97,6 +106,7 @@ public final class Timings {
         KEEP_SHARED_ID_MILLIS);
     ascending("a take misses its own success", TAKE_STEP_MILLIS + CALL_MILLIS, RETRY_CHANGE_MILLIS);
     ascending("a held call is taken for lost", HOLD_MILLIS, ANSWER_MILLIS, CALL_MILLIS);
+    ascending("a copy ends while it is awaited", TRAVEL_MILLIS, ANSWER_MILLIS, COPY_MILLIS);
     ascending("a taker is silent between two signs", 2 * SIGN_OF_LIFE_MILLIS, SILENT_TAKER_MILLIS);
     ascending("a handover ends while it is prolonged", 4 * PROLONG_MILLIS, HANDOVER_MILLIS);
     ascending("a take gives up behind a dead taker", HANDOVER_MILLIS, HOLD_MILLIS);

@@ -1,0 +1,92 @@
+package blackboard.client.transport;
+
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
+import blackboard.wire.space.RequestId.Moment;
+import blackboard.wire.space.Timings;
+import java.util.function.Function;
+
+/** Makes the copies of one change to a partition, each with the end that suits its kind. */
+final class DatedChange {
+  private final Expiry expiry;
+  private final Function<RequestId, Request.Change> change;
+
+  /** If the latest copy comes back with an earlier moment than this, it was not for being late. */
+  private Moment arrivalEnd = Moment.UNKNOWN;
+
+  /** The newest revision at which the latest copy is served. */
+  private int lastRevision;
+
+  /**
+   * At level 4 a leader takes an end for a sign that the copy may be minutes old. If the key was last
+   * used 11 to 16 minutes ago, it then cannot tell a new use from a repeat, and sends back every
+   * copy that has one. This counts those in a row; a single answer may be meant for an earlier copy.
+   */
+  private int timelyCopiesSentBack;
+
+  DatedChange(Expiry expiry, Function<RequestId, Request.Change> change) {
+    this.expiry = expiry;
+    this.change = change;
+  }
+
+  Request.Change nextCopy(RequestId undated) {
+    RequestId id = undated.after(expiry.reading());
+    Request.Change plain = change.apply(id);
+    lastRevision = Request.Taker.ANY_REVISION;
+    arrivalEnd = Moment.UNKNOWN;
+    if (timelyCopiesSentBack > 1) return plain;
+    return switch (plain) {
+      // These give back what their caller did not get, which is better late than never.
+      case Request.EndHandover _ -> plain;
+      case Request.Withdraw _ when !id.isShared() -> plain;
+      case Request.Write write ->
+          endingAt(id, expiry.briefEnd(write.tuples().stream().mapToLong(it -> it.bytes().length).sum()));
+      case Request.Remove _ -> endingAt(id, expiry.briefEnd(0));
+      case Request.Take take -> dated(take);
+      // Sending these back could cost them their lease, or the run that they have waited for.
+      default -> endingAt(id, expiry.endAfter(Timings.COPY_MILLIS));
+    };
+  }
+
+  private Request.Change endingAt(RequestId id, Moment end) {
+    RequestId dated = id.endingBy(end.millis());
+    if (id.isShared()) arrivalEnd = new Moment(end.term(), dated.endMillis());
+    return change.apply(dated);
+  }
+
+  /**
+   * A take may wait at its leader until its end, but must get there soon. The leader works out how
+   * soon from the taker's patience, as {@link Request.Take#arrivalEndMillis} says.
+   */
+  private Request.Change dated(Request.Take take) {
+    long sentMillis = expiry.leaderMillis();
+    long slackMillis = Math.min(expiry.travelMillis() - Timings.TRAVEL_MILLIS, Timings.COPY_MILLIS / 2);
+    Moment end = expiry.endAfter(slackMillis + Timings.COPY_MILLIS);
+    RequestId id = take.id().endingBy(end.millis());
+    long lifeMillis = id.endMillis() - sentMillis;
+    long patienceMillis =
+        lifeMillis >= slackMillis + Timings.COPY_MILLIS
+            ? take.taker().patienceMillis()
+            : Math.max(lifeMillis - slackMillis, lifeMillis / 2);
+    var dated =
+        new Request.Take(
+            id, take.filter(), take.most(), take.leaseMillis(), take.taker().withPatience(patienceMillis));
+    lastRevision = take.taker().revision();
+    if (id.isShared()) {
+      arrivalEnd = new Moment(end.term(), Math.min(id.endMillis(), dated.arrivalEndMillis()));
+    }
+    return dated;
+  }
+
+  void heard(Reply reply) {
+    if (reply instanceof Reply.Redate(Moment now, int revision)) {
+      boolean wasTimely =
+          now.term() == arrivalEnd.term() && now.millis() <= arrivalEnd.millis() && revision <= lastRevision;
+      timelyCopiesSentBack = wasTimely ? timelyCopiesSentBack + 1 : 0;
+      expiry.sentBack(now);
+    } else if (!(reply instanceof Reply.Refused)) {
+      expiry.answered();
+    }
+  }
+}

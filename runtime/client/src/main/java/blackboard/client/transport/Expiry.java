@@ -1,0 +1,115 @@
+package blackboard.client.transport;
+
+import blackboard.wire.Network;
+import blackboard.wire.space.RequestId.Moment;
+import blackboard.wire.space.Timings;
+
+/**
+ * Gives each copy of one change an end on its leader's clock, past which the leader only sends it
+ * back. The change fails only once every copy is answered or past its end, so a change whose
+ * outcome is unknown has applied already, or never will. journal/calls-that-arrive-late.md has the
+ * reasons. On the loop thread.
+ */
+final class Expiry {
+  /** A call may end this much after its time, so that even the shortest can reach its leader. */
+  static final long GRACE_MILLIS = 50;
+
+  /** A copy may take so many times as long as the answers before it. */
+  private static final int ROUND_TRIPS = 3;
+
+  /** The slowest link over which the first copy of a large change is in time: 100 kB/s. */
+  private static final int BYTES_PER_MILLI = 100;
+
+  private final LeaderClock clock;
+  private final Network network;
+  private final long deadlineMillis;
+
+  /** The longest that a copy has taken to be sent back. */
+  private long bounceMillis;
+
+  private long sentMillis;
+  private boolean isBrief;
+
+  // The term of the latest copy, and when it is over by this client's clock.
+  private long term = Moment.UNKNOWN.term();
+  private long overMillis;
+
+  // The same for the copies that got no answer.
+  private long lostTerm = Moment.UNKNOWN.term();
+  private long lostOverMillis = Long.MIN_VALUE;
+
+  Expiry(LeaderClock clock, Network network, long timeoutMillis) {
+    this.clock = clock;
+    this.network = network;
+    deadlineMillis = millis() + timeoutMillis + GRACE_MILLIS;
+  }
+
+  /** What the leader last said of its clock. */
+  Moment reading() {
+    return clock.reading();
+  }
+
+  /** What the leader's clock probably shows. */
+  long leaderMillis() {
+    return clock.likelyAt(millis());
+  }
+
+  /** How long a small copy may take to reach the leader. */
+  long travelMillis() {
+    return Math.max(Timings.TRAVEL_MILLIS, ROUND_TRIPS * bounceMillis);
+  }
+
+  /**
+   * The end of a copy that must apply soon after it is sent. Its caller may leave without waiting
+   * for the outcome, and one that is still there loses only a round trip.
+   */
+  Moment briefEnd(long bytes) {
+    long lifeMillis = Math.max(travelMillis(), ROUND_TRIPS * clock.roundTripMillis());
+    Moment end = endAfter(Math.min(lifeMillis + bytes / BYTES_PER_MILLI, Timings.COPY_MILLIS));
+    isBrief = true;
+    return end;
+  }
+
+  /** The end of a copy that is sent now, and may apply for so long if the call lasts. */
+  Moment endAfter(long lifeMillis) {
+    sentMillis = millis();
+    isBrief = false;
+    long endMillis = Math.min(clock.likelyAt(sentMillis) + lifeMillis, clock.passedAt(deadlineMillis));
+    term = clock.reading().term();
+    overMillis = Math.min(deadlineMillis, clock.whenPassed(endMillis));
+    return new Moment(term, endMillis);
+  }
+
+  void answered() {
+    if (isBrief) clock.noteRoundTrip(millis() - sentMillis);
+  }
+
+  /** The leader has sent the latest copy back, with a reading of its clock. */
+  void sentBack(Moment now) {
+    if (now.term() == term) {
+      bounceMillis = Math.max(bounceMillis, millis() - sentMillis);
+      answered();
+    }
+    clock.set(now, millis());
+  }
+
+  /** The latest copy may still be on its way. */
+  void lost() {
+    if (term != Moment.UNKNOWN.term()) {
+      lostTerm = Math.max(lostTerm, term);
+      lostOverMillis = Math.max(lostOverMillis, overMillis);
+    }
+  }
+
+  /** For how long a lost copy may yet apply. Only the leader of the term that it names takes it. */
+  long millisInDoubt() {
+    long nowMillis = millis();
+    return clock.reading().term() > lostTerm || lostOverMillis <= nowMillis
+        ? 0
+        : lostOverMillis - nowMillis;
+  }
+
+  private long millis() {
+    return Math.floorDiv(network.nanos(), 1_000_000);
+  }
+}
