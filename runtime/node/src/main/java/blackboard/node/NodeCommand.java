@@ -136,6 +136,7 @@ final class NodeCommand implements Callable<Integer> {
     if (service != null) {
       service.useMapOf(node::map);
       service.useStatusOf(node::status);
+      service.useLateReturnsOf(node::lateReturns);
     }
     // The process ends without closing the node, as in a crash: nothing acknowledged is at risk.
     // Only the tuples that it is taking for HTTP callers would be.

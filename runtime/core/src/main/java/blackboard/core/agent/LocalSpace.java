@@ -101,6 +101,11 @@ final class LocalSpace implements Surroundings {
     return true;
   }
 
+  @Override
+  public void returnedLate(int tuples) {
+    parts.network().execute(() -> parts.events().returnedLate(tuples));
+  }
+
   private void loadNext() {
     if (!loading && !isReady() && !failures.containsKey(wanted.revision())) {
       start(wanted);

@@ -16,6 +16,9 @@ public interface NodeEvents {
   /** The node cannot go on, for a reason in words for a user. It should stop. */
   void failed(String message);
 
+  /** A taker has given tuples back to a leader here, after its take had become final. */
+  default void returnedLate(int tuples) {}
+
   /** Something that an operator may want in the node's log. */
   void log(String message);
 }

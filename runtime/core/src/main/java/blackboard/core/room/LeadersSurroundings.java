@@ -42,6 +42,11 @@ public record LeadersSurroundings(Surroundings node, LeadersRoom room) implement
   }
 
   @Override
+  public void returnedLate(int tuples) {
+    node.returnedLate(tuples);
+  }
+
+  @Override
   public long queueBytes() {
     return node.queueBytes();
   }

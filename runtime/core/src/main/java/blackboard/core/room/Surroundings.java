@@ -65,6 +65,9 @@ public interface Surroundings {
   /** The bound on old versions, which all of the node's partitions share. */
   Turnover turnover();
 
+  /** Counts tuples that a taker has given back after its take had become final. */
+  default void returnedLate(int tuples) {}
+
   /** A revision of a space, with its code. */
   record Code(SpaceSpec spec, Schema schema) {}
 

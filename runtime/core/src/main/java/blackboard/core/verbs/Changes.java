@@ -373,6 +373,7 @@ record Changes(
         }
       }
       var _ = edit(back, engine);
+      surroundings.returnedLate(tuples.size());
       return Optional.empty();
     }
     if (Math.max(open.get().version(), ledger.life().start().version()) < ledger.version()) {

@@ -86,7 +86,8 @@ public sealed interface Edit {
   /**
    * Taken tuples that reached nobody.
    *
-   * @param isLate whether their handover had run out
+   * @param isLate whether their handover had run out. Their take is then final, and this is a new
+   *     write that gives way to every change since.
    * @param lapsed that handover, if they are a table's rows
    */
   record PutBack(int type, List<Away> tuples, boolean isLate, OptionalLong lapsed) implements Edit {
@@ -95,7 +96,7 @@ public sealed interface Edit {
       Layout.Kind kind = engine.schema().layout().types().get(type).kind();
       for (Away tuple : tuples) {
         Parcel parcel = parcel(tuple);
-        boolean isVoid = isVoid(tuple, context.store);
+        boolean isVoid = isVoid(tuple, context.store) || (isLate && !kind.isBag() && isOccupied(parcel, context.store));
         context.trace(time -> new TraceEvent.Returned(time, parcel.tuple(), isLate, isVoid));
         if (isVoid) {
           continue;
@@ -120,6 +121,10 @@ public sealed interface Edit {
     private boolean isVoid(Away tuple, Store store) {
       return lapsed.isPresent()
           && !Vacancies.isLeftBy(store, type, tuple.position(), lapsed.getAsLong());
+    }
+
+    private static boolean isOccupied(Parcel at, Store store) {
+      return store.contains(Trees.tuples(at.type()), at.high(), at.low(), at.row());
     }
 
     private Parcel parcel(Away tuple) {

@@ -1,5 +1,7 @@
 package blackboard.node.http;
 
+import io.prometheus.metrics.model.snapshots.Labels;
+import java.util.function.LongSupplier;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -60,6 +62,8 @@ public final class NodeHttp implements AutoCloseable {
   private final WebServer server;
   private volatile Supplier<CompletableFuture<Optional<NodeStatus>>> status =
       () -> CompletableFuture.completedFuture(Optional.empty());
+
+  private volatile LongSupplier lateReturns = () -> 0;
 
   private NodeHttp(
       Address listen, String node, Optional<Credentials> credentials, Capacity capacity)
@@ -156,7 +160,7 @@ public final class NodeHttp implements AutoCloseable {
         .get("/v1/cluster/map", survey::map)
         .get("/health", monitoring::health)
         .get("/ready", monitoring::readiness)
-        .get("/metrics", call -> monitoring.metrics(call).thenApply(this::withHttpMetrics))
+        .get("/metrics", call -> monitoring.metrics(call).thenApply(this::withProcessMetrics))
         .get("/", RouteInput.ANY_PARAMETERS, asset("dashboard.html"))
         .get("/dashboard.css", asset("dashboard.css"))
         .get("/dashboard.js", asset("dashboard.js"))
@@ -166,9 +170,14 @@ public final class NodeHttp implements AutoCloseable {
         .get("/page.js", asset("page.js"));
   }
 
-  private Response withHttpMetrics(Response others) {
+  private Response withProcessMetrics(Response others) {
     var metrics = new Metrics();
     capacity.addTo(metrics, "blackboard_");
+    metrics.counter(
+        "blackboard_late_returns",
+        "Tuples that takers gave back to leaders here after their takes had become final.",
+        Labels.EMPTY,
+        lateReturns.getAsLong());
     return metrics.after(others);
   }
 
@@ -200,7 +209,7 @@ public final class NodeHttp implements AutoCloseable {
                         verb.apply(
                             new SpaceCall(
                                 call,
-                                open.space().charging(room).checking(call::requireTimely),
+                                open.space().charging(room).checking(call::requireTimely).until(call::isGivenUp),
                                 open.json(),
                                 workers))));
   }
@@ -241,6 +250,10 @@ public final class NodeHttp implements AutoCloseable {
   /** Until this is called, the node is reported as alive but not ready. */
   public void useStatusOf(Supplier<CompletableFuture<Optional<NodeStatus>>> node) {
     status = node;
+  }
+
+  public void useLateReturnsOf(LongSupplier node) {
+    lateReturns = node;
   }
 
   public String url() {

@@ -1,5 +1,6 @@
 package blackboard.node.process;
 
+import java.util.concurrent.atomic.LongAdder;
 import blackboard.core.Node;
 import blackboard.core.agent.NodeConfig;
 import blackboard.core.agent.NodeEvents;
@@ -93,6 +94,7 @@ public final class RunningNode implements AutoCloseable {
   private final Settings settings;
   private final BiFunction<byte[], Layout, Schema> loader;
   private final Consumer<String> log;
+  private final LongAdder lateReturns = new LongAdder();
   private final CompletableFuture<Address> serving = new CompletableFuture<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final AtomicLong skippedNanos = new AtomicLong();
@@ -186,6 +188,11 @@ public final class RunningNode implements AutoCloseable {
     return started == null
         ? CompletableFuture.completedFuture(Optional.empty())
         : CompletableFuture.supplyAsync(started::status, network);
+  }
+
+  /** How many tuples have come back to its leaders after their takes had become final. */
+  public long lateReturns() {
+    return lateReturns.sum();
   }
 
   /** Stops every thread and frees the data folder. All that was acknowledged is on disk already. */
@@ -329,6 +336,11 @@ public final class RunningNode implements AutoCloseable {
       @Override
       public void failed(String message) {
         fail(new StoppedException(message));
+      }
+
+      @Override
+      public void returnedLate(int tuples) {
+        lateReturns.add(tuples);
       }
 
       @Override
