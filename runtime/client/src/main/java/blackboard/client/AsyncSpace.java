@@ -1,9 +1,5 @@
 package blackboard.client;
 
-import org.jspecify.annotations.Nullable;
-import blackboard.client.transport.GivenUp;
-import blackboard.wire.space.RequestId;
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -21,6 +17,7 @@ import blackboard.client.takes.Handover;
 import blackboard.client.takes.Settling;
 import blackboard.client.takes.Takes;
 import blackboard.client.transport.Futures;
+import blackboard.client.transport.GivenUp;
 import blackboard.client.transport.Partitions;
 import blackboard.client.typing.ProgramCopy;
 import blackboard.client.typing.ResolvedMatch;
@@ -35,6 +32,7 @@ import blackboard.program.TupleType;
 import blackboard.wire.space.Found;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
 import blackboard.wire.space.SpaceSpec;
 import blackboard.wire.space.Timings;
 import blackboard.wire.space.TraceEvent;
@@ -49,8 +47,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The verbs of a space, without blocking. {@link Space} documents each of them, and {@link Client}
@@ -138,7 +138,8 @@ public final class AsyncSpace {
   /** For a server: the space, with what its pages, polls and queries fetch charged to a room. */
   @Internal
   public AsyncSpace charging(ReplyRoom replyRoom) {
-    return new AsyncSpace(open, typing, timeoutMillis, idempotencyKey, replyRoom, beforeChange, isGivenUp);
+    return new AsyncSpace(
+        open, typing, timeoutMillis, idempotencyKey, replyRoom, beforeChange, isGivenUp);
   }
 
   /** For a server: runs a check as each change sets out, which stops the change by throwing. */
@@ -151,13 +152,19 @@ public final class AsyncSpace {
   @Internal
   public AsyncSpace until(BooleanSupplier hasGivenUp) {
     return new AsyncSpace(
-        open, typing, timeoutMillis, idempotencyKey, room, beforeChange,
+        open,
+        typing,
+        timeoutMillis,
+        idempotencyKey,
+        room,
+        beforeChange,
         () -> hasGivenUp.getAsBoolean() || isGivenUp.getAsBoolean());
   }
 
   /** Makes the copies of a change for as long as its caller waits. */
   @Internal
-  public Function<RequestId, Request.Change> whileWanted(Function<RequestId, Request.Change> change) {
+  public Function<RequestId, Request.Change> whileWanted(
+      Function<RequestId, Request.Change> change) {
     return id -> {
       if (isGivenUp.getAsBoolean()) throw new GivenUp();
       return change.apply(id);
@@ -305,7 +312,11 @@ public final class AsyncSpace {
   private CompletableFuture<Saved> write(
       int lastRevision, List<? extends Record> tuples, Optional<TupleSource> source) {
     return write(
-        lastRevision, tuples, source, keyed(), (batch, millis) -> open.writes.write(batch, millis, isGivenUp));
+        lastRevision,
+        tuples,
+        source,
+        keyed(),
+        (batch, millis) -> open.writes.write(batch, millis, isGivenUp));
   }
 
   private CompletableFuture<Saved> write(
@@ -338,9 +349,8 @@ public final class AsyncSpace {
                         ? failedFuture(failure)
                         : IdempotentWrite.repeatIfRefused(
                             keyed.get(), source.orElse(_ -> copies.get()), lastRevision, failure));
-    return saved
-        .whenComplete((_, _) ->
-            Futures.when(encoded, it -> client.pendingBytes.addAndGet(-it.bytes()), _ -> {}));
+    return saved.whenComplete(
+        (_, _) -> Futures.when(encoded, it -> client.pendingBytes.addAndGet(-it.bytes()), _ -> {}));
   }
 
   private void reserve(long bytes) {
@@ -368,8 +378,9 @@ public final class AsyncSpace {
     return inOrder(
         typing
             .typed(types -> completedFuture(TableKey.of(types, key)))
-            .thenApply(
-                it -> millis -> open.writes.inTurn(it.search().first(), whileWanted(it.removal(row)), millis)));
+            .thenApply(it ->
+                millis ->
+                    open.writes.inTurn(it.search().first(), whileWanted(it.removal(row)), millis)));
   }
 
   public <T extends Record> CompletableFuture<Optional<T>> read(Match<T> match) {

@@ -1,6 +1,5 @@
 package blackboard.client;
 
-import blackboard.client.transport.ControlCalls;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.api.Program;
@@ -10,6 +9,7 @@ import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.deploy.FieldCheck;
 import blackboard.client.deploy.RevisionWait;
 import blackboard.client.takes.OpenTakes;
+import blackboard.client.transport.ControlCalls;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.MapCache;
 import blackboard.client.transport.NameConfirmations;
@@ -23,7 +23,6 @@ import blackboard.program.ProgramException;
 import blackboard.program.Schema;
 import blackboard.wire.Envelope;
 import blackboard.wire.FormatLevel;
-import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
@@ -279,10 +278,14 @@ public final class Client implements AutoCloseable {
 
   /** The jar of a revision. A node's own copy serves even while the control group is down. */
   public CompletableFuture<byte[]> jar(SpaceSpec spec) {
-    // Asking for a newer map can spend its whole time on silent nodes, and any map names the others.
+    // Asking for a newer map can spend its whole time on silent nodes, and any map names the
+    // others.
     return map()
         .exceptionallyCompose(failure ->
-            directory.known().map(CompletableFuture::completedFuture).orElseGet(() -> CompletableFuture.failedFuture(failure)))
+            directory
+                .known()
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> CompletableFuture.failedFuture(failure)))
         .thenComposeAsync(map -> new JarSearch(this, links, map, spec).run(), network);
   }
 
@@ -295,9 +298,11 @@ public final class Client implements AutoCloseable {
     return control(() -> request, timeout.toMillis());
   }
 
-  private CompletableFuture<ControlReply> control(Supplier<ControlRequest> request, long timeoutMillis) {
+  private CompletableFuture<ControlReply> control(
+      Supplier<ControlRequest> request, long timeoutMillis) {
     var result = new CompletableFuture<ControlReply>();
-    Futures.pipe(onLoop(() -> controlCalls.send(request.get(), timeoutMillis, result::isDone)), result);
+    Futures.pipe(
+        onLoop(() -> controlCalls.send(request.get(), timeoutMillis, result::isDone)), result);
     return result;
   }
 

@@ -16,7 +16,10 @@ public sealed interface Step {
   /** A stored tuple, and the name of its type. */
   record Tuple(String type, byte[] bytes) {}
 
-  /** A client's tuple entered its bag or table, a leased take's output was emitted, or a taker gave back a tuple that had reached nobody. */
+  /**
+   * A client's tuple entered its bag or table, a leased take's output was emitted, or a taker gave
+   * back a tuple that had reached nobody.
+   */
   record Wrote(long time, Tuple tuple) implements Step {}
 
   /** A tuple was taken, removed or dropped by a client, or its lease was completed. */

@@ -53,7 +53,8 @@ public interface Network extends java.util.concurrent.Executor {
 
     /**
      * Has the operating system discard what it has yet to deliver, once this closes or its process
-     * ends. Otherwise it goes on resending that for minutes. To be called straight after {@link #connect}.
+     * ends. Otherwise it goes on resending that for minutes. To be called straight after {@link
+     * #connect}.
      */
     default void discardOnClose() {}
 

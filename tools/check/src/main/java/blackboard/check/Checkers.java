@@ -4,6 +4,7 @@ import static blackboard.check.Promise.ATOMIC;
 import static blackboard.check.Promise.FRESH;
 import static blackboard.check.Promise.MAJORITY;
 import static blackboard.check.Promise.ONCE;
+import static blackboard.check.Promise.ORDER;
 import static blackboard.check.Promise.SERIAL;
 
 import blackboard.check.History.Item;
@@ -33,6 +34,7 @@ public final class Checkers {
   private final Multiset<Value> tracedRemovals = new Multiset<>();
   private final List<Record> taken;
   private final Overwrites overwrites;
+  private final UnknownOutcomes unknownOutcomes;
 
   private Checkers(History history, Lineage lineage, Ending ending, Verdict verdict) {
     this.history = history;
@@ -41,6 +43,7 @@ public final class Checkers {
     this.verdict = verdict;
     ending.trace().orElse(List.of()).forEach(this::tally);
     overwrites = new Overwrites(history, ending, verdict);
+    unknownOutcomes = new UnknownOutcomes(history, ending);
     taken = history.takes.stream().map(History.Take::tuple).toList();
   }
 
@@ -69,16 +72,17 @@ public final class Checkers {
     }
   }
 
-  /** Adds the findings of all five checkers to a verdict. */
+  /** Adds the findings of all the checkers to a verdict. */
   public static void check(History history, Lineage lineage, Ending ending, Verdict verdict) {
     Checkers checkers = new Checkers(history, lineage, ending, verdict);
     checkers.nothingIsLost();
     checkers.nothingIsDoubled();
     checkers.readsAreFresh();
     checkers.finishesAreTrue();
-    SerialReplay.check(ending, history.watches, verdict);
+    SerialReplay.check(ending, history.watches, checkers.overwrites::wasRemovedWhileAway, verdict);
     LateReturns.check(history, ending, verdict);
     checkers.noWriteLacksAMajority();
+    checkers.unknownWritesKeepOrder();
   }
 
   /** Adds what the clients' history shows by itself, for a trial that cannot reach its end. */
@@ -149,14 +153,30 @@ public final class Checkers {
   /** Promise 3, and that no read sees less than one that ended before it began. */
   private void readsAreFresh() {
     overwrites.check();
-    record Known(long since, Record tuple) {}
     List<Known> known = new ArrayList<>();
     saved().forEach(write -> known.add(new Known(write.span().ended(), write.tuple())));
     for (Read read : history.reads) {
       read.seen().forEach(tuple -> known.add(new Known(read.span().ended(), tuple)));
     }
-    known.sort(Comparator.comparingLong(Known::since));
+    readsShow(FRESH, known);
+  }
 
+  /** Promise 6. To the calls that begin later, a write that did apply is as good as saved. */
+  private void unknownWritesKeepOrder() {
+    unknownOutcomes.check(verdict);
+    readsShow(
+        ORDER,
+        history.writes.stream()
+            .filter(unknownOutcomes::applied)
+            .map(write -> new Known(write.span().ended(), write.tuple()))
+            .toList());
+  }
+
+  /** A tuple that every read which begins after some time must show, or else its successor. */
+  private record Known(long since, Record tuple) {}
+
+  private void readsShow(Promise promise, List<Known> tuples) {
+    List<Known> known = tuples.stream().sorted(Comparator.comparingLong(Known::since)).toList();
     Map<Object, Long> takenFrom = new HashMap<>();
     history.takes.forEach(take -> noteEarliest(takenFrom, take.tuple(), take.span()));
     Map<Object, Long> hiddenFrom = new HashMap<>(takenFrom);
@@ -179,7 +199,7 @@ public final class Checkers {
             .ifPresent(
                 item -> floors.merge(item.identity(), new Floor(item, tuple), Floor::higher));
       }
-      checkAgainst(floors, look.read, look.excusedFrom);
+      checkAgainst(promise, floors, look.read, look.excusedFrom);
     }
   }
 
@@ -190,7 +210,8 @@ public final class Checkers {
     }
   }
 
-  private void checkAgainst(Map<Object, Floor> floors, Read read, Map<Object, Long> excusedFrom) {
+  private void checkAgainst(
+      Promise promise, Map<Object, Floor> floors, Read read, Map<Object, Long> excusedFrom) {
     Map<Object, Item> seen = items(read.seen());
     Predicate<Floor> excused =
         floor ->
@@ -198,7 +219,7 @@ public final class Checkers {
     for (Floor floor : floors.values()) {
       if (read.scope().test(floor.tuple) && !excused.test(floor)) {
         verdict.check(
-            FRESH,
+            promise,
             covers(seen, floor.item),
             () ->
                 "%s was known before the read %s, which saw %s"

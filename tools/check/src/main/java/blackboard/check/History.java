@@ -83,4 +83,7 @@ public final class History {
    * Times, in nanoseconds, in which a fault held up what the clients and a node sent each other.
    */
   public final List<Span> cutOffs = new ArrayList<>();
+
+  /** False if a client's clock gained more on a node's than {@link Promise#ORDER} allows. */
+  public boolean clocksKeptTime = true;
 }

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /** A whole space in plain maps, as the API describes it. It shares no code with the engine. */
@@ -28,6 +29,8 @@ final class ReferenceSpace {
 
   /** Tuples whose merge threw. They are parked, each in a row of its own. */
   final Multiset<Value> failedMerges = new Multiset<>();
+
+  final TakenRows takenRows = new TakenRows();
 
   private final Schema schema;
   private final Map<Place, Multiset<Value>> bags = new LinkedHashMap<>();
@@ -84,6 +87,7 @@ final class ReferenceSpace {
     } else if (type.isBag()) {
       bags.computeIfAbsent(placeOf(value), _ -> new Multiset<>()).add(value);
     } else {
+      takenRows.changed(placeOf(value), rowOf(value));
       rowsAt(placeOf(value)).put(rowOf(value), value);
     }
   }
@@ -99,6 +103,19 @@ final class ReferenceSpace {
   boolean remove(Value value) {
     Multiset<Value> bag = bags.get(placeOf(value));
     return bag != null ? bag.remove(value) : rowsAt(placeOf(value)).remove(rowOf(value), value);
+  }
+
+  /** Removes a tuple for a client, who may give it back. Returns whether it was there. */
+  boolean take(Value value) {
+    if (!value.typeIn(schema).isBag()) {
+      takenRows.taken(placeOf(value), rowOf(value), value);
+    }
+    return remove(value);
+  }
+
+  /** Whether a late return of a taken tuple applies. A bag's always does. */
+  boolean mayReturnLate(Value value) {
+    return value.typeIn(schema).isBag() || takenRows.mayReturn(placeOf(value), rowOf(value), value);
   }
 
   List<Value> at(Place place) {
@@ -121,14 +138,18 @@ final class ReferenceSpace {
   /** What a body gets for a table: it changes this space directly. */
   TableAt table(Schema of, Place place) {
     return new TableAt(
-        of, Objects.requireNonNull(of.type(place.type)), rowsAt(place), arrivals::storing);
+        of,
+        Objects.requireNonNull(of.type(place.type)),
+        rowsAt(place),
+        arrivals::storing,
+        row -> takenRows.changed(place, row));
   }
 
   /** What a body gets for {@code all}. */
   static View<Object> viewOf(Schema of, TupleType type, List<Value> tuples) {
     TreeMap<Long, Value> numbered = new TreeMap<>();
     tuples.forEach(tuple -> numbered.put((long) numbered.size(), tuple));
-    return new TableAt(of, type, numbered, _ -> {});
+    return new TableAt(of, type, numbered, _ -> {}, _ -> {});
   }
 
   private NavigableMap<Long, Value> rowsAt(Place place) {
@@ -137,7 +158,11 @@ final class ReferenceSpace {
 
   /** The rows at one key. */
   record TableAt(
-      Schema schema, TupleType type, NavigableMap<Long, Value> rows, Consumer<Value> storing)
+      Schema schema,
+      TupleType type,
+      NavigableMap<Long, Value> rows,
+      Consumer<Value> storing,
+      LongConsumer changing)
       implements Rows<Object>, Slot<Object> {
     @Override
     public Optional<Object> find(long row) {
@@ -163,11 +188,13 @@ final class ReferenceSpace {
     public void put(Object row) {
       Value value = Value.of(type, row);
       storing.accept(value);
+      changing.accept(type.rowOf(row));
       rows.put(type.rowOf(row), value);
     }
 
     @Override
     public void remove(long row) {
+      changing.accept(row);
       rows.remove(row);
     }
 

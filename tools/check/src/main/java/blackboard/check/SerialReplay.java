@@ -51,7 +51,11 @@ final class SerialReplay {
   /** Where the step that is being replayed took place. */
   private int partition;
 
-  private SerialReplay(Ending ending, Verdict verdict) {
+  /** Whether a client removed this tuple's row. The trace lacks that if the row was away. */
+  private final Predicate<Value> wasRemovedByKey;
+
+  private SerialReplay(Ending ending, Predicate<Value> wasRemovedByKey, Verdict verdict) {
+    this.wasRemovedByKey = wasRemovedByKey;
     this.ending = ending;
     this.schema = ending.schema();
     this.verdict = verdict;
@@ -63,11 +67,15 @@ final class SerialReplay {
   }
 
   static void check(Ending ending, Verdict verdict) {
-    check(ending, List.of(), verdict);
+    check(ending, List.of(), _ -> false, verdict);
   }
 
-  static void check(Ending ending, List<History.Watch> watches, Verdict verdict) {
-    SerialReplay replay = new SerialReplay(ending, verdict);
+  static void check(
+      Ending ending,
+      List<History.Watch> watches,
+      Predicate<Value> wasRemovedByKey,
+      Verdict verdict) {
+    SerialReplay replay = new SerialReplay(ending, wasRemovedByKey, verdict);
     if (ending.trace().isEmpty()) {
       ending.values(ending.tuples()).forEach(replay.space::add);
     } else if (!(replay.replayAll() && replay.endsAsTheSpaceDid(_ -> true))) {
@@ -78,7 +86,8 @@ final class SerialReplay {
   }
 
   static void checkSnapshot(Ending snapshot, Verdict verdict) {
-    SerialReplay replay = new SerialReplay(snapshot, verdict);
+    // The clients' removals are known only at the end, when the whole trace is judged.
+    SerialReplay replay = new SerialReplay(snapshot, _ -> true, verdict);
     if (replay.replayAll()) {
       replay.endsAsTheSpaceDid(value -> value.typeIn(replay.schema).merge() == null);
     }
@@ -136,7 +145,7 @@ final class SerialReplay {
           justUnparked.put(partition, value);
           yield true;
         }
-        yield isThere(value, event, "a client") && space.remove(value);
+        yield isThere(value, event, "a client") && space.take(value);
       }
       case TraceEvent.Merged merged -> {
         Value value = Value.of(merged.tuple());
@@ -159,13 +168,7 @@ final class SerialReplay {
                         + " was merged after a newer one from its sender");
       }
       case TraceEvent.Fired fired -> replay(fired);
-      case TraceEvent.Returned returned -> {
-        Value value = Value.of(returned.tuple());
-        yield verdict.check(
-            ATOMIC,
-            returned.isVoid() ? returned.isLate() : (space.putBack(value) || returned.isLate()),
-            () -> at(event) + show(List.of(value)) + " went back, but its row had been replaced");
-      }
+      case TraceEvent.Returned returned -> replay(returned);
       case TraceEvent.Waited waited -> {
         keyOrder.excuse(Value.of(waited.tuple()));
         yield true;
@@ -175,6 +178,23 @@ final class SerialReplay {
         yield true;
       }
     };
+  }
+
+  /** A timely return undoes its take. A late one comes after a final take, and is a new write. */
+  private boolean replay(TraceEvent.Returned returned) {
+    Value value = Value.of(returned.tuple());
+    if (returned.isVoid()) {
+      return verdict.check(
+          ATOMIC,
+          returned.isLate()
+              && (space.takenRows.claimSuperseded(value) || wasRemovedByKey.test(value)),
+          () ->
+              at(returned) + show(List.of(value)) + " stayed away, but nobody had changed its row");
+    }
+    return verdict.check(
+        ATOMIC,
+        (!returned.isLate() || space.mayReturnLate(value)) && space.putBack(value),
+        () -> at(returned) + show(List.of(value)) + " went back, but its row had been changed");
   }
 
   private boolean replay(TraceEvent.Fired fired) {

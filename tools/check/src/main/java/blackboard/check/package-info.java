@@ -1,4 +1,4 @@
-/** Records what clients did and saw, and checks it against the five promises. */
+/** Records what clients did and saw, and checks it against the promises. */
 @NullMarked
 package blackboard.check;
 

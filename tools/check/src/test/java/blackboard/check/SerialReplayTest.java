@@ -9,6 +9,7 @@ import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The replay accepts a true trace, and names what is wrong with each false one. */
@@ -19,10 +20,13 @@ class SerialReplayTest {
 
   record Latest(long key, long size) {}
 
+  record Setting(long key, long value) {}
+
   private record Matching() implements Program {
     @Override
     public void define(Rules rules) {
       var keys = rules.hashed(Long.class);
+      rules.table(Setting.class, keys, Setting::key);
       var offers = rules.bag(Offer.class, keys, Offer::key);
       var latest = rules.bag(Latest.class, keys, Latest::key).merge((_, newer) -> newer);
       rules
@@ -87,6 +91,44 @@ class SerialReplayTest {
     Verdict verdict =
         judge(List.of(wrote(older), wrote(result), merged(result), merged(older)), List.of(older));
     assertThat(verdict.violations(Promise.SERIAL)).anyMatch(it -> it.contains("after a newer"));
+  }
+
+  @Test
+  void aLateReturnOfARowAppliesIfAndOnlyIfNobodyHasChangedItSinceTheTake() {
+    var old = new Setting(1, 1);
+    var newer = new Setting(1, 2);
+    List<TraceEvent> taken = List.of(wrote(old), removed(old));
+    List<TraceEvent> written = then(taken, wrote(newer));
+    List<TraceEvent> gone = then(written, removed(newer));
+
+    assertThat(judge(then(taken, late(old, false)), List.of(old)).passed()).isTrue();
+    assertThat(judge(then(written, late(old, true)), List.of(newer)).passed()).isTrue();
+    assertThat(judge(then(gone, late(old, true)), List.of()).passed()).isTrue();
+
+    assertThat(judge(then(taken, late(old, true)), List.of()).toString())
+        .contains("nobody had changed its row");
+    assertThat(judge(then(written, late(old, false)), List.of(newer)).toString())
+        .contains("its row had been changed");
+    assertThat(judge(then(gone, late(old, false)), List.of(old)).toString())
+        .contains("its row had been changed");
+  }
+
+  @Test
+  void aBagsTupleNeverStaysAway() {
+    Verdict verdict = judge(List.of(wrote(small), removed(small), late(small, true)), List.of());
+    assertThat(verdict.violations(Promise.ATOMIC)).anyMatch(it -> it.contains("stayed away"));
+  }
+
+  private static List<TraceEvent> then(List<TraceEvent> trace, TraceEvent next) {
+    return Stream.concat(trace.stream(), Stream.of(next)).toList();
+  }
+
+  private TraceEvent removed(Record tuple) {
+    return new TraceEvent.Removed(++time, encode(tuple));
+  }
+
+  private TraceEvent late(Record tuple, boolean isVoid) {
+    return new TraceEvent.Returned(++time, encode(tuple), true, isVoid);
   }
 
   private Verdict judge(List<TraceEvent> trace, List<Record> tuples) {

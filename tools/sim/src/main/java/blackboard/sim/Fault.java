@@ -14,6 +14,8 @@ enum Fault {
   /** Some nodes cannot reach some others, and at least one reaches both. */
   PARTIAL_CUT,
   CUT_CLIENTS,
+  /** What clients send on their present connections to a node is held up, while new ones work. */
+  HOLD_CONNECTIONS,
   /** No two nodes can talk, while clients reach them all. */
   OUTAGE,
   CLOCK_JUMP,

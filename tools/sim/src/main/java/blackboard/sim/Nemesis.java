@@ -146,6 +146,8 @@ final class Nemesis {
           cut(List.of(node.address()), List.of(dice.pick(cluster.nodes()).address()));
       case PARTIAL_CUT -> cutAround(node);
       case CUT_CLIENTS -> cut(List.of(node.address()), List.of(clients.process.address()));
+      case HOLD_CONNECTIONS ->
+          later(world.network().hold(clients.process.address(), node.address()));
       case OUTAGE -> outage();
       case CLOCK_JUMP ->
           (dice.chance(0.2) ? clients.process : node.process())

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Connections that behave as TCP's do. Frames are lost when a connection breaks, and reordered when
  * a broken one's last frames arrive after those of its replacement. A cut stalls one direction and
- * tells neither end.
+ * tells neither end. What a connection has sent may arrive after any delay, even if it has closed
+ * or its process has died meanwhile, as from a proxy or a kernel that goes on resending.
  */
 final class SimNetwork {
   private static final long CONNECT_TIMEOUT_NANOS = 3 * SECONDS;
@@ -102,6 +103,24 @@ final class SimNetwork {
     };
   }
 
+  /**
+   * Keeps all that one address sends to another on its present connections, until the result is
+   * run. None of it is lost, even if they close. New connections are not affected.
+   */
+  Runnable hold(String from, String to) {
+    List<End> ends =
+        open.stream()
+            .filter(end -> end.process.address().equals(from) && end.remote.equals(to))
+            .toList();
+    ends.forEach(end -> end.holds++);
+    long began = timeline.nanos();
+    return () -> {
+      noteCutOff(Stream.of(from, to), began, timeline.nanos());
+      ends.forEach(end -> end.holds--);
+      retryStalled();
+    };
+  }
+
   /** A list that from now on gains each cut of an address as it ends, and each long delay. */
   List<Span> cutOffsOf(String address) {
     return cutOffs.computeIfAbsent(address, _ -> new ArrayList<>());
@@ -162,6 +181,7 @@ final class SimNetwork {
     @Nullable End peer;
     long outgoingBytes;
     long incomingBytes;
+    int holds;
     boolean transmitting;
     boolean reading = true;
     boolean closed;
@@ -182,20 +202,27 @@ final class SimNetwork {
     @Override
     public void send(byte[]... parts) {
       long nanos = delayNanos.getOrDefault(process.address(), 0L);
+      if (closed) {
+        return;
+      }
       if (nanos == 0 && delayed.isEmpty()) {
         enqueue(parts);
       } else {
         delayed.add(parts);
-        timeline.after(nanos, () -> enqueue(delayed.remove()));
+        timeline.after(nanos, this::enqueueDelayed);
+      }
+    }
+
+    private void enqueueDelayed() {
+      if (!delayed.isEmpty()) {
+        enqueue(delayed.remove());
       }
     }
 
     private void enqueue(byte[][] parts) {
-      if (!closed) {
-        outgoing.add(parts);
-        outgoingBytes += length(parts);
-        transmitSoon();
-      }
+      outgoing.add(parts);
+      outgoingBytes += length(parts);
+      transmitSoon();
     }
 
     @Override
@@ -222,11 +249,29 @@ final class SimNetwork {
       open.remove(this);
       incoming.clear();
       incomingBytes = 0;
-      for (int lost = dice.nextInt(outgoing.size() + 1); lost > 0; lost--) {
+      while (!delayed.isEmpty()) {
+        enqueueDelayed();
+      }
+      long lingerNanos = outgoing.isEmpty() ? 0 : weather.lingerNanos();
+      if (lingerNanos > 0) {
+        linger(lingerNanos);
+      }
+      for (int lost = holds > 0 ? 0 : dice.nextInt(outgoing.size() + 1); lost > 0; lost--) {
         outgoing.removeLast();
         coverage.count("network: frame lost");
       }
       transmitSoon();
+    }
+
+    private void linger(long nanos) {
+      coverage.count("network: a closed connection's frames lingered");
+      holds++;
+      timeline.after(
+          nanos,
+          () -> {
+            holds--;
+            retryStalled();
+          });
     }
 
     void transmitSoon() {
@@ -245,7 +290,9 @@ final class SimNetwork {
     }
 
     void transmit() {
-      if (isCut(process.address(), remote) || (peer == null && isCut(remote, process.address()))) {
+      if (holds > 0
+          || isCut(process.address(), remote)
+          || (peer == null && isCut(remote, process.address()))) {
         stalled.add(this);
         return;
       }

@@ -36,6 +36,7 @@ final class SimProcess implements Network {
   private final List<Serial> threads = new ArrayList<>();
   private long clockOffsetNanos;
   private boolean alive = true;
+  private boolean clockJumped;
   private boolean paused;
   private boolean turnIsDue;
   private boolean working;
@@ -90,6 +91,12 @@ final class SimProcess implements Network {
 
   void jumpClock(long nanos) {
     clockOffsetNanos += nanos;
+    clockJumped = true;
+  }
+
+  /** Whether its clock has never gained on one that runs at this rate. */
+  boolean neverGainedOn(double otherRate) {
+    return !clockJumped && clockRate <= otherRate;
   }
 
   /** A thread that runs its jobs in order. */

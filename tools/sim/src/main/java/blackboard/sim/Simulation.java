@@ -213,6 +213,8 @@ final class Simulation {
     running.mirror.stop();
     running.session.history.outages.addAll(nemesis.outages());
     running.session.history.cutOffs.addAll(cutOffs);
+    running.session.history.clocksKeptTime =
+        clients.process.neverGainedOn(world.weather().slowestClockRate());
     Verdict verdict = conclude(running);
     if (verdict.passed() && world.dice().chance(cutChance)) {
       workAroundACut(running.session);

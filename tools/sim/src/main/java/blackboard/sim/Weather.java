@@ -15,6 +15,7 @@ final class Weather {
   private final double stallRate;
   private final double mischiefRate;
   private double skewRate = 0.2;
+  private double slowestClockRate = Double.MAX_VALUE;
   private boolean stormy;
 
   Weather(Dice dice) {
@@ -34,7 +35,14 @@ final class Weather {
   }
 
   double clockRate() {
-    return dice.chance(skewRate) ? dice.nextDouble(0.7, 1.4) : 1;
+    double rate = dice.chance(skewRate) ? dice.nextDouble(0.7, 1.4) : 1;
+    slowestClockRate = Math.min(slowestClockRate, rate);
+    return rate;
+  }
+
+  /** The rate of the slowest clock that any process has had. */
+  double slowestClockRate() {
+    return slowestClockRate;
   }
 
   void setStormy(boolean stormy) {
@@ -65,6 +73,11 @@ final class Weather {
   /** Whether a message between two groups is lost, late or repeated. */
   boolean makesMischief() {
     return stormy && dice.chance(mischiefRate);
+  }
+
+  /** For how long the network keeps what a connection had sent when it closed; usually 0. */
+  long lingerNanos() {
+    return stormy && dice.chance(0.3) ? dice.spread(5 * MILLIS, 120 * SECONDS) : 0;
   }
 
   long longDelayNanos() {

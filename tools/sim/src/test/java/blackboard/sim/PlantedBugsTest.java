@@ -91,6 +91,26 @@ class PlantedBugsTest {
                 }));
   }
 
+  @Test
+  void ignoringTheEndsOfRequestsLetsAnUnknownWriteApplyLate() {
+    assertCaught(
+        Promise.ORDER,
+        Fault.HOLD_CONNECTIONS,
+        (_, machine) ->
+            replace(
+                Machine.class,
+                machine,
+                "call",
+                call -> {
+                  Request request = REQUESTS.decode((byte[]) call[1]);
+                  if (request instanceof Request.Write(RequestId id, var tuples, int _)) {
+                    var undated = new RequestId(id.session(), id.sequence(), id.doneBelow(), 0);
+                    request = new Request.Write(undated, tuples);
+                  }
+                  machine.call((Caller) call[0], REQUESTS.encode(request));
+                }));
+  }
+
   /** Of freely drawn storms, only one in a hundred has a read at just the right moment. */
   @Test
   void aLeaderThatDoesNotConfirmItsLeadGivesAStaleRead() {

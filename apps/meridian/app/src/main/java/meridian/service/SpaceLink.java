@@ -349,7 +349,8 @@ final class SpaceLink implements AutoCloseable {
           }
         };
     Writer.Saver timely =
-        (space, tuples) -> saver.save(space.checking(call::requireTimely).until(call::isGivenUp), tuples);
+        (space, tuples) ->
+            saver.save(space.checking(call::requireTimely).until(call::isGivenUp), tuples);
     Open now = opened();
     return now.currency()
         .whenTrusted(new Writer(now, call.idempotencyKey(), translator, runner, timely)::write);

@@ -51,7 +51,10 @@ public final class Dropping {
   public static CompletableFuture<ClusterMap> of(Client client, String name, boolean force) {
     var dropping = new Dropping(client, name);
     Futures.pipe(
-        client.currentMap().thenCompose(dropping::retire).thenCompose(map -> dropping.finish(map, force)),
+        client
+            .currentMap()
+            .thenCompose(dropping::retire)
+            .thenCompose(map -> dropping.finish(map, force)),
         dropping.result);
     return dropping.result;
   }
@@ -73,7 +76,9 @@ public final class Dropping {
 
   private CompletableFuture<ClusterMap> retire(int space, int lastRevision) {
     if (result.isDone()) return result;
-    return Futures.until(result, client.change(token -> new ControlRequest.RetireSpace(token, space, lastRevision)))
+    return Futures.until(
+            result,
+            client.change(token -> new ControlRequest.RetireSpace(token, space, lastRevision)))
         .thenCompose(_ -> client.currentMap());
   }
 

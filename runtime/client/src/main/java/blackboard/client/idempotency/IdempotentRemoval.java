@@ -35,7 +35,12 @@ public record IdempotentRemoval(IdempotentCall call, Match<?> key, long row) {
   private CompletableFuture<Long> send(Replay replay, TableKey place) {
     long millis = replay.left(call.space().timeoutMillis);
     return replay
-        .change(1, place.search().first(), call.space().whileWanted(place.removal(row)), Reply.Saved.class, millis)
+        .change(
+            1,
+            place.search().first(),
+            call.space().whileWanted(place.removal(row)),
+            Reply.Saved.class,
+            millis)
         .thenApply(Reply.Saved::version);
   }
 }

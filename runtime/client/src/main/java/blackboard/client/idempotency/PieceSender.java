@@ -63,7 +63,12 @@ final class PieceSender {
 
   private CompletableFuture<Reply> change(
       WriteBatch.Piece piece, Function<RequestId, Request.Change> change) {
-    return replay.change(piece.sequence, piece.partition, call.space().whileWanted(change), Reply.class, timeoutMillis);
+    return replay.change(
+        piece.sequence,
+        piece.partition,
+        call.space().whileWanted(change),
+        Reply.class,
+        timeoutMillis);
   }
 
   private boolean hasOtherProgram() {

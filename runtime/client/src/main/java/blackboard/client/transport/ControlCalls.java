@@ -1,12 +1,12 @@
 package blackboard.client.transport;
 
-import blackboard.wire.FormatLevel;
-import blackboard.wire.space.RequestId.Moment;
 import blackboard.client.BlackboardException.Reason;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
+import blackboard.wire.space.RequestId.Moment;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -42,7 +42,13 @@ public final class ControlCalls {
   private static Router.Errand<ControlReply> asking(ControlRequest request) {
     byte[] body = REQUESTS.encode(request);
     return new Router.Errand<>(
-        Group.CONTROL, new Router.Leader(), _ -> body, REPLIES, ControlCalls::judge, Optional.empty(), 0);
+        Group.CONTROL,
+        new Router.Leader(),
+        _ -> body,
+        REPLIES,
+        ControlCalls::judge,
+        Optional.empty(),
+        0);
   }
 
   private Router.Errand<ControlReply> changing(
@@ -50,7 +56,13 @@ public final class ControlCalls {
     Expiry expiry = router.expiry(Group.CONTROL, timeoutMillis);
     var copies = new Copies(change, expiry, isGivenUp);
     return new Router.Errand<>(
-        Group.CONTROL, new Router.Leader(), _ -> copies.next(), REPLIES, copies::judge, Optional.of(expiry), 0);
+        Group.CONTROL,
+        new Router.Leader(),
+        _ -> copies.next(),
+        REPLIES,
+        copies::judge,
+        Optional.of(expiry),
+        0);
   }
 
   /** Changes are rare and may hold a jar, so each asks for the leader's clock before it is sent. */

@@ -19,9 +19,10 @@ final class DatedChange {
   private int lastRevision;
 
   /**
-   * At level 4 a leader takes an end for a sign that the copy may be minutes old. If the key was last
-   * used 11 to 16 minutes ago, it then cannot tell a new use from a repeat, and sends back every
-   * copy that has one. This counts those in a row; a single answer may be meant for an earlier copy.
+   * At level 4 a leader takes an end for a sign that the copy may be minutes old. If the key was
+   * last used 11 to 16 minutes ago, it then cannot tell a new use from a repeat, and sends back
+   * every copy that has one. This counts those in a row; a single answer may be meant for an
+   * earlier copy.
    */
   private int timelyCopiesSentBack;
 
@@ -41,7 +42,9 @@ final class DatedChange {
       case Request.EndHandover _ -> plain;
       case Request.Withdraw _ when !id.isShared() -> plain;
       case Request.Write write ->
-          endingAt(id, expiry.briefEnd(write.tuples().stream().mapToLong(it -> it.bytes().length).sum()));
+          endingAt(
+              id,
+              expiry.briefEnd(write.tuples().stream().mapToLong(it -> it.bytes().length).sum()));
       case Request.Remove _ -> endingAt(id, expiry.briefEnd(0));
       case Request.Take take -> dated(take);
       // Sending these back could cost them their lease, or the run that they have waited for.
@@ -61,7 +64,8 @@ final class DatedChange {
    */
   private Request.Change dated(Request.Take take) {
     long sentMillis = expiry.leaderMillis();
-    long slackMillis = Math.min(expiry.travelMillis() - Timings.TRAVEL_MILLIS, Timings.COPY_MILLIS / 2);
+    long slackMillis =
+        Math.min(expiry.travelMillis() - Timings.TRAVEL_MILLIS, Timings.COPY_MILLIS / 2);
     Moment end = expiry.endAfter(slackMillis + Timings.COPY_MILLIS);
     RequestId id = take.id().endingBy(end.millis());
     long lifeMillis = id.endMillis() - sentMillis;
@@ -71,7 +75,11 @@ final class DatedChange {
             : Math.max(lifeMillis - slackMillis, lifeMillis / 2);
     var dated =
         new Request.Take(
-            id, take.filter(), take.most(), take.leaseMillis(), take.taker().withPatience(patienceMillis));
+            id,
+            take.filter(),
+            take.most(),
+            take.leaseMillis(),
+            take.taker().withPatience(patienceMillis));
     lastRevision = take.taker().revision();
     if (id.isShared()) {
       arrivalEnd = new Moment(end.term(), Math.min(id.endMillis(), dated.arrivalEndMillis()));
@@ -82,7 +90,9 @@ final class DatedChange {
   void heard(Reply reply) {
     if (reply instanceof Reply.Redate(Moment now, int revision)) {
       boolean wasTimely =
-          now.term() == arrivalEnd.term() && now.millis() <= arrivalEnd.millis() && revision <= lastRevision;
+          now.term() == arrivalEnd.term()
+              && now.millis() <= arrivalEnd.millis()
+              && revision <= lastRevision;
       timelyCopiesSentBack = wasTimely ? timelyCopiesSentBack + 1 : 0;
       expiry.sentBack(now);
     } else if (!(reply instanceof Reply.Refused)) {

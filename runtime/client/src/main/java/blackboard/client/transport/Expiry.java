@@ -74,7 +74,8 @@ final class Expiry {
   Moment endAfter(long lifeMillis) {
     sentMillis = millis();
     isBrief = false;
-    long endMillis = Math.min(clock.likelyAt(sentMillis) + lifeMillis, clock.passedAt(deadlineMillis));
+    long endMillis =
+        Math.min(clock.likelyAt(sentMillis) + lifeMillis, clock.passedAt(deadlineMillis));
     term = clock.reading().term();
     overMillis = Math.min(deadlineMillis, clock.whenPassed(endMillis));
     return new Moment(term, endMillis);

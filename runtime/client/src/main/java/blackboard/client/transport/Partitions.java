@@ -169,7 +169,8 @@ public final class Partitions {
     byte[] body = REQUESTS.encode(request);
     var group = new Group(space, partition);
     return router.send(
-        new Router.Errand<>(group, target, _ -> body, REPLIES, this::judgeRead, Optional.empty(), waitMillis),
+        new Router.Errand<>(
+            group, target, _ -> body, REPLIES, this::judgeRead, Optional.empty(), waitMillis),
         timeoutMillis);
   }
 
@@ -183,10 +184,7 @@ public final class Partitions {
     TreeSet<Long> open = unsettled.computeIfAbsent(partition, _ -> new TreeSet<>());
     open.add(sequence);
     return sendChange(
-            partition,
-            age -> id(session, sequence, open.first(), age),
-            change,
-            timeoutMillis)
+            partition, age -> id(session, sequence, open.first(), age), change, timeoutMillis)
         .whenComplete((_, _) -> open.remove(sequence))
         .thenApply(reply::cast);
   }
@@ -235,9 +233,7 @@ public final class Partitions {
       int partition, Function<RequestId, Request.Change> change, long timeoutMillis) {
     long sequence = ++lastSequence;
     return sendChange(
-            partition,
-            age -> id(orderedSession, sequence, sequence, age), change,
-            timeoutMillis)
+            partition, age -> id(orderedSession, sequence, sequence, age), change, timeoutMillis)
         .thenApply(Reply.Saved.class::cast);
   }
 
@@ -332,12 +328,19 @@ public final class Partitions {
   }
 
   private CompletableFuture<Reply> sendChange(
-      int partition, LongFunction<RequestId> id, Function<RequestId, Request.Change> change, long timeoutMillis) {
+      int partition,
+      LongFunction<RequestId> id,
+      Function<RequestId, Request.Change> change,
+      long timeoutMillis) {
     return sendChange(partition, new Router.Leader(), id, change, timeoutMillis);
   }
 
   private CompletableFuture<Reply> sendChange(
-      int partition, Router.Leader target, LongFunction<RequestId> id, Function<RequestId, Request.Change> change, long timeoutMillis) {
+      int partition,
+      Router.Leader target,
+      LongFunction<RequestId> id,
+      Function<RequestId, Request.Change> change,
+      long timeoutMillis) {
     var group = new Group(space, partition);
     Expiry expiry = router.expiry(group, patience(timeoutMillis));
     var copies = new DatedChange(expiry, change);

@@ -69,7 +69,8 @@ public final class Router {
   /**
    * A call.
    *
-   * @param body encodes it, given how many milliseconds ago it was first sent, or throws {@link GivenUp}
+   * @param body encodes it, given how many milliseconds ago it was first sent, or throws {@link
+   *     GivenUp}
    * @param expiry present if it may change something
    * @param waitMillis how long the node may hold it on purpose
    */
@@ -125,7 +126,8 @@ public final class Router {
   /** For a change that is about to be sent with this timeout. */
   Expiry expiry(Group group, long timeoutMillis) {
     LeaderClock clock =
-        clocks.computeIfAbsent(group, _ -> new LeaderClock(Math.floorDiv(network.nanos(), 1_000_000)));
+        clocks.computeIfAbsent(
+            group, _ -> new LeaderClock(Math.floorDiv(network.nanos(), 1_000_000)));
     return new Expiry(clock, network, timeoutMillis);
   }
 

@@ -1,7 +1,5 @@
 package blackboard.client.writes;
 
-import blackboard.client.transport.GivenUp;
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -10,6 +8,7 @@ import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.Saved;
 import blackboard.client.transport.Futures;
+import blackboard.client.transport.GivenUp;
 import blackboard.client.transport.Partitions;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
@@ -20,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +52,8 @@ public final class Writes {
     this.partitions = partitions;
   }
 
-  public CompletableFuture<Saved> write(WriteBatch batch, long timeoutMillis, BooleanSupplier isGivenUp) {
+  public CompletableFuture<Saved> write(
+      WriteBatch batch, long timeoutMillis, BooleanSupplier isGivenUp) {
     return outcome(batch, send(batch, batch.lastRevision, timeoutMillis, isGivenUp));
   }
 
@@ -60,7 +61,8 @@ public final class Writes {
    * A write that is refused if all its partitions have passed a revision. If only some have, it
    * began before that deploy ended, and they get their pieces all the same.
    */
-  public CompletableFuture<Saved> beginBy(int revision, WriteBatch batch, long timeoutMillis, BooleanSupplier isGivenUp) {
+  public CompletableFuture<Saved> beginBy(
+      int revision, WriteBatch batch, long timeoutMillis, BooleanSupplier isGivenUp) {
     List<CompletableFuture<Long>> sent = send(batch, revision, timeoutMillis, isGivenUp);
     return Futures.ended(sent)
         .thenCompose(allSaved ->

@@ -1,6 +1,5 @@
 package blackboard.core.control;
 
-import blackboard.wire.space.RequestId.Moment;
 import blackboard.core.control.ControlState.Adopted;
 import blackboard.core.control.ControlState.Changed;
 import blackboard.core.control.ControlState.Entry;
@@ -20,6 +19,7 @@ import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.MapDelta;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.Placement;
+import blackboard.wire.space.RequestId.Moment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

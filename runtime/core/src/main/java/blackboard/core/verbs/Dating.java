@@ -1,13 +1,13 @@
 package blackboard.core.verbs;
 
-import blackboard.wire.space.Timings;
-import blackboard.wire.FormatLevel;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.ledger.Ledger;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
+import blackboard.wire.space.Timings;
 
 /**
  * Judges the dates of requests by the clock of one leader's term. That is the node's own clock,
@@ -33,7 +33,9 @@ final class Dating {
    * so long ago that its reply has been swept.
    */
   boolean hasEnded(RequestId id) {
-    return id.sentAfter().filter(sent -> sent.term() != term || nowMillis() > id.endMillis()).isPresent();
+    return id.sentAfter()
+        .filter(sent -> sent.term() != term || nowMillis() > id.endMillis())
+        .isPresent();
   }
 
   /** For a copy that has just arrived. A take that was long on its way may be a dead taker's. */
@@ -50,7 +52,9 @@ final class Dating {
    */
   long mostDelayMillis(RequestId id) {
     long millis = id.sentAfter().map(sent -> nowMillis() - sent.millis()).orElse(0L);
-    return context.level().isAtLeast(FormatLevel.V5) ? Math.min(millis, Timings.COPY_MILLIS) : millis;
+    return context.level().isAtLeast(FormatLevel.V5)
+        ? Math.min(millis, Timings.COPY_MILLIS)
+        : millis;
   }
 
   byte[] redate() {

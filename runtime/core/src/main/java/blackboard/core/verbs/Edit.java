@@ -96,7 +96,9 @@ public sealed interface Edit {
       Layout.Kind kind = engine.schema().layout().types().get(type).kind();
       for (Away tuple : tuples) {
         Parcel parcel = parcel(tuple);
-        boolean isVoid = isVoid(tuple, context.store) || (isLate && !kind.isBag() && isOccupied(parcel, context.store));
+        boolean isVoid =
+            isVoid(tuple, context.store)
+                || (isLate && !kind.isBag() && isOccupied(parcel, context.store));
         context.trace(time -> new TraceEvent.Returned(time, parcel.tuple(), isLate, isVoid));
         if (isVoid) {
           continue;

@@ -1,7 +1,5 @@
 package blackboard.node.http;
 
-import io.prometheus.metrics.model.snapshots.Labels;
-import java.util.function.LongSupplier;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -22,6 +20,7 @@ import blackboard.web.WebServer;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.memory.Account;
+import io.prometheus.metrics.model.snapshots.Labels;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -31,6 +30,7 @@ import java.util.concurrent.Executors;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -209,7 +209,10 @@ public final class NodeHttp implements AutoCloseable {
                         verb.apply(
                             new SpaceCall(
                                 call,
-                                open.space().charging(room).checking(call::requireTimely).until(call::isGivenUp),
+                                open.space()
+                                    .charging(room)
+                                    .checking(call::requireTimely)
+                                    .until(call::isGivenUp),
                                 open.json(),
                                 workers))));
   }

@@ -1,6 +1,5 @@
 package blackboard.node.http;
 
-import java.util.concurrent.FutureTask;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.SpaceInfo;
@@ -22,6 +21,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 
 /** The handlers that create, change and drop spaces. They block, so each runs on a spare thread. */
@@ -108,14 +108,15 @@ record SpaceAdmin(Blackboard cluster, Executor mayBlock) {
   /** Interrupts a change whose caller has given up, so that it cannot undo a later one. */
   private CompletableFuture<Response> whileWanted(Call call, Supplier<Response> change) {
     var reply = new CompletableFuture<Response>();
-    var task = new FutureTask<>(() -> {
-      try {
-        call.requireTimely();
-        return reply.complete(change.get());
-      } catch (RuntimeException | Error failure) {
-        return reply.completeExceptionally(failure);
-      }
-    });
+    var task =
+        new FutureTask<>(() -> {
+          try {
+            call.requireTimely();
+            return reply.complete(change.get());
+          } catch (RuntimeException | Error failure) {
+            return reply.completeExceptionally(failure);
+          }
+        });
     call.onAbandoned(() -> {
       if (call.isGivenUp() && task.cancel(true)) {
         reply.completeExceptionally(HttpError.badRequest("the client has hung up"));

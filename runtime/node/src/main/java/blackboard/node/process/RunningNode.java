@@ -1,6 +1,5 @@
 package blackboard.node.process;
 
-import java.util.concurrent.atomic.LongAdder;
 import blackboard.core.Node;
 import blackboard.core.agent.NodeConfig;
 import blackboard.core.agent.NodeEvents;
@@ -32,6 +31,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;

@@ -1,8 +1,8 @@
 package blackboard.wire.control;
 
+import blackboard.wire.Group;
 import blackboard.wire.codec.Since;
 import blackboard.wire.space.RequestId.Moment;
-import blackboard.wire.Group;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
 

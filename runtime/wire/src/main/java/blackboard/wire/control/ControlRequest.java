@@ -1,10 +1,10 @@
 package blackboard.wire.control;
 
-import blackboard.wire.space.RequestId.Moment;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Since;
 import blackboard.wire.space.Pauses;
+import blackboard.wire.space.RequestId.Moment;
 import java.util.List;
 
 /**
@@ -34,7 +34,9 @@ public sealed interface ControlRequest {
     long token();
   }
 
-  /** A copy of a change. Past its end on the leader's clock, it gets {@link ControlReply.Redate}. */
+  /**
+   * A copy of a change. Past its end on the leader's clock, it gets {@link ControlReply.Redate}.
+   */
   @Since(5)
   record Dated(Moment end, Change change) implements ControlRequest {}
 

@@ -63,7 +63,9 @@ public sealed interface Request {
               Taker.ANY_REVISION));
     }
 
-    /** When this copy must have reached its leader. It was sent a taker's patience before its end. */
+    /**
+     * When this copy must have reached its leader. It was sent a taker's patience before its end.
+     */
     public long arrivalEndMillis() {
       long patienceMillis = Math.clamp(taker.patienceMillis, 0, Timings.COPY_MILLIS);
       return id.endMillis() - patienceMillis + Timings.TRAVEL_MILLIS;

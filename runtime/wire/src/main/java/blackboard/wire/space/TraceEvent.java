@@ -46,8 +46,10 @@ public sealed interface TraceEvent {
    * A tuple that was {@link Removed} by a take reached nobody, and went back. What is in its row by
    * then is newer: a table's row stays, and a merged bag's tuple is folded in after it.
    *
-   * @param isLate whether its handover had run out. The take was then final, and this is a new write.
-   * @param isVoid whether it is a table's row that was written or removed meanwhile, and so stays away
+   * @param isLate whether its handover had run out. The take was then final, and this is a new
+   *     write.
+   * @param isVoid whether it is a table's row that was written or removed meanwhile, and so stays
+   *     away
    */
   record Returned(long time, Tuple tuple, boolean isLate, boolean isVoid) implements TraceEvent {
     public Returned(long time, Tuple tuple, boolean isLate) {
