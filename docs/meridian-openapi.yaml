@@ -409,6 +409,7 @@ components:
         run: { $ref: "#/components/schemas/Whole" }
         reachable: { type: boolean }
         time: { $ref: "#/components/schemas/WholeOrNull" }
+        zone_crossings: { type: integer, minimum: 1, description: "How many destination-only zones the route crosses. Left out if it crosses none." }
         from: { $ref: "#/components/schemas/Whole", description: Only if a place was a position. }
         to: { $ref: "#/components/schemas/Whole", description: Only if a place was a position. }
         from_snap: { $ref: "#/components/schemas/Snap" }

@@ -10,6 +10,7 @@ status is 1 if a route breaks a tag, or if 0.5% of those pairs have none.
 
 import argparse
 import collections
+import itertools
 import json
 import math
 import random
@@ -85,6 +86,7 @@ class Map:
         self.at, self.blocked, self.buildings, self.rules = {}, set(), [], []
         self.ways = collections.defaultdict(set)  # The ways that a car may drive each segment by.
         self.free = set()
+        self.gates = set()  # The nodes that only local traffic may drive to.
         self.neighbours = collections.defaultdict(set)
         with subprocess.Popen(["osmium", "cat", file, "-f", "osm"], stdout=subprocess.PIPE) as cat:
             for _, element in ElementTree.iterparse(cat.stdout):
@@ -93,11 +95,14 @@ class Map:
                     getattr(self, "read_" + element.tag)(int(element.get("id")), tags, element)
                     element.clear()
         self.network = self.open_network()
+        self.open_nodes = {head for _, head in self.free}
 
     def read_node(self, node, tags, element):
         self.at[node] = (float(element.get("lon")), float(element.get("lat")))
         if blocks(tags):
             self.blocked.add(node)
+        if permission(tags) == "local":
+            self.gates.add(node)
 
     def read_way(self, way, tags, element):
         nodes = [int(nd.get("ref")) for nd in element.iter("nd")]
@@ -113,7 +118,7 @@ class Map:
                     self.ways[one, other].add(way)
                     self.neighbours[one].add(other)
                     self.neighbours[other].add(one)
-                    if use == "free":
+                    if use == "free" and other not in self.gates:
                         self.free.add((one, other))
 
     def read_relation(self, relation, tags, element):
@@ -135,8 +140,26 @@ class Map:
         tries = random.Random(0).choices(sorted(onward), k=10)
         return max((flood(node, onward) & flood(node, back) for node in tries), key=len)
 
-    def faults(self, path, partial):
-        """What a path breaks. With `partial`, its first and last nodes need not be reached."""
+    def crossings(self, steps, at_node):
+        """How often a route comes from an open road through a zone to an open road."""
+        is_open = []
+        for step in steps:
+            if any(is_open) and step[0] in self.network:
+                is_open.append(True)  # A zone ends where it meets the network.
+            is_open.append(step in self.free)
+        if at_node and steps and steps[-1][1] in self.open_nodes:
+            is_open.append(True)
+        return max(0, sum(stretch for stretch, _ in itertools.groupby(is_open)) - 1)
+
+    def joins_network_to_itself(self, path, partial):
+        if not partial:
+            return {path[0], path[-1]} <= self.network
+        ends = [tuple(path[:2]), tuple(path[-2:])]
+        return all(step in self.free and set(step) <= self.network for step in ends)
+
+    def faults(self, reply, partial):
+        """What a route breaks. With `partial`, its first and last nodes need not be reached."""
+        path, said = reply["path"], reply.get("zone_crossings", 0)
         steps = list(zip(path, path[1:]))
         for step in steps:
             if step not in self.ways:
@@ -149,13 +172,11 @@ class Map:
             middle = len(self.neighbours[node]) == 2 and goes_on and node not in self.blocked
             if before == after and middle:
                 yield f"turns round in the middle of a road, at {node}"
-        inner = steps[1:-1] if partial else steps
-        on_network = [
-            i for i, step in enumerate(inner) if step in self.free and set(step) <= self.network
-        ]
-        for step in inner[on_network[0] : on_network[-1]] if on_network else []:
-            if step not in self.free:
-                yield f"cuts through the destination-only road at {step[0]}"
+        # A position may have snapped to a node, which the reply does not tell.
+        if said not in (self.crossings(steps, not partial), self.crossings(steps, True)):
+            yield f"crosses {self.crossings(steps, not partial)} zones, and says {said}"
+        if said and self.joins_network_to_itself(path, partial):
+            yield "crosses a zone between two places on the open network"
         for relation, kind, members in self.rules:
             if self.breaks(steps, kind, members):
                 yield f"breaks the {kind} of relation {relation}"
@@ -222,9 +243,9 @@ def check_routes(roads, url, count, dice):
             break
         partial = attempt % 2 == 1
         start, end = place(partial), place(partial)
-        path = ask(url, start, end).get("path")
-        if path:
-            faults = list(roads.faults(path, partial))
+        reply = ask(url, start, end)
+        if reply.get("path"):
+            faults = list(roads.faults(reply, partial))
             judged += 1
             broken += bool(faults)
             if faults and broken <= 10:

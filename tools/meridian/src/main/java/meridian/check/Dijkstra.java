@@ -14,6 +14,9 @@ import meridian.graph.SplitMap;
 public final class Dijkstra {
   public static final long UNREACHED = Long.MAX_VALUE;
 
+  /** A map's times hold this once for each zone that the route crosses. */
+  static final long PER_CROSSING = 1L << 52;
+
   private record Entry(long time, int vertex) implements Comparable<Entry> {
     @Override
     public int compareTo(Entry other) {
@@ -24,7 +27,7 @@ public final class Dijkstra {
   private final int[] firstArc;
   private final int[] ends;
 
-  /** Each arc's edge in the graph, or -1 for one that is always free. */
+  /** Each arc's edge in the graph, -1 for one that is always free, or {@link SplitMap#CROSSING}. */
   private final int[] edges;
 
   private final long[] times;
@@ -72,9 +75,11 @@ public final class Dijkstra {
     Arrays.setAll(
         search.edges,
         arc ->
-            map.edge(
-                node.applyAsInt(search.ends[arc]),
-                node.applyAsInt(drivable.heads()[search.edges[arc]])));
+            drivable.weights()[search.edges[arc]] == SplitMap.CROSSING
+                ? SplitMap.CROSSING
+                : map.edge(
+                    node.applyAsInt(search.ends[arc]),
+                    node.applyAsInt(drivable.heads()[search.edges[arc]])));
     return search;
   }
 
@@ -105,7 +110,8 @@ public final class Dijkstra {
         return vertex;
       }
       for (int arc = firstArc[vertex]; arc < firstArc[vertex + 1]; arc++) {
-        int weight = edges[arc] < 0 ? 0 : weights[edges[arc]];
+        int edge = edges[arc];
+        long weight = edge >= 0 ? weights[edge] : edge == SplitMap.CROSSING ? PER_CROSSING : 0;
         if (weight >= 0 && next.time() + weight < times[ends[arc]]) {
           reach(ends[arc], next.time() + weight, vertex, queue);
         }

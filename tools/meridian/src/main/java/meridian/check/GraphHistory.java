@@ -1,14 +1,18 @@
 package meridian.check;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.IntHashSet;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import meridian.graph.Graph;
+import meridian.graph.Networks;
 import meridian.graph.SplitMap;
 import meridian.graph.TrafficRow;
 
@@ -90,19 +94,37 @@ public final class GraphHistory implements TrafficHistory {
     }
 
     private String fault(Answer answer) {
-      long[] starts = answer.starts();
-      int[] sources = Arrays.stream(starts).mapToInt(graph::vertexOf).sorted().toArray();
-      SplitMap split = graph.split();
-      int[] goals = split == null ? sources : Arrays.stream(sources).map(split::start).toArray();
+      int[] sources = Arrays.stream(answer.starts()).mapToInt(graph::vertexOf).sorted().toArray();
       int end = graph.vertexOf(answer.to());
-      long limit = answer.limit();
+      SplitMap split = graph.split();
+      long time =
+          split == null ? leastTime(sources, end, answer.limit()) : leastTime(sources, end, split);
+      return answer.fault(time > answer.limit() ? -1 : time, path -> pathFault(answer, path));
+    }
+
+    /** Negative if there is no route. It may be any time over the limit if the least one is. */
+    private long leastTime(int[] sources, int end, long limit) {
       int found =
           backward.search(
-              split == null ? end : split.end(end),
-              weights,
-              v -> backward.time(v) > limit || Arrays.binarySearch(goals, v) >= 0);
-      long time = found < 0 || backward.time(found) > limit ? -1 : backward.time(found);
-      return answer.fault(time, path -> pathFault(answer, path));
+              end, weights, v -> backward.time(v) > limit || Arrays.binarySearch(sources, v) >= 0);
+      return found < 0 ? -1 : backward.time(found);
+    }
+
+    /** The same on a map, where the starts on the main network count as one. */
+    private long leastTime(int[] sources, int end, SplitMap split) {
+      long[] labels = split.graph().ids();
+      var waiting = IntHashSet.from(Arrays.stream(sources).map(split::start).toArray());
+      var _ = backward.search(split.end(end), weights, v -> waiting.remove(v) && waiting.isEmpty());
+      Networks atEnd = Networks.at(labels, split.end(end));
+      Map<Integer, Long> costs = new HashMap<>();
+      for (int start : Arrays.stream(sources).map(split::start).toArray()) {
+        long cost = backward.time(start);
+        boolean banned = cost >= Dijkstra.PER_CROSSING && Networks.at(labels, start).meet(atEnd);
+        if (cost != Dijkstra.UNREACHED && !banned) {
+          costs.merge(Networks.startsOnMain(labels, start) ? -1 : start, cost, Math::min);
+        }
+      }
+      return costs.values().stream().mapToLong(it -> it % Dijkstra.PER_CROSSING).min().orElse(-1);
     }
 
     private String pathFault(Answer answer, long[] path) {

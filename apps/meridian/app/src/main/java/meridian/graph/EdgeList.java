@@ -58,7 +58,8 @@ public final class EdgeList {
     Arrays.parallelPrefix(first, Integer::sum);
     long[] arcs = new long[size()];
     for (int e = 0; e < size(); e++) {
-      arcs[--first[tails.buffer[e]]] = (long) heads.buffer[e] << 32 | weights.buffer[e];
+      arcs[--first[tails.buffer[e]]] =
+          (long) heads.buffer[e] << 32 | Integer.toUnsignedLong(weights.buffer[e]);
     }
     int[] kept = new int[vertexCount + 1];
     IntStream.range(0, vertexCount)

@@ -3,6 +3,7 @@ package meridian.graph;
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import meridian.rules.Weights;
 
 /**
  * A map as a car may drive it. Where the ways on from a node depend on how the car came there, the
@@ -13,6 +14,14 @@ import java.util.stream.IntStream;
  * @param firstVertex each node's own vertex, which its copies follow; last, the count of vertices
  */
 public record SplitMap(Graph graph, int[] firstVertex) {
+  /** The weight of the edge between two copies of a node by which a car has crossed a zone. */
+  public static final int CROSSING = Weights.CROSSING;
+
+  /** Whether the map has destination-only roads. This reads every label. */
+  public boolean hasZones() {
+    return Arrays.stream(graph.ids()).anyMatch(label -> Copy.network(label) != Copy.MAIN_NETWORK);
+  }
+
   public int start(int node) {
     return Math.min(firstVertex[node] + 1, firstVertex[node + 1] - 1);
   }
@@ -58,13 +67,20 @@ public record SplitMap(Graph graph, int[] firstVertex) {
         first);
   }
 
-  /** The edge by which a vertex takes the segment to another node, or -1 if it may not. */
+  /**
+   * The edge by which a car at a vertex takes the segment to another node, or -1 if it may not. The
+   * car leaves a zone first if it has to.
+   */
   public int edge(int vertex, int node) {
+    int afterCrossing = -1;
     for (int edge = graph.firstEdge()[vertex]; edge < graph.firstEdge()[vertex + 1]; edge++) {
-      if (graph.heads()[edge] >= firstVertex[node] && graph.heads()[edge] < firstVertex[node + 1]) {
+      int head = graph.heads()[edge];
+      if (graph.weights()[edge] == CROSSING) {
+        afterCrossing = edge(head, node);
+      } else if (head >= firstVertex[node] && head < firstVertex[node + 1]) {
         return edge;
       }
     }
-    return -1;
+    return afterCrossing;
   }
 }

@@ -1,7 +1,6 @@
 package meridian.index;
 
 import java.util.Arrays;
-import java.util.stream.LongStream;
 import meridian.graph.Copy;
 import meridian.index.build.Register;
 import meridian.index.region.Directory;
@@ -19,6 +18,9 @@ public record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
   /** A map's catalog begins with an empty page for this id, which marks it without another read. */
   public static final long MAP_MARK = -1;
 
+  /** The mark of a map with zones, unless 0.4.0 or an earlier release loaded it. */
+  public static final long ZONED_MAP_MARK = -2;
+
   private static final long UNKNOWN = -1;
 
   public boolean isMap() {
@@ -26,7 +28,11 @@ public record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
   }
 
   public static boolean isMap(Catalog catalog) {
-    return catalog.firstIds().length > 0 && catalog.firstIds()[0] == MAP_MARK;
+    return catalog.firstIds().length > 0 && catalog.firstIds()[0] <= MAP_MARK;
+  }
+
+  public boolean countsCrossings() {
+    return isMap() && catalog.firstIds()[0] == ZONED_MAP_MARK;
   }
 
   /** The vertex where trips to an id end. */
@@ -66,11 +72,8 @@ public record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
   /** A node's copies, or else its own vertex. */
   private long[] copies(long vertex) {
     long[] labels = tables.places(Names.home(vertex)).ids();
-    int count = 0;
-    for (int i = Names.index(vertex) + 1; i < labels.length && Copy.isCopy(labels[i]); i++) {
-      count++;
-    }
-    return LongStream.rangeClosed(vertex + Math.min(1, count), vertex + count).toArray();
+    int own = Names.index(vertex);
+    return Copy.places(labels, own).mapToLong(place -> vertex - own + place).toArray();
   }
 
   /** The number of the page that would hold an id, or -1 if it is below them all. */

@@ -16,9 +16,11 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import meridian.graph.BadInputException;
 import meridian.graph.Copy;
 import meridian.graph.Origin;
@@ -37,7 +39,6 @@ import meridian.index.search.KeptClimbs;
 import meridian.index.search.LongSearchException;
 import meridian.index.search.Reach;
 import meridian.index.search.Search;
-import meridian.index.search.SearchRoom;
 import meridian.index.traffic.ChangePage;
 import meridian.index.traffic.IndexGrowth;
 import meridian.index.traffic.Segment;
@@ -66,6 +67,9 @@ public final class RoadIndex {
   /** The first tier has at least one in so many of the partitions. */
   private static final int FIRST_PART = 8;
 
+  /** A brief lookup searches singly for no more of a set's members than this. */
+  private static final int FEW_MEMBERS = 8;
+
   /** The tables that a mirror must follow. */
   public static final List<Class<? extends Record>> TABLES =
       List.of(
@@ -85,6 +89,7 @@ public final class RoadIndex {
   private final Tables tables;
   private final Catalog catalog;
   private final Nodes nodes;
+  private final Zones zones;
   private final long mostWork;
 
   public RoadIndex(Tables tables) {
@@ -99,6 +104,7 @@ public final class RoadIndex {
     this.tables = tables;
     this.catalog = loaded;
     this.nodes = new Nodes(tables, loaded);
+    this.zones = new Zones(nodes);
     this.mostWork = mostWork;
   }
 
@@ -237,6 +243,9 @@ public final class RoadIndex {
   }
 
   public Route route(long from, long to, boolean path) {
+    if (zones.exist()) {
+      return route(Snap.node(from), Snap.node(to), path);
+    }
     refuseIfDamaged();
     return new Search(tables, far(), Times.NEVER, mostWork)
         .between(nodes.start(from), nodes.end(to), path);
@@ -244,15 +253,20 @@ public final class RoadIndex {
 
   public Route route(Snap from, Snap to, boolean path) {
     refuseIfDamaged();
-    return new Trips(tables, nodes)
-        .between(
-            from,
-            to,
-            (one, other) ->
-                new Search(tables, far(), Times.NEVER, mostWork).between(one, other, path));
+    Route cheapest =
+        new Trips(tables, nodes)
+            .between(
+                from,
+                to,
+                (one, other) ->
+                    new Search(tables, far(), Times.NEVER, mostWork).between(one, other, path));
+    return zones.answer(cheapest, () -> zones.networks(from), to);
   }
 
   public Route route(String origin, long to, boolean path) {
+    if (zones.exist()) {
+      return route(origin, Snap.node(to), path);
+    }
     refuseIfDamaged();
     return route(tables.climbs().of(origin, this::standing), nodes.end(to), path);
   }
@@ -260,13 +274,24 @@ public final class RoadIndex {
   public Route route(String origin, Snap to, boolean path) {
     refuseIfDamaged();
     KeptClimbs.Kept kept = tables.climbs().of(origin, this::standing);
-    Route route = new Trips(tables, nodes).to(to, vertex -> route(kept, vertex, path));
-    return route.time() < bound(kept.origin()) ? route : Route.NONE;
+    long[] others = zones.separateMembers(kept.origin());
+    if (others.length > FEW_MEMBERS && mostWork < Long.MAX_VALUE) {
+      throw new LongSearchException();
+    }
+    Route cheapest = new Trips(tables, nodes).to(to, vertex -> route(kept, vertex, path));
+    Route best = zones.answer(cheapest, () -> zones.networks(kept.origin()), to);
+    for (long member : others) {
+      Route route = route(Snap.node(member), to, false);
+      if (route.reachable() && (!best.reachable() || route.time() < best.time())) {
+        best = path ? route(Snap.node(member), to, true) : route;
+      }
+    }
+    return best.time() < bound(kept.origin()) ? best : Route.NONE;
   }
 
   private Route route(KeptClimbs.Kept kept, long vertex, boolean path) {
     Standing origin = kept.origin();
-    Search search = new Search(tables, far(), bound(origin), mostWork);
+    Search search = new Search(tables, far(), zones.costBound(bound(origin)), mostWork);
     return origin.isSet()
         ? search.fromSet(origin.source(), catalog.root(), vertex, path)
         : search.from(kept, vertex, path);
@@ -281,7 +306,7 @@ public final class RoadIndex {
 
   public long[][] table(List<Snap> from, List<Snap> to) {
     refuseIfDamaged();
-    return new Trips(tables, nodes).table(from, to);
+    return zones.answer(new Trips(tables, nodes).table(from, to), from, to);
   }
 
   /**
@@ -292,10 +317,8 @@ public final class RoadIndex {
   public ReachPage reach(String origin, OptionalLong start, int most) {
     refuseIfDamaged();
     Standing standing = standing(origin);
-    try (SearchRoom.Loan room = SearchRoom.OF_PROCESS.lend(true)) {
-      return new Reach(tables, standing, catalog.root(), bound(standing), most, room)
-          .page(catalog.root(), start.stream().map(nodes::end).findFirst());
-    }
+    return Reach.page(
+        nodes, standing, bound(standing), start.stream().map(nodes::end).findFirst(), most);
   }
 
   public TrafficBatch traffic(List<TrafficRow> rows) {
@@ -328,7 +351,8 @@ public final class RoadIndex {
 
   /** The tuple that adds an origin, or replaces the one of that name. */
   public Record define(Origin origin) {
-    return new Define(standing(origin, nodes::start, catalog.map()), catalog.map());
+    return new Define(
+        standing(origin, nodes::start, zones::sharesSource, catalog.map()), catalog.map());
   }
 
   /** The tuple that removes an origin, if there is one of this name when it is applied. */
@@ -415,7 +439,14 @@ public final class RoadIndex {
 
   /** Where a trip from an origin to a place finishes. */
   public Snap finishFor(String origin, TripEnd to) {
-    return to.finishFor(tables.climbs().of(origin, this::standing).origin().members());
+    Standing standing = tables.climbs().of(origin, this::standing).origin();
+    long[] others = zones.separateMembers(standing);
+    return to.finishFor(
+        others.length == 0
+            ? standing.members()
+            : LongStream.concat(
+                    LongStream.of(standing.members()), LongStream.of(others).map(nodes::start))
+                .toArray());
   }
 
   /** The edge between two vertices, if it was loaded or is open now. */
@@ -450,18 +481,26 @@ public final class RoadIndex {
     return Optional.of(new Atlas(tables, catalog.root())).filter(Atlas::hasCoordinates);
   }
 
-  public static Standing standing(Origin origin, LongUnaryOperator names, long map) {
+  /** Its members are the ids that may share a source, or else the first. Lookups find the rest. */
+  public static Standing standing(
+      Origin origin, LongUnaryOperator names, LongPredicate sharesSource, long map) {
     if (origin.vertices().length == 0 || origin.vertices().length > MAX_MEMBERS) {
       throw new BadInputException(
           "origin %s has %d vertices; it needs from 1 to %d"
               .formatted(origin.name(), origin.vertices().length, MAX_MEMBERS));
     }
-    long[] members = Arrays.stream(origin.vertices()).map(names).distinct().sorted().toArray();
+    long[] members =
+        Arrays.stream(origin.vertices())
+            .filter(sharesSource)
+            .map(names)
+            .distinct()
+            .sorted()
+            .toArray();
     return new Standing(
         source(origin.name(), map),
         origin.name(),
         origin.vertices(),
-        members,
+        members.length > 0 ? members : new long[] {names.applyAsLong(origin.vertices()[0])},
         origin.limit().orElse(-1));
   }
 

@@ -1,7 +1,6 @@
 package meridian.osm;
 
 import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.IntHashSet;
 import com.carrotsearch.hppc.IntStack;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -13,15 +12,6 @@ import java.util.stream.IntStream;
 record Links(int[] first, int[] heads) {
   int size() {
     return first.length - 1;
-  }
-
-  /** The vertex that each link leaves. */
-  int[] tails() {
-    int[] tails = new int[heads.length];
-    for (int vertex = 0; vertex < size(); vertex++) {
-      Arrays.fill(tails, first[vertex], first[vertex + 1], vertex);
-    }
-    return tails;
   }
 
   Links keeping(IntPredicate link) {
@@ -56,27 +46,8 @@ record Links(int[] first, int[] heads) {
   /** All that can be reached from the vertices that pass a test. */
   BitSet reach(IntPredicate start) {
     var seen = new BitSet();
-    IntStream.range(0, size()).filter(start).forEach(vertex -> flood(vertex, seen, _ -> {}, this));
+    IntStream.range(0, size()).filter(start).forEach(vertex -> flood(vertex, seen, _ -> {}));
     return seen;
-  }
-
-  /** All that can be reached from one vertex, in a time that does not grow with the rest. */
-  IntHashSet reachFrom(int start) {
-    IntHashSet seen = IntHashSet.from(start);
-    IntStack waiting = IntStack.from(start);
-    while (!waiting.isEmpty()) {
-      int vertex = waiting.pop();
-      IntStream.range(first[vertex], first[vertex + 1])
-          .map(i -> heads[i])
-          .filter(seen::add)
-          .forEach(waiting::push);
-    }
-    return seen;
-  }
-
-  /** For each vertex, one vertex of its part, were every link two-way. */
-  int[] weakParts() {
-    return parts(IntStream.range(0, size()), this, reversed());
   }
 
   /** For each vertex, one of those that it can both reach and be reached from (Kosaraju). */
@@ -98,7 +69,7 @@ record Links(int[] first, int[] heads) {
         }
       }
     }
-    return parts(IntStream.range(0, size()).map(i -> finished.get(size() - 1 - i)), reversed());
+    return reversed().parts(IntStream.range(0, size()).map(i -> finished.get(size() - 1 - i)));
   }
 
   /** How many vertices each part has, at the vertex that names it. */
@@ -110,14 +81,14 @@ record Links(int[] first, int[] heads) {
     return sizes;
   }
 
-  private int[] parts(IntStream roots, Links... along) {
+  private int[] parts(IntStream roots) {
     int[] parts = new int[size()];
     var seen = new BitSet();
-    roots.forEach(root -> flood(root, seen, vertex -> parts[vertex] = root, along));
+    roots.forEach(root -> flood(root, seen, vertex -> parts[vertex] = root));
     return parts;
   }
 
-  private static void flood(int start, BitSet seen, IntConsumer visit, Links... along) {
+  private void flood(int start, BitSet seen, IntConsumer visit) {
     if (seen.get(start)) {
       return;
     }
@@ -126,12 +97,10 @@ record Links(int[] first, int[] heads) {
     while (!waiting.isEmpty()) {
       int vertex = waiting.pop();
       visit.accept(vertex);
-      for (Links links : along) {
-        for (int i = links.first[vertex]; i < links.first[vertex + 1]; i++) {
-          if (!seen.get(links.heads[i])) {
-            seen.set(links.heads[i]);
-            waiting.push(links.heads[i]);
-          }
+      for (int i = first[vertex]; i < first[vertex + 1]; i++) {
+        if (!seen.get(heads[i])) {
+          seen.set(heads[i]);
+          waiting.push(heads[i]);
         }
       }
     }

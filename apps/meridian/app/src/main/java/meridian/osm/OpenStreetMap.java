@@ -1,7 +1,6 @@
 package meridian.osm;
 
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import meridian.graph.BadInputException;
@@ -49,8 +48,6 @@ public final class OpenStreetMap {
     if (graph.ids()[graph.vertexCount() - 1] > Network.NEW_IDS) {
       notes.accept("Each node with a negative id -N is vertex %d + N".formatted(Network.NEW_IDS));
     }
-    List<OpenNetworks> levels = OpenNetworks.levels(turns, network);
-    return graph.withSplit(
-        Splitter.split(network, LocalTraffic.of(turns, network, levels), levels));
+    return graph.withSplit(Splitter.split(network, turns));
   }
 }

@@ -2,13 +2,11 @@ package meridian.osm;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import meridian.graph.Copy;
 import meridian.graph.EdgeList;
 import meridian.graph.Graph;
-import meridian.graph.Phase;
 import meridian.graph.SplitMap;
 
 /** Lays out a car's states as a {@link SplitMap}. A node with one plain state stays one vertex. */
@@ -18,25 +16,24 @@ final class Splitter {
 
   private Splitter() {}
 
-  static SplitMap split(Network network, States states, List<OpenNetworks> levels) {
+  /** Adds to the states of {@link Turns} those for zones, and gives each a vertex. */
+  static SplitMap split(Network network, States turns) {
+    markTraits(network, turns);
+    States states = ZoneStates.of(turns, network);
     Graph nodes = network.graph();
-    int[] flags = flags(network, states);
     int[] counts = new int[nodes.vertexCount()];
     for (int state = 0; state < states.count(); state++) {
       counts[states.nodes.get(state)]++;
     }
     int[] first = new int[nodes.vertexCount() + 1];
     for (int node = 0; node < counts.length; node++) {
-      int copies = counts[node] + areas(levels, node).length;
-      boolean plain = copies == 1 && flags[node] == 0 && states.phases.get(node) == Phase.PLAIN;
-      first[node + 1] = first[node] + (plain ? 1 : copies + 1);
+      boolean plain =
+          counts[node] == 1
+              && states.flags.get(node) == 0
+              && states.networks.get(node) == Copy.MAIN_NETWORK;
+      first[node + 1] = first[node] + (plain ? 1 : counts[node] + 1);
     }
     long[] labels = new long[first[counts.length]];
-    for (int node = 0; node < counts.length; node++) {
-      long[] areas = areas(levels, node);
-      System.arraycopy(areas, 0, labels, first[node + 1] - areas.length, areas.length);
-      counts[node] += areas.length;
-    }
     int[] vertices = new int[states.count()];
     var edges = new EdgeList(states.heads.size());
     for (int state = 0; state < states.count(); state++) {
@@ -45,17 +42,17 @@ final class Splitter {
       vertices[state] = vertex;
       labels[first[node]] = nodes.ids()[node];
       if (vertex != first[node]) {
-        int start = state == node ? Copy.START : 0;
-        labels[vertex] =
-            Copy.label(nodes.ids()[node], flags[state] | start, states.phases.get(state));
-        if (!states.has(state, Copy.UNFINISHED)) {
+        int flags = states.flags.get(state) | (state == node ? Copy.START : 0);
+        labels[vertex] = Copy.label(nodes.ids()[node], flags, states.networks.get(state));
+        if (!states.unfinished.get(state)) {
           edges.add(vertex, first[node], 0);
         }
       }
     }
     for (int state = 0; state < states.count(); state++) {
       for (int move = states.firstMove.get(state); move < states.firstMove.get(state + 1); move++) {
-        int weight = nodes.weights()[states.segments.get(move)];
+        int segment = states.segments.get(move);
+        int weight = segment == States.CROSSING ? SplitMap.CROSSING : nodes.weights()[segment];
         edges.add(vertices[state], vertices[states.heads.get(move)], weight);
       }
     }
@@ -63,14 +60,6 @@ final class Splitter {
     var positions =
         new Graph.Coordinates(repeated(at.longitudes(), first), repeated(at.latitudes(), first));
     return new SplitMap(edges.toGraph(labels).withCoordinates(positions), first);
-  }
-
-  /** The labels that follow a node's states. All nodes lie in one area at level 0. */
-  private static long[] areas(List<OpenNetworks> levels, int node) {
-    return levels.stream()
-        .filter(networks -> networks.level() > 0 && networks.areaOfNode(node) >= 0)
-        .mapToLong(networks -> Copy.areaLabel(networks.level(), networks.areaOfNode(node)))
-        .toArray();
   }
 
   private static int[] repeated(int[] byNode, int[] first) {
@@ -81,7 +70,8 @@ final class Splitter {
     return byVertex;
   }
 
-  private static int[] flags(Network network, States states) {
+  /** Zones cut no trip off, so these flags do not depend on them. */
+  private static void markTraits(Network network, States states) {
     Links links = states.links();
     int[] parts = links.strongParts();
     int[] sizes = Links.sizes(parts);
@@ -89,19 +79,17 @@ final class Splitter {
     IntPredicate connected = state -> sizes[parts[state]] >= enough;
     BitSet wayOut = links.reversed().reach(connected);
     BitSet wayIn = links.reach(connected);
-    int[] flags = new int[states.count()];
-    Arrays.setAll(
-        flags,
-        state ->
-            states.flags.get(state)
-                | (network.barriers().get(states.nodes.get(state)) ? Copy.BARRIER : 0)
-                | (wayOut.get(state) ? 0 : Copy.NO_WAY_OUT)
-                | (wayIn.get(state) ? 0 : Copy.NO_WAY_IN));
+    for (int state = 0; state < states.count(); state++) {
+      states.mark(
+          state,
+          (network.barriers().get(states.nodes.get(state)) ? Copy.BARRIER : 0)
+              | (wayOut.get(state) ? 0 : Copy.NO_WAY_OUT)
+              | (wayIn.get(state) ? 0 : Copy.NO_WAY_IN));
+    }
     for (int move = 0; move < states.heads.size(); move++) {
       if (network.ferries().get(states.segments.get(move))) {
-        flags[states.heads.get(move)] |= Copy.BY_FERRY;
+        states.mark(states.heads.get(move), Copy.BY_FERRY);
       }
     }
-    return flags;
   }
 }

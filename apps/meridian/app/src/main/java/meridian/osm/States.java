@@ -1,8 +1,9 @@
 package meridian.osm;
 
 import com.carrotsearch.hppc.IntArrayList;
+import java.util.BitSet;
 import java.util.stream.IntStream;
-import meridian.graph.Phase;
+import meridian.graph.Copy;
 
 /**
  * The states that a car can be in, and its moves between them. A state is a node together with what
@@ -10,6 +11,9 @@ import meridian.graph.Phase;
  * order: all of a state's moves, then {@link #finishState}.
  */
 final class States {
+  /** In place of a segment: the move, within one node, by which a car has crossed a zone. */
+  static final int CROSSING = -1;
+
   final IntArrayList nodes = new IntArrayList();
   final IntArrayList firstMove = IntArrayList.from(0);
   final IntArrayList heads = new IntArrayList();
@@ -17,11 +21,14 @@ final class States {
   /** The segment that each move drives. */
   final IntArrayList segments = new IntArrayList();
 
-  /** What is known so far of each state, as the flags of a {@link meridian.graph.Copy}. */
+  /** What is known so far of each state, as the flags of a {@link Copy}. */
   final IntArrayList flags = new IntArrayList();
 
-  /** The {@link Phase}s in which a car goes on from each state by an open road. */
-  final IntArrayList phases = new IntArrayList();
+  /** The open network that each state lies on, as {@link Copy#network} numbers them. */
+  final IntArrayList networks = new IntArrayList();
+
+  /** The states in which a trip may not end. */
+  final BitSet unfinished = new BitSet();
 
   States(int nodeCount) {
     for (int node = 0; node < nodeCount; node++) {
@@ -36,7 +43,7 @@ final class States {
   int add(int node) {
     nodes.add(node);
     flags.add(0);
-    phases.add(Phase.PLAIN);
+    networks.add(Copy.MAIN_NETWORK);
     return nodes.size() - 1;
   }
 

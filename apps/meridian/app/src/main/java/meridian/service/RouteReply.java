@@ -21,6 +21,9 @@ final class RouteReply {
     } else {
       json.append(",\"reachable\":false,\"time\":null");
     }
+    if (route.zoneCrossings() > 0) {
+      json.append(",\"zone_crossings\":").append(route.zoneCrossings());
+    }
     if (path && route.reachable()) {
       json.append(",\"path\":[");
       for (long vertex : route.path()) {

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
 import meridian.index.build.CellTree;
 import meridian.index.position.Snap;
+import meridian.index.position.TripEnd;
 import meridian.osm.MapText;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -173,11 +176,13 @@ class MapRulesTest {
   }
 
   @Test
-  void carsThatLeaveAZoneOrArriveInItTakeItsAddedSegments() {
+  void anAddedSegmentIsAnOpenRoadThatLeadsIntoAZoneAndOutOfIt() {
     RoadIndex index = loadShortcut("oneway=-1");
     add(index, 12, 10);
-    assertThat(index.route(6, 2, true).path()).containsExactly(6, 5, 12, 10, 2);
-    assertThat(index.route(12, 7, true).path()).containsExactly(12, 10, 2, 1, 7);
+    assertThat(index.route(12, 10, true).path()).containsExactly(12, 10);
+    // Taking it would make a crossing of the zone's road before it, or of that after it.
+    assertThat(index.route(6, 2, true).path()).containsExactly(6, 5, 12, 11, 10, 2);
+    assertThat(index.route(12, 7, true).path()).containsExactly(12, 11, 10, 2, 1, 7);
     add(index, 7, 11);
     add(index, 10, 4);
     assertThat(index.route(1, 10, true).path()).containsExactly(1, 7, 11, 10);
@@ -245,6 +250,87 @@ class MapRulesTest {
     assertThat(index.route(21, 28, true).path()).containsExactly(21, 22, 23, 24, 25, 26, 27, 28);
     assertThat(index.route(25, 28, true).path()).containsExactly(25, 26, 27, 28);
     assertThat(index.route(23, 22, true).path()).containsExactly(23, 24, 22);
+  }
+
+  /** Beside a mainland, the open road 1-2-3-4-5 makes a long bend round the zone at node 10. */
+  private void islandWithBend(String road, long mouth) {
+    road(100, 20);
+    map.node(1, 0, 0, "").node(2, 1, 0, "").node(3, 1, 20, "").node(4, 5, 0, "");
+    map.node(5, 6, 0, "").node(10, 3, -1, "").way(1, "highway=road," + road, 1, 2, 3, 4, 5);
+    map.way(2, "highway=road,access=destination", mouth, 10, 4);
+  }
+
+  private RoadIndex loadAsDrawn() {
+    space.load(map.read(folder), List.of(), CellTree.Sizes.USUAL);
+    return new RoadIndex(space);
+  }
+
+  @Test
+  void aDetourByAnotherIslandOpensNoZone() {
+    islandWithBend("", 2);
+    road(20, 2);
+    RoadIndex index = loadAsDrawn();
+    add(index, 2, 20);
+    add(index, 21, 10);
+    assertThat(index.route(1, 5, true).path()).containsExactly(1, 2, 3, 4, 5);
+    assertThat(index.route(20, 5, true).path()).containsExactly(20, 21, 10, 4, 5);
+  }
+
+  @Test
+  void anAddedSegmentOpensNoZoneBesideOneWayRoads() {
+    islandWithBend("oneway=yes", 6);
+    map.node(6, 1, -1, "").way(3, "highway=road,oneway=yes", 1, 6);
+    RoadIndex index = loadAsDrawn();
+    add(index, 1, 10);
+    assertThat(index.route(1, 5, true).path()).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  @Test
+  void aSecondOneWayRoadOpensNoZone() {
+    islandWithBend("oneway=yes", 2);
+    LongStream.range(11, 19).forEach(node -> map.node(node, (double) node - 9, -3, ""));
+    map.way(3, "highway=road,oneway=yes", LongStream.range(11, 19).toArray());
+    map.way(4, "highway=road,access=destination", 10, 12);
+    assertThat(loadAsDrawn().route(1, 5, true).path()).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2", "200"})
+  void aZoneIsNoWayToAnotherAcrossTheRoadsOfALargeNetwork(int mainland) {
+    road(1000, mainland);
+    road(100, 100);
+    map.way(6, "highway=road", 1, 100);
+    map.node(7, 4, -1, "").way(5, "highway=road,access=destination", 4, 7);
+    assertThat(load("access=destination", "").route(1, 7, true).path())
+        .containsExactly(1, 2, 6, 4, 7);
+  }
+
+  @Test
+  void aClosureSendsThroughAZoneOnlyTripsBetweenTwoNetworksAndTheySaySo() {
+    map.node(7, 0, 0, "").way(5, "highway=road,access=destination", 7, 1);
+    RoadIndex index = load("access=destination", "");
+    index.traffic(List.of(new TrafficRow(6, 4, TrafficRow.CLOSED))).tuples().forEach(space::write);
+    space.runInStages();
+    assertThat(index.route(1, 5, true).reachable()).isFalse();
+    assertThat(index.route(7, 5, true).path()).containsExactly(7, 1, 2, 3, 4, 5);
+    assertThat(index.route(7, 5, false).zoneCrossings()).isOne();
+  }
+
+  @Test
+  void aSetIsAsNearAsItsMemberBehindAZoneOrOnAScrapOfRoad() {
+    map.node(7, 6, 0, "").node(8, 7, 0, "").way(5, "highway=road,access=destination", 5, 7);
+    map.way(6, "highway=road", 7, 8);
+    road(20, 2);
+    RoadIndex index = load("", "");
+    space.write(index.define(new Origin("depots", new long[] {1, 2, 8, 20}, OptionalLong.empty())));
+    space.runInStages();
+    assertThat(index.route("depots", 4, true).path()).containsExactly(2, 3, 4);
+    index.traffic(List.of(new TrafficRow(2, 3, 90_000))).tuples().forEach(space::write);
+    space.runInStages();
+    assertThat(index.route("depots", 4, true).path()).containsExactly(8, 7, 5, 4);
+    TripEnd scrap = index.tripEnd(-21_000, -30_000, Snap.End.FINISH, 10_000).orElseThrow();
+    assertThat(index.route("depots", index.finishFor("depots", scrap), true).path())
+        .containsExactly(20, 21);
   }
 
   @Test

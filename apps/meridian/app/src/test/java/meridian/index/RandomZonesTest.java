@@ -35,7 +35,7 @@ class RandomZonesTest {
           .mapToObj(one -> network(one, times))
           .max(Comparator.comparingInt(BitSet::cardinality))
           .filter(part -> part.cardinality() > COUNT / 2)
-          .ifPresent(part -> town.networks.add(new Network(part, 0, COUNT)));
+          .ifPresent(part -> town.networks.add(part));
       town.checkAsSegmentsAreAdded(3, 1);
     }
   }
@@ -66,7 +66,6 @@ class RandomZonesTest {
     int side = 3;
     int size = side * side;
     int[] roads = {80, 60, 40, 20, 40, 20, 20};
-    int[] areaEnds = {7, 4, 4, 4, 6, 6, 7};
     for (int seed = 0; seed < 40; seed++) {
       var town = new Town(seed, roads.length * size);
       for (int district = 0; district < roads.length; district++) {
@@ -84,7 +83,7 @@ class RandomZonesTest {
       long[][] times = town.shortest(town.open);
       for (int district = 0; district < roads.length; district++) {
         int first = district * size;
-        town.networks.add(new Network(network(first, times), first, areaEnds[district] * size));
+        town.networks.add(network(first, times));
       }
       town.checkAsSegmentsAreAdded(3, 8);
     }
@@ -98,9 +97,6 @@ class RandomZonesTest {
     return nodes;
   }
 
-  /** An open network as it was loaded, and a span of nodes that all lie in its area. */
-  private record Network(BitSet nodes, int areaStart, int areaEnd) {}
-
   private final class Town {
     final int seed;
     final int count;
@@ -112,8 +108,8 @@ class RandomZonesTest {
     final BitSet bollards = new BitSet();
     final Interpreter space = new Interpreter();
 
-    /** The main one is first. */
-    final List<Network> networks = new ArrayList<>();
+    /** The nodes of open networks as they were loaded. The main one is first. */
+    final List<BitSet> networks = new ArrayList<>();
 
     /** Nodes from {@code count} on are on dead ends, which no search looks at. */
     int nextNode;
@@ -257,21 +253,24 @@ class RandomZonesTest {
     }
 
     boolean isOnMainNetwork(int node) {
-      return !networks.isEmpty() && networks.getFirst().nodes().get(node);
+      return !networks.isEmpty() && networks.getFirst().get(node);
     }
 
-    /** Whether it drives on the network, then in a zone, and comes back, all within the area. */
-    boolean crossesZone(long[] path, Network network) {
+    /**
+     * Whether it drives on the network, then in a zone, and comes back. A zone's road may pass a
+     * junction of a small network without coming back to it.
+     */
+    boolean crossesZone(long[] path, BitSet network) {
       boolean driven = false;
       boolean zoned = false;
       for (int i = 1; i < path.length; i++) {
         int tail = (int) path[i - 1];
         int head = (int) path[i];
-        boolean inArea = network.areaStart() <= head && head < network.areaEnd();
         boolean local = open[tail][head] == NEVER;
-        driven = inArea && (driven || (!local && network.nodes().get(tail)));
-        zoned = driven && (zoned || local);
-        if (zoned && network.nodes().get(head)) {
+        driven |= !local && network.get(tail);
+        zoned |= driven && local;
+        boolean passes = local && i + 1 < path.length && open[head][(int) path[i + 1]] == NEVER;
+        if (zoned && network.get(head) && !(passes && !isOnMainNetwork(head))) {
           return true;
         }
       }

@@ -2,6 +2,7 @@ package meridian.service;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.client.Backup;
 import blackboard.client.Deployment;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 import meridian.graph.Dimacs;
 import meridian.graph.Graph;
 import meridian.index.load.Loader;
+import meridian.osm.OpenStreetMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -115,6 +117,44 @@ class ReleasedSpaceTest {
               .as(lines.get(i))
               .isEqualTo(sorted(lines.get(i + 1), lines.get(i)));
         }
+      }
+    }
+  }
+
+  /**
+   * The fixture's island has the open road 1-2-3-4-5, and a zone 2-10-4. Traffic has added 2-20 and
+   * 10-21, which lead to another island. With 21-10 as well, 0.4.0 sent trips through the zone.
+   */
+  @Test
+  void aMapWithZonesTakesNoSegmentThatCouldOpenOneUntilItIsReloaded() throws Exception {
+    Path zip = Path.of(getClass().getResource("/zoned-space-4.zip").toURI());
+    String detour = "POST /v1/traffic?add=true 2,20,1 21,10,1 100,119,1";
+    String round = "\"time\":678850,\"path\":[1,2,3,4,5]";
+    try (FileSystem fixture = FileSystems.newFileSystem(zip);
+        Embedded node = Embedded.start(folder.resolve("node"), 4)) {
+      Restore.from(fixture.getPath("backup"), node.client(), Optional.empty(), OptionalInt.empty());
+      Graph map =
+          OpenStreetMap.read(Files.copy(fixture.getPath("map.osm"), folder.resolve("m.osm")));
+      var loader = new Loader(node.client(), SPACE, Deployment.DEFAULT, _ -> {});
+      try (Service service = serve(node)) {
+        assertThat(answer(service, detour))
+            .contains("\"row\":1", "\"row\":2", "reload the map")
+            .doesNotContain("\"row\":3");
+        assertThat(answer(service, "GET /v1/route?from=1&to=5&path=true")).contains(round);
+        assertThat(answer(service, "GET /v1/route?from=1&to=21")).contains("32025");
+        assertThat(answer(service, "GET /v1/route?from=10&to=20")).contains("16013");
+        answer(service, "POST /v1/traffic?add=true 2,20,reset 10,21,closed");
+        assertThat(answer(service, "GET /v1/route?from=1&to=21")).contains("\"time\":null");
+
+        assertThatThrownBy(() -> loader.load(map, List.of(), true))
+            .hasMessageContaining("cluster finalize");
+        node.finalizeUpgrade();
+        answer(service, "POST /v1/traffic 10,4,7");
+        loader.load(map, List.of(), true);
+        assertThat(answer(service, detour)).contains("\"rejected\":[]");
+        assertThat(answer(service, "GET /v1/route?from=1&to=5&path=true")).contains(round);
+        assertThat(answer(service, "GET /v1/route?from=21&to=4&path=true"))
+            .contains("\"time\":8,\"zone_crossings\":1,\"path\":[21,10,4]");
       }
     }
   }

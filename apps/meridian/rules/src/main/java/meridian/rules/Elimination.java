@@ -71,8 +71,8 @@ final class Elimination {
   private void gather(int row) {
     Shape.Edges pairs = shape.edges();
     for (int p = pairs.start()[row]; p < pairs.start()[row + 1]; p++) {
-      outward[pairs.heads()[p]] = edges[2 * p] & Times.NEVER;
-      inward[pairs.heads()[p]] = edges[2 * p + 1] & Times.NEVER;
+      outward[pairs.heads()[p]] = Times.ofEdge(edges[2 * p]);
+      inward[pairs.heads()[p]] = Times.ofEdge(edges[2 * p + 1]);
     }
     for (int child = 0; child < shape.children().cells().length; child++) {
       int position = positions[child * stale.length + row] - 1;

@@ -9,7 +9,8 @@ import java.util.TreeMap;
  * a set through its source.
  *
  * @param ids the members' ids in the input file
- * @param members the members' names, ascending
+ * @param members the members' names, ascending; on a map with zones, only those that share the
+ *     source
  * @param limit the greatest time that counts as reachable, or -1 for none
  */
 public record Standing(long source, String name, long[] ids, long[] members, long limit) {

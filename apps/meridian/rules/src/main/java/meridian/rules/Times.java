@@ -14,10 +14,21 @@ public record Times(int[] narrow, long[] wide) {
   public static final long NEVER = (1L << 62) - 1;
 
   /**
+   * What crossing a destination-only zone adds to a time. It is 35,000 years in milliseconds, so
+   * the least sum crosses the fewest zones, and is the fastest of those that do.
+   */
+  public static final long CROSSING = 1L << 50;
+
+  /**
    * The shortest row to {@link #fold}. The compiler vectorizes a loop only if it has seen it run
    * long, so short rows would slow the long ones down.
    */
   public static final int LONG_ROW = 24;
+
+  /** The time across an edge, from its entry in {@link Weights#edges}. */
+  public static long ofEdge(int weight) {
+    return weight == Weights.CROSSING ? CROSSING : weight & NEVER;
+  }
 
   static Times never(int size) {
     int[] narrow = new int[size];

@@ -24,6 +24,12 @@ public record Weights(
     Optional<Successors> successors,
     boolean retired,
     int[] stated) {
+  /**
+   * The weight of an edge that costs {@link Times#CROSSING}. It joins two copies of one node of a
+   * map, so traffic cannot name it. The methods that work in ints give up when they meet it.
+   */
+  public static final int CROSSING = -7;
+
   public Weights(long cell, int[] edges, Times up, Times down) {
     this(cell, edges, up, down, List.of(), Optional.empty(), false, new int[0]);
   }

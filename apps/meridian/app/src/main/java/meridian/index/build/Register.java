@@ -7,6 +7,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -19,6 +21,7 @@ import meridian.graph.Columns;
 import meridian.graph.Copy;
 import meridian.graph.Graph;
 import meridian.graph.GraphParts;
+import meridian.graph.Networks;
 import meridian.graph.Origin;
 import meridian.graph.Pace;
 import meridian.graph.SplitMap;
@@ -45,6 +48,9 @@ public final class Register implements Segment.Finder {
   private final List<Origin> origins;
   private final Column names;
 
+  /** Null unless the graph is a map with zones. */
+  private final @Nullable SplitMap zoned;
+
   /** The sources of the sets of origins that each vertex belongs to. */
   private final IntObjectHashMap<LongArrayList> sourcesByMember = new IntObjectHashMap<>();
 
@@ -54,8 +60,11 @@ public final class Register implements Segment.Finder {
     this.map = map;
     this.origins = origins;
     names = columns.longs(parts.vertexCount());
+    zoned =
+        Optional.ofNullable(parts.map()).map(Graph::split).filter(SplitMap::hasZones).orElse(null);
     for (Origin origin : origins) {
-      Standing numbered = RoadIndex.standing(origin, id -> vertexOf(parts, id), map);
+      Standing numbered =
+          RoadIndex.standing(origin, id -> vertexOf(parts, id), this::sharesSource, map);
       for (long member : numbered.isSet() ? numbered.members() : new long[0]) {
         sourcesByMember.putIfAbsent((int) member, new LongArrayList());
         sourcesByMember.get((int) member).add(numbered.source());
@@ -65,7 +74,7 @@ public final class Register implements Segment.Finder {
 
   /** Refuses origins that could not be built. */
   public static void check(GraphParts parts, List<Origin> origins) {
-    origins.forEach(origin -> RoadIndex.standing(origin, id -> vertexOf(parts, id), 0));
+    origins.forEach(origin -> RoadIndex.standing(origin, id -> vertexOf(parts, id), _ -> true, 0));
   }
 
   private static int vertexOf(GraphParts parts, long id) {
@@ -108,6 +117,12 @@ public final class Register implements Segment.Finder {
     return whole == null || split == null ? 1 : split.count(whole.vertexOf(id));
   }
 
+  private boolean sharesSource(long id) {
+    return zoned == null
+        || Networks.startsOnMain(
+            zoned.graph().ids(), zoned.end(Objects.requireNonNull(parts.map()).vertexOf(id)));
+  }
+
   private long startOf(long id) {
     return nameOfId(id) + Math.min(1, countOfId(id) - 1);
   }
@@ -148,14 +163,15 @@ public final class Register implements Segment.Finder {
   }
 
   public Standing standing(Origin origin) {
-    return RoadIndex.standing(origin, this::startOf, map);
+    return RoadIndex.standing(origin, this::startOf, this::sharesSource, map);
   }
 
   /** The keys of all that it makes, and of a spare catalog. */
   public long[] keys() {
     return LongStream.concat(
             LongStream.of(keys(map, pageCount())),
-            origins.stream().mapToLong(one -> RoadIndex.standing(one, id -> id, map).source()))
+            origins.stream()
+                .mapToLong(one -> RoadIndex.standing(one, id -> id, _ -> true, map).source()))
         .toArray();
   }
 
@@ -176,9 +192,9 @@ public final class Register implements Segment.Finder {
 
   /** The least id of each page. */
   long[] firstIds() {
+    long mark = zoned == null ? Nodes.MAP_MARK : Nodes.ZONED_MAP_MARK;
     return IntStream.range(0, pageCount())
-        .mapToLong(
-            page -> page < marks() ? Nodes.MAP_MARK : parts.idAt((page - marks()) * IDS_PER_PAGE))
+        .mapToLong(page -> page < marks() ? mark : parts.idAt((page - marks()) * IDS_PER_PAGE))
         .toArray();
   }
 

@@ -256,7 +256,7 @@ public final class Frontier {
 
   private void follow(Frame frame, int from, int to, int slot, Label label) {
     work += EDGE_WORK;
-    long time = label.time + (frame.weights[slot] & Times.NEVER);
+    long time = label.time + Times.ofEdge(frame.weights[slot]);
     if (time < frame.times[to] && time < meeting.time) {
       offer(new Label(time, frame, to, new Edge(label, from)));
     }

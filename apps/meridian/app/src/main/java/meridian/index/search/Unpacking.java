@@ -67,9 +67,18 @@ public final class Unpacking {
       }
       ids[i] = Copy.id(homeIds, Names.index(vertex));
     }
-    // The last edge may lead from a node's copy to the node itself.
-    int last = ids.length - 1;
-    return last > 0 && ids[last] == ids[last - 1] ? Arrays.copyOf(ids, last) : ids;
+    return withoutRepeats(ids);
+  }
+
+  /** An edge may stay within a node: out of a zone, or from a copy to the node itself. */
+  private static long[] withoutRepeats(long[] ids) {
+    int kept = 0;
+    for (long id : ids) {
+      if (kept == 0 || id != ids[kept - 1]) {
+        ids[kept++] = id;
+      }
+    }
+    return kept == ids.length ? ids : Arrays.copyOf(ids, kept);
   }
 
   /** The vertices along some hops, for another region. */
@@ -132,7 +141,7 @@ public final class Unpacking {
   /** Appends the vertices after {@code from}, if this subtree has a route with this time. */
   private boolean tryExpand(Shape shape, Weights weights, int from, int to, long time) {
     int slot = shape.edges().slot(from, to);
-    if (slot >= 0 && weights.edges()[slot] == time) {
+    if (slot >= 0 && Times.ofEdge(weights.edges()[slot]) == time) {
       vertices.add(shape.vertices()[to]);
       hasFreeEdge |= time == 0 && from < shape.real();
       return true;

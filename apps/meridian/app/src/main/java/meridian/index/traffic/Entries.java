@@ -6,14 +6,21 @@ import java.util.Comparator;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import meridian.graph.Copy;
-import meridian.graph.Phase;
 
 /**
- * To which copy of its second node an added segment brings each car. The segment is an open road,
- * so the car keeps its {@link Phase} at each network whose area holds both nodes. At the others
- * around the second node, it is leaving.
+ * To which copy of its second node an added segment brings each car: the {@link Copy#ENTRY}, or
+ * else the first.
+ *
+ * <p>A map that 0.4.0 loaded may have several entries at a node. Its labels hold a phase for each
+ * of five levels of networks, and a car takes the freest entry that is no freer than itself. Rows
+ * must name the same edges as they did then, so that they close or reset what that release added.
  */
 final class Entries {
+  private static final int LEVELS = 5;
+
+  /** The phases that a label without any stands for: on the main network, and in no other. */
+  private static final int PLAIN_PHASES = 2 << (2 * (LEVELS - 1));
+
   private final long[] to;
   private final BitSet sharedLevels = new BitSet();
 
@@ -24,24 +31,23 @@ final class Entries {
     Arrays.stream(from)
         .filter(
             label -> Copy.has(label, Copy.AREA) && Arrays.stream(to).anyMatch(it -> it == label))
-        .forEach(area -> sharedLevels.set(Copy.level(area)));
+        .forEach(area -> sharedLevels.set((int) (Copy.number(area) % LEVELS)));
   }
 
   /** Empty if the car with this label may not take the segment. The first copy always may. */
   OptionalInt of(long car) {
     if (!Copy.isStart(car)
-        && Copy.has(car, Copy.BARRIER | Copy.UNFINISHED | Copy.PARTWAY | Copy.AREA)) {
+        && Copy.has(car, Copy.BARRIER | Copy.FROM_ZONE | Copy.PARTWAY | Copy.AREA)) {
       return OptionalInt.empty();
     }
     return entries()
-        .filter(entry -> isNoFreer(Copy.phases(to[entry]), Copy.phases(car)))
+        .filter(entry -> isNoFreer(phases(to[entry]), phases(car)))
         .boxed()
-        .min(Comparator.comparingInt(entry -> Copy.phases(to[entry])))
+        .min(Comparator.comparingInt(entry -> phases(to[entry])))
         .map(OptionalInt::of)
         .orElse(OptionalInt.empty());
   }
 
-  /** Most nodes of the main network have no flag, and are entered where their trips begin. */
   private IntStream entries() {
     int[] flagged =
         IntStream.range(0, to.length).filter(i -> Copy.has(to[i], Copy.ENTRY)).toArray();
@@ -50,7 +56,15 @@ final class Entries {
 
   private boolean isNoFreer(int entry, int car) {
     return sharedLevels.stream()
-        .filter(level -> Phase.at(level, entry) != Phase.NONE)
-        .allMatch(level -> Phase.at(level, entry).compareTo(Phase.at(level, car)) >= 0);
+        .allMatch(level -> phase(entry, level) == 0 || phase(entry, level) >= phase(car, level));
+  }
+
+  private static int phases(long label) {
+    return Copy.has(label, Copy.PHASED) ? (int) Copy.number(label) : PLAIN_PHASES;
+  }
+
+  /** A car is in no network's area at 0. It is leaving at 1, through at 2 and arriving at 3. */
+  private static int phase(int phases, int level) {
+    return (phases >> (2 * (LEVELS - 1 - level))) & 3;
   }
 }

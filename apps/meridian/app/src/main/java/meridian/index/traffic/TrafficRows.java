@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
+import meridian.graph.Copy;
 import meridian.graph.Earth;
 import meridian.graph.TrafficCsv.Speed;
 import meridian.graph.TrafficRow;
@@ -57,6 +58,10 @@ public final class TrafficRows {
         sorter.add(i, segment, row.weight());
       } else if (nodes.isMap() && !add) {
         sorter.reject(i, unknownSegment(row.from(), row.to()) + "; add=true allows such rows");
+      } else if (mayOpenZone(row, segment)) {
+        sorter.reject(
+            i,
+            "this segment could open a zone to through traffic on a map that an earlier release loaded; reload the map with 'meridian load --replace'");
       } else {
         sorter.add(i, segment, row.weight());
         warn(sorter, i, row);
@@ -87,6 +92,26 @@ public final class TrafficRows {
       }
     }
     return sorter.finish(betweenCells.toArray());
+  }
+
+  /** A segment that was added before may still be closed or reset. */
+  private boolean mayOpenZone(TrafficRow row, Segment added) {
+    return nodes.isMap()
+        && !nodes.countsCrossings()
+        && (row.weight() >= 0 || row.weight() == TrafficRow.OPEN)
+        && row.from() != row.to()
+        && (isNearOldZone(added.tails()[0]) || isNearOldZone(added.heads()[0]));
+  }
+
+  /**
+   * Up to 0.4.0 a node in, at or behind a zone had copies, but their labels did not always say why.
+   * Those of its neighbours do.
+   */
+  private boolean isNearOldZone(long vertex) {
+    long[] labels = tables.places(Names.home(vertex)).ids();
+    return Copy.places(labels, Names.index(vertex)).anyMatch(place -> Copy.isCopy(labels[place]))
+        && Arrays.stream(labels)
+            .anyMatch(label -> Copy.has(label, Copy.FROM_ZONE | Copy.PHASED | Copy.AREA));
   }
 
   private static void warn(TrafficBatch.Sorter sorter, int number, TrafficRow row) {

@@ -1,0 +1,162 @@
+package meridian.osm;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import meridian.graph.Graph;
+import meridian.graph.Networks;
+import meridian.graph.SplitMap;
+
+/** A grid with gaps, one-way streets, zones, bollards and restrictions, and what a car may do. */
+public final class RandomTown {
+  public static final int SIDE = 5;
+
+  /** No restriction spans more nodes than a car remembers, and the next one. */
+  public static final int REMEMBERED_NODES = 4;
+
+  /**
+   * How often each trait is drawn.
+   *
+   * @param obstacles whether there are bollards and restrictions
+   */
+  public record Mix(double gaps, double oneWay, double zones, boolean obstacles) {}
+
+  public final Graph graph;
+  public final Set<Long> barriers = new HashSet<>();
+
+  private final SplittableRandom random;
+  private final MapText text = new MapText();
+  private final Map<List<Long>, Long> ways = new HashMap<>();
+  private final Map<Long, Set<Long>> neighbours = new HashMap<>();
+  private final Set<List<Long>> local = new HashSet<>();
+  private final List<List<Long>> forbidden = new ArrayList<>();
+  private final List<List<Long>> compulsory = new ArrayList<>();
+
+  public RandomTown(SplittableRandom random, Mix mix, Path folder) {
+    this.random = random;
+    for (long node = 0; node < SIDE * SIDE; node++) {
+      if (mix.obstacles() && random.nextInt(15) == 0) {
+        barriers.add(node);
+      }
+      double east = node % SIDE + random.nextDouble(0.4);
+      double north = Math.floorDiv(node, SIDE) + random.nextDouble(0.4);
+      text.node(node, east, north, barriers.contains(node) ? "barrier=bollard" : "");
+      for (long other : new long[] {node % SIDE == 0 ? -1 : node - 1, node - SIDE}) {
+        if (other >= 0 && random.nextDouble() >= mix.gaps()) {
+          addWay(node, other, mix);
+        }
+      }
+    }
+    Graph unrestricted = text.read(folder);
+    for (int i = 0; mix.obstacles() && i < 12; i++) {
+      restrict(unrestricted);
+    }
+    graph = text.read(folder);
+  }
+
+  private void addWay(long one, long other, Mix mix) {
+    long way = ways.size() + 1L;
+    boolean inZone = random.nextDouble() < mix.zones();
+    var tags = new StringBuilder("highway=road");
+    // One road in eight of a zone is so in only one direction.
+    int openSide = random.nextInt(16);
+    for (int side = 0; side < 2; side++) {
+      List<Long> ends = side == 0 ? List.of(one, other) : List.of(other, one);
+      ways.put(ends, way);
+      neighbours.computeIfAbsent(ends.getFirst(), _ -> new TreeSet<>()).add(ends.getLast());
+      if (inZone && side != openSide) {
+        local.add(ends);
+        tags.append(",access:%s=destination".formatted(side == 0 ? "forward" : "backward"));
+      }
+    }
+    if (random.nextDouble() < mix.oneWay()) {
+      tags.append(random.nextBoolean() ? ",oneway=yes" : ",oneway=-1");
+    }
+    text.way(way, tags.toString(), one, other);
+  }
+
+  /** Restricts a random walk that repeats no node. */
+  private void restrict(Graph roads) {
+    int at = random.nextInt(roads.vertexCount());
+    List<Long> walk = new ArrayList<>(List.of(roads.ids()[at]));
+    for (int steps = 2 + random.nextInt(3); steps > 0; steps--) {
+      if (roads.degree(at) == 0) {
+        return;
+      }
+      at = roads.heads()[roads.firstEdge()[at] + random.nextInt(roads.degree(at))];
+      if (walk.contains(roads.ids()[at])) {
+        return;
+      }
+      walk.add(roads.ids()[at]);
+    }
+    int last = walk.size() - 2;
+    var members = new StringBuilder(last == 1 ? "via:n" + walk.get(1) + " " : "");
+    for (int i = last; i >= 0; i--) {
+      members.append(i == 0 ? "from" : i == last ? "to" : "via").append(":w");
+      members.append(ways.get(walk.subList(i, i + 2))).append(' ');
+    }
+    boolean only = random.nextInt(3) == 0;
+    (only ? compulsory : forbidden).add(walk);
+    text.restriction(
+        "restriction=" + (only ? "only" : "no") + "_left_turn", members.toString().strip());
+  }
+
+  /** The number of the loaded segment between two nodes, or -1. */
+  public int edge(long from, long to) {
+    return graph.edge(graph.vertexOf(from), graph.vertexOf(to));
+  }
+
+  /** The loader says this, since it counts a network's size in its own states. */
+  public boolean isOnMainNetwork(long node) {
+    SplitMap split = Objects.requireNonNull(graph.split());
+    return Networks.at(split.graph().ids(), split.end(graph.vertexOf(node))).meet(Networks.MAIN);
+  }
+
+  public Set<Long> neighbours(long node) {
+    return neighbours.getOrDefault(node, Set.of());
+  }
+
+  public boolean isLocal(long from, long to) {
+    return edge(from, to) >= 0 && local.contains(List.of(from, to));
+  }
+
+  /** Whether a car that has just passed these nodes may take a loaded segment to the next. */
+  public boolean mayGo(List<Long> past, long next) {
+    int size = past.size();
+    long here = past.getLast();
+    if (edge(here, next) < 0) {
+      return false;
+    }
+    boolean back = size > 1 && past.get(size - 2) == next;
+    boolean midRoad = neighbours(here).size() == 2 && graph.degree(graph.vertexOf(here)) == 2;
+    if (size > 1 && (barriers.contains(here) ? !back : back && midRoad)) {
+      return false;
+    }
+    for (int driven = 2; driven <= size; driven++) {
+      List<Long> last = past.subList(size - driven, size);
+      int n = driven;
+      if (forbidden.stream()
+              .anyMatch(w -> w.size() == n + 1 && w.subList(0, n).equals(last) && w.get(n) == next)
+          || compulsory.stream()
+              .anyMatch(w -> w.size() > n && w.subList(0, n).equals(last) && w.get(n) != next)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** What a car remembers once it has driven on to the next node. */
+  public static List<Long> after(List<Long> past, long next) {
+    List<Long> longer = new ArrayList<>(past);
+    longer.add(next);
+    return List.copyOf(
+        longer.subList(Math.max(0, longer.size() - REMEMBERED_NODES), longer.size()));
+  }
+}
