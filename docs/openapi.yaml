@@ -541,10 +541,12 @@ components:
         partitions: { type: array, items: { type: object } }
     Cluster:
       type: object
-      required: [healthy, available, problems, nodes, spaces]
+      required: [healthy, available, level, finalized, problems, nodes, spaces]
       properties:
         healthy: { type: boolean }
         available: { type: boolean }
+        level: { type: integer, description: The level of the formats that the cluster writes. }
+        finalized: { type: boolean, description: False until `cluster finalize` ends a rolling upgrade. }
         problems: { type: array, items: { type: string } }
         nodes: { type: array, items: { type: object } }
         spaces: { type: array, items: { type: object } }

@@ -200,7 +200,7 @@ class BadCallsTest {
     boolean closed;
 
     Line(Script script, SimNode node) {
-      connection = script.clients.process.connect(node.address(), this);
+      connection = Opening.connect(script, node, this);
     }
 
     void send(Envelope envelope) {
@@ -218,7 +218,7 @@ class BadCallsTest {
     public void frame(Network.Connection from, ByteBuffer frame) {
       Envelope envelope = ENVELOPES.decode(frame);
       // A subscription is answered once too, whatever it is sent before.
-      if (!(envelope instanceof Envelope.Pushed)) heard.add(envelope);
+      if (!(envelope instanceof Envelope.Pushed || Opening.isAnswered(envelope))) heard.add(envelope);
     }
 
     @Override

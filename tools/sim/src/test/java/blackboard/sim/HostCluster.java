@@ -12,6 +12,7 @@ import blackboard.core.host.Threads;
 import blackboard.core.limits.Limits;
 import blackboard.core.log.Storage;
 import blackboard.core.machine.Caller;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.control.Incarnation;
 import blackboard.wire.memory.Account;
@@ -36,6 +37,7 @@ final class HostCluster {
     final TreeSet<Integer> holders = new TreeSet<>();
   }
 
+  FormatLevel level = FormatLevel.NEWEST;
   final World world;
   final List<Member> nodes = new ArrayList<>();
   final Map<Group, Placement> map = new TreeMap<>();
@@ -227,6 +229,11 @@ final class HostCluster {
         placement.reachedEpoch = placement.epoch;
         placement.holders.retainAll(placement.voters);
       }
+    }
+
+    @Override
+    public FormatLevel level() {
+      return level;
     }
 
     @Override

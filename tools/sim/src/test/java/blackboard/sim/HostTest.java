@@ -11,8 +11,10 @@ import blackboard.core.host.Outcome.Failed;
 import blackboard.core.mesh.Handshake;
 import blackboard.sim.HostCluster.Member;
 import blackboard.wire.Envelope;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.Network;
+import blackboard.wire.Speaks;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.Incarnation;
 import java.nio.ByteBuffer;
@@ -20,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -44,6 +47,12 @@ class HostTest {
   @MethodSource("seeds")
   void oneHistorySurvivesFaultsAndMoves(long seed) {
     new HostStorm(seed, _ -> {}).run();
+  }
+
+  /** The frames that these tests make by hand announce no level. */
+  @BeforeEach
+  void admitTheEarlierRelease() {
+    cluster.level = FormatLevel.V4;
   }
 
   @Test
@@ -199,6 +208,28 @@ class HostTest {
         Codec.of(Envelope.class).encode(new Envelope.ToLeader(1, 7, new Group(9, 9), new byte[1]));
     assertThat(knock(cluster.node(1), hello(7, 2, 3, 5, "node2:1").frame(), call))
         .containsExactly(new Handshake.Refusal("the node at node1:1 is node 1"));
+  }
+
+  @Test
+  void onceTheLevelHasRisenProcessesOfTheEarlierReleaseAreShutOut() {
+    byte[] write =
+        Codec.of(Envelope.class).encode(new Envelope.ToLeader(1, 7, group, ListMachine.encode(99)));
+    List<Object> oldClient = knock(cluster.node(2), write);
+    List<Object> oldNode = knock(cluster.node(2), hello(7, 9, 2, 5, "node9:1").frame());
+    assertThat(cluster.node(2).host().oldClients()).hasSize(1);
+    assertThat(oldNode).hasOnlyElementsOfType(Handshake.Beat.class);
+
+    cluster.level = FormatLevel.V5;
+    cluster.node(2).host().reviewPeers();
+    timeline.runFor(100 * MILLIS);
+
+    String why = Speaks.refusal(FormatLevel.V4, FormatLevel.V5);
+    assertThat(oldClient).endsWith("closed");
+    assertThat(oldNode).endsWith("closed");
+    assertThat(knock(cluster.node(1), write)).containsExactly(new Envelope.Unread(1, false, why));
+    assertThat(knock(cluster.node(1), hello(7, 9, 1, 5, "node9:1").frame()))
+        .containsExactly(new Handshake.Refusal(why));
+    write(1);
   }
 
   private GroupStatus status(int node) {

@@ -382,7 +382,7 @@ class PushedChangesTest {
     var all = new Filter(script.space.type("Shelf").id(), Optional.empty(), List.of());
     script.clients.process.execute(() -> {
       var line =
-          script.clients.process.connect(script.leader(script.partition(0)).address(), receiver);
+          Opening.connect(script, script.leader(script.partition(0)), receiver);
       for (long version : List.of(next, next + 1000)) {
         byte[] count = Codec.of(Request.class).encode(new Request.Count(version, all));
         line.send(

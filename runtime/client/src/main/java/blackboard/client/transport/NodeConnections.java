@@ -2,6 +2,7 @@ package blackboard.client.transport;
 
 import blackboard.wire.Envelope;
 import blackboard.wire.Network;
+import blackboard.wire.Speaks;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.ClusterMap;
@@ -80,7 +81,7 @@ public final class NodeConnections {
 
   private static final int IDLE_TICKS = 6000;
   private static final long REOPEN_NANOS = 100_000_000;
-  private static final long PING = 0;
+  private static final long PING = Speaks.CALL;
   private static final Codec<Envelope> ENVELOPES = Codec.of(Envelope.class);
 
   static final String SILENT = "it does not answer";
@@ -116,7 +117,7 @@ public final class NodeConnections {
   private long cluster = Envelope.ANY_CLUSTER;
   private LongSupplier meant = () -> Envelope.ANY_CLUSTER;
   private volatile boolean displaced;
-  private long lastCall = PING;
+  private long lastCall;
   private int pingTicks = PING_TICKS;
   private long longFrameTicks;
   private boolean ticking;

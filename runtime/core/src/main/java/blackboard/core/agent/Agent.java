@@ -473,6 +473,8 @@ public final class Agent implements Owner {
     switch (request) {
       case NodeRequest.GetMap(long have) -> answer(caller, history.since(have));
       case NodeRequest.GetStatus _ -> answer(caller, new NodeReply.Status(status()));
+      case NodeRequest.GetLevels _ ->
+          answer(caller, new NodeReply.Levels(FormatLevel.NEWEST, level(), host.oldClients()));
       case NodeRequest.GetJar(String program) ->
           jars.get(
               program,

@@ -2,6 +2,7 @@ package blackboard.core.agent;
 
 import blackboard.wire.Envelope;
 import blackboard.wire.Network;
+import blackboard.wire.Speaks;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import java.nio.ByteBuffer;
@@ -23,12 +24,12 @@ public final class DirectCall implements Network.Receiver {
   public static void make(
       Network network,
       String address,
-      Envelope request,
+      Envelope.ToNode request,
       long timeoutMillis,
       Consumer<Optional<byte[]>> then) {
     DirectCall call = new DirectCall(then);
     Network.Connection connection = network.connect(address, call);
-    connection.send(ENVELOPES.encode(request));
+    connection.send(ENVELOPES.encode(new Envelope.ToNode(Speaks.CALL, request.cluster(), request.body())));
     network.schedule(timeoutMillis, () -> call.finish(connection, Optional.empty()));
   }
 

@@ -6,7 +6,9 @@ import blackboard.wire.Envelope;
 import blackboard.wire.Envelope.Answer;
 import blackboard.wire.Envelope.Redirect;
 import blackboard.wire.Envelope.Unread;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Network.Connection;
+import blackboard.wire.Speaks;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.space.Timings;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * Clients' connections. One is not read while the node's mailboxes are full or while the client
@@ -25,6 +28,7 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Clients {
   private static final Codec<Envelope> CODEC = Codec.of(Envelope.class);
   private static final int RECHECK_MILLIS = 2;
+  private static final int MOST_NAMED = 10;
   private static final int LARGE_CALL_BYTES = 64 << 10;
   private static final String BUSY = "its node has too many large calls waiting";
   private static final long MIN_UNREAD_BYTES = 8 << 20;
@@ -88,6 +92,9 @@ final class Clients {
       client.malformed(0, String.valueOf(e.getMessage()));
       return;
     }
+    if (envelope instanceof Envelope.ToNode opening && opening.call() < 0) {
+      client.reads = Speaks.ofCall(opening.call());
+    }
     if (envelope.isForeignTo(cluster)) {
       client.reply(new Envelope.Stranger());
       client.pauseIfFull();
@@ -103,10 +110,40 @@ final class Clients {
         || envelope instanceof Envelope.Stranger
         || envelope instanceof Envelope.Pushed) {
       client.malformed(0, "it sent an answer, not a call");
+    } else if (!client.reads.isAtLeast(owner.level())) {
+      // A refusal for good would tell the caller that its data is at fault.
+      client.reply(new Unread(numberOf(envelope), false, Speaks.refusal(client.reads, owner.level())));
+      client.pauseIfFull();
     } else {
       server.serve(client, envelope);
       client.pauseIfFull();
     }
+  }
+
+  private static long numberOf(Envelope call) {
+    return switch (call) {
+      case Envelope.ToLeader it -> it.call();
+      case Envelope.ToReplica it -> it.call();
+      case Envelope.ToNode it -> it.call();
+      case Envelope.WhoSucceeds it -> it.call();
+      default -> throw new IllegalArgumentException(call + " is no call");
+    };
+  }
+
+  /** Ends the open calls of clients that cannot read the level, whose answers might be new. */
+  void review() {
+    readingLessThan(owner.level()).toList().forEach(Client::close);
+  }
+
+  List<String> ofEarlierReleases() {
+    return readingLessThan(FormatLevel.NEWEST)
+        .limit(MOST_NAMED)
+        .map(client -> client.connection.toString())
+        .toList();
+  }
+
+  private Stream<Client> readingLessThan(FormatLevel level) {
+    return clients.values().stream().filter(client -> !client.reads.isAtLeast(level));
   }
 
   void skipped(Connection from, ByteBuffer head, int bytes, int mostBytes) {
@@ -145,6 +182,7 @@ final class Clients {
     private final Pushes pushes;
     private volatile boolean open = true;
     private volatile long heardNanos;
+    private FormatLevel reads = FormatLevel.V4;
     private boolean paused;
 
     Client(Connection connection) {

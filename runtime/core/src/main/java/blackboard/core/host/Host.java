@@ -313,9 +313,15 @@ public final class Host implements Network.Receiver {
     return shared.successions();
   }
 
-  /** Hangs up on the peers that the owner no longer takes for members. */
+  /** Hangs up on the peers that are no longer members, and on all that cannot read the level. */
   public void reviewPeers() {
     links.review();
+    clients.review();
+  }
+
+  /** Where some clients of an earlier release have connected from. */
+  public List<String> oldClients() {
+    return clients.ofEarlierReleases();
   }
 
   /** True unless this node has lately tried to reach that one and failed. */

@@ -7,6 +7,7 @@ import blackboard.core.mesh.Handshake.Dismissal;
 import blackboard.core.mesh.Handshake.Hello;
 import blackboard.core.mesh.Handshake.Refusal;
 import blackboard.wire.Network.Connection;
+import blackboard.wire.Speaks;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.NodeReply.Verdict;
@@ -102,7 +103,7 @@ public final class Links implements Detours.Direct {
     this.listener = listener;
     this.cluster = cluster;
     this.address = address;
-    session = random.nextLong(1, Long.MAX_VALUE);
+    session = Speaks.drawSession(random);
     rhythm = new Rhythm(limits, peers, loop.nanos());
   }
 
@@ -234,6 +235,11 @@ public final class Links implements Detours.Direct {
 
   Standing standing(Incarnation peer) {
     return peers.judge(peer).standing();
+  }
+
+  /** Whether the process with this session cannot read what the cluster now writes. */
+  boolean isOutdated(long theirs) {
+    return !Speaks.ofSession(theirs).isAtLeast(peers.level());
   }
 
   boolean isListed(Incarnation peer) {
@@ -422,6 +428,8 @@ public final class Links implements Detours.Direct {
         refuse(from, new Dismissal(peers.judge(hello.from())));
       } else if (withdrawal.isPresent()) {
         refuse(from, "it is unfit, and has withdrawn: " + withdrawal.get());
+      } else if (isOutdated(hello.session())) {
+        refuse(from, Speaks.refusal(Speaks.ofSession(hello.session()), peers.level()));
       } else if (hello.to() != self) {
         refuse(from, "the node at " + address + " is node " + self);
       } else if (hello.toSince() != Peers.UNKNOWN

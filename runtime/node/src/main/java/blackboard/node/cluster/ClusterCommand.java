@@ -4,6 +4,7 @@ import blackboard.cli.CredentialsOption;
 import blackboard.core.health.Health;
 import blackboard.net.Credentials;
 import blackboard.node.command.CommandException;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import java.io.PrintWriter;
@@ -94,7 +95,11 @@ public final class ClusterCommand {
               ? target.probe().health()
               : Optional.of(target.probe().requireHealth());
       StatusReport report =
-          StatusReport.of(health, target.local(), target.probe().mismatchesOfSilent(health));
+          StatusReport.of(
+              health,
+              target.local(),
+              target.probe().mismatchesOfSilent(health),
+              health.flatMap(it -> new Finalizer(target.probe()).nextStep(it)));
       if (json) {
         where.result(JsonMapper.shared().writeValueAsString(report));
       } else {
@@ -169,6 +174,23 @@ public final class ClusterCommand {
       Leavers removed = new Moves(target.probe(), where::progress).remove(nodes, acceptLoss);
       target.local().ifPresent(cluster -> cluster.forget(removed));
       where.result("Removed " + Health.name(nodes) + ".");
+    }
+  }
+
+  @Command(
+      name = "finalize",
+      description = "Ends a rolling upgrade. After it, only a backup leads back to the earlier release.")
+  void finalizeUpgrade(
+      @Mixin Where where,
+      @Option(
+              names = "--shut-out-old-clients",
+              description = "Go on though clients of the earlier release are connected.")
+          boolean shutsOutOldClients) {
+    try (Target target = where.open()) {
+      where.result(
+          new Finalizer(target.probe()).run(shutsOutOldClients)
+              ? "The upgrade is finalized: the cluster is at format " + FormatLevel.NEWEST + "."
+              : "There is nothing to finalize: the cluster is at format " + FormatLevel.NEWEST + ".");
     }
   }
 

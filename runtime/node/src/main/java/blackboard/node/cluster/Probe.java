@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -99,7 +100,7 @@ final class Probe implements AutoCloseable {
     return connection.client();
   }
 
-  private CompletableFuture<Optional<byte[]>> call(String address, Envelope request, long millis) {
+  private CompletableFuture<Optional<byte[]>> call(String address, Envelope.ToNode request, long millis) {
     var answer = new CompletableFuture<Optional<byte[]>>();
     NioNetwork network = network();
     network.execute(() -> DirectCall.make(network, address, request, millis, answer::complete));
@@ -118,6 +119,27 @@ final class Probe implements AutoCloseable {
       long meant, String address, NodeRequest request, long millis) {
     var envelope = new Envelope.ToNode(1, meant, Codec.of(NodeRequest.class).encode(request));
     return call(address, envelope, millis).thenApply(b -> b.map(Codec.of(NodeReply.class)::decode));
+  }
+
+  /** What each of these nodes reads and writes, if it answers, by id. */
+  Map<Integer, NodeReply.Levels> levels(List<Member> members, long millis) {
+    Map<Integer, NodeReply.Levels> levels = new ConcurrentHashMap<>();
+    List<CompletableFuture<?>> calls = new ArrayList<>();
+    List<CompletableFuture<?>> open = new ArrayList<>();
+    for (Member member : members) {
+      awaitTurn(open);
+      var call =
+          node(member.address(), new NodeRequest.GetLevels(), millis)
+              .thenAccept(reply -> reply.ifPresent(it -> levels.put(member.id(), levelsIn(it))));
+      calls.add(call);
+      open.add(call);
+    }
+    calls.forEach(CompletableFuture::join);
+    return levels;
+  }
+
+  private static NodeReply.Levels levelsIn(NodeReply reply) {
+    return reply instanceof NodeReply.Levels told ? told : NodeReply.Levels.OF_0_4;
   }
 
   /** The statuses of the nodes that answer, by address. */

@@ -21,12 +21,16 @@ import org.jspecify.annotations.Nullable;
  * @param available whether every group has a leader, even if some replicas are behind
  * @param full whether some node has no room for some space
  * @param moves the groups whose replicas are moving
+ * @param level of the cluster's formats, or null if no node answers
+ * @param upgrade what a rolling upgrade waits for, or null once it is finalized
  */
 record StatusReport(
     boolean healthy,
     boolean available,
     boolean full,
     long moves,
+    @Nullable Integer level,
+    @Nullable String upgrade,
     List<NodeLine> nodes,
     List<SpaceLine> spaces,
     List<String> problems) {
@@ -88,7 +92,7 @@ record StatusReport(
 
   /** The lines about nodes that cannot be talked to go first, since they explain the others. */
   static StatusReport of(
-      Optional<Health> health, Optional<LocalCluster> local, List<String> mismatches) {
+      Optional<Health> health, Optional<LocalCluster> local, List<String> mismatches, Optional<String> upgrade) {
     TreeSet<Integer> localIds = new TreeSet<>(local.map(LocalCluster::nodes).orElse(List.of()));
     TreeSet<Integer> ids = new TreeSet<>(localIds);
     health.ifPresent(each -> each.map().members().forEach(member -> ids.add(member.id())));
@@ -100,6 +104,8 @@ record StatusReport(
           false,
           false,
           0,
+          null,
+          null,
           nodes,
           List.of(),
           mismatches.isEmpty() ? List.of("no node answers; run 'cluster up'") : mismatches);
@@ -126,6 +132,8 @@ record StatusReport(
         found.available(),
         found.nodes().values().stream().anyMatch(StatusReport::isFull),
         moves,
+        found.map().level().number(),
+        upgrade.orElse(null),
         nodes,
         spaces,
         Stream.concat(mismatches.stream(), found.problems().stream()).toList());
@@ -245,6 +253,9 @@ record StatusReport(
     problems.stream().limit(PROBLEMS_SHOWN).forEach(out::println);
     if (problems.size() > PROBLEMS_SHOWN) {
       out.printf("and %d more, which --json lists%n", problems.size() - PROBLEMS_SHOWN);
+    }
+    if (upgrade != null) {
+      out.printf("The upgrade from format level %d is not finalized: %s.%n", level, upgrade);
     }
     out.printf(
         "The cluster is %s%s%s%s%s.%n",

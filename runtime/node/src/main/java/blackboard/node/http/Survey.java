@@ -6,6 +6,7 @@ import blackboard.client.Client;
 import blackboard.core.health.Health;
 import blackboard.web.Call;
 import blackboard.web.Response;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeStatus;
@@ -102,6 +103,8 @@ final class Survey {
         object(
             "healthy", health.healthy(),
             "available", health.available(),
+            "level", map.level().number(),
+            "finalized", map.level().isAtLeast(FormatLevel.NEWEST),
             "problems", health.problems(),
             "nodes",
                 map.members().stream()

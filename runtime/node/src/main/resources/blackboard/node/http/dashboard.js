@@ -82,6 +82,8 @@ function showHealth(cluster) {
   const lines = cluster.problems.slice(0, PROBLEM_LINES);
   if (cluster.problems.length > lines.length)
     lines.push(`and ${cluster.problems.length - lines.length} more; see cluster status`);
+  if (!cluster.finalized)
+    lines.push(`The upgrade from format level ${cluster.level} awaits cluster finalize.`);
   byId("problems").replaceChildren(...lines.map((text) => element("li", text)));
 }
 

@@ -1,5 +1,7 @@
 package blackboard.wire.control;
 
+import blackboard.wire.FormatLevel;
+import blackboard.wire.codec.Since;
 import java.util.List;
 import java.util.Optional;
 
@@ -47,6 +49,19 @@ public sealed interface NodeReply {
 
   /** Nothing was reserved. */
   record NoRoom(long wantedBytes, long freeBytes) implements NodeReply {}
+
+  /**
+   * How far a node has come in a rolling upgrade.
+   *
+   * @param reads the highest level of its release
+   * @param writes the cluster's level, as far as it has heard
+   * @param oldClients the addresses of some connected clients that read less than it does
+   */
+  @Since(value = 5, anyLevel = true)
+  record Levels(FormatLevel reads, FormatLevel writes, List<String> oldClients) implements NodeReply {
+    /** What a node of 0.4.0 would say if it knew the question. */
+    public static final Levels OF_0_4 = new Levels(FormatLevel.V4, FormatLevel.V4, List.of());
+  }
 
   /** The caller's map after this reply, if the reply makes it newer. */
   default Optional<ClusterMap> advance(Optional<ClusterMap> had) {

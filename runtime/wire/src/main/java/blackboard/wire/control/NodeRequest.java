@@ -1,6 +1,7 @@
 package blackboard.wire.control;
 
 import blackboard.wire.Group;
+import blackboard.wire.codec.Since;
 import java.util.List;
 import java.util.Optional;
 
@@ -92,4 +93,8 @@ public sealed interface NodeRequest {
    * @param growthBytes by partition
    */
   record Reserve(int space, int heldRevision, List<Long> growthBytes) implements NodeRequest {}
+
+  /** Gets {@link NodeReply.Levels}, or a refusal from a node of 0.4.0. */
+  @Since(value = 5, anyLevel = true)
+  record GetLevels() implements NodeRequest {}
 }
