@@ -94,6 +94,15 @@ public final class Node implements Network.Receiver, AutoCloseable {
     }
   }
 
+  /** Hands over what the node leads, so that its stop costs no election. */
+  public void prepareToStop(Runnable done) {
+    if (agent == null || closed) {
+      done.run();
+    } else {
+      agent.prepareToStop(done);
+    }
+  }
+
   /** Stops the node's own work. The storage and the network are their owner's to close. */
   @Override
   public void close() {

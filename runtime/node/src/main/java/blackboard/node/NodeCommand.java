@@ -138,7 +138,7 @@ final class NodeCommand implements Callable<Integer> {
       service.useStatusOf(node::status);
       service.useLateReturnsOf(node::lateReturns);
     }
-    // The process ends without closing the node, as in a crash: nothing acknowledged is at risk.
+    // After its handovers the process ends as in a crash: nothing acknowledged is at risk.
     // Only the tuples that it is taking for HTTP callers would be.
     Runtime.getRuntime().addShutdownHook(new Thread(() -> onShutdown(node, service, log)));
     try {
@@ -206,6 +206,7 @@ final class NodeCommand implements Callable<Integer> {
   private static void onShutdown(RunningNode node, @Nullable NodeHttp service, NodeLog log) {
     if (!node.ended().isDone()) {
       log.accept("stopping");
+      node.prepareToStop();
     }
     if (service != null) {
       service.stopTaking();

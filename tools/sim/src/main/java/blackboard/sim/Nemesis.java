@@ -134,7 +134,13 @@ final class Nemesis {
     world.note("FAULT " + name + " (" + node + ")");
     world.coverage().count("fault: " + name);
     switch (fault) {
-      case KILL -> crash(node, dice.nextBoolean() ? SimNode::kill : SimNode::dropCache);
+      case KILL -> {
+        switch (dice.nextInt(3)) {
+          case 0 -> crash(node, SimNode::kill);
+          case 1 -> crash(node, SimNode::dropCache);
+          default -> restartAsPlanned(node);
+        }
+      }
       case POWER_CUT -> crash(node, SimNode::cutPower);
       case CRASH_MID_STEP -> crashMidStep(node);
       case KILL_ALL -> crashAll(dice.nextBoolean() ? SimNode::kill : SimNode::dropCache);
@@ -265,6 +271,15 @@ final class Nemesis {
             node.comeBack();
           });
         });
+  }
+
+  private void restartAsPlanned(SimNode node) {
+    world.coverage().count("node: was asked to stop");
+    Runnable end = node.terminate();
+    later(() -> {
+      end.run();
+      node.start();
+    });
   }
 
   private void crash(SimNode node, Consumer<SimNode> how) {

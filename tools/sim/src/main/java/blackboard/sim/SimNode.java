@@ -299,6 +299,21 @@ final class SimNode {
     stop("is killed", false);
   }
 
+  /** As SIGTERM: it hands over its leads, and then ends. Running the result ends it at once. */
+  Runnable terminate() {
+    SimProcess self = process();
+    Runnable end =
+        () -> {
+          if (self.alive()) {
+            stop("stops as planned", false);
+          }
+        };
+    self.execute(() ->
+        Optional.ofNullable(node)
+            .ifPresent(it -> it.prepareToStop(() -> world.timeline().after(0, end))));
+    return end;
+  }
+
   void cutPower() {
     stop("loses power", true);
     disk.loseUnsynced();

@@ -218,7 +218,8 @@ class BadCallsTest {
     public void frame(Network.Connection from, ByteBuffer frame) {
       Envelope envelope = ENVELOPES.decode(frame);
       // A subscription is answered once too, whatever it is sent before.
-      if (!(envelope instanceof Envelope.Pushed || Opening.isAnswered(envelope))) heard.add(envelope);
+      if (!(envelope instanceof Envelope.Pushed || Opening.isAnswered(envelope)))
+        heard.add(envelope);
     }
 
     @Override

@@ -214,21 +214,23 @@ class HostTest {
   void onceTheLevelHasRisenProcessesOfTheEarlierReleaseAreShutOut() {
     byte[] write =
         Codec.of(Envelope.class).encode(new Envelope.ToLeader(1, 7, group, ListMachine.encode(99)));
+    cluster.node(4).kill();
     List<Object> oldClient = knock(cluster.node(2), write);
-    List<Object> oldNode = knock(cluster.node(2), hello(7, 9, 2, 5, "node9:1").frame());
-    assertThat(cluster.node(2).host().oldClients()).hasSize(1);
+    List<Object> oldNode = knock(cluster.node(2), hello(7, 4, 2, 5, "node4:1").frame());
+    assertThat(cluster.node(2).host.oldClients()).hasSize(1);
     assertThat(oldNode).hasOnlyElementsOfType(Handshake.Beat.class);
 
     cluster.level = FormatLevel.V5;
-    cluster.node(2).host().reviewPeers();
+    cluster.node(2).host.reviewPeers();
     timeline.runFor(100 * MILLIS);
 
     String why = Speaks.refusal(FormatLevel.V4, FormatLevel.V5);
     assertThat(oldClient).endsWith("closed");
     assertThat(oldNode).endsWith("closed");
     assertThat(knock(cluster.node(1), write)).containsExactly(new Envelope.Unread(1, false, why));
-    assertThat(knock(cluster.node(1), hello(7, 9, 1, 5, "node9:1").frame()))
+    assertThat(knock(cluster.node(1), hello(7, 4, 1, 5, "node4:1").frame()))
         .containsExactly(new Handshake.Refusal(why));
+    cluster.node(4).start();
     write(1);
   }
 

@@ -373,7 +373,8 @@ class PushedChangesTest {
           @Override
           public void frame(Network.Connection from, ByteBuffer frame) {
             var answer = (Envelope.Answer) Codec.of(Envelope.class).decode(frame);
-            replies.add(Codec.of(Reply.class).decode(answer.body()));
+            if (!Opening.isAnswered(answer))
+              replies.add(Codec.of(Reply.class).decode(answer.body()));
           }
 
           @Override
@@ -381,8 +382,7 @@ class PushedChangesTest {
         };
     var all = new Filter(script.space.type("Shelf").id(), Optional.empty(), List.of());
     script.clients.process.execute(() -> {
-      var line =
-          Opening.connect(script, script.leader(script.partition(0)), receiver);
+      var line = Opening.connect(script, script.leader(script.partition(0)), receiver);
       for (long version : List.of(next, next + 1000)) {
         byte[] count = Codec.of(Request.class).encode(new Request.Count(version, all));
         line.send(

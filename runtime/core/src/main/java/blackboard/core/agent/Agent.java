@@ -128,6 +128,11 @@ public final class Agent implements Owner {
     parts.network().schedule(1 + parts.random().nextLong(config.tuning().beatMillis()), this::beat);
   }
 
+  /** Hands over what this node leads, within a few seconds at most. */
+  public void prepareToStop(Runnable done) {
+    Farewell.begin(self, host, parts.network(), done);
+  }
+
   public void close() {
     if (!closed) {
       closed = true;

@@ -29,7 +29,8 @@ public final class DirectCall implements Network.Receiver {
       Consumer<Optional<byte[]>> then) {
     DirectCall call = new DirectCall(then);
     Network.Connection connection = network.connect(address, call);
-    connection.send(ENVELOPES.encode(new Envelope.ToNode(Speaks.CALL, request.cluster(), request.body())));
+    connection.send(
+        ENVELOPES.encode(new Envelope.ToNode(Speaks.CALL, request.cluster(), request.body())));
     network.schedule(timeoutMillis, () -> call.finish(connection, Optional.empty()));
   }
 

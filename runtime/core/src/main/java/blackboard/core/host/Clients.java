@@ -112,7 +112,8 @@ final class Clients {
       client.malformed(0, "it sent an answer, not a call");
     } else if (!client.reads.isAtLeast(owner.level())) {
       // A refusal for good would tell the caller that its data is at fault.
-      client.reply(new Unread(numberOf(envelope), false, Speaks.refusal(client.reads, owner.level())));
+      client.reply(
+          new Unread(numberOf(envelope), false, Speaks.refusal(client.reads, owner.level())));
       client.pauseIfFull();
     } else {
       server.serve(client, envelope);

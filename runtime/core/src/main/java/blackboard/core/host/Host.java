@@ -38,6 +38,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -83,6 +84,7 @@ public final class Host implements Network.Receiver {
   private boolean turnEndScheduled;
   private int sinceChoresMillis;
   private long choreCount;
+  private boolean stopping;
   private long summedAtChore = -1;
   private long expectedBytes;
 
@@ -282,7 +284,17 @@ public final class Host implements Network.Receiver {
 
   /** False while this node hands over whatever it leads. */
   public boolean isFitToLead() {
-    return shared.checkup().isFitToLead();
+    return !stopping && shared.checkup().isFitToLead();
+  }
+
+  /** The node is about to stop. */
+  public void stopTakingLeads() {
+    stopping = true;
+  }
+
+  /** Starts to hand these groups over, each to the fittest follower that keeps up. */
+  public void handOver(List<Group> groups) {
+    shedLeads(groups.stream().map(this::replica).filter(Objects::nonNull).toList(), true);
   }
 
   /** Says so, in words for a user, if this node's disk hangs. */
@@ -521,7 +533,7 @@ public final class Host implements Network.Receiver {
     links.tick();
     owner.tick(links.beatMillis());
     if (shared.checkup().tick(links.beatMillis()) && !isFitToLead()) {
-      shedLeads();
+      shedLeads(replicas, false);
     }
     sinceChoresMillis += links.beatMillis();
     if (sinceChoresMillis >= HostTimings.CHORE_MILLIS) {
@@ -531,15 +543,22 @@ public final class Host implements Network.Receiver {
     }
   }
 
-  /** Shares them out among the followers, so that none gets all. */
-  private void shedLeads() {
+  /**
+   * Shares them out among the followers, so that none gets all.
+   *
+   * @param toAnyone whether a follower that is busy, slow or newly started will do as a last resort
+   */
+  private void shedLeads(Iterable<Replica> led, boolean toAnyone) {
     Map<Integer, Integer> handed = new HashMap<>();
-    for (Replica replica : replicas) {
+    for (Replica replica : led) {
       List<Integer> takers =
           replica.raft.peers().stream()
               .map(Raft.Peer::node)
-              .filter(node -> links.vitalsOf(node).takesLeads())
-              .sorted(Comparator.comparing(node -> handed.getOrDefault(node, 0)))
+              .filter(node -> toAnyone || links.vitalsOf(node).takesLeads())
+              .sorted(
+                  Comparator.comparing((Integer node) -> !links.vitalsOf(node).takesLeads())
+                      .thenComparing(node -> links.vitalsOf(node).limps())
+                      .thenComparing(node -> handed.getOrDefault(node, 0)))
               .toList();
       for (int node : takers) {
         if (replica.raft.transferLead(node)) {

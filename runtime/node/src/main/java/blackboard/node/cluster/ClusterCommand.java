@@ -179,7 +179,8 @@ public final class ClusterCommand {
 
   @Command(
       name = "finalize",
-      description = "Ends a rolling upgrade. After it, only a backup leads back to the earlier release.")
+      description =
+          "Ends a rolling upgrade. After it, only a backup leads back to the earlier release.")
   void finalizeUpgrade(
       @Mixin Where where,
       @Option(
@@ -190,7 +191,9 @@ public final class ClusterCommand {
       where.result(
           new Finalizer(target.probe()).run(shutsOutOldClients)
               ? "The upgrade is finalized: the cluster is at format " + FormatLevel.NEWEST + "."
-              : "There is nothing to finalize: the cluster is at format " + FormatLevel.NEWEST + ".");
+              : "There is nothing to finalize: the cluster is at format "
+                  + FormatLevel.NEWEST
+                  + ".");
     }
   }
 

@@ -100,7 +100,8 @@ final class Finalizer {
     }
     List<String> obstacles = new ArrayList<>();
     if (!old.isEmpty()) {
-      obstacles.add("the earlier release still runs on %s; restart on this one".formatted(Health.name(old)));
+      obstacles.add(
+          "the earlier release still runs on %s; restart on this one".formatted(Health.name(old)));
     }
     if (!silent.isEmpty()) {
       obstacles.add(

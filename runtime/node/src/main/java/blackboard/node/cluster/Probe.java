@@ -100,7 +100,8 @@ final class Probe implements AutoCloseable {
     return connection.client();
   }
 
-  private CompletableFuture<Optional<byte[]>> call(String address, Envelope.ToNode request, long millis) {
+  private CompletableFuture<Optional<byte[]>> call(
+      String address, Envelope.ToNode request, long millis) {
     var answer = new CompletableFuture<Optional<byte[]>>();
     NioNetwork network = network();
     network.execute(() -> DirectCall.make(network, address, request, millis, answer::complete));

@@ -92,7 +92,10 @@ record StatusReport(
 
   /** The lines about nodes that cannot be talked to go first, since they explain the others. */
   static StatusReport of(
-      Optional<Health> health, Optional<LocalCluster> local, List<String> mismatches, Optional<String> upgrade) {
+      Optional<Health> health,
+      Optional<LocalCluster> local,
+      List<String> mismatches,
+      Optional<String> upgrade) {
     TreeSet<Integer> localIds = new TreeSet<>(local.map(LocalCluster::nodes).orElse(List.of()));
     TreeSet<Integer> ids = new TreeSet<>(localIds);
     health.ifPresent(each -> each.map().members().forEach(member -> ids.add(member.id())));

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
@@ -82,6 +83,7 @@ public final class RunningNode implements AutoCloseable {
   private static final int CORES_TO_POLL = 4;
 
   private static final long CHECK_MILLIS = 1000;
+  private static final long MOST_PREPARING_SECONDS = 4;
 
   /** Below either of these, a node keeps a short log in small segments. */
   private static final long LARGE_HEAP_BYTES = 768L << 20;
@@ -193,6 +195,17 @@ public final class RunningNode implements AutoCloseable {
   /** How many tuples have come back to its leaders after their takes had become final. */
   public long lateReturns() {
     return lateReturns.sum();
+  }
+
+  /** Returns once the node has handed over what it leads, or has tried for a few seconds. */
+  public void prepareToStop() {
+    Node started = node;
+    if (started != null && !ended.isDone()) {
+      var prepared = new CompletableFuture<Boolean>();
+      network.execute(() -> started.prepareToStop(() -> prepared.complete(true)));
+      // The loop itself may be what hangs.
+      prepared.completeOnTimeout(false, MOST_PREPARING_SECONDS, TimeUnit.SECONDS).join();
+    }
   }
 
   /** Stops every thread and frees the data folder. All that was acknowledged is on disk already. */

@@ -58,7 +58,8 @@ public sealed interface NodeReply {
    * @param oldClients the addresses of some connected clients that read less than it does
    */
   @Since(value = 5, anyLevel = true)
-  record Levels(FormatLevel reads, FormatLevel writes, List<String> oldClients) implements NodeReply {
+  record Levels(FormatLevel reads, FormatLevel writes, List<String> oldClients)
+      implements NodeReply {
     /** What a node of 0.4.0 would say if it knew the question. */
     public static final Levels OF_0_4 = new Levels(FormatLevel.V4, FormatLevel.V4, List.of());
   }
