@@ -6,6 +6,7 @@ import blackboard.core.machine.Caller;
 import blackboard.core.machine.Image;
 import blackboard.core.machine.Leadership;
 import blackboard.core.machine.Machine;
+import blackboard.core.partition.Partition;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Input;
 import blackboard.wire.space.Reply;
@@ -33,6 +34,8 @@ import java.util.zip.CRC32C;
 final class Auditor {
   static final String TREE_POSTS = "posts: phases and reports";
   static final String CHANNEL_POSTS = "posts: on channels";
+
+  private static final int FIRST_WALK_STEP = 16;
 
   private record Late(long dueNanos, long number, Group from, byte[] body)
       implements Comparable<Late> {
@@ -97,7 +100,9 @@ final class Auditor {
 
   Replica watch(SimNode node, Group group, Machine machine) {
     Machine watched = group.equals(Group.CONTROL) ? machine : tamper.apply(machine);
-    return new Replica(node, group, watched, groups.computeIfAbsent(group, _ -> new Truth()));
+    Runnable check = machine instanceof Partition partition ? partition::checkOldStates : () -> {};
+    return new Replica(
+        node, group, watched, check, groups.computeIfAbsent(group, _ -> new Truth()));
   }
 
   boolean hasRefusedAsDropped(Group group, long version) {
@@ -109,15 +114,20 @@ final class Auditor {
     private final SimNode node;
     private final Group group;
     private final Machine machine;
+    private final Runnable checkOldStates;
     private final Truth truth;
     private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
+    private long stepCount;
+    private long nextWalkStep = FIRST_WALK_STEP;
     private int position;
     private boolean leading;
     private boolean restored;
     private boolean restoring;
     private int restoredPosition;
 
-    private Replica(SimNode node, Group group, Machine machine, Truth truth) {
+    private Replica(
+        SimNode node, Group group, Machine machine, Runnable checkOldStates, Truth truth) {
+      this.checkOldStates = checkOldStates;
       this.node = node;
       this.group = group;
       this.machine = machine;
@@ -151,7 +161,9 @@ final class Auditor {
 
     long stateChecksum() {
       CRC32C checksum = new CRC32C();
-      machine.image().pieces().forEachRemaining(checksum::update);
+      try (Image image = machine.image()) {
+        image.pieces().forEachRemaining(checksum::update);
+      }
       return checksum.getValue();
     }
 
@@ -257,7 +269,20 @@ final class Auditor {
         Late late = truth.late.remove();
         machine.receive(late.from, late.body);
       }
+      if (++stepCount == nextWalkStep) {
+        // A walk costs as much as the state, which mostly grows with the steps.
+        nextWalkStep += FIRST_WALK_STEP + stepCount / 4;
+        world.coverage().count("memory: the count of old states was compared with a walk");
+        checkOldStates.run();
+      }
       return machine.step();
+    }
+
+    @Override
+    public boolean awaitsImage() {
+      boolean awaits = machine.awaitsImage();
+      world.coverage().add("memory: a machine waited for an image", awaits ? 1 : 0);
+      return awaits;
     }
 
     @Override
@@ -296,8 +321,8 @@ final class Auditor {
         }
 
         @Override
-        public long replacedBytes() {
-          return image.replacedBytes();
+        public void close() {
+          image.close();
         }
       };
     }

@@ -74,13 +74,22 @@ final class Script {
   }
 
   Script(int nodes, int partitions, Program program, long heapBytes) {
+    this(nodes, partitions, program, heapBytes, (_, machine) -> machine);
+  }
+
+  Script(
+      int nodes,
+      int partitions,
+      Program program,
+      long heapBytes,
+      BiFunction<World, Machine, Machine> tamper) {
     this(
         1,
         nodes,
         partitions,
         program,
         Limits.forHeap(heapBytes),
-        (_, machine) -> machine,
+        tamper,
         heapBytes,
         Tuning.DEFAULT,
         FormatLevel.NEWEST);

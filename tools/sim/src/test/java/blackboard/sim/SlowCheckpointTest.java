@@ -3,7 +3,6 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.core.limits.Limits;
 import blackboard.core.machine.Image;
 import blackboard.core.machine.Machine;
 import blackboard.sim.TreeSum.Note;
@@ -11,20 +10,31 @@ import blackboard.wire.memory.Use;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SlowCheckpointTest {
   private static final int ROWS = 200;
   private static final int ROW_WORDS = 4096;
+  private static final int WRITERS = 8;
   private static final long ROOM_BYTES = 1 << 20;
 
+  private List<SimNode> crowded = List.of();
   private boolean isSlow;
   private long mostReplacedBytes;
 
+  private final Script script =
+      new Script(3, 1, new TreeSum(false), 64 << 20, (_, it) -> watched(it));
+  private final SimNode leader = script.leader(script.partition(0));
+  private final List<SimNode> followers =
+      script.cluster.nodes().stream().filter(node -> !node.equals(leader)).toList();
+
   @Test
   void aFollowerReplacesNoMoreOfACheckpointsStateThanItHasRoomFor() {
-    Script script = withStalledFollowers();
+    stallFollowers();
     assertThat(mostReplacedBytes).isBetween(ROOM_BYTES / 2, 2 * ROOM_BYTES);
 
     isSlow = false;
@@ -34,54 +44,100 @@ class SlowCheckpointTest {
 
   @Test
   void aFollowerThatComesToLeadDoesNotWaitForItsCheckpoint() {
-    Script script = withStalledFollowers();
-    script.leader(script.partition(0)).kill();
+    stallFollowers();
+    leader.kill();
     script.runFor(SECONDS);
     assertThat(script.cluster.leader(script.partition(0))).isPresent();
   }
 
-  private Script withStalledFollowers() {
-    var script =
-        new Script(3, 1, new TreeSum(false), Limits.forHeap(64 << 20), (_, it) -> watched(it));
-    write(script, 1);
-    script.runFor(3 * SECONDS);
-    SimNode leader = script.leader(script.partition(0));
-    for (SimNode node : script.cluster.nodes()) {
-      if (!node.equals(leader)) {
-        node.memory().open(Use.ENTRIES).set(node.memory().freeOldStateBytes() - ROOM_BYTES);
-      }
-    }
-
+  @Test
+  void aLeaderWaitsForACheckpointThatItHasNoRoomToGoOnBeside() {
+    fillAndCrowd(List.of(leader));
     isSlow = true;
-    for (int round = 2; round < 5; round++) {
-      write(script, round);
-    }
-    return script;
+    var writes = write(2).thenCompose(_ -> write(3)).thenCompose(_ -> write(4));
+    script.runFor(10 * SECONDS);
+    assertThat(writes).isNotDone();
+    assertThat(mostReplacedBytes).isBetween(ROOM_BYTES / 2, 2 * ROOM_BYTES);
+
+    isSlow = false;
+    script.await(writes);
+    script.rest();
+    script.cluster.checkReplicasAgree();
+    assertThat(leader.memory().heldBytes(Use.VERSIONS)).isLessThan(ROOM_BYTES / 8);
   }
 
-  private static void write(Script script, long seed) {
-    for (int key = 0; key < ROWS; key++) {
-      long[] words = new long[ROW_WORDS];
-      Arrays.setAll(words, i -> ((seed * ROW_WORDS + i) * 0x9E3779B97F4A7C15L) >> ((i + seed) % 8));
-      script.await(script.space.write(new Note(key, words)));
+  /** A copy takes longer than it takes the writes to replace all that there is room for. */
+  @Test
+  void aFollowerGetsItsCopyFromABusyLeaderThatHasNoRoomBesideIt() {
+    SimNode returning = followers.getFirst();
+    returning.kill();
+    script.await(write(9).thenCompose(_ -> write(10)).thenCompose(_ -> write(11)));
+    fillAndCrowd(List.of(leader));
+
+    returning.start();
+    for (int round = 2; !hasRows(returning); round++) {
+      assertThat(round).as("rounds of writes").isLessThan(40);
+      long seed = round;
+      script.await(
+          CompletableFuture.allOf(
+              IntStream.range(0, WRITERS)
+                  .mapToObj(i -> write(seed, i * ROWS / WRITERS, (i + 1) * ROWS / WRITERS))
+                  .toArray(CompletableFuture[]::new)));
     }
+    assertThat(mostReplacedBytes).isBetween(ROOM_BYTES / 2, 2 * ROOM_BYTES);
+    script.rest();
+    script.cluster.checkReplicasAgree();
+  }
+
+  private static boolean hasRows(SimNode node) {
+    return node.memory().heldBytes(Use.TUPLES) > ROOM_BYTES;
+  }
+
+  private void stallFollowers() {
+    fillAndCrowd(followers);
+    isSlow = true;
+    for (int round = 2; round < 5; round++) {
+      script.await(write(round));
+    }
+  }
+
+  private void fillAndCrowd(List<SimNode> nodes) {
+    script.await(write(1));
+    script.runFor(3 * SECONDS);
+    crowded = nodes;
+    for (SimNode node : nodes) {
+      node.memory().open(Use.ENTRIES).set(node.memory().freeOldStateBytes() - ROOM_BYTES);
+    }
+  }
+
+  private CompletableFuture<?> write(long seed) {
+    return write(seed, 0, ROWS);
+  }
+
+  /** Replaces some rows, one after another. */
+  private CompletableFuture<?> write(long seed, int fromKey, int toKey) {
+    long[] words = new long[ROW_WORDS];
+    Arrays.setAll(words, i -> ((seed * ROW_WORDS + i) * 0x9E3779B97F4A7C15L) >> ((i + seed) % 8));
+    CompletableFuture<?> written = CompletableFuture.completedFuture(null);
+    for (int key = fromKey; key < toKey; key++) {
+      var note = new Note(key, words);
+      written = written.thenCompose(_ -> script.space.write(note));
+    }
+    return written;
   }
 
   private Machine watched(Machine machine) {
-    Image[] held = {null};
     return (Machine)
         Proxy.newProxyInstance(
             Machine.class.getClassLoader(),
             new Class<?>[] {Machine.class},
             (_, method, arguments) -> {
               Object result = method.invoke(machine, arguments);
-              if (result instanceof Image image && isSlow) {
-                held[0] = image;
-                return new Endless(image);
-              } else if (method.getName().equals("apply") && held[0] != null && isSlow) {
-                mostReplacedBytes = Math.max(mostReplacedBytes, held[0].replacedBytes());
+              for (SimNode node : crowded) {
+                long bytes = node.memory().heldBytes(Use.VERSIONS);
+                mostReplacedBytes = Math.max(mostReplacedBytes, bytes);
               }
-              return result;
+              return result instanceof Image image && isSlow ? new Endless(image) : result;
             });
   }
 
@@ -104,8 +160,8 @@ class SlowCheckpointTest {
     }
 
     @Override
-    public long replacedBytes() {
-      return image.replacedBytes();
+    public void close() {
+      image.close();
     }
   }
 }

@@ -1,8 +1,8 @@
 package blackboard.core.agent;
 
+import blackboard.core.room.OldStateBudget;
 import blackboard.core.room.Quota;
 import blackboard.core.room.Surroundings;
-import blackboard.core.room.Turnover;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.FormatLevel;
@@ -33,7 +33,7 @@ final class LocalSpace implements Surroundings {
   private final NodeConfig config;
   private final NodeParts parts;
   private final Jars jars;
-  private final Turnover turnover;
+  private final OldStateBudget oldStates;
   private final Supplier<FormatLevel> level;
   private final Runnable wake;
   private final Quota quota;
@@ -66,14 +66,14 @@ final class LocalSpace implements Surroundings {
       NodeConfig config,
       NodeParts parts,
       Jars jars,
-      Turnover turnover,
+      OldStateBudget oldStates,
       Supplier<FormatLevel> level,
       Runnable wake) {
     wanted = spec;
     this.config = config;
     this.parts = parts;
     this.jars = jars;
-    this.turnover = turnover;
+    this.oldStates = oldStates;
     this.level = level;
     this.wake = wake;
     quota = new Quota(parts.memory());
@@ -297,7 +297,7 @@ final class LocalSpace implements Surroundings {
   }
 
   @Override
-  public Turnover turnover() {
-    return turnover;
+  public OldStateBudget oldStates() {
+    return oldStates;
   }
 }

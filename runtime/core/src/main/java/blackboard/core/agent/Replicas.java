@@ -8,7 +8,7 @@ import blackboard.core.host.Host;
 import blackboard.core.limits.Eras;
 import blackboard.core.machine.Machine;
 import blackboard.core.partition.Partition;
-import blackboard.core.room.Turnover;
+import blackboard.core.room.OldStateBudget;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
@@ -65,7 +65,7 @@ final class Replicas {
   private final Host host;
   private final AgentCalls calls;
   private final Jars jars;
-  private final Turnover turnover;
+  private final OldStateBudget oldStates;
   private final LoadMeter meter;
   private final MapFeed feed;
   private final LoneVoters loneVoters;
@@ -95,7 +95,7 @@ final class Replicas {
       MapFeed feed) {
     this.self = self;
     this.config = config;
-    turnover = new Turnover(config.oldVersionBytes());
+    oldStates = new OldStateBudget(parts.memory(), config.oldVersionBytes());
     this.parts = parts;
     this.host = host;
     this.calls = calls;
@@ -195,7 +195,7 @@ final class Replicas {
                     config,
                     parts,
                     jars,
-                    turnover,
+                    oldStates,
                     () -> feed.map().level(),
                     () -> groupsOf(id).forEach(host::wake)));
     var partition = new Partition(group, spec, space);

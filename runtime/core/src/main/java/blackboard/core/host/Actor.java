@@ -27,12 +27,14 @@ final class Actor {
 
   private static final long NEVER = Long.MAX_VALUE;
   private static final long MAX_SLEEP_MILLIS = 3_600_000;
+  private static final long IMAGE_RECHECK_MILLIS = 5;
   private static final long NANOS_PER_MILLI = 1_000_000;
 
   private final Loop loop;
   private final Threads threads;
   private final AtomicLong waitingBytes;
   private final Machine machine;
+  private final Runnable endImages;
   private final Runnable turn;
   private final Runnable handOverLater;
 
@@ -55,9 +57,13 @@ final class Actor {
 
   // Only the thread that is taking a turn uses these.
   private final ArrayDeque<Job> jobs = new ArrayDeque<>();
-  private @Nullable Tenure tenure;
 
-  Actor(Facilities shared, int space, Machine machine) {
+  /** Other threads only ask whether there is one. */
+  private volatile @Nullable Tenure tenure;
+
+  /** {@code endImages} runs on the loop thread, again and again, while the machine awaits one. */
+  Actor(Facilities shared, int space, Machine machine, Runnable endImages) {
+    this.endImages = endImages;
     loop = shared.loop();
     threads = shared.threads();
     waitingBytes = shared.waitingBytes();
@@ -99,6 +105,11 @@ final class Actor {
       tenure = started;
       machine.lead(started);
     });
+  }
+
+  /** Whether the machine has got through its mailbox to the start of a term. */
+  boolean hasTakenLead() {
+    return tenure != null;
   }
 
   void committed(int count) {
@@ -214,16 +225,28 @@ final class Actor {
   private long work() {
     while (!jobs.isEmpty()) {
       if (!jobs.getFirst().run()) {
-        return 0;
+        return machine.awaitsImage() ? awaitImage() : 0;
       }
       jobs.removeFirst();
     }
-    // A machine that is too far ahead of the commit rests until the next one wakes it.
-    long sleepMillis = tenure != null && tenure.isFarAhead() ? NEVER : machine.step();
+    long sleepMillis = step();
     if (tenure != null) {
       tenure.handOff(sleepMillis > 0 && !isWoken());
     }
     return sleepMillis;
+  }
+
+  private long step() {
+    if (tenure != null && machine.awaitsImage()) {
+      return awaitImage();
+    }
+    // A machine that is too far ahead of the commit rests until the next one wakes it.
+    return tenure != null && tenure.isFarAhead() ? NEVER : machine.step();
+  }
+
+  private long awaitImage() {
+    loop.execute(endImages);
+    return IMAGE_RECHECK_MILLIS;
   }
 
   private synchronized boolean isWoken() {

@@ -4,7 +4,6 @@ import blackboard.core.limits.Limits;
 import blackboard.core.log.Storage;
 import blackboard.core.mesh.Links;
 import blackboard.core.mesh.Loop;
-import blackboard.wire.memory.Account;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -23,7 +22,6 @@ record Facilities(
     Readers readers,
     RandomGenerator random,
     Limits limits,
-    Account memory,
     Storage storage,
     Owner owner,
     Links links,

@@ -8,7 +8,6 @@ import blackboard.core.machine.Machine;
 import blackboard.core.mesh.Loop;
 import blackboard.core.raft.Members;
 import blackboard.core.raft.Raft;
-import blackboard.wire.memory.Account;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,6 @@ final class Feed {
 
   private final Loop loop;
   private final Limits limits;
-  private final Account memory;
   private final Replica replica;
   private final StoredLog log;
   private final Machine machine;
@@ -38,16 +36,9 @@ final class Feed {
   private int portionsInMailbox;
   private int restoresUnderWay;
 
-  /** The state that a checkpoint is being written from. */
-  private @Nullable Image saving;
-
-  /** How much of that the machine had replaced when it was last asked. */
-  private long replacedBytes;
-
   Feed(Facilities shared, Replica replica, StoredLog log, Machine machine, Actor actor) {
     loop = shared.loop();
     limits = shared.limits();
-    memory = shared.memory();
     this.replica = replica;
     this.log = log;
     this.machine = machine;
@@ -72,7 +63,7 @@ final class Feed {
     if (index < log.checkpointIndex()) {
       restore();
     }
-    while (index < commitIndex && portionsInMailbox < 2 && findRoom()) {
+    while (index < commitIndex && portionsInMailbox < 2) {
       if (!replica.isAtHand(index + 1)) {
         return;
       }
@@ -99,51 +90,18 @@ final class Feed {
     replica.flushSoon();
   }
 
-  /** Notes the state that a checkpoint is being written from, or that none is. */
-  void noteSaving(@Nullable Image image) {
-    saving = image;
-    replacedBytes = 0;
-    replica.flushSoon();
-  }
-
-  void close() {
-    saving = null;
-  }
-
-  /**
-   * A replay is far faster than a checkpoint, and what would not fit beside one waits in the log.
-   * But the whole group would wait for a leader, so its checkpoint gives way.
-   */
-  private boolean findRoom() {
-    if (replacedBytes <= roomBytes()) {
-      return true;
-    }
-    if (replica.leads()) {
-      log.log().abandonCheckpoints();
-      noteSaving(null);
-      return true;
-    }
-    log.log().hurryCheckpoints();
-    return false;
-  }
-
-  /** How much of a checkpoint's state there is room to replace while the checkpoint holds it. */
-  private long roomBytes() {
-    return Math.max(memory.freeOldStateBytes(), limits.windowBytes());
-  }
-
   private void apply(Entry entry) {
-    actor.tell(() -> machine.apply(entry.body()));
+    actor.add(() -> {
+      // A replay is far faster than a checkpoint, so what would not fit beside one waits in the
+      // log.
+      if (machine.awaitsImage()) {
+        return false;
+      }
+      machine.apply(entry.body());
+      return true;
+    });
     portionBytes += entry.body().length + ENTRY_OVERHEAD_BYTES;
-    Image image = saving;
-    // A small entry can replace much, so where that may not fit, each is a portion and is weighed.
-    if (image != null && image.sizeBytes() > roomBytes()) {
-      actor.tell(() -> {
-        long bytes = image.replacedBytes();
-        loop.execute(() -> replacedBytes = image.equals(saving) ? bytes : replacedBytes);
-      });
-      endPortion();
-    } else if (portionBytes >= Math.min(MAX_PORTION_BYTES, limits.windowBytes() / 2)) {
+    if (portionBytes >= Math.min(MAX_PORTION_BYTES, limits.windowBytes() / 2)) {
       endPortion();
     }
   }
@@ -159,8 +117,6 @@ final class Feed {
 
   private void restore() {
     index = log.checkpointIndex();
-    // The log has given up any checkpoint of the old state.
-    noteSaving(null);
     restoresUnderWay++;
     actor.add(new Restoring(machine, log.log().readCheckpoint()));
     actor.then(() -> {

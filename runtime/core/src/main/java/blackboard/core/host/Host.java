@@ -117,7 +117,6 @@ public final class Host implements Network.Receiver {
             new Readers(threads.readers(), limits.queueBytes()),
             random,
             limits,
-            memory,
             storage,
             owner,
             links,

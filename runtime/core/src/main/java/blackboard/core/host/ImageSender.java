@@ -1,6 +1,7 @@
 package blackboard.core.host;
 
 import blackboard.core.limits.Limits;
+import blackboard.core.machine.Image;
 import blackboard.core.mesh.Loop;
 import blackboard.core.raft.Message.ImageOffer;
 import blackboard.core.raft.Message.ImagePiece;
@@ -16,6 +17,9 @@ final class ImageSender {
   private static final int MAX_BYTES_AHEAD = 4 << 20;
   private static final int PATIENCE_MILLIS = 30_000;
 
+  /** A machine that waits for this image waits no longer than this for the follower's next word. */
+  private static final long AWAITED_PATIENCE_NANOS = 2_000_000_000L;
+
   /** A copy at full speed would fill the disk's queue, and every commit would wait behind it. */
   private static final int BYTES_PER_MILLI = 40 << 10;
 
@@ -24,18 +28,24 @@ final class ImageSender {
   private final Limits limits;
   private final Replica replica;
   private final Feed feed;
-  private final int node;
+  final int node;
+  private final boolean isRetry;
   final long stream;
   private long index;
+  private @Nullable Image image;
   private @Nullable Iterator<byte[]> pieces;
   private final ArrayDeque<Integer> unwrittenSizes = new ArrayDeque<>();
   private long unwrittenBytes;
   private int sentCount;
   private int writtenCount;
+  private long progressNanos;
+  private boolean hurried;
   private boolean cutting;
   private boolean stopped;
 
-  ImageSender(Facilities shared, Replica replica, Feed feed, int node) {
+  /** {@code isRetry} says that the follower's last image gave way for lack of room. */
+  ImageSender(Facilities shared, Replica replica, Feed feed, int node, boolean isRetry) {
+    this.isRetry = isRetry;
     this.feed = feed;
     loop = shared.loop();
     threads = shared.threads();
@@ -52,7 +62,11 @@ final class ImageSender {
 
   void start() {
     feed.freeze(frozen -> {
-      if (!stopped) {
+      if (stopped) {
+        frozen.image().close();
+      } else {
+        image = frozen.image();
+        progressNanos = loop.nanos();
         long term = replica.raft.term();
         replica.send(node, new ImageOffer(term, stream, index, frozen.term(), frozen.members()));
         pieces = frozen.image().pieces();
@@ -66,6 +80,7 @@ final class ImageSender {
   void written(int count) {
     for (; writtenCount < Math.min(count, sentCount); writtenCount++) {
       unwrittenBytes -= unwrittenSizes.removeFirst();
+      progressNanos = loop.nanos();
     }
     cutNext();
   }
@@ -78,6 +93,29 @@ final class ImageSender {
 
   void stop() {
     stopped = true;
+    closeImage();
+  }
+
+  /**
+   * The machine has no room to go on beside its images. A first attempt is given up, and then this
+   * is true. A second is hurried instead, or a busy group's follower might never get its copy.
+   */
+  boolean giveWay() {
+    if (image == null) {
+      return false;
+    }
+    hurried = true;
+    if (!isRetry || loop.nanos() - progressNanos > AWAITED_PATIENCE_NANOS) {
+      end(false);
+    }
+    return !isRetry;
+  }
+
+  private void closeImage() {
+    if (image != null) {
+      image.close();
+    }
+    image = null;
     pieces = null;
   }
 
@@ -102,9 +140,11 @@ final class ImageSender {
       replica.send(node, new ImagePiece(stream, sentCount++, last, bytes));
       unwrittenSizes.add(bytes.length);
       unwrittenBytes += bytes.length;
-      pieces = last ? null : pieces;
+      if (last) {
+        closeImage();
+      }
       loop.schedule(
-          bytes.length / BYTES_PER_MILLI,
+          hurried ? 0 : bytes.length / BYTES_PER_MILLI,
           () -> {
             cutting = false;
             cutNext();

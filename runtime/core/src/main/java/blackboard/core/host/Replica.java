@@ -18,8 +18,10 @@ import blackboard.core.raft.Message.ImageProgress;
 import blackboard.core.raft.Raft;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,10 @@ final class Replica implements Environment {
   final Headroom headroom = new Headroom();
   private final Runnable entriesRead = this::flushSoon;
   private final Map<Integer, ImageSender> senders = new TreeMap<>();
+
+  /** The followers whose last image was given up for lack of room, and whose next is waited for. */
+  private final Set<Integer> gaveWay = new HashSet<>();
+
   private @Nullable ImageReceiver receiver;
   private @Nullable Tenure tenure;
   private Standing reported = new Standing(0, false, false, Members.NONE);
@@ -69,7 +75,7 @@ final class Replica implements Environment {
     log = new StoredLog(shared.storage(), stored);
     Members base = stored.checkpoint().map(each -> MEMBERS.decode(each.meta())).orElse(founders);
     raft = new Raft(self, log, base, limits.windowBytes(), this);
-    actor = new Actor(shared, group.space(), machine);
+    actor = new Actor(shared, group.space(), machine, this::endImages);
     gate = new ReplicaGate(shared, this, machine, actor);
     feed = new Feed(shared, this, log, machine, actor);
     retention = new Retention(shared.retained(), stored);
@@ -93,7 +99,6 @@ final class Replica implements Environment {
     closed = true;
     gate.close();
     actor.close();
-    feed.close();
     retention.close();
   }
 
@@ -247,19 +252,33 @@ final class Replica implements Environment {
     }
     checkpointing = true;
     feed.freeze(frozen -> {
-      if (!closed) {
+      if (closed) {
+        frozen.image().close();
+      } else {
         byte[] meta = MEMBERS.encode(frozen.members());
-        feed.noteSaving(frozen.image());
         log.log()
             .writeCheckpoint(
-                frozen.index(), frozen.term(), meta, frozen.image(), _ -> checkpointed());
+                frozen.index(), frozen.term(), meta, frozen.image(), _ -> checkpointing = false);
       }
     });
   }
 
-  private void checkpointed() {
-    checkpointing = false;
-    feed.noteSaving(null);
+  /**
+   * The machine has stopped for lack of room beside its images. A checkpoint is waited for, or a
+   * busy leader would give up every one and fill its disk. But a replica that has only just been
+   * elected would keep its whole group from starting.
+   */
+  private void endImages() {
+    if (leads() && !actor.hasTakenLead()) {
+      log.log().abandonCheckpoints();
+    } else {
+      log.log().hurryCheckpoints();
+    }
+    for (ImageSender sender : List.copyOf(senders.values())) {
+      if (sender.giveWay()) {
+        gaveWay.add(sender.node);
+      }
+    }
   }
 
   GroupStatus status() {
@@ -394,7 +413,7 @@ final class Replica implements Environment {
 
   @Override
   public void startImage(int node) {
-    ImageSender sender = new ImageSender(shared, this, feed, node);
+    ImageSender sender = new ImageSender(shared, this, feed, node, gaveWay.remove(node));
     senders.put(node, sender);
     shared.images().add(sender);
   }

@@ -61,9 +61,10 @@ final class ImageWriter {
 
   /** One checkpoint on its way to the disk. */
   final class Copy {
-    /** Null once it is given up. */
+    /** This is null once it is given up, or all are written. */
     private volatile @Nullable Iterator<byte[]> pieces;
 
+    private @Nullable Image image;
     private final CheckpointWriter target;
     private final Consumer<Boolean> done;
     private int pieceBytes;
@@ -71,6 +72,7 @@ final class ImageWriter {
     private boolean hurried;
 
     Copy(Image image, CheckpointWriter target, Consumer<Boolean> done) {
+      this.image = image;
       pieces = image.pieces();
       this.target = target;
       this.done = done;
@@ -78,8 +80,16 @@ final class ImageWriter {
 
     /** Lets go of the frozen state at once, though the next piece may be long in coming. */
     void abandon() {
-      pieces = null;
+      closeImage();
       target.abandon();
+    }
+
+    private void closeImage() {
+      pieces = null;
+      if (image != null) {
+        image.close();
+        image = null;
+      }
     }
 
     void hurry() {
@@ -107,6 +117,7 @@ final class ImageWriter {
         return;
       }
       if (!hadRoom || !more) {
+        closeImage();
         target.finish(done);
         return;
       }

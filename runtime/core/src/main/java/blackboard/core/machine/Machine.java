@@ -57,6 +57,14 @@ public interface Machine {
   /** Freezes the committed state: all entries applied, and all proposals reported committed. */
   Image image();
 
+  /**
+   * Whether its open images hold more of what it has replaced than the node has room for. The host
+   * then gives it no entry and no step, and brings those images to an end.
+   */
+  default boolean awaitsImage() {
+    return false;
+  }
+
   /** Starts to replace the whole state. Never called on a leader. */
   Restore restore();
 

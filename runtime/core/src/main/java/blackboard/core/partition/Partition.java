@@ -17,13 +17,15 @@ import blackboard.core.progress.Phase;
 import blackboard.core.room.Footprint;
 import blackboard.core.room.LeadersRoom;
 import blackboard.core.room.LeadersSurroundings;
+import blackboard.core.room.OldStateBudget;
 import blackboard.core.room.Surroundings;
 import blackboard.core.snapshot.Exports;
 import blackboard.core.snapshot.Reads;
 import blackboard.core.snapshot.Snapshots;
 import blackboard.core.snapshot.Subscriptions;
 import blackboard.core.store.Delta;
-import blackboard.core.store.Pieces;
+import blackboard.core.store.HeldStates;
+import blackboard.core.store.Purpose;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Refusal;
 import blackboard.program.Layout;
@@ -35,12 +37,10 @@ import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.PartitionCosts;
-import blackboard.wire.memory.Use;
 import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
-import java.util.Iterator;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +70,8 @@ public final class Partition implements Machine {
   private final Group group;
   private final SpaceSpec spec;
   private final Surroundings surroundings;
+  private final OldStateBudget.Share oldStates;
+  private final HeldStates held;
   private final Snapshots snapshots;
   private final Subscriptions subscriptions;
   private final Committed committed;
@@ -88,7 +90,9 @@ public final class Partition implements Machine {
   private volatile int revision;
   private volatile long storedBytes;
   private @Nullable JitWarmup practice;
+  private boolean hasPractised;
   private long earlierBusyNanos;
+  private long rankedPutBytes = -1;
   private long trimNanos;
   private boolean mayTrimLater;
   private volatile Load load = new Load(0, 0, 0, 0, Optional.empty());
@@ -99,14 +103,22 @@ public final class Partition implements Machine {
     this.spec = spec;
     this.surroundings = surroundings;
     PartitionTable table = Layout.tableOf(spec);
+    oldStates = surroundings.oldStates().open(surroundings.quota(), this::giveUp);
+    held = new HeldStates(oldStates::add);
     snapshots =
         new Snapshots(
             surroundings::nanos,
-            surroundings.turnover(),
+            held,
+            surroundings.oldStates(),
             surroundings.memory(),
             table.runsAhead(group.partition()));
     subscriptions = new Subscriptions(group.partition(), snapshots, surroundings);
-    committed = new Committed(surroundings.limits().unappliedBytes(), this::shedVersions);
+    committed =
+        new Committed(
+            surroundings.limits().unappliedBytes(),
+            surroundings.memory().regionBytes(),
+            held,
+            this::makeRoom);
     footprint = new Footprint(surroundings.quota());
     footprint.setOwn(PartitionCosts.REPLICA_BYTES);
     position = new EntryHeader(Phase.first(spec.firstVersion()));
@@ -150,6 +162,7 @@ public final class Partition implements Machine {
     footprint.close();
     subscriptions.close();
     snapshots.close();
+    oldStates.close();
   }
 
   @Override
@@ -157,8 +170,9 @@ public final class Partition implements Machine {
     dropLeader();
     term = null;
     practice = null;
-    committed.replace(new Store());
     snapshots.forgetAll();
+    held.closeAll();
+    committed.clear();
   }
 
   /** Asks for a {@link JitWarmup}, from the next step on. Any thread may call this. */
@@ -171,6 +185,29 @@ public final class Partition implements Machine {
     var in = new Input(entry);
     moveTo(EntryHeader.read(in));
     committed.add(in);
+    // A small entry can replace much, and a pause must come before the room has gone.
+    if (storedBytes > surroundings.memory().freeOldStateBytes() && held.anyFor(Purpose.IMAGE)) {
+      makeRoom(committed.store());
+    }
+  }
+
+  @Override
+  public boolean awaitsImage() {
+    return oldStates.awaitsImage();
+  }
+
+  /**
+   * Fails if the count of what its old states hold differs from a walk through them. A practice may
+   * have added a few patches, which nothing counts, to a row that only old states still have.
+   */
+  public void checkOldStates() {
+    long countedBytes = held.countedBytes();
+    long walkedBytes = held.walkedBytes(committed.applied());
+    if (hasPractised ? countedBytes > walkedBytes : countedBytes != walkedBytes) {
+      throw new IllegalStateException(
+          "%s counts %d bytes in old states, which hold %d"
+              .formatted(group, countedBytes, walkedBytes));
+    }
   }
 
   @Override
@@ -211,14 +248,14 @@ public final class Partition implements Machine {
   public void committed() {
     UncommittedEntries.Proposal proposal = Objects.requireNonNull(term).log.committed();
     moveTo(new EntryHeader(proposal.phase()));
-    committed.replace(proposal.state());
+    committed.advance(proposal);
   }
 
   @Override
   public void follow() {
     dropLeader();
     term = null;
-    committed.replace(committed.store().fork());
+    committed.thaw();
   }
 
   @Override
@@ -325,7 +362,11 @@ public final class Partition implements Machine {
 
   private long stepTerm(Term term) {
     if (leader != null) {
-      return leader.step();
+      // Small entries can replace much, and each commit wakes it.
+      boolean isTooFarAhead =
+          term.log.droppedBytes() > surroundings.queueBytes()
+              && surroundings.memory().freeOldStateBytes() < 0;
+      return isTooFarAhead ? Long.MAX_VALUE : leader.step();
     }
     long dueMillis = term.revival.step();
     startLeaderIfRevived(term);
@@ -340,14 +381,12 @@ public final class Partition implements Machine {
   /** Settles the account: once for a batch, or for a burst of entries. */
   private void charge() {
     Store applied = committed.applied();
-    storedBytes = applied.heapBytes(surroundings.memory().regionBytes());
-    shedVersions(applied);
-    long versionBytes = snapshots.recentBytesNotIn(applied);
+    storedBytes = applied.heapBytes();
     footprint.setEvents((term == null ? applied : term.log.newest()).sizeBytes(Trees.EVENTS));
     if (term == null || leader == null) {
       footprint.setSize(committed.unappliedBytes() + heapBytes(applied));
       footprint.setTasks(taskBytes(applied), 0);
-      footprint.setRest(versionBytes, 0, 0);
+      footprint.setRest(0, 0, 0);
     } else {
       Store newest = term.log.newest();
       long sizeBytes = heapBytes(newest);
@@ -356,42 +395,31 @@ public final class Partition implements Machine {
       // Leaders on two other nodes are growing this one's replicas too, presumably as fast.
       long aheadBytes = Math.max(0, sizeBytes - heapBytes(applied));
       footprint.setRest(
-          versionBytes,
+          term.log.droppedBytes(),
           term.log.bytesInFlight() + leader.arrivalBytes(),
           leader.comingBytes() + 2 * aheadBytes);
     }
-  }
-
-  /** A few small patches can replace many rows, so this cannot wait for the next step. */
-  private void shedVersions(Store live) {
-    Account memory = surroundings.memory();
-    long unchargedBytes = snapshots.recentBytesNotIn(live) - footprint.versionBytes();
-    boolean isShort = unchargedBytes > memory.freeOldStateBytes();
-    if (Regrouped.of(live).version() == position.version()) {
-      snapshots.besideRegrouped(live, isShort);
-    } else if (isShort) {
-      snapshots.shed(versionsToKeepWhenFull(), live, memory.limitBytes() / 64);
-      shedLastVersions(live);
-    }
+    makeRoom(applied);
   }
 
   /**
-   * A run may replace more than the node can hold twice. Readers then have no version until its
-   * end, so this is a last resort, and none between runs, when no later version need come.
+   * A run may replace more than the node can hold twice, so its end can be waited for in place of
+   * the last version. Between runs no later version need come. A regrouped state may share no row
+   * with any version, so readers then wait as at a replica that has just come by its state.
    */
-  private void shedLastVersions(Store live) {
-    Account memory = surroundings.memory();
-    long versionBytes = memory.heldBytes(Use.VERSIONS);
-    long roomBytes =
-        Math.max(memory.limitBytes() - memory.heldBytes() + versionBytes, memory.limitBytes() / 8);
-    if (versionBytes + snapshots.recentBytesNotIn(live) - footprint.versionBytes() > roomBytes
-        && versionsToKeepWhenFull() > 0
-        && Meta.of(live, spec.firstVersion()).phase().isAdmitted()) {
-      double share = live.sizeBytes() / (1.0 + memory.heldBytes(Use.TUPLES));
-      // Divided, or a large space could keep everything by having many partitions.
-      long littleBytes = memory.limitBytes() / 64 / spec.partitions();
-      snapshots.keepWithin(Math.max((long) (roomBytes * share), littleBytes), live);
+  private void makeRoom(Store live) {
+    if (live.putBytes() != rankedPutBytes && !held.isEmpty()) {
+      rankedPutBytes = live.putBytes();
+      boolean isRegrouped = Regrouped.of(live).version() == position.version();
+      int lastCount = isRegrouped ? 0 : versionsToKeepWhenFull();
+      snapshots.rank(
+          lastCount, lastCount == 0 || Meta.of(live, spec.firstVersion()).phase().isAdmitted());
     }
+    surroundings.oldStates().enforce();
+  }
+
+  private boolean giveUp(Purpose purpose) {
+    return snapshots.giveUp(purpose);
   }
 
   @SuppressWarnings("ReferenceEquality")
@@ -402,7 +430,7 @@ public final class Partition implements Machine {
       snapshots.allowAhead(schema.layout().table(spec.partitions()).runsAhead(group.partition()));
       weights = new TupleOverheads(schema);
     }
-    return store.heapBytes(surroundings.memory().regionBytes()) + taskBytes(store);
+    return store.heapBytes() + taskBytes(store);
   }
 
   private long taskBytes(Store store) {
@@ -417,6 +445,7 @@ public final class Partition implements Machine {
   private long stepPractice() {
     if (practiceWanted) {
       practiceWanted = false;
+      hasPractised = true;
       practice = new JitWarmup(group, spec, surroundings);
     }
     if (practice == null || practice.isOver()) {
@@ -464,33 +493,17 @@ public final class Partition implements Machine {
 
   @Override
   public Image image() {
-    Store frozen = committed.store().fork();
-    int pieceBytes = surroundings.limits().imagePieceBytes();
-    return new Image() {
-      @Override
-      public Iterator<byte[]> pieces() {
-        return new Pieces(frozen, pieceBytes, out -> EntryHeader.writeFormat(frozen, out));
-      }
-
-      @Override
-      public long sizeBytes() {
-        return frozen.sizeBytes();
-      }
-
-      @Override
-      public long replacedBytes() {
-        return committed.store().bytesReplacedSince(frozen);
-      }
-    };
+    return new StoreImage(committed.hold(Purpose.IMAGE), surroundings.limits().imagePieceBytes());
   }
 
   @Override
   public Restore restore() {
-    var restored = new Store();
     // Nobody reads the old state any more, and a full node could not hold both.
     practice = null;
-    committed.replace(new Store());
-    snapshots.replacing();
+    snapshots.keepOnlyPinned();
+    committed.clear();
+    Store restored = committed.applied();
+    footprint.setSize(0);
     footprint.setTasks(0, 0);
     footprint.setRest(0, 0, 0);
     return new Restore() {
@@ -501,15 +514,14 @@ public final class Partition implements Machine {
         Delta.apply(in, restored);
         footprint.setSize(heapBytes(restored));
         // Pins give way to the pieces.
-        snapshots.trim(0);
+        surroundings.oldStates().enforce();
       }
 
       @Override
       public void finish() {
-        committed.replace(restored);
         Phase phase = Meta.of(restored, spec.firstVersion()).phase();
         position = new EntryHeader(phase);
-        snapshots.restored(restored.fork(), phase, spec.firstVersion());
+        snapshots.restored(restored, phase, spec.firstVersion());
         askForRunningRevision();
       }
     };
@@ -518,7 +530,7 @@ public final class Partition implements Machine {
   /** Called with the state just before an entry. */
   private void moveTo(EntryHeader next) {
     if (!next.equals(position)) {
-      snapshots.passed(committed.store().fork(), position, next);
+      snapshots.passed(committed.store(), position, next);
       subscriptions.wake();
       position = next;
       mayTrimLater = true;

@@ -4,6 +4,7 @@ import blackboard.core.ledger.EntryHeader;
 import blackboard.core.machine.Leadership;
 import blackboard.core.progress.Phase;
 import blackboard.core.store.Delta;
+import blackboard.core.store.Dropped;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Output;
 import java.util.ArrayDeque;
@@ -22,13 +23,14 @@ final class UncommittedEntries {
   private static final int MOST_GUESSED_BYTES = 1 << 20;
 
   /** An entry in flight. */
-  record Proposal(Store state, Phase phase, int sizeBytes) {}
+  record Proposal(Store state, Phase phase, int sizeBytes, Dropped dropped) {}
 
   private final Leadership leadership;
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private Store newest;
   private int guessedBytes = 64;
   private long bytesInFlight;
+  private long droppedBytes;
   private long committedCount;
   private long closed = Long.MIN_VALUE;
   private boolean workIsLeft;
@@ -45,6 +47,13 @@ final class UncommittedEntries {
 
   long bytesInFlight() {
     return bytesInFlight;
+  }
+
+  /**
+   * What the entries in flight have replaced. The states before them hold that until they commit.
+   */
+  long droppedBytes() {
+    return droppedBytes;
   }
 
   /** How many entries were proposed in this term. */
@@ -73,7 +82,8 @@ final class UncommittedEntries {
     guessedBytes = Math.min(entry.length + entry.length / 4, MOST_GUESSED_BYTES);
     newest = state;
     workIsLeft = hasWorkLeft;
-    proposals.add(new Proposal(state, phase, entry.length));
+    droppedBytes += live.droppedBytes();
+    proposals.add(new Proposal(state, phase, entry.length, live.takeDropped()));
     bytesInFlight += entry.length;
     // Followers serve only snapshots, and so only an entry that closes a version is news to
     // readers.
@@ -89,6 +99,7 @@ final class UncommittedEntries {
     Proposal oldest = proposals.remove();
     committedCount++;
     bytesInFlight -= oldest.sizeBytes;
+    droppedBytes -= oldest.dropped.bytes();
     return oldest;
   }
 }

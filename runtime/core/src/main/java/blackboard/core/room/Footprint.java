@@ -43,10 +43,6 @@ public final class Footprint {
     return sizeBytes;
   }
 
-  public long versionBytes() {
-    return versions.bytes();
-  }
-
   public synchronized Allowance allowance() {
     Allowance allowance = quota.allowance(sizeBytes);
     Reservation made = reservation;
@@ -130,10 +126,14 @@ public final class Footprint {
     }
   }
 
-  /** Sets what it holds beside its size, and what its channels will bring. */
-  public synchronized void setRest(long versionBytes, long entryBytes, long coming) {
+  /**
+   * Sets what it holds beside its size, and what its channels will bring.
+   *
+   * @param replacedBytes what entries in flight have dropped, and the states before them still hold
+   */
+  public synchronized void setRest(long replacedBytes, long entryBytes, long coming) {
     if (!closed) {
-      versions.set(versionBytes);
+      versions.set(replacedBytes);
       entries.set(entryBytes);
       if (coming != comingBytes) {
         quota.comingBytes.addAndGet(coming - comingBytes);

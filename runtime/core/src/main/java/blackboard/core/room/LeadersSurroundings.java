@@ -52,7 +52,7 @@ public record LeadersSurroundings(Surroundings node, LeadersRoom room) implement
   }
 
   @Override
-  public Turnover turnover() {
-    return node.turnover();
+  public OldStateBudget oldStates() {
+    return node.oldStates();
   }
 }

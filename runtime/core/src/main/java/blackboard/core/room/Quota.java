@@ -26,6 +26,8 @@ public final class Quota {
 
   final AtomicInteger replicaCount = new AtomicInteger();
 
+  final OldStateBudget.Tally oldStates = new OldStateBudget.Tally();
+
   public Quota(Account account) {
     this.account = account;
   }

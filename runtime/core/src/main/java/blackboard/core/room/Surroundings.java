@@ -62,8 +62,8 @@ public interface Surroundings {
     return new PartitionLimits(queueBytes());
   }
 
-  /** The bound on old versions, which all of the node's partitions share. */
-  Turnover turnover();
+  /** The room for old states, which all of the node's partitions share. */
+  OldStateBudget oldStates();
 
   /** Counts tuples that a taker has given back after its take had become final. */
   default void returnedLate(int tuples) {}

@@ -1,41 +1,33 @@
 package blackboard.core.snapshot;
 
-import blackboard.core.store.Store;
+import blackboard.core.store.Purpose;
 import blackboard.core.verbs.Refusal;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Timings;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The versions that readers have asked one replica to keep. A pin is free at first, and costs what
- * later writes replace. So it is charged as each version closes, and ends early when the node's
- * pins hold too much: first those that were never renewed, which nobody may be reading at all.
- */
+/** The versions that readers have asked one replica to keep. */
 final class Pins {
   private static final int PIN_BYTES = 128;
 
   private static final long REPEAT_NANOS = Timings.REPEATED_PIN_MILLIS * 1_000_000;
-
-  /** Pins that hold less are not worth ending. */
-  private static final int LITTLE_BYTES = 16 << 10;
 
   private record Pin(long version, long firstNanos, long endNanos, boolean renewed) {}
 
   private static final class Kept {
     final Snapshot snapshot;
     int pinCount;
-
-    /** What it holds beyond the next kept version, or beyond the newest if it is the last. */
-    long bytes;
+    int renewedCount;
 
     Kept(Snapshot snapshot) {
       this.snapshot = snapshot;
@@ -43,17 +35,16 @@ final class Pins {
   }
 
   private final Account memory;
+  private final Consumer<Snapshot> changed;
   private final Charge charge;
   private final Map<Long, Pin> byHolder = new HashMap<>();
   private final TreeMap<Long, Kept> byVersion = new TreeMap<>();
-  private @Nullable Snapshot newest;
-  private long keptBytes;
-  private @Nullable Kept weighed;
-  private long weighedBytes;
   private boolean closed;
 
-  Pins(Account memory) {
+  /** {@code changed} hears of each version that gains or loses a pin. */
+  Pins(Account memory, Consumer<Snapshot> changed) {
     this.memory = memory;
+    this.changed = changed;
     charge = memory.open(Use.PINS);
   }
 
@@ -66,86 +57,57 @@ final class Pins {
     return kept == null ? null : kept.snapshot;
   }
 
+  /** What its pins hold a snapshot for, if it has any. */
+  @Nullable Purpose purposeOf(Snapshot snapshot) {
+    Kept kept = byVersion.get(snapshot.version);
+    if (kept == null || !kept.snapshot.equals(snapshot)) {
+      return null;
+    }
+    return kept.renewedCount > 0 ? Purpose.RENEWED_PIN : Purpose.IDLE_PIN;
+  }
+
   void pin(Snapshot snapshot, long holder, long millis, long nowNanos) {
-    if (!byHolder.containsKey(holder) && isOverShare(7, 8)) {
+    Pin old = byHolder.get(holder);
+    if (old == null && memory.heldBytes(Use.PINS) > memory.readersRoomBytes() / 8 * 7) {
       throw new Refusal(Reply.Why.BUSY, "too many snapshots are being read; try again");
     }
-    Kept kept = byVersion.computeIfAbsent(snapshot.version, _ -> new Kept(snapshot));
-    if (kept.pinCount++ == 0) {
-      estimate(byVersion.lowerEntry(snapshot.version));
-      estimate(byVersion.floorEntry(snapshot.version));
-    }
-    Pin old = byHolder.get(holder);
     long firstNanos = old == null ? nowNanos : old.firstNanos;
-    release(holder);
     long endNanos = nowNanos + Math.min(millis, Timings.MAX_PIN_MILLIS) * 1_000_000;
-    byHolder.put(
-        holder,
-        new Pin(snapshot.version, firstNanos, endNanos, nowNanos - firstNanos > REPEAT_NANOS));
-    settle();
+    var pin = new Pin(snapshot.version, firstNanos, endNanos, nowNanos - firstNanos > REPEAT_NANOS);
+    byHolder.put(holder, pin);
+    byVersion.computeIfAbsent(snapshot.version, _ -> new Kept(snapshot));
+    count(pin, 1);
+    if (old != null) {
+      count(old, -1);
+    }
   }
 
   void release(long holder) {
     Pin pin = byHolder.remove(holder);
-    if (pin == null) return;
-    Kept kept = Objects.requireNonNull(byVersion.get(pin.version));
-    if (--kept.pinCount == 0) {
-      byVersion.remove(pin.version);
-      keptBytes -= kept.bytes;
-      estimate(byVersion.lowerEntry(pin.version));
+    if (pin != null) {
+      count(pin, -1);
     }
-    settle();
   }
 
   void releaseAll() {
-    List.copyOf(byHolder.keySet()).forEach(this::release);
-    forgetNewest();
+    releaseIf(_ -> true);
   }
 
-  /** Notes a newly closed version, which has replaced about so many bytes of the one before. */
-  void passed(Snapshot snapshot, long replacedBytes) {
-    newest = snapshot;
-    if (!byVersion.isEmpty()) {
-      Kept last = byVersion.lastEntry().getValue();
-      // With the patches that lead back to its rows, it can hold more than its size.
-      long mostBytes = Math.max(last.snapshot.sizeBytes(), last.snapshot.bytesNotIn(snapshot));
-      set(last, Math.min(last.bytes + replacedBytes, mostBytes));
+  void releaseExpired(long nowNanos) {
+    if (!byHolder.isEmpty()) {
+      releaseIf(pin -> nowNanos - pin.endNanos > 0);
     }
   }
 
-  /** For when no version is kept: the newest holds on to all that was taken since it closed. */
-  void forgetNewest() {
-    newest = null;
-    weighed = null;
-  }
-
-  /** For when only pinned versions are kept: the last is charged against the live state. */
-  void standAloneBeside(Store live) {
-    forgetNewest();
-    if (!byVersion.isEmpty()) {
-      Kept last = byVersion.lastEntry().getValue();
-      set(last, last.snapshot.bytesNotIn(live));
-      settle();
-    }
-  }
-
-  /** Ends the pins whose time is up, and those for which there is no room. */
-  void trim(long nowNanos) {
-    if (byHolder.isEmpty()) {
-      return;
-    }
-    byHolder.entrySet().stream()
-        .filter(each -> nowNanos - each.getValue().endNanos > 0)
-        .map(Map.Entry::getKey)
-        .toList()
-        .forEach(this::release);
-    settle();
-    if (isOverShare(1, 2)) {
-      weighLast();
-    }
-    while (keptBytes > LITTLE_BYTES && isOverShare(1, 2) && endOne(isOverShare(3, 4))) {
-      settle();
-    }
+  /** Ends all pins of the oldest version that is held for a purpose, and says if there was one. */
+  boolean releaseOldest(Purpose purpose) {
+    var oldest =
+        byVersion.values().stream()
+            .map(kept -> kept.snapshot)
+            .filter(snapshot -> snapshot.held().purpose() == purpose)
+            .findFirst();
+    oldest.ifPresent(snapshot -> releaseIf(pin -> pin.version == snapshot.version));
+    return oldest.isPresent();
   }
 
   void close() {
@@ -153,58 +115,23 @@ final class Pins {
     charge.close();
   }
 
-  private boolean endOne(boolean evenRenewed) {
-    long newestVersion = newest == null ? Long.MAX_VALUE : newest.version;
-    var doomed =
+  private void releaseIf(Predicate<Pin> ends) {
+    List<Long> holders =
         byHolder.entrySet().stream()
-            .filter(each -> each.getValue().version < newestVersion)
-            .filter(each -> evenRenewed || !each.getValue().renewed)
-            .min(
-                Comparator.comparing((Map.Entry<Long, Pin> each) -> each.getValue().renewed)
-                    .thenComparingLong(each -> each.getValue().version)
-                    .thenComparingLong(Map.Entry::getKey));
-    doomed.ifPresent(each -> release(each.getKey()));
-    return doomed.isPresent();
+            .filter(each -> ends.test(each.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    holders.forEach(this::release);
   }
 
-  /**
-   * The estimate counts a hot row each time that it is rewritten, and would end a long backup of a
-   * busy space that holds little.
-   */
-  private void weighLast() {
-    if (newest != null && !byVersion.isEmpty()) {
-      Kept last = byVersion.lastEntry().getValue();
-      if (last.bytes > weighedBytes + weighedBytes / 4 + LITTLE_BYTES || !last.equals(weighed)) {
-        set(last, Math.min(last.bytes, last.snapshot.weighAgainst(newest)));
-        weighed = last;
-        weighedBytes = last.bytes;
-        settle();
-      }
+  private void count(Pin pin, int more) {
+    Kept kept = Objects.requireNonNull(byVersion.get(pin.version));
+    kept.pinCount += more;
+    kept.renewedCount += pin.renewed ? more : 0;
+    if (kept.pinCount == 0) {
+      byVersion.remove(pin.version);
     }
-  }
-
-  private void estimate(Map.@Nullable Entry<Long, Kept> entry) {
-    if (entry == null) return;
-    Map.Entry<Long, Kept> higher = byVersion.higherEntry(entry.getKey());
-    Snapshot next = higher == null ? newest : higher.getValue().snapshot;
-    Snapshot own = entry.getValue().snapshot;
-    if (next == null) {
-      set(entry.getValue(), own.sizeBytes());
-    } else {
-      set(entry.getValue(), next.version <= own.version ? 0 : own.bytesNotIn(next));
-    }
-  }
-
-  private void set(Kept kept, long bytes) {
-    keptBytes += bytes - kept.bytes;
-    kept.bytes = bytes;
-  }
-
-  private void settle() {
-    charge.set(closed ? 0 : keptBytes + (long) PIN_BYTES * byHolder.size());
-  }
-
-  private boolean isOverShare(int parts, int of) {
-    return memory.heldBytes(Use.PINS) > memory.readersRoomBytes() / of * parts;
+    charge.set(closed ? 0 : (long) PIN_BYTES * byHolder.size());
+    changed.accept(kept.snapshot);
   }
 }

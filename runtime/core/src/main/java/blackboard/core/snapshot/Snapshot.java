@@ -10,7 +10,7 @@ import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.ledger.Meta;
 import blackboard.core.room.Surroundings;
-import blackboard.core.store.Retained;
+import blackboard.core.store.HeldState;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Edit;
@@ -23,6 +23,7 @@ import blackboard.wire.space.Reply;
 import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,56 +45,41 @@ final class Snapshot {
   /** A leader that takes over in mid-deploy accepts late chunks with a newer program. */
   private final int lateRevision;
 
-  private final long lateBytes;
+  /** A version that is only foreseen has none, since its state is about to be the live one. */
+  private final @Nullable HeldState held;
+
   private volatile Store state;
   private @Nullable Late late;
   private long nextRow;
   private long returnedCount;
 
   /** {@code late} is the state just before the version closed, if anything can have come late. */
-  Snapshot(long version, Store left, @Nullable Store late) {
+  Snapshot(long version, HeldState left, @Nullable Store late) {
+    this(version, left.store(), left, late);
+  }
+
+  Snapshot(long version, Store foreseen) {
+    this(version, foreseen, null, null);
+  }
+
+  private Snapshot(long version, Store left, @Nullable HeldState held, @Nullable Store late) {
     this.version = version;
     this.state = left;
+    this.held = held;
+    // The rest of the late state would be a second version's worth of memory.
     this.late =
         late == null || (late.isEmpty(Trees.LATE) && !Handovers.anyArrivals(left))
             ? null
-            : new Late(chunksOf(late), new OvertaxedMerges(left, late));
+            : new Late(late.forkOf(Trees.LATE), new OvertaxedMerges(left, late));
     lateRevision = late == null ? 0 : Regrouping.newestRevision(late);
-    lateBytes = late == null ? 0 : late.sizeBytes(Trees.LATE);
     revision = Meta.of(left, 0).phase().revision();
-  }
-
-  /** The rest of that state would be a second version's worth of memory. */
-  private static Store chunksOf(Store late) {
-    Store chunks = late.fork();
-    for (int tree = 0; tree < chunks.treeCount(); tree++) {
-      if (tree != Trees.LATE) {
-        chunks.clear(tree);
-      }
+    if (held != null && late != null) {
+      held.addOwnBytes(late.sizeBytes(Trees.LATE));
     }
-    return chunks;
   }
 
-  /** Roughly the heap that this holds beyond a later state. It does not wait for a reader. */
-  long bytesNotIn(Store later) {
-    return later.bytesReplacedSince(state) + lateBytes;
-  }
-
-  long bytesNotIn(Snapshot later) {
-    return bytesNotIn(later.state);
-  }
-
-  /** The same more exactly, at the cost of comparing the two. */
-  long weighAgainst(Snapshot later) {
-    return weighAgainst(later.state);
-  }
-
-  long weighAgainst(Store later) {
-    return Retained.bytes(state, later) + lateBytes;
-  }
-
-  long sizeBytes() {
-    return state.sizeBytes() + lateBytes;
+  HeldState held() {
+    return Objects.requireNonNull(held);
   }
 
   synchronized Store state(Surroundings.Loaded program) {
@@ -155,6 +141,9 @@ final class Snapshot {
           "a merge in version %d needs more memory or time than this node gives it; read a newer one"
               .formatted(version));
     }
+    // The copied pages and the added rows take the place of the chunks.
+    long addedBytes = whole.droppedBytes() + whole.heapBytes() - state.heapBytes();
+    held().addOwnBytes(Math.max(0, addedBytes) - chunks.sizeBytes());
     return whole.fork();
   }
 

@@ -6,7 +6,10 @@ import blackboard.core.ledger.Past;
 import blackboard.core.ledger.Regrouped;
 import blackboard.core.machine.Caller;
 import blackboard.core.progress.Phase;
-import blackboard.core.room.Turnover;
+import blackboard.core.room.OldStateBudget;
+import blackboard.core.store.HeldState;
+import blackboard.core.store.HeldStates;
+import blackboard.core.store.Purpose;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Refusal;
 import blackboard.wire.memory.Account;
@@ -24,10 +27,11 @@ public final class Snapshots {
 
   private static final long KEEP_NANOS = Timings.KEEP_VERSION_MILLIS * 1_000_000;
 
-  private record Recent(Snapshot snapshot, long closedNanos, long closedTurnover) {}
+  private record Recent(Snapshot snapshot, long closedNanos) {}
 
   private final LongSupplier nanos;
-  private final Turnover turnover;
+  private final HeldStates held;
+  private final OldStateBudget budget;
   private final TreeMap<Long, Recent> recent = new TreeMap<>();
   private final Pins pins;
 
@@ -36,17 +40,23 @@ public final class Snapshots {
 
   private final EarlyReads early;
   private long newestClosed = -1;
-  private long goneWhenWeighed;
+
+  /** How many versions, beside those ahead, readers cannot do without. */
+  private int lastCount = 1;
+
+  private Purpose lastPurpose = Purpose.ONLY_VERSION;
 
   /** The state on leaving the version that is not closed yet, if this replica saw that happen. */
-  private @Nullable Store left;
+  private @Nullable HeldState left;
 
-  public Snapshots(LongSupplier nanos, Turnover turnover, Account memory, int ahead) {
+  public Snapshots(
+      LongSupplier nanos, HeldStates held, OldStateBudget budget, Account memory, int ahead) {
     this.ahead = ahead;
-    this.pins = new Pins(memory);
+    this.pins = new Pins(memory, this::leaveToPins);
     this.early = new EarlyReads(memory);
     this.nanos = nanos;
-    this.turnover = turnover;
+    this.held = held;
+    this.budget = budget;
   }
 
   /** For a space that has gained tiers. */
@@ -54,7 +64,7 @@ public final class Snapshots {
     ahead = runs;
   }
 
-  /** Notes a committed entry that moves the replica on from a frozen state. */
+  /** Notes a committed entry that moves the replica on from its live state. */
   public synchronized void passed(Store before, EntryHeader from, EntryHeader to) {
     if (Life.of(before).step() != Life.Step.BEGUN) {
       // A new life begins. The lost history may have closed these versions with other rows.
@@ -63,42 +73,37 @@ public final class Snapshots {
       return;
     }
     if (to.closed() > from.closed() && from.closed() < from.version() - 1) {
-      if (left != null) {
-        add(from.version() - 1, left, before);
-      }
+      HeldState closing = left;
       left = null;
+      if (closing != null) {
+        add(from.version() - 1, closing, before);
+      }
     }
     if (to.closed() >= from.version()) {
-      add(from.version(), before, null);
+      add(from.version(), held.hold(before, lastPurpose), null);
     } else if (to.version() > from.version()) {
-      left = before;
+      forgetLeft();
+      left = held.hold(before, lastPurpose);
     }
     reach(to.closed());
   }
 
   /** Lets go of every version, pinned or not. */
   public synchronized void forgetAll() {
-    left = null;
-    recent.clear();
+    keepOnlyPinned();
     pins.releaseAll();
   }
 
-  /**
-   * Notes that an image is about to replace the replica's state. It will share nothing with the old
-   * versions, so only pinned ones stay, at their whole size, for as long as {@link #trim} has room.
-   */
-  public synchronized void replacing() {
-    left = null;
-    recent.clear();
-    pins.standAloneBeside(new Store());
+  /** For when an image is about to replace the replica's state, and will share nothing with it. */
+  public synchronized void keepOnlyPinned() {
+    forgetLeft();
+    keepNewest(0);
   }
 
   /** Notes that the replica has a new state without having seen how it came about. */
-  public synchronized void restored(Store frozen, Phase phase, long firstVersion) {
-    if (!phase.isAdmitted()
-        && phase.closed() >= firstVersion
-        && Past.isAsRunLeftIt(frozen, phase)) {
-      add(phase.closed(), frozen, null);
+  public synchronized void restored(Store live, Phase phase, long firstVersion) {
+    if (!phase.isAdmitted() && phase.closed() >= firstVersion && Past.isAsRunLeftIt(live, phase)) {
+      add(phase.closed(), held.hold(live, lastPurpose), null);
     }
     reach(phase.closed());
   }
@@ -169,106 +174,119 @@ public final class Snapshots {
    */
   public synchronized void trim(int kept) {
     long now = nanos.getAsLong();
-    while (recent.size() > MAX_KEPT
-        || (recent.size() > kept + ahead && hasExpired(recent.firstEntry().getValue(), now))) {
-      recent.pollFirstEntry();
+    keepNewest(MAX_KEPT);
+    while (recent.size() > kept + ahead
+        && (now - recent.firstEntry().getValue().closedNanos > KEEP_NANOS
+            || (recent.size() > USUALLY_KEPT + ahead && budget.hasTooManySpare()))) {
+      dropOldest();
     }
-    pins.trim(now);
-    if (recent.isEmpty() && pins.isEmpty()) {
-      pins.forgetNewest();
-    }
-  }
-
-  /**
-   * Lets go of the versions that hold much beyond a later state, however young they are, down to so
-   * many. A replay can replace every row before any would expire.
-   */
-  public synchronized void shed(int kept, Store later, long muchBytes) {
-    while (recent.size() > kept + ahead && recentBytesNotIn(later) > muchBytes) {
-      recent.pollFirstEntry();
-    }
-    chargeLonePins(later);
-  }
-
-  /**
-   * Lets go of the versions that hold more than this beyond a later state, even of the last. The
-   * estimate also counts rows that came and went, so they are weighed, though not at every call.
-   */
-  public synchronized void keepWithin(long mostBytes, Store later) {
-    long goneBytes = later.putBytes() - later.sizeBytes();
-    if (recentBytesNotIn(later) > mostBytes
-        && Math.abs(goneBytes - goneWhenWeighed) > mostBytes / 8) {
-      goneWhenWeighed = goneBytes;
-      recent.reversed().values().stream()
-          .filter(each -> each.snapshot.weighAgainst(later) > mostBytes)
-          .findFirst()
-          .ifPresent(heavy -> recent.headMap(heavy.snapshot.version, true).clear());
-      chargeLonePins(later);
-    }
-  }
-
-  private void chargeLonePins(Store live) {
-    if (recent.isEmpty()) {
-      pins.standAloneBeside(live);
-      pins.trim(nanos.getAsLong());
-    }
-  }
-
-  /**
-   * For a state that has been regrouped, and so may share no row with any version. Those are
-   * charged, and go if they must: readers then wait for the next, as at a replica that has just
-   * come by its state.
-   */
-  public synchronized void besideRegrouped(Store live, boolean isShortOfRoom) {
-    if (isShortOfRoom) {
-      left = null;
-      recent.clear();
-    }
-    chargeLonePins(live);
+    pins.releaseExpired(now);
   }
 
   /**
    * Lets go of all but the usual few and the pinned, however lately this replica saw them close.
    */
   public synchronized void keepOnlyNewest() {
-    while (recent.size() > USUALLY_KEPT + ahead) {
-      recent.pollFirstEntry();
+    keepNewest(USUALLY_KEPT + ahead);
+  }
+
+  /**
+   * Says which versions are more than spare.
+   *
+   * @param count how many of the newest, beside those ahead, readers cannot do without
+   * @param nextIsComing whether a later version will close without anybody's asking
+   */
+  public synchronized void rank(int count, boolean nextIsComing) {
+    Purpose purpose = nextIsComing ? Purpose.LAST_VERSION : Purpose.ONLY_VERSION;
+    if (count != lastCount || purpose != lastPurpose) {
+      lastCount = count;
+      lastPurpose = purpose;
+      rankNewest();
     }
   }
 
-  private boolean hasExpired(Recent version, long now) {
-    return now - version.closedNanos > KEEP_NANOS || turnover.hasExpired(version.closedTurnover);
-  }
-
-  /** Roughly the heap that the recent versions hold beyond a later state. */
-  public synchronized long recentBytesNotIn(Store later) {
+  /** Lets go of the oldest version that is held for a purpose, and says whether there was one. */
+  public synchronized boolean giveUp(Purpose purpose) {
+    if (purpose == Purpose.IDLE_PIN || purpose == Purpose.RENEWED_PIN) {
+      return pins.releaseOldest(purpose);
+    }
+    if (!recent.isEmpty() && recent.firstEntry().getValue().snapshot.held().purpose() == purpose) {
+      dropOldest();
+      return true;
+    }
+    if (purpose != lastPurpose || (recent.isEmpty() && left == null)) {
+      return false;
+    }
+    // Spare versions are older, and would only inherit what the last ones hold.
     if (recent.isEmpty()) {
-      return left == null ? 0 : later.bytesReplacedSince(left);
+      forgetLeft();
+    } else {
+      dropOldest();
     }
-    long bytes = recent.firstEntry().getValue().snapshot.bytesNotIn(later);
-    // The oldest may be from before the rows came, and so hold the least.
-    var newest = recent.descendingMap().values().iterator();
-    for (int i = 0; i < USUALLY_KEPT && newest.hasNext(); i++) {
-      bytes = Math.max(bytes, newest.next().snapshot.bytesNotIn(later));
-    }
-    return bytes;
+    return true;
   }
 
   public synchronized boolean holdsMoreThan(int versions) {
     return recent.size() > versions + ahead || !pins.isEmpty();
   }
 
-  private void add(long version, Store state, @Nullable Store late) {
-    // Only a new life leaves a version at such a moment.
-    if (Regrouped.isUnderWay(state)) {
+  private void add(long version, HeldState state, @Nullable Store late) {
+    // Only a new life leaves a version in the middle of a regrouping.
+    if (Regrouped.isUnderWay(state.store()) || recent.containsKey(version)) {
+      state.close();
       return;
     }
-    long replacedBytes =
-        recent.isEmpty() ? 0 : recent.lastEntry().getValue().snapshot.bytesNotIn(state);
-    var snapshot = new Snapshot(version, state, late);
-    pins.passed(snapshot, replacedBytes);
-    recent.putIfAbsent(
-        version, new Recent(snapshot, nanos.getAsLong(), turnover.advance(replacedBytes)));
+    recent.put(version, new Recent(new Snapshot(version, state, late), nanos.getAsLong()));
+    rankNewest();
     trim(USUALLY_KEPT);
+  }
+
+  /** All that are older than a spare version are spare too, so this stops at the first. */
+  private void rankNewest() {
+    if (left != null) {
+      left.holdFor(lastPurpose);
+    }
+    int lastOnes = lastCount + ahead;
+    for (Recent version : recent.descendingMap().values()) {
+      HeldState state = version.snapshot.held();
+      if (lastOnes-- > 0) {
+        state.holdFor(lastPurpose);
+      } else if (state.purpose() != Purpose.SPARE_VERSION) {
+        state.holdFor(Purpose.SPARE_VERSION);
+      } else {
+        return;
+      }
+    }
+  }
+
+  private void keepNewest(int count) {
+    while (recent.size() > count) {
+      dropOldest();
+    }
+  }
+
+  private void dropOldest() {
+    leaveToPins(recent.pollFirstEntry().getValue().snapshot);
+  }
+
+  /** A version that is no longer recent is held for its pins, or not at all. */
+  private void leaveToPins(Snapshot snapshot) {
+    Recent kept = recent.get(snapshot.version);
+    if (kept != null && kept.snapshot.equals(snapshot)) {
+      return;
+    }
+    Purpose purpose = pins.purposeOf(snapshot);
+    if (purpose == null) {
+      snapshot.held().close();
+    } else {
+      snapshot.held().holdFor(purpose);
+    }
+  }
+
+  private void forgetLeft() {
+    if (left != null) {
+      left.close();
+      left = null;
+    }
   }
 }

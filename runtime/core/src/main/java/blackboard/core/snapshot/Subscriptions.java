@@ -164,7 +164,7 @@ public final class Subscriptions {
    * Pushes a run that has ended with the tables of this frozen state, without waiting to log that.
    */
   public synchronized void foresee(long run, Store state) {
-    foreseen = new Snapshot(run, state, null);
+    foreseen = new Snapshot(run, state);
     wake();
   }
 

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An inner page. Key {@code i} is a lower bound of child {@code i}; key 0 is not consulted. */
 final class Branch extends Page {
+  private static final int OBJECT_BYTES = 40;
   private static final int ROOM = MAX_ENTRIES + 1;
 
   /** A page this small joins a neighbour, if that leaves as much room for more. */
@@ -12,12 +13,12 @@ final class Branch extends Page {
 
   final Page[] children;
 
-  private Branch(Object owner, int height) {
+  private Branch(Generation owner, int height) {
     super(owner, height);
     children = new Page[ROOM];
   }
 
-  private Branch(Object owner, Branch other, int from) {
+  private Branch(Generation owner, Branch other, int from) {
     super(owner, other, from);
     children = Arrays.copyOfRange(other.children, from, from + ROOM);
   }
@@ -36,15 +37,28 @@ final class Branch extends Page {
   }
 
   @Override
-  Page ownedBy(Object store) {
-    return owner == store ? this : new Branch(store, this, 0);
+  Page copy(Generation changing) {
+    return new Branch(changing, this, 0);
+  }
+
+  @Override
+  long ownBytes() {
+    return OBJECT_BYTES + Parts.arrayBytes(ROOM, Parts.REFERENCE_BYTES);
+  }
+
+  @Override
+  void visitAll(Parts parts) {
+    visitParts(parts);
+    for (int i = 0; i < count; i++) {
+      children[i].visitAll(parts);
+    }
   }
 
   @Override
   @Nullable Page put(
       long high, long low, long row, byte[] array, int offset, int length, Change change) {
     int index = childIndex(high, low, row);
-    Page sibling = ownChild(index, change).put(high, low, row, array, offset, length, change);
+    Page sibling = ownChild(index).put(high, low, row, array, offset, length, change);
     if (sibling == null) {
       return null;
     }
@@ -55,16 +69,16 @@ final class Branch extends Page {
   @Override
   void remove(long high, long low, long row, Change change) {
     int index = childIndex(high, low, row);
-    Page child = ownChild(index, change);
+    Page child = ownChild(index);
     child.remove(high, low, row, change);
     if (child.count == 0) {
       drop(index);
     } else if (child.count <= SPARSE && fitsWithNext(index - 1)) {
-      repack(index - 1, 2, change);
+      repack(index - 1, 2);
     } else if (child.count <= SPARSE && fitsWithNext(index)) {
-      repack(index, 2, change);
+      repack(index, 2);
     } else if (child.hasSlack()) {
-      repack(index, 1, change);
+      repack(index, 1);
     }
   }
 
@@ -75,10 +89,10 @@ final class Branch extends Page {
   }
 
   /** Replaces some neighbours with one page of their size, since rows are all that is charged. */
-  private void repack(int first, int pages, Change change) {
+  private void repack(int first, int pages) {
     Page packed = height == 1 ? new Leaf(owner) : new Branch(owner, height - 1);
     for (int i = first; i < first + pages; i++) {
-      change.copiedPages += children[i].owner == owner ? 0 : 1;
+      children[i].visitParts(owner);
       packed.append(children[i], this, i);
     }
     children[first] = packed;
@@ -108,12 +122,11 @@ final class Branch extends Page {
     return true;
   }
 
-  Page ownChild(int index, Change change) {
+  Page ownChild(int index) {
     Page child = children[index];
     if (child.owner != owner) {
       child = child.ownedBy(owner);
       children[index] = child;
-      change.copiedPages++;
     }
     return child;
   }

@@ -17,9 +17,6 @@ final class Difference {
     void removed(Leaf before, int index);
 
     void changed(Leaf before, int beforeIndex, Leaf after, int afterIndex);
-
-    /** Comes before the rows of two leaves that do not share their keys. */
-    default void comparing(Leaf before, Leaf after) {}
   }
 
   static void between(@Nullable Page olderRoot, @Nullable Page newerRoot, Visitor visitor) {
@@ -92,7 +89,6 @@ final class Difference {
   /** Goes on until either leaf is spent. */
   private static void compareLeaves(
       Leaf before, Walk older, Leaf after, Walk newer, Visitor visitor) {
-    visitor.comparing(before, after);
     int i = older.index;
     int j = newer.index;
     while (i < before.count && j < after.count) {

@@ -14,10 +14,12 @@ import org.jspecify.annotations.Nullable;
  * RowVersion}.
  */
 final class Leaf extends Page {
+  private static final int OBJECT_BYTES = 64;
   private static final int MAX_PACKED_BYTES = 128;
   private static final int GROWTH_ENTRIES = 4;
   private static final int SPARE_BYTES = 32;
   private static final byte[] NO_DATA = {};
+  private static final int[] NO_BIRTHS = {};
 
   /** Row {@code i} ends at {@code ends[i]} in {@link #data}. A large row takes no room there. */
   private int[] ends;
@@ -28,15 +30,25 @@ final class Leaf extends Page {
   private @Nullable Object @Nullable [] large;
 
   /** A copy that only overwrites rows with others as long shares its ends, as it does its keys. */
-  private boolean sharesEnds;
+  private Generation endsOwner;
 
-  Leaf(Object owner) {
+  /**
+   * For each large row, the low bits of the number of the generation that made its array. A patch
+   * keeps the array, so a copy that only patches rows shares these.
+   */
+  private int[] births = NO_BIRTHS;
+
+  private Generation birthsOwner;
+
+  Leaf(Generation owner) {
     super(owner, 0);
     ends = new int[0];
+    endsOwner = owner;
+    birthsOwner = owner;
     data = NO_DATA;
   }
 
-  private Leaf(Object owner, Leaf other, int from) {
+  private Leaf(Generation owner, Leaf other, int from) {
     super(owner, other, from);
     int offset = other.start(from);
     int end = other.start(other.count);
@@ -45,7 +57,13 @@ final class Leaf extends Page {
         other.large == null
             ? null
             : Arrays.copyOfRange(other.large, from, from + other.large.length);
-    sharesEnds = from == 0;
+    boolean sharesEnds = from == 0;
+    endsOwner = sharesEnds ? other.endsOwner : owner;
+    birthsOwner = sharesEnds ? other.birthsOwner : owner;
+    if (large != null) {
+      births =
+          sharesEnds ? other.births : Arrays.copyOfRange(other.births, from, from + large.length);
+    }
     ends = sharesEnds ? other.ends : Arrays.copyOfRange(other.ends, from, other.count);
     for (int i = 0; !sharesEnds && i < count; i++) {
       ends[i] -= offset;
@@ -194,24 +212,77 @@ final class Leaf extends Page {
         : comparison.apply(bytes(index), other);
   }
 
-  /**
-   * Replaces a large row of this owned page with what a checked patch makes of a row as long, and
-   * returns the bytes that the two then share.
-   */
-  int setPatched(int index, Leaf base, int baseIndex, byte[] patch) {
-    @Nullable Object[] rows = Objects.requireNonNull(large);
-    if (base.large(baseIndex) instanceof RowVersion before) {
-      RowVersion after = before.patched(patch);
-      rows[index] = after;
-      return after.bytesSharedWith(before);
+  /** Replaces a large row of this owned page with what a checked patch makes of a row as long. */
+  void setPatched(int index, Leaf base, int baseIndex, byte[] patch) {
+    RowVersion before = base.version(baseIndex);
+    long birth = base.birth(baseIndex);
+    dropRow(index);
+    RowVersion after =
+        before != null ? before.patched(patch) : RowVersion.of(base.bytes(baseIndex), patch);
+    if (before != null && after.sharesArrayWith(before)) {
+      // The array that was dropped with the base row lives on. All states that have it get the
+      // link.
+      owner.drop(birth, RowVersion.linkBytes(patch) - owner.rowBytes(after.length()));
+      setLarge(index, after, birth);
+    } else {
+      setLarge(index, after, owner.number);
     }
-    rows[index] = RowVersion.of(base.bytes(baseIndex), patch);
-    return 0;
   }
 
   @Override
-  Page ownedBy(Object store) {
-    return owner == store ? this : new Leaf(store, this, 0);
+  Page copy(Generation changing) {
+    return new Leaf(changing, this, 0);
+  }
+
+  @Override
+  long ownBytes() {
+    return OBJECT_BYTES
+        + (data.length == 0 ? 0 : Parts.arrayBytes(data.length, 1))
+        + (large == null ? 0 : Parts.arrayBytes(large.length, Parts.REFERENCE_BYTES));
+  }
+
+  @Override
+  void visitParts(Parts parts) {
+    super.visitParts(parts);
+    visitEnds(parts);
+    visitBirths(parts);
+  }
+
+  @Override
+  void visitAll(Parts parts) {
+    visitParts(parts);
+    for (int i = 0; i < count; i++) {
+      visitRow(i, parts);
+    }
+  }
+
+  /** Shows what a row keeps outside its page. */
+  void visitRow(int index, Parts parts) {
+    Object own = large(index);
+    if (own instanceof RowVersion version) {
+      version.visitParts(parts, birth(index), owner.rowBytes(version.length()));
+    } else if (own != null) {
+      parts.visit(own, birth(index), owner.rowBytes(length(index)));
+    }
+  }
+
+  private void visitEnds(Parts parts) {
+    parts.visit(ends, endsOwner.number, Parts.arrayBytes(ends.length, Integer.BYTES));
+  }
+
+  private void visitBirths(Parts parts) {
+    if (large != null) {
+      parts.visit(births, birthsOwner.number, Parts.arrayBytes(births.length, Integer.BYTES));
+    }
+  }
+
+  /** A row that is over 2^32 generations old seems younger, which can only miscount it. */
+  private long birth(int index) {
+    return owner.number - Integer.toUnsignedLong((int) owner.number - births[index]);
+  }
+
+  private void dropRow(int index) {
+    visitRow(index, owner);
   }
 
   @Override
@@ -230,7 +301,8 @@ final class Leaf extends Page {
     System.arraycopy(ends, index, ends, index + 1, count - index);
     ends[index] = start(index);
     if (large != null) {
-      System.arraycopy(large, index, large, index + 1, count - index);
+      moveLarge(this, index, index + 1, count - index);
+      large[index] = null;
     }
     insertKey(index, high, low, row);
     set(index, array, offset, length);
@@ -242,11 +314,12 @@ final class Leaf extends Page {
     int index = find(0, high, low, row);
     change.rows = -1;
     change.bytes = -length(index);
+    dropRow(index);
     ownEnds(count);
     resize(index, 0);
     System.arraycopy(ends, index + 1, ends, index, count - index - 1);
     if (large != null) {
-      System.arraycopy(large, index + 1, large, index, count - index - 1);
+      moveLarge(this, index + 1, index, count - index - 1);
       large[count - 1] = null;
     }
     removeKey(index);
@@ -263,8 +336,7 @@ final class Leaf extends Page {
       ends[count + i] = used + other.ends[i];
     }
     if (other.large != null) {
-      large = large == null ? new Object[MAX_ENTRIES + 1] : large;
-      System.arraycopy(other.large, 0, large, count, other.count);
+      moveLarge(other, 0, count, other.count);
     }
     appendKeys(other, other, 0);
     // A shortcut may still lead there, and must find nothing.
@@ -293,12 +365,13 @@ final class Leaf extends Page {
   }
 
   private void set(int index, byte[] array, int offset, int length) {
+    if (!packs(length) && large(index) == array) {
+      return;
+    }
+    dropRow(index);
     if (!packs(length)) {
       resize(index, 0);
-      if (large == null) {
-        large = new Object[MAX_ENTRIES + 1];
-      }
-      large[index] = array;
+      setLarge(index, array, owner.number);
     } else {
       resize(index, length);
       System.arraycopy(array, offset, data, start(index), length);
@@ -306,6 +379,36 @@ final class Leaf extends Page {
         large[index] = null;
       }
     }
+  }
+
+  private void setLarge(int index, Object row, long birth) {
+    withLarge()[index] = row;
+    if (births[index] != (int) birth) {
+      ownBirths()[index] = (int) birth;
+    }
+  }
+
+  private void moveLarge(Leaf source, int from, int to, int rows) {
+    System.arraycopy(Objects.requireNonNull(source.large), from, withLarge(), to, rows);
+    System.arraycopy(source.births, from, ownBirths(), to, rows);
+  }
+
+  private @Nullable Object[] withLarge() {
+    if (large == null) {
+      large = new Object[MAX_ENTRIES + 1];
+      births = new int[MAX_ENTRIES + 1];
+      birthsOwner = owner;
+    }
+    return large;
+  }
+
+  private int[] ownBirths() {
+    if (birthsOwner != owner) {
+      visitBirths(owner);
+      births = births.clone();
+      birthsOwner = owner;
+    }
+    return births;
   }
 
   private void resize(int index, int length) {
@@ -332,9 +435,10 @@ final class Leaf extends Page {
   }
 
   private void ownEnds(int entries) {
-    if (sharesEnds || entries > ends.length) {
+    if (endsOwner != owner || entries > ends.length) {
+      visitEnds(owner);
       ends = Arrays.copyOf(ends, room(entries));
-      sharesEnds = false;
+      endsOwner = owner;
     }
   }
 

@@ -9,20 +9,17 @@ import org.jspecify.annotations.Nullable;
 abstract sealed class Page extends PageKeys permits Leaf, Branch {
   static final int MAX_ENTRIES = 32;
 
-  final Object owner;
-
   /** 0 for a leaf. */
   final int height;
 
-  Page(Object owner, int height) {
-    this.owner = owner;
+  Page(Generation owner, int height) {
+    super(owner);
     this.height = height;
   }
 
   /** A page with another's keys from an index on. */
-  Page(Object owner, Page other, int from) {
-    super(other, from);
-    this.owner = owner;
+  Page(Generation owner, Page other, int from) {
+    super(owner, other, from);
     this.height = other.height;
   }
 
@@ -32,8 +29,28 @@ abstract sealed class Page extends PageKeys permits Leaf, Branch {
     boolean visit(Leaf leaf, int index);
   }
 
-  /** This page if {@code store} owns it, or else a copy that it does. */
-  abstract Page ownedBy(Object store);
+  /** This page if a generation owns it, or else a copy that it owns and that replaces this one. */
+  final Page ownedBy(Generation changing) {
+    if (owner == changing) {
+      return this;
+    }
+    changing.drop(owner.number, ownBytes());
+    return copy(changing);
+  }
+
+  abstract Page copy(Generation changing);
+
+  /** The heap that it takes, but for the arrays that a copy would share. */
+  abstract long ownBytes();
+
+  /** Shows all that it keeps but its children and its large rows. */
+  void visitParts(Parts parts) {
+    parts.visit(this, owner.number, ownBytes());
+    visitKeys(parts);
+  }
+
+  /** Shows all that it keeps, with its children and its large rows. */
+  abstract void visitAll(Parts parts);
 
   /** Stores a row in this owned page, and returns its new right sibling if it had to split. */
   abstract @Nullable Page put(
@@ -65,8 +82,5 @@ abstract sealed class Page extends PageKeys permits Leaf, Branch {
   static final class Change {
     int rows;
     int bytes;
-
-    /** Unlike the others, this adds up over all changes. */
-    long copiedPages;
   }
 }

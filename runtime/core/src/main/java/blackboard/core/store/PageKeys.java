@@ -11,21 +11,28 @@ import org.jspecify.annotations.Nullable;
 abstract sealed class PageKeys permits Page {
   private static final int GROWTH = 4;
 
+  /** Only this generation may change the page. */
+  final Generation owner;
+
   int count;
   private long[] highs;
   private long @Nullable [] rests;
 
   /** Most copies of a page change no key, so they share these arrays until one does. */
-  private boolean shared;
+  private Generation keysOwner;
 
-  PageKeys() {
+  PageKeys(Generation owner) {
+    this.owner = owner;
+    keysOwner = owner;
     highs = new long[0];
   }
 
   /** Takes the keys of another page: all of them, or a copy of those from an index on. */
-  PageKeys(PageKeys other, int from) {
+  PageKeys(Generation owner, PageKeys other, int from) {
+    this.owner = owner;
     count = other.count - from;
-    shared = from == 0;
+    boolean shared = from == 0;
+    keysOwner = shared ? other.keysOwner : owner;
     highs = shared ? other.highs : Arrays.copyOfRange(other.highs, from, other.count);
     rests =
         shared || other.rests == null
@@ -143,14 +150,26 @@ abstract sealed class PageKeys permits Page {
   }
 
   private void own(int entries) {
-    if (shared || entries > highs.length) {
+    if (keysOwner != owner || entries > highs.length) {
       resize(room(entries));
     }
   }
 
+  final void visitKeys(Parts parts) {
+    parts.visit(highs, keysOwner.number, keyBytes());
+  }
+
+  private long keyBytes() {
+    return Parts.arrayBytes(highs.length, Long.BYTES)
+        + (rests == null ? 0 : Parts.arrayBytes(rests.length, Long.BYTES));
+  }
+
   private void resize(int length) {
+    if (keysOwner != owner) {
+      visitKeys(owner);
+      keysOwner = owner;
+    }
     highs = Arrays.copyOf(highs, length);
     rests = rests == null ? null : Arrays.copyOf(rests, 2 * length);
-    shared = false;
   }
 }

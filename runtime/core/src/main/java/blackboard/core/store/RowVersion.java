@@ -79,19 +79,17 @@ final class RowVersion {
     return shared.length;
   }
 
-  /** Roughly the heap that was saved by not copying the row to make this version from another. */
-  int bytesSharedWith(RowVersion before) {
-    return shared == before.shared ? shared.length - (chainBytes - before.chainBytes) : 0;
+  boolean sharesArrayWith(RowVersion other) {
+    return shared == other.shared;
   }
 
-  /** What this version keeps alive of the patches that came after it. */
-  int laterPatchBytes() {
+  /** Shows the array, and the links that lead on from this version. */
+  void visitParts(Parts parts, long birth, long arrayBytes) {
     synchronized (shared) {
-      RowVersion last = this;
-      while (last.next != null) {
-        last = last.next;
+      parts.visit(shared, birth, arrayBytes);
+      for (RowVersion each = this; each.next != null; each = each.next) {
+        parts.visit(each, birth, linkBytes(each.patch));
       }
-      return last.chainBytes - chainBytes;
     }
   }
 

@@ -18,36 +18,39 @@ public final class Store {
   /** Roughly what a row costs besides its bytes. */
   public static final int ROW_OVERHEAD_BYTES = TupleCosts.ROW_BYTES;
 
-  /** Roughly what a copy of a page costs, which is from 0.3 to 5 KB. */
-  private static final int PAGE_BYTES = 2048;
-
   private final Page.Change change = new Page.Change();
 
-  /** Shared by all forks of one store. Only among those can counters and pages be compared. */
-  private final Object lineage;
+  /** The size of the collector's regions, on which the heap that a very large row takes depends. */
+  private final int regionBytes;
 
-  private Object owner = new Object();
+  private final Dropped dropped = new Dropped();
+
+  /** The number of the last generation that changed it, here or before a fork. */
+  private long generation;
+
+  /** That generation, while no fork has ended it. */
+  private @Nullable Generation owner;
+
   private @Nullable Page[] roots;
   private long[] rowCounts;
   private long[] byteCounts;
   private long putBytes;
   private Waste waste = Waste.NONE;
 
-  /** The part of {@link #putBytes} that took no room, since a row was patched in place. */
-  private long sharedBytes;
-
-  /** The patches ever applied, which older versions of their rows keep. */
-  private long patchBytes;
-
   /** Made by the first change, so a frozen store, which many threads may read, has none. */
   private @Nullable Shortcuts shortcuts;
 
+  /** For a store whose old states nobody counts. */
   public Store() {
-    this(new Object(), new Page[0], new long[0], new long[0]);
+    this(Integer.MAX_VALUE);
   }
 
-  private Store(Object lineage, @Nullable Page[] roots, long[] rowCounts, long[] byteCounts) {
-    this.lineage = lineage;
+  public Store(int regionBytes) {
+    this(regionBytes, new Page[0], new long[0], new long[0]);
+  }
+
+  private Store(int regionBytes, @Nullable Page[] roots, long[] rowCounts, long[] byteCounts) {
+    this.regionBytes = regionBytes;
     this.roots = roots;
     this.rowCounts = rowCounts;
     this.byteCounts = byteCounts;
@@ -72,15 +75,37 @@ public final class Store {
 
   /** A copy. From now on neither store sees the other's changes. */
   public Store fork() {
-    owner = new Object();
-    forgetShortcuts();
-    var fork = new Store(lineage, roots.clone(), rowCounts.clone(), byteCounts.clone());
+    if (owner != null) {
+      owner.end();
+      owner = null;
+      forgetShortcuts();
+    }
+    var fork = new Store(regionBytes, roots.clone(), rowCounts.clone(), byteCounts.clone());
+    fork.generation = generation;
     fork.putBytes = putBytes;
     fork.waste = waste;
-    fork.sharedBytes = sharedBytes;
-    fork.patchBytes = patchBytes;
-    fork.change.copiedPages = change.copiedPages;
     return fork;
+  }
+
+  /** A copy of one tree alone. */
+  public Store forkOf(int tree) {
+    Store fork = fork();
+    for (int other = 0; other < roots.length; other++) {
+      if (other != tree) {
+        fork.forget(other);
+      }
+    }
+    return fork;
+  }
+
+  /** What it has let go of since it was last asked. A fork starts with nothing. */
+  public Dropped takeDropped() {
+    return dropped.take();
+  }
+
+  /** The bytes of that, which stay with it. */
+  public long droppedBytes() {
+    return dropped.bytes();
   }
 
   public byte @Nullable [] get(int tree, long high, long low, long row) {
@@ -156,7 +181,7 @@ public final class Store {
       byteCounts = Arrays.copyOf(byteCounts, tree + 1);
     }
     Page old = roots[tree];
-    Page root = old == null ? new Leaf(owner) : old.ownedBy(owner);
+    Page root = old == null ? new Leaf(owner()) : old.ownedBy(owner());
     Page sibling = root.put(high, low, row, array, offset, length, change);
     changed(tree, sibling == null ? root : Branch.over(root, sibling));
   }
@@ -189,19 +214,14 @@ public final class Store {
   private void setPatched(int tree, Leaf leaf, int index, byte[] patch) {
     putBytes += leaf.length(index);
     Leaf own = ownLeaf(tree, leaf.high(index), leaf.low(index), leaf.row(index));
-    patchOwned(own, index, leaf, index, patch);
+    own.setPatched(index, leaf, index, patch);
   }
 
   /** Lets a row that was put whole share its memory with the older one that a patch starts from. */
   void share(Leaf leaf, int index, Leaf older, int olderIndex, byte[] patch) {
     if (leaf.owner == owner && leaf.version(index) == null) {
-      patchOwned(leaf, index, older, olderIndex, patch);
+      leaf.setPatched(index, older, olderIndex, patch);
     }
-  }
-
-  private void patchOwned(Leaf leaf, int index, Leaf base, int baseIndex, byte[] patch) {
-    sharedBytes += leaf.setPatched(index, base, baseIndex, patch);
-    patchBytes += RowVersion.linkBytes(patch);
   }
 
   /** Returns whether the row was there. */
@@ -210,9 +230,10 @@ public final class Store {
     if (old == null || !contains(tree, high, low, row)) {
       return false;
     }
-    Page root = old.ownedBy(owner);
+    Page root = old.ownedBy(owner());
     root.remove(high, low, row, change);
     while (root.count == 1 && root instanceof Branch branch) {
+      branch.visitParts(owner());
       root = branch.children[0];
     }
     changed(tree, root.count == 0 ? null : root);
@@ -220,14 +241,20 @@ public final class Store {
     return true;
   }
 
+  /** Empties a tree, at the cost of visiting its pages. */
   public void clear(int tree) {
-    forgetShortcuts();
-    if (tree < roots.length) {
-      roots[tree] = null;
-      waste = waste.without(tree);
-      rowCounts[tree] = 0;
-      byteCounts[tree] = 0;
+    if (root(tree) instanceof Page root) {
+      forgetShortcuts();
+      root.visitAll(owner());
+      forget(tree);
     }
+  }
+
+  private void forget(int tree) {
+    roots[tree] = null;
+    waste = waste.without(tree);
+    rowCounts[tree] = 0;
+    byteCounts[tree] = 0;
   }
 
   /** Visits the rows from a key on, and returns whether it reached the end. */
@@ -318,31 +345,13 @@ public final class Store {
     return bytes;
   }
 
-  /** Its size, with what its large rows waste in a heap whose regions are this large. */
-  public long heapBytes(int regionBytes) {
+  /** Its size, with what its large rows waste of the collector's regions. */
+  public long heapBytes() {
     return sizeBytes() + waste.bytes(regionBytes);
   }
 
-  /** False if one of the two was read from an image. They then share no memory, however alike. */
-  boolean isKinOf(Store other) {
-    return lineage.equals(other.lineage);
-  }
-
-  /** Roughly the heap that an earlier state holds and this one does not. */
-  public long bytesReplacedSince(Store older) {
-    if (!isKinOf(older)) {
-      return older.sizeBytes();
-    }
-    long newBytes = putBytes - older.putBytes - (sharedBytes - older.sharedBytes);
-    long rowBytes = newBytes - (sizeBytes() - older.sizeBytes());
-    long pageBytes = (change.copiedPages - older.change.copiedPages) * PAGE_BYTES;
-    // What came and went between the two states is counted as well, but neither holds it.
-    // An older state that was forked and patched since may have the higher count.
-    long mostBytes =
-        older.sizeBytes()
-            + Math.clamp(
-                patchBytes - older.patchBytes, 0, RowVersion.ROWS_PER_CHAIN * older.sizeBytes());
-    return Math.clamp(Math.max(rowBytes, 0) + pageBytes, 0, mostBytes) + PAGE_BYTES;
+  long generation() {
+    return generation;
   }
 
   /** The bytes ever put, here or before a fork. Their growth bounds the size of a delta. */
@@ -404,7 +413,15 @@ public final class Store {
     }
   }
 
-  private @Nullable Page root(int tree) {
+  /** The generation that a change belongs to, which the first change after a fork begins. */
+  private Generation owner() {
+    if (owner == null) {
+      owner = new Generation(++generation, regionBytes, dropped);
+    }
+    return owner;
+  }
+
+  @Nullable Page root(int tree) {
     return tree < roots.length ? roots[tree] : null;
   }
 
@@ -418,10 +435,10 @@ public final class Store {
 
   /** The leaf of a row that is known to exist, copied first if another store shares it. */
   private Leaf ownLeaf(int tree, long high, long low, long row) {
-    Page page = Objects.requireNonNull(root(tree)).ownedBy(owner);
+    Page page = Objects.requireNonNull(root(tree)).ownedBy(owner());
     roots[tree] = page;
     while (page instanceof Branch branch) {
-      page = branch.ownChild(branch.childIndex(high, low, row), change);
+      page = branch.ownChild(branch.childIndex(high, low, row));
     }
     return (Leaf) page;
   }

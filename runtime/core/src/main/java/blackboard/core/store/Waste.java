@@ -33,6 +33,11 @@ public final class Waste {
         : Integer.highestOneBit(whole - 1) * 2 - length;
   }
 
+  /** The same in a heap whose regions are this large. */
+  static int of(int length, int regionBytes) {
+    return length < regionBytes / PARTS ? 0 : of(length);
+  }
+
   /** After a row has changed its length; one that is absent has none. */
   Waste replacing(int tree, int oldLength, int newLength) {
     if (oldLength == newLength || Math.max(oldLength, newLength) < SMALLEST_REGION_BYTES / PARTS) {

@@ -1,20 +1,27 @@
 package blackboard.core.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.core.store.Delta;
+import blackboard.core.store.HeldStates;
 import blackboard.core.store.Pieces;
-import blackboard.core.store.Retained;
+import blackboard.core.store.Purpose;
 import blackboard.core.store.Store;
+import blackboard.wire.codec.Output;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -268,12 +275,49 @@ class AccountAgainstHeapTest {
   void aPinnedStateWhosePagesAreAllReplaced(boolean byAdding) {
     var store = new Store();
     for (long i = 0; i < 600_000; i++) store.put(0, i % 64, 1, 2 * (i / 64), new byte[5]);
-    Store pinned = store.fork();
+    var held = new HeldStates((_, _) -> {});
+    held.hold(store, Purpose.IDLE_PIN);
     for (long i = 0; i < 600_000; i++) {
       if (i / 64 % 16 == 0) store.put(0, i % 64, 1, 2 * (i / 64) + (byAdding ? 1 : 0), new byte[6]);
     }
+    held.charge(store.takeDropped());
     long liveBytes = liveBytes() - idleBytes - NOISE_BYTES;
-    assertThat(liveBytes).isLessThan((store.sizeBytes() + Retained.bytes(pinned, store)) / 10 * 11);
+    assertThat(liveBytes).isLessThan((store.sizeBytes() + held.countedBytes()) / 10 * 11);
+  }
+
+  /** Rows of over 1,000 bytes that keep their length are patched. */
+  @ParameterizedTest
+  @CsvSource({
+    "400000, 16, 5000, 0",
+    "100000, 200, 30000, 0",
+    "1000, 20000, 50, 20000",
+    "1000, 20000, 1000, 20000",
+    "2000, 4000, 2000, 400"
+  })
+  void oldStatesHoldWhatIsCounted(int rows, int rowBytes, int hotRows, int changedBytes) {
+    var random = new Random(1);
+    var held = new HeldStates((_, _) -> {});
+    var store = new Store();
+    for (long row = 0; row < rows; row++) store.put(0, row, 0, 0, new byte[rowBytes]);
+    for (int round = 1; round <= 12; round++) {
+      Store before = round % 4 == 2 ? held.hold(store, Purpose.IDLE_PIN).store() : store.fork();
+      byte[] bytes = new byte[rowBytes];
+      Arrays.fill(bytes, 0, Math.max(1, changedBytes), (byte) round);
+      for (int i = 0; i < hotRows; i++) {
+        long key = hotRows > 2000 ? random.nextInt(rows) : i;
+        store.put(
+            0, key, 0, 0, Arrays.copyOf(bytes, rowBytes + (changedBytes == rowBytes ? round : 0)));
+      }
+      new Delta(new Output()).addDifferences(before, store);
+    }
+    held.charge(store.takeDropped());
+    long countedBytes = held.countedBytes();
+
+    long withOldBytes = liveBytes();
+    held.closeAll();
+    long freedBytes = withOldBytes - liveBytes();
+    assertThat(countedBytes).isCloseTo(freedBytes, within(freedBytes / 20 + NOISE_BYTES));
+    Reference.reachabilityFence(store);
   }
 
   @Test

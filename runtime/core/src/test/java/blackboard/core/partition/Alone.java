@@ -3,9 +3,9 @@ package blackboard.core.partition;
 import blackboard.api.Program;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
+import blackboard.core.room.OldStateBudget;
 import blackboard.core.room.Quota;
 import blackboard.core.room.Surroundings;
-import blackboard.core.room.Turnover;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.Group;
@@ -30,6 +30,7 @@ final class Alone implements Surroundings, Leadership {
           List.of());
 
   final Quota quota;
+  final OldStateBudget oldStates;
   final List<byte[]> entries = new ArrayList<>();
   final List<byte[]> answers = new ArrayList<>();
 
@@ -47,7 +48,17 @@ final class Alone implements Surroundings, Leadership {
   }
 
   Alone(Program program, long heapBytes) {
-    quota = new Quota(Account.forHeap(heapBytes));
+    this(program, Account.forHeap(heapBytes));
+  }
+
+  private Alone(Program program, Account account) {
+    this(program, account, new OldStateBudget(account, Long.MAX_VALUE));
+  }
+
+  /** For one of several spaces on a node. */
+  Alone(Program program, Account account, OldStateBudget oldStates) {
+    this.oldStates = oldStates;
+    quota = new Quota(account);
     schema = Schema.of(program, null);
   }
 
@@ -87,8 +98,8 @@ final class Alone implements Surroundings, Leadership {
   }
 
   @Override
-  public Turnover turnover() {
-    return new Turnover(Long.MAX_VALUE);
+  public OldStateBudget oldStates() {
+    return oldStates;
   }
 
   @Override

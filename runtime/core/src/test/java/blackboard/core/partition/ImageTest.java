@@ -27,10 +27,10 @@ class ImageTest {
 
   @Test
   void aFollowerKeepsNoVersionOfItsOldStateBesideAnImage() {
-    Partition follower = followerOf(4);
+    Partition follower = followerOf(4, alone);
     follower.step();
     assertThat(alone.memory().heldBytes(Use.VERSIONS)).isGreaterThan(1 << 20);
-    Partition leader = followerOf(5);
+    Partition leader = followerOf(5, new Alone(BOXES));
 
     Machine.Restore restore = follower.restore();
     assertThat(alone.memory().heldBytes(Use.VERSIONS)).isZero();
@@ -61,8 +61,8 @@ class ImageTest {
   }
 
   /** It has seen so many versions, each of which rewrote one large row. */
-  private Partition followerOf(int versions) {
-    var partition = new Partition(new Group(1, 0), Alone.SPEC, alone);
+  private static Partition followerOf(int versions, Alone node) {
+    var partition = new Partition(new Group(1, 0), Alone.SPEC, node);
     for (int version = 0; version < versions; version++) {
       partition.apply(entry(version, new Row(0, 0, 0, new byte[2 << 20])));
     }

@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.EntryHeader;
-import blackboard.core.room.Turnover;
+import blackboard.core.room.OldStateBudget;
+import blackboard.core.room.Quota;
 import blackboard.core.snapshot.Snapshots;
-import blackboard.core.store.Retained;
+import blackboard.core.store.HeldStates;
 import blackboard.core.store.Store;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
@@ -20,22 +21,37 @@ class OldVersionsTest {
   private static final int KEPT_BYTES = 8 << 20;
   private static final int TREE = Trees.tuples(0);
 
-  private final Turnover turnover = new Turnover(KEPT_BYTES);
-
   private final Account memory = new Account(48L * KEPT_BYTES);
+
+  private final OldStateBudget budget = new OldStateBudget(memory, KEPT_BYTES);
 
   private long nanos;
 
   private final class Replica {
-    final Snapshots snapshots = new Snapshots(() -> nanos, turnover, memory, 0);
+    final OldStateBudget.Share share =
+        budget.open(new Quota(memory), it -> this.snapshots.giveUp(it));
+    final HeldStates held = new HeldStates(share::add);
+    final Snapshots snapshots = new Snapshots(() -> nanos, held, budget, memory, 0);
     final Store store = new Store();
     long version;
 
     void run(Consumer<Store> change) {
-      change.accept(store);
+      change(change);
       snapshots.passed(
-          store.fork(), new EntryHeader(version, version - 1), new EntryHeader(version, version));
+          store, new EntryHeader(version, version - 1), new EntryHeader(version, version));
       version++;
+      budget.enforce();
+    }
+
+    void change(Consumer<Store> change) {
+      change.accept(store);
+      held.charge(store.takeDropped());
+      budget.enforce();
+    }
+
+    void close() {
+      snapshots.close();
+      share.close();
     }
 
     long kept() {
@@ -107,7 +123,7 @@ class OldVersionsTest {
     }
     assertThat(replicas.stream().mapToLong(Replica::kept).sum()).isBetween(12L, 24L);
     assertThat(replicas).allMatch(replica -> replica.snapshots.find(0) != null);
-    replicas.forEach(replica -> replica.snapshots.close());
+    replicas.forEach(Replica::close);
     assertThat(memory.heldBytes()).isZero();
   }
 
@@ -125,27 +141,19 @@ class OldVersionsTest {
   }
 
   @Test
-  void anImageSharesNothingWithTheStateThatItReplacesHoweverAlikeTheyAre() {
-    var old = new Store();
-    var image = new Store();
-    List.of(old, image).forEach(putRows(100, 1, 10_000));
-    assertThat(image.bytesReplacedSince(old)).isEqualTo(old.sizeBytes());
-    assertThat(Retained.bytes(old, image)).isEqualTo(old.sizeBytes());
-  }
-
-  @Test
   void onlyAPinnedVersionOutlastsAnImageAndOnlyWhileBothFit() {
     var replica = new Replica();
     for (int i = 0; i < 3; i++) replica.run(putRows(4, 1, KEPT_BYTES));
     replica.snapshots.pin(2, 1, 1000);
+    long sizeBytes = replica.store.sizeBytes();
 
-    replica.snapshots.replacing();
-    replica.snapshots.trim(0);
+    replica.snapshots.keepOnlyPinned();
+    replica.change(store -> store.clear(TREE));
     assertThat(replica.kept()).isOne();
-    assertThat(memory.heldBytes(Use.PINS)).isGreaterThan(replica.store.sizeBytes());
+    assertThat(memory.heldBytes(Use.PINS)).isGreaterThan(sizeBytes);
 
-    memory.open(Use.TUPLES).set(memory.limitBytes() - replica.store.sizeBytes());
-    replica.snapshots.trim(0);
+    memory.open(Use.TUPLES).set(memory.limitBytes() - sizeBytes);
+    budget.enforce();
     assertThat(replica.kept()).isZero();
     assertThat(memory.heldBytes(Use.PINS)).isZero();
   }
@@ -153,12 +161,62 @@ class OldVersionsTest {
   @Test
   void aYoungVersionIsShedOnlyOnceItHoldsMuch() {
     var replica = new Replica();
+    replica.snapshots.rank(0, true);
+    memory.open(Use.TUPLES).set(memory.limitBytes());
     replica.run(putRows(8, 1, KEPT_BYTES / 8));
-    replica.snapshots.shed(0, replica.store, KEPT_BYTES / 2);
+    replica.change(putRows(4, 1, KEPT_BYTES / 8));
     assertThat(replica.kept()).isOne();
-    putRows(8, 1, KEPT_BYTES / 8).accept(replica.store);
-    replica.snapshots.shed(0, replica.store, KEPT_BYTES / 2);
+    replica.change(putRows(8, 1, KEPT_BYTES / 8));
     assertThat(replica.kept()).isZero();
+  }
+
+  @Test
+  void aPinIsChargedThoughNoLaterVersionCloses() {
+    var replica = new Replica();
+    replica.run(putRows(16, 1, KEPT_BYTES));
+    replica.snapshots.pin(0, 1, 600_000);
+    replica.snapshots.keepOnlyPinned();
+    replica.change(putRows(7, 1, KEPT_BYTES));
+    assertThat(replica.kept()).isOne();
+    replica.change(putRows(16, 1, KEPT_BYTES));
+    assertThat(replica.kept()).isZero();
+  }
+
+  @Test
+  void aVersionThatCannotCloseGivesWayToo() {
+    var replica = new Replica();
+    replica.snapshots.rank(0, true);
+    replica.change(putRows(16, 1, KEPT_BYTES));
+    replica.snapshots.passed(replica.store, new EntryHeader(0, -1), new EntryHeader(1, -1));
+    memory.open(Use.TUPLES).set(memory.limitBytes() / 4 * 3);
+    replica.change(putRows(8, 1, KEPT_BYTES));
+    assertThat(memory.heldBytes(Use.VERSIONS)).isGreaterThan(8L * KEPT_BYTES);
+    replica.change(putRows(16, 1, KEPT_BYTES));
+    assertThat(memory.heldBytes(Use.VERSIONS)).isZero();
+  }
+
+  @Test
+  void anIdleReplicasSpareVersionsGoBeforeABusyOnesLast() {
+    var idle = new Replica();
+    var busy = new Replica();
+    busy.snapshots.rank(1, true);
+    for (int i = 0; i < 3; i++) idle.run(putRows(4, 1, KEPT_BYTES));
+    busy.run(putRows(10, 1, KEPT_BYTES));
+    memory.open(Use.TUPLES).set(memory.limitBytes() / 4 * 3);
+
+    busy.change(putRows(10, 1, KEPT_BYTES));
+    assertThat(idle.kept()).isOne();
+    assertThat(busy.kept()).isOne();
+  }
+
+  @Test
+  void theOnlyVersionOfASpaceBetweenRunsStaysHoweverFullTheNodeIs() {
+    var replica = new Replica();
+    replica.snapshots.rank(1, false);
+    replica.run(putRows(10, 1, KEPT_BYTES));
+    memory.open(Use.TUPLES).set(memory.limitBytes());
+    replica.change(store -> store.clear(TREE));
+    assertThat(replica.kept()).isOne();
   }
 
   @Test

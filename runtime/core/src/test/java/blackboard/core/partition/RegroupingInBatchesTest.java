@@ -7,6 +7,7 @@ import blackboard.api.Rules;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.EntryHeader;
+import blackboard.core.machine.Image;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Store;
 import blackboard.program.Schema;
@@ -137,14 +138,15 @@ class RegroupingInBatchesTest {
 
   private List<Object> stored(Partition replica) {
     var store = new Store();
-    replica
-        .image()
-        .pieces()
-        .forEachRemaining(piece -> {
-          var in = new Input(piece);
-          EntryHeader.readFormat(in);
-          Delta.apply(in, store);
-        });
+    try (Image image = replica.image()) {
+      image
+          .pieces()
+          .forEachRemaining(piece -> {
+            var in = new Input(piece);
+            EntryHeader.readFormat(in);
+            Delta.apply(in, store);
+          });
+    }
     TupleType type = node.schema.type(Note.class);
     var notes = new ArrayList<>();
     store.scan(Trees.tuples(type.id()), row -> notes.add(type.codec().decode(row.bytes())));

@@ -69,6 +69,38 @@ class RewritingRunTest {
     assertHasWalls(shared, 2, paint(shared, 2, 2, 2000));
   }
 
+  @Test
+  void aNeighbourThatReplacesAFewRowsVeryOftenCostsNobodyAVersion() {
+    assertSmallSpaceKeepsItsVersionWhile(() -> paint(node, WALLS / 16, 2, 80));
+  }
+
+  @Test
+  void aNeighbourThatReplacesEveryRowLosesItsOwnVersion() {
+    assertSmallSpaceKeepsItsVersionWhile(() -> paint(node, WALLS, 2, 2));
+  }
+
+  /** The small space has replaced a 32nd of the heap, and is in the middle of that run. */
+  private void assertSmallSpaceKeepsItsVersionWhile(Runnable neighboursRun) {
+    int walls = WALLS / 16;
+    var small = new SmallNode(PAINTER, node);
+    long run = paint(small, walls, 1, 1);
+    long[] neighboursRuns = {0};
+    small.afterEachStep(() -> {
+      boolean isUnderWay = small.read(count(small, run + 1)) instanceof Reply.Refused;
+      long heldBytes = small.account().heldBytes(Use.VERSIONS);
+      if (isUnderWay && heldBytes >= (long) walls * WALL_BYTES && neighboursRuns[0]++ == 0) {
+        neighboursRun.run();
+      }
+      assertHasWalls(small, walls, run, run + 1);
+    });
+    paint(small, walls, 2, 20);
+    assertThat(neighboursRuns[0]).isPositive();
+  }
+
+  private static Request.Read count(SmallNode node, long run) {
+    return new Request.Count(run, node.all(Wall.class));
+  }
+
   private static long paint(SmallNode node, int walls, int colour, int lastColour) {
     var paints = IntStream.range(0, walls).<Record>mapToObj(i -> new Paint(i, colour, lastColour));
     return ((Reply.Saved) node.write(paints.toList())).version();
@@ -79,9 +111,7 @@ class RewritingRunTest {
   }
 
   private static void assertHasWalls(SmallNode node, int walls, long... anyOfRuns) {
-    assertThat(
-            Arrays.stream(anyOfRuns)
-                .mapToObj(run -> node.read(new Request.Count(run, node.all(Wall.class)))))
+    assertThat(Arrays.stream(anyOfRuns).mapToObj(run -> node.read(count(node, run))))
         .anyMatch(reply -> reply instanceof Reply.Counted it && it.count() == walls);
   }
 }

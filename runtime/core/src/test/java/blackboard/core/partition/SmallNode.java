@@ -44,12 +44,25 @@ final class SmallNode {
     settle();
   }
 
+  /** Another space on the same node. */
+  SmallNode(Program program, SmallNode neighbour) {
+    partitions = 1;
+    traced = false;
+    alone = withSpec(new Alone(program, neighbour.account(), neighbour.alone.oldStates));
+    partition = new Partition(new Group(2, 0), alone.spec, alone);
+    partition.lead(alone);
+    settle();
+  }
+
   SmallNode(Program program, String... pausedRules) {
     this(program, 1, false, pausedRules);
   }
 
   private Alone surroundings(Program program, String... pausedRules) {
-    var next = new Alone(program, HEAP_BYTES);
+    return withSpec(new Alone(program, HEAP_BYTES), pausedRules);
+  }
+
+  private Alone withSpec(Alone next, String... pausedRules) {
     byte[] layout = next.schema.layout().encode();
     next.spec = new SpaceSpec(1, "s", partitions, traced, 0, 1, "", layout, List.of(pausedRules));
     next.queueBytes = HEAP_BYTES / 32;

@@ -11,6 +11,8 @@ import blackboard.core.engine.tuples.ParcelView;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.room.Surroundings;
+import blackboard.core.store.HeldStates;
+import blackboard.core.store.Purpose;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Refusal;
 import blackboard.program.Schema;
@@ -84,7 +86,8 @@ class LateMergesTest {
 
   private List<Long> amounts(Store left, Schema replica) {
     var spec = new SpaceSpec(1, "s", 1, false, 0, 1, "", replica.layout().encode(), List.of());
-    Store state = new Snapshot(0, left, live.fork()).state(new Surroundings.Loaded(spec, replica));
+    var held = new HeldStates((_, _) -> {}).hold(left, Purpose.SPARE_VERSION);
+    Store state = new Snapshot(0, held, live.fork()).state(new Surroundings.Loaded(spec, replica));
     var amounts = new ArrayList<Long>();
     state.scan(
         Trees.tuples(SUMS.id()),

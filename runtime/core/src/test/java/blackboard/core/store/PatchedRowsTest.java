@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** Versions of a large row share one array, which must never show. */
 class PatchedRowsTest {
+  private static final int PAGE_BYTES = 600;
   private static final int ROW_BYTES = 4003;
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -98,23 +99,21 @@ class PatchedRowsTest {
   void aSmallChangeReplacesFarLessThanItsRow() {
     State before = changed(State.first().then(new byte[1 << 20]));
     State after = changed(before);
-    assertThat(after.leader.bytesReplacedSince(before.leader)).isLessThan(10_000);
-    assertThat(after.follower.bytesReplacedSince(before.follower)).isLessThan(10_000);
+    assertThat(Census.bytesBeyond(after.leader, List.of(before.leader))).isLessThan(10_000);
+    assertThat(Census.bytesBeyond(after.follower, List.of(before.follower))).isLessThan(10_000);
   }
 
   @Test
-  void anOldStateIsChargedForThePatchesThatItKeepsAndTheyAreBounded() {
+  void thePatchesThatAnOldStateKeepsAreBounded() {
     State old = changed(State.first());
     State state = old;
     for (int i = 0; i < 2000; i++) {
       state = changed(state);
     }
-    long heldBytes = Retained.bytes(old.follower, state.follower);
-    assertThat(heldBytes)
+    assertThat(Census.bytesBeyond(state.follower, List.of(old.follower)))
         .isBetween(
             (long) RowVersion.ROWS_PER_CHAIN * ROW_BYTES,
-            (RowVersion.ROWS_PER_CHAIN + 1L) * ROW_BYTES + 100);
-    assertThat(state.follower.bytesReplacedSince(old.follower)).isGreaterThan(heldBytes);
+            (RowVersion.ROWS_PER_CHAIN + 1L) * ROW_BYTES + PAGE_BYTES);
     old.check();
   }
 

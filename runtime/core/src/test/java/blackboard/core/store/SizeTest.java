@@ -9,18 +9,20 @@ class SizeTest {
 
   @Test
   void aRowOfOverHalfARegionCountsAsAWholeOneUntilItIsGone() {
-    var store = new Store();
+    var store = new Store(REGION_BYTES);
     store.put(0, 1, 0, 0, new byte[530_000]);
     Store frozen = store.fork();
     store.put(0, 1, 0, 0, new byte[1000]);
-    assertThat(store.heapBytes(REGION_BYTES)).isEqualTo(1000 + Store.ROW_OVERHEAD_BYTES);
+    assertThat(store.heapBytes()).isEqualTo(1000 + Store.ROW_OVERHEAD_BYTES);
     store.put(0, 1, 0, 0, new byte[300_000]);
     store.remove(0, 1, 0, 0);
     store.put(3, 1, 0, 0, new byte[3_000_000]);
     store.clear(3);
-    assertThat(store.heapBytes(REGION_BYTES)).isZero();
+    assertThat(store.heapBytes()).isZero();
 
-    assertThat(frozen.heapBytes(REGION_BYTES)).isEqualTo(REGION_BYTES + Store.ROW_OVERHEAD_BYTES);
-    assertThat(frozen.heapBytes(16 * REGION_BYTES)).isEqualTo(frozen.sizeBytes());
+    assertThat(frozen.heapBytes()).isEqualTo(REGION_BYTES + Store.ROW_OVERHEAD_BYTES);
+    var inLargeRegions = new Store(16 * REGION_BYTES);
+    inLargeRegions.put(0, 1, 0, 0, new byte[530_000]);
+    assertThat(inLargeRegions.heapBytes()).isEqualTo(frozen.sizeBytes());
   }
 }
