@@ -95,7 +95,7 @@ final class Replicas {
       MapFeed feed) {
     this.self = self;
     this.config = config;
-    oldStates = new OldStateBudget(parts.memory(), config.oldVersionBytes());
+    oldStates = new OldStateBudget(parts.memory(), config.oldVersionBytes(), () -> parts.heapFull().get().isPresent());
     this.parts = parts;
     this.host = host;
     this.calls = calls;
@@ -337,6 +337,8 @@ final class Replicas {
     reviewMoves();
     reportGivenUp();
     reportElsewhere();
+    // The node may fill up while all replicas that hold old states are idle.
+    oldStates.enforce();
     if (matched != null) {
       deleteSpareJars();
     }

@@ -1,5 +1,6 @@
 package blackboard.core.room;
 
+import java.util.function.BooleanSupplier;
 import blackboard.core.store.Purpose;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Charge;
@@ -21,10 +22,10 @@ import java.util.function.Predicate;
 public final class OldStateBudget {
   private static final List<Purpose> PURPOSES = List.of(Purpose.values());
 
-  /** However full the node is, spare versions and images may each keep this part of the account. */
+  /** However full the node is, old states may keep this part of the account for each purpose. */
   private static final int LEAST_PARTS = 64;
 
-  /** Last versions may always keep this part. */
+  /** Last versions may keep this part, unless the heap itself is full. */
   private static final int LEAST_PARTS_OF_LAST = 8;
 
   /** Pins that hold less together are not worth ending. */
@@ -32,13 +33,18 @@ public final class OldStateBudget {
 
   private final Account account;
   private final long mostSpareBytes;
+  private final BooleanSupplier heapIsFull;
   private final Tally held = new Tally();
 
   /** Its lock is never held while another is taken. */
   private final Set<Share> shares = new LinkedHashSet<>();
 
-  /** {@code mostSpareBytes} bounds spare versions even where there is room for more. */
-  public OldStateBudget(Account account, long mostSpareBytes) {
+  /**
+   * @param mostSpareBytes bounds spare versions even where there is room for more
+   * @param heapIsFull says whether a collection has found the heap full, whatever the account says
+   */
+  public OldStateBudget(Account account, long mostSpareBytes, BooleanSupplier heapIsFull) {
+    this.heapIsFull = heapIsFull;
     this.account = account;
     this.mostSpareBytes = mostSpareBytes;
   }
@@ -157,17 +163,20 @@ public final class OldStateBudget {
   private boolean isOverdrawn(Purpose purpose) {
     long bytes = held.of(purpose);
     long limitBytes = account.limitBytes();
+    boolean isMuch = bytes > limitBytes / LEAST_PARTS;
     return switch (purpose) {
       case SPARE_VERSION, IMAGE ->
-          bytes > limitBytes / LEAST_PARTS && account.freeOldStateBytes() < 0;
+          isMuch && (account.freeOldStateBytes() < 0 || heapIsFull.getAsBoolean());
       case IDLE_PIN ->
           bytes > LEAST_PINNED_BYTES
               && account.heldBytes(Use.PINS) > account.readersRoomBytes() / 2;
       case RENEWED_PIN ->
           bytes > LEAST_PINNED_BYTES
               && account.heldBytes(Use.PINS) > account.readersRoomBytes() / 4 * 3;
+      // A full heap stops tasks, and so the run whose end would free the version.
       case LAST_VERSION ->
-          bytes > limitBytes / LEAST_PARTS_OF_LAST && account.heldBytes() > limitBytes;
+          (bytes > limitBytes / LEAST_PARTS_OF_LAST && account.heldBytes() > limitBytes)
+              || (isMuch && heapIsFull.getAsBoolean());
       case ONLY_VERSION -> false;
     };
   }

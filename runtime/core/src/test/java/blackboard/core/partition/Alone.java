@@ -52,7 +52,7 @@ final class Alone implements Surroundings, Leadership {
   }
 
   private Alone(Program program, Account account) {
-    this(program, account, new OldStateBudget(account, Long.MAX_VALUE));
+    this(program, account, new OldStateBudget(account, Long.MAX_VALUE, () -> false));
   }
 
   /** For one of several spaces on a node. */

@@ -23,7 +23,9 @@ class OldVersionsTest {
 
   private final Account memory = new Account(48L * KEPT_BYTES);
 
-  private final OldStateBudget budget = new OldStateBudget(memory, KEPT_BYTES);
+  private boolean heapIsFull;
+
+  private final OldStateBudget budget = new OldStateBudget(memory, KEPT_BYTES, () -> heapIsFull);
 
   private long nanos;
 
@@ -207,6 +209,18 @@ class OldVersionsTest {
     busy.change(putRows(10, 1, KEPT_BYTES));
     assertThat(idle.kept()).isOne();
     assertThat(busy.kept()).isOne();
+  }
+
+  @Test
+  void aLastVersionGoesIfTheHeapIsFullThoughTheAccountIsNot() {
+    var replica = new Replica();
+    replica.snapshots.rank(1, true);
+    replica.run(putRows(2, 1, KEPT_BYTES));
+    replica.change(putRows(2, 1, KEPT_BYTES));
+    assertThat(replica.kept()).isOne();
+    heapIsFull = true;
+    budget.enforce();
+    assertThat(replica.kept()).isZero();
   }
 
   @Test
