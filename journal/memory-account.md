@@ -62,8 +62,8 @@ removing three quarters of them lets writes resume.
 
 ## Not charged
 
-The rows that a checkpoint's frozen state holds after they have been taken, pages left sparse by removals, and a task's buffers.
-The check on the heap covers these, late.
+Pages left sparse by removals, and a task's buffers. The check on the heap covers these, late.
+What a checkpoint holds was among them until [old states were counted](counting-old-states.md).
 
 ## Large heaps, and a hundred runs
 

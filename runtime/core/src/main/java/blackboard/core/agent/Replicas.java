@@ -95,7 +95,9 @@ final class Replicas {
       MapFeed feed) {
     this.self = self;
     this.config = config;
-    oldStates = new OldStateBudget(parts.memory(), config.oldVersionBytes(), () -> parts.heapFull().get().isPresent());
+    oldStates =
+        new OldStateBudget(
+            parts.memory(), config.oldVersionBytes(), () -> parts.heapFull().get().isPresent());
     this.parts = parts;
     this.host = host;
     this.calls = calls;

@@ -10,7 +10,8 @@ import java.util.Iterator;
 record StoreImage(HeldState state, int pieceBytes) implements Image {
   @Override
   public Iterator<byte[]> pieces() {
-    return new Pieces(state.store(), pieceBytes, out -> EntryHeader.writeFormat(state.store(), out));
+    return new Pieces(
+        state.store(), pieceBytes, out -> EntryHeader.writeFormat(state.store(), out));
   }
 
   @Override

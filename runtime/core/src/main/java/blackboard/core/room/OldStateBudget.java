@@ -1,6 +1,5 @@
 package blackboard.core.room;
 
-import java.util.function.BooleanSupplier;
 import blackboard.core.store.Purpose;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Charge;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**

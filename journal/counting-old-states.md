@@ -1,0 +1,76 @@
+# Counting what old states hold
+
+**Problem.** Versions, pins, checkpoints and copies for followers are frozen states, and each keeps what the live store has replaced since.
+Five pieces of code guessed how much, and each guess was wrong in its own way.
+
+| Case | 0.4.0's estimate | Real heap |
+|---|--:|--:|
+| One version, after 1 MB of 50 was rewritten 80 times | 50 MB | 1 MB |
+| Two versions, each wholly rewritten | 50 MB | 100 MB |
+| A leader's checkpoint, a follower's copy, a pin while no later version closes, entries in flight | nothing | up to the whole state |
+
+The first [cost a neighbour its last version](bugs/small-space-loses-last-version.md), and the others [ended nodes](bugs/rewriting-run-ends-nodes.md).
+
+## The count
+
+| Option | Why not, or why |
+|---|---|
+| Estimate from the bytes that were put, and compare two trees before acting | That was 0.4.0. A comparison costs as much as the difference, so it ran rarely, and others acted on the estimate in between. Pairs of states do not give the union of three. |
+| Reference counts on pages | A copied branch touches its 32 children, and closing a state walks all that it frees. Not built. |
+| Pages off the heap | A missed release would leak, and an early one would corrupt rows. Here either only miscounts. Not built. |
+| **Stamp each part with its birth, and charge it when it is dropped** | It costs one append for each copied page or replaced large row. ZFS counts its snapshots in this way. |
+
+A *generation* is what a store changes between two forks. A part lives from the generation that made it to the one that drops it, and exactly the states in between have it.
+So `HeldStates` charges a dropped part to the newest held state, and files it under the oldest that has it. When a state closes, its older neighbour inherits what is filed under
+that neighbour or earlier, and the rest is free. Nothing is ever walked.
+
+**Drops count when they commit.** The first sketch charged them as the leader's fork made them. Then every entry in flight would have been a held state, and a deposed leader, a warm-up and a
+snapshot's late chunks would each have had charges to take back. Instead each fork keeps a list, which travels with its entry, and a fork that is thrown away takes its list along.
+
+**A page is not one part.** Its copy shares its keys, its rows' ends and its rows' births until it changes them. For rows of 8 bytes those are up to three quarters of the page, so each has its own stamp.
+A large row's birth is an `int` in its leaf, which adds about 7 bytes to such a row. Stamps and all, a leaf grew from 48 bytes to 64.
+
+**A patch keeps its row's birth.** Every state that has any version of the array also keeps all later links, so each link is dropped at once with the array's birth. A row that was put whole and then
+found to differ little takes its drop back within the same list.
+
+`AccountAgainstHeapTest` holds three states through twelve rounds of changes, closes them, and asks the collector:
+
+| Rows | Counted, bytes | Freed, bytes |
+|---|--:|--:|
+| 400,000 of 16 bytes, 5,000 changed in a round | 17,895,072 | 17,896,496 |
+| 100,000 of 200, 30,000 changed | 46,585,104 | 46,586,656 |
+| 1,000 of 20,000, the same 50 replaced | 3,007,360 | 3,008,640 |
+| The same, all replaced | 60,118,160 | 60,119,520 |
+| 2,000 of 4,000, a tenth of each patched | 3,462,064 | 3,531,520 |
+
+`HeldStatesTest` and the simulator demand that the count equals a walk to the byte. Three things are still miscounted. One array that is stored under two keys counts twice, as it does in a live store.
+Links that a deposed leader or a warm-up added to a row count only once that row is dropped. And a reader that is in the middle of one request keeps a closed state for that long.
+
+## With a journal of patches
+
+The plan for cheaper updates replaces `RowVersion`'s chains by one journal for all rows, which a frozen state keeps from its position on. The count needs no new idea for that.
+
+- A patch then copies no page and leaves its row's birth alone. Its record is kept by *every* older state, so it is `owner().drop(0, recordBytes)`: a part that was born before all of them.
+  Consecutive drops of one birth share one element of the list, so that costs an addition. `owner()` must be called, since it starts the generation that tells two positions apart.
+- When the oldest state closes, nobody inherits its records, and they are free. The journal frees whole blocks, so the count is short by at most one block for each replica.
+- `Leaf.setPatched`'s drop and `RowVersion.visitParts` go. `Census` adds the journal's bytes between the oldest state and the live one.
+- **A trap:** if a record points to its row, it keeps that array alive for states that never had it. Records should name rows by their keys, or a patched row must take the birth 0.
+- A state's cost is then no longer bounded by five times its size, so a long pin on a hot table will expire sooner. The budget already handles that.
+
+## One budget
+
+`OldStateBudget` goes through the purposes in order, on the thread of whichever replica notices, and on each beat. So an idle replica's spare versions go before a busy one's last.
+It chooses by space and not by partition, or a large space could keep everything by having many partitions.
+
+| Question | Choice | What the others would do |
+|---|---|---|
+| A leader's checkpoint has no room | The leader pauses, and the checkpoint is hurried. | Giving it up lets a busy leader fill its disk. A replica that has just been elected does give it up, since its group has no leader meanwhile. |
+| A follower's copy has no room | The first is given up. The second is hurried and waited for, while the follower writes something every 2 s. | Always giving up never repairs a busy group. Always waiting lets a slow follower stop writes that a calmer moment would have spared. |
+| Does the last version wait for checkpoints? | Only in that they pause earlier, at half of the reserve. | If it ignored what they hold, one partition's paused checkpoint and another's version could each fill the room. |
+| Do pins share the threshold of the others? | No. They keep their shares of the readers' room, which the other old states shrink. | A passing crowd of replies would end a long backup. |
+
+**A wrong guess: that an exact count is enough.** With 90 MB of small rows in heaps of 200 MB, a collection found the heap full while the account was not, since the account leaves out the node's own
+classes and buffers. A full heap stops tasks, and only the run's end would have freed its last version, so the run stood for good. 0.4.0 does the same. A full heap now counts as a spent budget.
+
+On three real nodes with heaps of 200 MB, a rule rewrote 100 MB eight times: in 1 and 32 partitions, by patches, free-running under scans, and 13 times while followers were killed and caught up.
+All finished, and no node ended. Without the change, a node ended in both of the two cases that were tried.
