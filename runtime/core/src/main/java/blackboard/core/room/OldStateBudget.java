@@ -40,6 +40,8 @@ public final class OldStateBudget {
   private final Set<Share> shares = new LinkedHashSet<>();
 
   /**
+   * Starts with nothing held.
+   *
    * @param mostSpareBytes bounds spare versions even where there is room for more
    * @param heapIsFull says whether a collection has found the heap full, whatever the account says
    */
@@ -50,6 +52,7 @@ public final class OldStateBudget {
   }
 
   /** The bytes that are held for each purpose. */
+  @SuppressWarnings("EnumOrdinal") // Every step of every replica reads these.
   static final class Tally {
     private final AtomicLongArray bytes = new AtomicLongArray(PURPOSES.size());
 

@@ -31,7 +31,8 @@ final class Census {
 
   private void add(Store store) {
     for (int tree = 0; tree < store.treeCount(); tree++) {
-      if (store.root(tree) instanceof Page root) {
+      Page root = store.root(tree);
+      if (root != null) {
         add(tree, root);
       }
     }

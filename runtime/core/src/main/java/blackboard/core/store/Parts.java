@@ -6,6 +6,8 @@ interface Parts {
   int ARRAY_HEADER_BYTES = 16;
 
   /**
+   * Sees one part.
+   *
    * @param birth the number of the generation from which on all states have kept the part alive
    */
   void visit(Object part, long birth, long bytes);

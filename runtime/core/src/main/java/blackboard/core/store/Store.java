@@ -243,7 +243,8 @@ public final class Store {
 
   /** Empties a tree, at the cost of visiting its pages. */
   public void clear(int tree) {
-    if (root(tree) instanceof Page root) {
+    Page root = root(tree);
+    if (root != null) {
       forgetShortcuts();
       root.visitAll(owner());
       forget(tree);

@@ -16,7 +16,6 @@ import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -317,7 +316,7 @@ class AccountAgainstHeapTest {
     held.closeAll();
     long freedBytes = withOldBytes - liveBytes();
     assertThat(countedBytes).isCloseTo(freedBytes, within(freedBytes / 20 + NOISE_BYTES));
-    Reference.reachabilityFence(store);
+    assertThat(store.rowCount(0)).isEqualTo(rows);
   }
 
   @Test

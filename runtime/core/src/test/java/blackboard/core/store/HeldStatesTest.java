@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 
 class HeldStatesTest {
   private static final int TREES = 2;
+  private static final List<Purpose> PURPOSES = List.of(Purpose.values());
   private static final int[] ROW_LENGTHS = {0, 8, 100, 128, 129, 2000, 2000, 2000};
 
   /** One replica's committed state, and the old states that it holds. */
@@ -25,7 +26,7 @@ class HeldStatesTest {
     Store live = new Store();
 
     void holdAndClose(Random random) {
-      Purpose why = Purpose.values()[random.nextInt(Purpose.values().length)];
+      Purpose why = PURPOSES.get(random.nextInt(PURPOSES.size()));
       int choice = random.nextInt(8);
       if (choice < 3 || states.isEmpty()) {
         states.add(all.hold(live, why));
