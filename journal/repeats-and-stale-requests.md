@@ -7,6 +7,8 @@ after its caller gave up.
 0.3.0 dated each *copy* of a request, from the client library to the leader. That left out the time before the library had the call, the time
 between the requests of one call, and the fact that a repeat is itself retried.
 
+A copy now also has a much nearer end, so that it [cannot apply after its caller has given up](calls-that-arrive-late.md).
+
 ## A call has one age
 
 Every request of a keyed call counts its age from when the call was made, on the caller's thread. A partition applies an id that it does not know

@@ -23,3 +23,15 @@ Until the cut ends, the cluster receives the same messages in both. Now another 
 More messages before the caller gets the tuple only move the last one, whose loss the cluster cannot tell from a loss of its answer. So a keyless take must choose one fault. It waits for 3 s and
 then shows none. In B it can then only choose between losing the tuple and returning it, and it returns it wherever that undoes nobody's change. What a task computed from the empty slot stays.
 A key or a lease escapes this by letting the caller ask again.
+
+## The definition
+
+That proof assumes that a cancelled take never happened, and under that promise the missing tuple was listed as a wrong answer. The promise is now that the take becomes final after 3 s of silence,
+and that a later return is a new write. History B is then a take, a read that finds nothing, and a write, which is a correct serial order. Reads behave as before.
+
+- The write gives way to what has happened since: a table's row stays away if it was written or removed, and a merged bag's tuple is merged as the older one.
+  Merging it as the newer one would be a plainer write, but under "the newest wins" it would undo an acknowledged write.
+- The trace was wrong in one case. It showed a write of the old row when a newer one was in its place, though nothing was stored. Such a return is now marked void.
+- `SerialReplay` believed any late return that the trace called void, and any that it did not. It now keeps its own record of taken rows (`TakenRows`). The trace lacks a client's removal of
+  a row that was away, so for that it asks the clients' history.
+- The metric is counted in the node's process, since a node's status and a partition's figures are frozen formats.

@@ -57,9 +57,6 @@ public final class Blackboard implements AutoCloseable {
   /** Long enough for a node's first answer, short enough to tell a user soon that none is there. */
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Outlasts a failover. */
-  private static final Duration GIVE_BACK = Duration.ofSeconds(5);
-
   private static final int QUERY_THREADS = 16;
 
   private final NioNetwork network;
@@ -270,7 +267,7 @@ public final class Blackboard implements AutoCloseable {
   }
 
   private SpaceInfo revise(LongFunction<ControlRequest.Change> change) {
-    var deployed = (ControlReply.Deployed) Futures.await(client.change(change));
+    var deployed = (ControlReply.Deployed) client.awaitChange(client.change(change));
     return SpaceInfo.of(Futures.await(client.awaitRevision(deployed.spec())));
   }
 
@@ -379,40 +376,38 @@ public final class Blackboard implements AutoCloseable {
    * until it is dropped again.
    */
   public void drop(String name) {
-    Futures.await(Dropping.of(client, name, false));
+    client.awaitChange(Dropping.of(client, name, false));
   }
 
   /** As {@link #drop}, but refused if the space has had another revision since it was seen. */
   public void dropIfUnchanged(SpaceInfo seen) {
-    Futures.await(Dropping.ifUnchanged(client, seen));
+    client.awaitChange(Dropping.ifUnchanged(client, seen));
   }
 
   /** As {@link #drop}, on the caller's word that the nodes which do not answer are stopped. */
   public void forceDrop(String name) {
-    Futures.await(Dropping.of(client, name, true));
+    client.awaitChange(Dropping.of(client, name, true));
   }
 
   /** For a process that is about to end: the first step of {@link #close}, which takes may need. */
   @Internal
   public void stopTaking() {
-    // Unlike get, join goes on in a thread that was interrupted.
-    client
-        .stopTaking()
-        .completeOnTimeout(false, GIVE_BACK.toMillis(), TimeUnit.MILLISECONDS)
-        .join();
+    Futures.joinBriefly(client.stopTaking());
   }
 
   /**
    * Calls that have not ended fail as {@link BlackboardException.Unknown}. It waits up to 5 s for
-   * tuples that were taken, and reached nobody, to go back.
+   * tuples that were taken, and reached nobody, to go back, and usually for half a second at most until no write that is on its way can apply.
    */
   @Override
   public void close() {
-    if (network.onLoopThread() && !client.stopTaking().isDone()) {
+    if (!network.onLoopThread()) {
+      stopTaking();
+      Futures.joinBriefly(client.onLoop(client::stopSending));
+    } else if (!client.stopTaking().isDone() || !client.stopSending().isDone()) {
       Thread.ofPlatform().name("blackboard-close").daemon(false).start(this::close);
       return;
     }
-    stopTaking();
     client.close();
     network.close();
     background.shutdown();

@@ -360,6 +360,24 @@ public final class Client implements AutoCloseable {
     return takes.stop();
   }
 
+  /**
+   * Sends nothing more, and completes once no write that was sent can apply. Only then is the
+   * outcome that {@link #close} reports final. On the network's thread.
+   */
+  public CompletableFuture<Boolean> stopSending() {
+    router.close();
+    return router.copiesEnded();
+  }
+
+  /** Waits for a change. If that is interrupted, it goes on waiting while a copy may yet apply. */
+  <T> T awaitChange(CompletableFuture<T> change) {
+    try {
+      return Futures.await(change);
+    } finally {
+      if (change.isCancelled()) Futures.joinBriefly(onLoop(router::copiesEnded));
+    }
+  }
+
   /** Fails the calls that have not ended, and closes the connections. The network stays. */
   @Override
   public void close() {

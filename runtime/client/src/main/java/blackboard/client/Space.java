@@ -86,7 +86,7 @@ public final class Space {
     long deadlineNanos = System.nanoTime() + async.timeoutMillis * 1_000_000;
     while (true) {
       try {
-        return Futures.await(write.get());
+        return client.awaitChange(write.get());
       } catch (Refused e) {
         if (e.reason() != Reason.BUSY || System.nanoTime() - deadlineNanos >= 0) throw e;
       }
@@ -104,7 +104,7 @@ public final class Space {
 
   /** Removes one of the rows at a key of a table. */
   public long remove(Match<?> key, long row) {
-    return Futures.await(async.remove(key, row));
+    return async.open.client.awaitChange(async.remove(key, row));
   }
 
   /** One match, which stays where it is. */

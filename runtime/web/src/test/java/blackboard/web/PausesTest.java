@@ -44,6 +44,12 @@ class PausesTest {
                   return Response.json("applied").now();
                 })
             .post(
+                "/wait",
+                call -> {
+                  held.complete(call);
+                  return new CompletableFuture<>();
+                })
+            .post(
                 "/write/{name}",
                 call -> {
                   applied.add(call.path("name"));
@@ -82,6 +88,19 @@ class PausesTest {
   private void resumeAfter(Duration pause) {
     nanos.addAndGet(pause.toNanos());
     resumed.complete(null);
+  }
+
+  @Test
+  void aClientThatWaitsAndThenHangsUpHasGivenUp() throws Exception {
+    var hungUp = new CompletableFuture<Boolean>();
+    try (var _ = send("POST /wait")) {
+      Call call = held.join();
+      call.onAbandoned(() -> hungUp.complete(call.isGivenUp()));
+      Thread.sleep(150);
+      assertThat(call.isGivenUp()).isFalse();
+    }
+
+    assertThat(hungUp.join()).isTrue();
   }
 
   @Test

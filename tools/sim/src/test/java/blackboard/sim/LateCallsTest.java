@@ -200,6 +200,24 @@ class LateCallsTest {
     assertThat(script.readAll(Row.class)).containsExactly(new Row(1, 3));
   }
 
+  @Test
+  void aClientThatClosesWaitsOnlyWhileAWriteMayYetApply() {
+    start(false);
+    assertThat(quitter.operator().stopSending()).isDone();
+    start(false);
+    Runnable deliver = holdUpQuitter();
+    var _ = quitters.write(new Row(1, 2));
+    script.runFor(10 * MILLIS);
+    long beganNanos = script.world.timeline().nanos();
+    script.await(quitter.operator().stopSending());
+    assertThat(script.world.timeline().nanos() - beganNanos).isLessThan(SECONDS);
+    quitter.operator().close();
+    script.await(script.space.write(new Row(1, 3)));
+    deliver.run();
+
+    assertThat(script.readAll(Row.class)).containsExactly(new Row(1, 3));
+  }
+
   /** The taker dies at each moment of its call in turn. One job is there for it to aim at. */
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})

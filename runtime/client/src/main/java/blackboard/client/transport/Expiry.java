@@ -21,6 +21,7 @@ final class Expiry {
   private static final int BYTES_PER_MILLI = 100;
 
   private final LeaderClock clock;
+  private final OpenChanges open;
   private final Network network;
   private final long deadlineMillis;
 
@@ -38,7 +39,8 @@ final class Expiry {
   private long lostTerm = Moment.UNKNOWN.term();
   private long lostOverMillis = Long.MIN_VALUE;
 
-  Expiry(LeaderClock clock, Network network, long timeoutMillis) {
+  Expiry(LeaderClock clock, OpenChanges open, Network network, long timeoutMillis) {
+    this.open = open;
     this.clock = clock;
     this.network = network;
     deadlineMillis = millis() + timeoutMillis + GRACE_MILLIS;
@@ -67,6 +69,7 @@ final class Expiry {
     long lifeMillis = Math.max(travelMillis(), ROUND_TRIPS * clock.roundTripMillis());
     Moment end = endAfter(Math.min(lifeMillis + bytes / BYTES_PER_MILLI, Timings.COPY_MILLIS));
     isBrief = true;
+    if (term != Moment.UNKNOWN.term()) open.noteBriefCopy(overMillis);
     return end;
   }
 

@@ -1,5 +1,6 @@
 package blackboard.client.transport;
 
+import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
@@ -17,6 +18,9 @@ import java.util.function.Supplier;
 
 /** The few ways in which the client joins futures. */
 public final class Futures {
+  /** This outlasts a failover. */
+  private static final long LEAVING_SECONDS = 5;
+
   private Futures() {}
 
   /** Goes on with a step's value. If the step or what follows fails, so does {@code result}. */
@@ -103,6 +107,11 @@ public final class Futures {
 
   public static boolean isRefusal(Throwable failure, Reason reason) {
     return cause(failure) instanceof Refused refused && refused.reason() == reason;
+  }
+
+  /** For a caller that is leaving. It waits for up to 5 s, also in a thread that was interrupted. */
+  public static void joinBriefly(CompletableFuture<Boolean> step) {
+    step.exceptionally(_ -> false).completeOnTimeout(false, LEAVING_SECONDS, TimeUnit.SECONDS).join();
   }
 
   /** Waits, and throws a failure from this thread so that its stack trace shows the caller. */

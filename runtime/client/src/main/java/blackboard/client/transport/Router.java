@@ -91,6 +91,7 @@ public final class Router {
   private final RandomGenerator random;
   private final Map<Group, Integer> leaders = new HashMap<>();
   private final Map<Group, LeaderClock> clocks = new HashMap<>();
+  private final OpenChanges openChanges;
   private final Outages outages = new Outages();
   private boolean closed;
 
@@ -106,10 +107,12 @@ public final class Router {
     successors = new LeaderSearch(network, links);
     this.confirmations = confirmations;
     this.random = random;
+    openChanges = new OpenChanges(network);
   }
 
   public <R> CompletableFuture<R> send(Errand<R> errand, long timeoutMillis) {
     var trip = new Trip<>(errand, timeoutMillis);
+    if (errand.expiry().isPresent()) openChanges.add(trip.result);
     int space = errand.group().space();
     if (confirmations.doubts(space)) {
       Futures.then(
@@ -128,7 +131,7 @@ public final class Router {
     LeaderClock clock =
         clocks.computeIfAbsent(
             group, _ -> new LeaderClock(Math.floorDiv(network.nanos(), 1_000_000)));
-    return new Expiry(clock, network, timeoutMillis);
+    return new Expiry(clock, openChanges, network, timeoutMillis);
   }
 
   /** Lets a group's leader hear from this client. */
@@ -150,6 +153,12 @@ public final class Router {
     links.listen(listener, heard);
   }
 
+  /** Completes once no write, removal or operator's change that has been sent so far can apply. */
+  public CompletableFuture<Boolean> copiesEnded() {
+    return openChanges.copiesEnded();
+  }
+
+  /** Sends nothing from now on. */
   public void close() {
     closed = true;
   }

@@ -1,5 +1,7 @@
 package blackboard.node.verbs;
 
+import java.io.IOException;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -67,6 +69,37 @@ class HttpAndCommandsTest extends OnCluster {
 
   private static String url(int node, Space space) {
     return nodes.http(node).orElseThrow() + "/v1/spaces/" + space.spec().name();
+  }
+
+  @Test
+  void aTupleThatGoesBackAfterItsTakeIsFinalIsCounted() throws Exception {
+    Space space = deploy(new Workshop());
+    var notes = Match.of(Workshop.Note.class);
+    space.write(notes(0, 1));
+    double before = lateReturns();
+    var taken = space.async().takeFor(notes, 1, Optional.empty(), LONG).join();
+    taken.stopProlonging();
+    // A snapshot waits until the take is final.
+    assertThat(space.readAll(notes)).isEmpty();
+    taken.keep(0);
+
+    assertThat(space.read(notes, LONG)).isPresent();
+    assertThat(lateReturns()).isGreaterThan(before);
+  }
+
+  private static double lateReturns() throws IOException {
+    double sum = 0;
+    for (int node = 1; node <= 3; node++) {
+      try (var in = URI.create(nodes.http(node).orElseThrow() + "/metrics").toURL().openStream()) {
+        sum +=
+            new String(in.readAllBytes(), UTF_8)
+                .lines()
+                .filter(line -> line.startsWith("blackboard_late_returns_total "))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
+                .sum();
+      }
+    }
+    return sum;
   }
 
   @Test

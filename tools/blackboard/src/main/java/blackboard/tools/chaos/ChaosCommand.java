@@ -38,7 +38,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "chaos",
     description = {
-      "Checks the five promises while nodes are killed, paused, cut off and wiped.",
+      "Checks the promises while nodes are killed, paused, cut off and wiped.",
       "It starts a local cluster of its own, runs workloads in rounds, and prints each promise's"
           + " verdict. With --cluster it only injects faults, beside a load of your own."
     })

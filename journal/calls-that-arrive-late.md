@@ -1,0 +1,86 @@
+# Calls that arrive late
+
+The invariant: a call that ended as unknown has applied by then, or never will. So it never applies after a call that began later, through any client,
+node or service. [Guarantees](../docs/guarantees.md#6-a-call-that-was-given-up-never-applies-after-a-later-one) has the promise and its limits.
+
+## The problem
+
+A model that had not written the code showed three losses on real processes of 0.4.0. Each took one ordinary cut.
+
+- An HTTP write got 503, and its client went on at another node. After the cut, 15 of 20 rows went back to the older value, and 3 of 10 removed rows returned.
+- Four workers' takes ended as `Unknown`, and they exited. Of 40 jobs that were written afterwards, 10 vanished.
+- A traffic row that had got 503 reopened a road that was closed later.
+
+The client closed a silent connection in the orderly way, so its kernel went on resending the request. The leader took any request that was under five or ten minutes old.
+The only guard was the floor of one session, which orders the writes of one client.
+
+The simulator had run into this all along, and had excused it: its checkers let an unknown write apply at any time. With a checker for the order, and a network that keeps a closed
+connection's frames, 3 of 500 seeds failed.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Reset abandoned connections | It removes the ordinary trigger, and is done too. A proxy, a tunnel or a queue in the network still delivers late. |
+| Withdraw the call before reporting `Unknown` | It needs the leader, which is just what the caller cannot reach. |
+| Have the leader ask "still wanted?" | That costs each write a round trip, and the answer can be late too. |
+| Refuse a copy if its keys have changed since it was sent | It needs a date at every key, also at absent ones, and a hot key would refuse every copy. |
+| A new envelope with an end on the node's clock | Clean, but 0.4.0 cannot read it, so the fix would wait for `finalize`. |
+| **An end on the leader's clock, in the field that 0.4.0 has** | Chosen. |
+
+No option does without clocks. The later call knows nothing of the earlier one, and the earlier one's client can tell nobody, so only time can part them.
+
+## An end in 0.4.0's bytes
+
+A request names a moment that its leader's clock had passed when it was sent, and the leader sends it back once `moment + most age − age` is over. Any earlier moment is
+just as true. So the client names the one that makes this sum the end that it wants (`RequestId.endingBy`). Unchanged nodes of 0.4.0 keep to it, and there is no new message,
+no further round trip and no further byte.
+
+The client knows one reading of each leader's clock, and when it heard it (`LeaderClock`). An end must lie before the time at which the call fails, so the client takes 1% off the time since that reading.
+As before, a reading is replaced after five or ten minutes, so that margin is 6 s at most. If it leaves a short call no time, the copy comes back with a fresh reading.
+10% would have covered chrony's fastest slewing, but would have cost a round trip to each HTTP write after 72 s of rest.
+
+| Case | Why the order holds |
+|---|---|
+| The leader changes | A copy names a term, and only that leader takes it. Once the client has heard of a later term, it no longer waits for such a copy to end. |
+| A partition's clock stands still | It does so between terms, which the term covers, and within one while a space recovers from a loss of data. So `Dating` reads the node's clock. |
+| The leader is paused | Its clock goes on. A later call makes it read the clock before the late one can come next. |
+| The client is paused | A reading that lay unread makes the leader's clock seem earlier, so ends come sooner. |
+| The call waits at the leader, for a key or a run | Its end is checked again when its turn comes. |
+| It applied in time, and commits later | It keeps its place in the log, so nothing at that partition passes it. |
+| `cluster remove` speaks to nodes directly | Its word names the end of each group's log, and does nothing once that has moved. It needs no date. |
+| A call fails early, as on a full node, while a copy is lost | `Router` reports the failure only once that copy has ended. |
+
+## Callers that do not wait
+
+A process that is killed, a cancelled future and an HTTP client with a timeout of its own give up at a time that nobody knew in advance. My first design gave every copy the call's
+whole time. With it, an HTTP client that left a cut-off node after 2 s could be overwritten for 6 s more, and a killed worker could take jobs for 30 s. So:
+
+- A copy of a write, a removal or an operator's change lasts half a second. A caller that is still there gets it back, and sends another.
+- That would starve calls at a slow leader, so a copy lasts at least three times as long as recent answers took, and a second more for each 100 kB.
+- No copy is sent for a caller that has gone. Writes share requests, so a later copy leaves out the tuples of such a caller, under the same id.
+- An interrupt and `close()` wait until the copies on their way have been answered or have ended, so their `Unknown` is final too.
+- An HTTP client may send and close on purpose. One that hangs up within 0.1 s is taken to have done so.
+- A take in runs waits at its leader for up to 5 s, and would miss every run if it lasted half a second. So it lasts, but must *arrive* within half a second.
+  The leader works out when it was sent from its end and its taker's patience, which again needs no new field.
+- Completions, renewals and discards last for the call's time, up to 30 s. Sending them back could cost a lease or a run.
+- A return of taken tuples has no end. It is [a new write that undoes nothing](bugs/late-return-undoes-removal.md), and better late than never.
+
+The half second cannot be zero: a copy that left just before its caller did looks like any other.
+
+## What went wrong on the way
+
+**An earlier moment also says that the copy may be minutes old.** If its key was last used 11 to 16 minutes ago, a leader then cannot tell a new use from a delayed repeat, and sends it back for ever.
+Raising the request's age instead would have made such a use count as a repeat, which loses it. At level 5 no client lets a copy last for over 30 s, and the leader relies on that.
+At level 4, a client that gets two timely copies back sends one without an end.
+
+**The control group's messages have no date at all.** `Dated` and `GetClock` are new at level 5. Each change asks for the clock first, since changes are rare and a jar should not travel twice.
+At level 4 the leader could have timed a change from a `GetReceipt` on the same connection. That would be a second protocol, with state for each connection, for the days of one upgrade, so it was not built.
+
+**A call with a timeout of a millisecond used to succeed,** since the client looked at its time only every 50 ms. Ends therefore lie 50 ms past the timeout.
+
+## What is left
+
+- Before `finalize`, operators' changes have only the reset of their connections, and so has a keyed call in the window above. Clients of 0.4.0 have nothing.
+- HTTP carries no date. A request that reaches its server late, from a proxy or from its client's kernel, begins then.
+- Between two partitions, a snapshot or a run can have the later change without the unknown one. The first partition had left that version, and had kept its answer for that reason.
