@@ -16,6 +16,7 @@ from loads.cascade import Cascade
 from loads.dials import Dials
 from loads.java import Java
 from loads.jobs import Jobs, JobsInRuns
+from loads.latecomers import Latecomers
 from loads.monitor import Monitor
 from loads.movers import Movers
 from loads.parcels import Parcels
@@ -38,7 +39,7 @@ WORKLOADS = [Bank, Dials, Diners, Jobs, Lookups, Monitor, Parcels, Pots, Relay, 
 WORKLOADS += [Releases, Roads, Rush, Shop, Tellers, Upgrades, Words]
 # These need this release, so they wait for it where an earlier one starts the cluster.
 CURRENT = [Ballots, Cascade, Java, JobsInRuns, Restores, Silent, SilentInRuns, Tickets, Tills]
-CURRENT += [Movers, Quitters]
+CURRENT += [Latecomers, Movers, Quitters]
 WORKLOADS += CURRENT
 
 

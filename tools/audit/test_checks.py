@@ -5,6 +5,7 @@ sample-record.zip holds the record of `audit/run --minutes 0 --edges 3000 --rate
 drained_returns --keep DIR`. The ballots, the silent takers, the probes of cuts and the release
 without a file come from a second such run, with lose_two_of_five and cut_clients too. The takes
 that are given up, the moves, outrun_follower, earlier_folder and rebuild come from a third.
+The latecomers come from a run of their own, beside a node that was cut off.
 To keep the test quick, it lacks most of the reads that are judged one by one.
 Make it again if the record's form changes.
 """
@@ -112,6 +113,12 @@ def a_failed_task_leaves_its_change(record):
 def a_read_is_stale(record):
     (dial,) = received(record["dial.read"][-1:])
     dial["value"] = [d["value"] for d in sent(record["dial.set"]) if d["id"] == dial["id"]][-2]
+
+
+@breaks("unknown-order")
+def a_failed_write_applies_late(record):
+    overwritten = ids(sent(record["late.overwrite"]))
+    next(dial for dial in scanned(record["late.dials"]) if dial["id"] in overwritten)["value"] = 1
 
 
 @breaks("take-once")

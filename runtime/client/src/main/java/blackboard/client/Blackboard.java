@@ -37,7 +37,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -397,7 +396,8 @@ public final class Blackboard implements AutoCloseable {
 
   /**
    * Calls that have not ended fail as {@link BlackboardException.Unknown}. It waits up to 5 s for
-   * tuples that were taken, and reached nobody, to go back, and usually for half a second at most until no write that is on its way can apply.
+   * tuples that were taken, and reached nobody, to go back, and usually for half a second at most
+   * until no write that is on its way can apply.
    */
   @Override
   public void close() {

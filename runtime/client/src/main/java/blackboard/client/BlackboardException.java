@@ -69,9 +69,9 @@ public abstract sealed class BlackboardException extends RuntimeException {
   }
 
   /**
-   * The change may have taken effect, wholly or in part. What has not, never will, except for a completion, a renewal, a
-   * retry, a discard or a deploy that was interrupted or closed. Repeating it is safe if it was
-   * made through {@link Space#once}.
+   * The change may have taken effect, wholly or in part. What has not, never will, except for a
+   * completion, a renewal, a retry, a discard or a deploy that was interrupted or closed. Repeating
+   * it is safe if it was made through {@link Space#once}.
    */
   public static final class Unknown extends BlackboardException {
     public Unknown(Reason reason, String message) {

@@ -1,6 +1,5 @@
 package blackboard.client.transport;
 
-import java.util.concurrent.TimeUnit;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.BlackboardException.Reason;
@@ -11,6 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -109,9 +109,13 @@ public final class Futures {
     return cause(failure) instanceof Refused refused && refused.reason() == reason;
   }
 
-  /** For a caller that is leaving. It waits for up to 5 s, also in a thread that was interrupted. */
+  /**
+   * For a caller that is leaving. It waits for up to 5 s, also in a thread that was interrupted.
+   */
   public static void joinBriefly(CompletableFuture<Boolean> step) {
-    step.exceptionally(_ -> false).completeOnTimeout(false, LEAVING_SECONDS, TimeUnit.SECONDS).join();
+    step.exceptionally(_ -> false)
+        .completeOnTimeout(false, LEAVING_SECONDS, TimeUnit.SECONDS)
+        .join();
   }
 
   /** Waits, and throws a failure from this thread so that its stack trace shows the caller. */

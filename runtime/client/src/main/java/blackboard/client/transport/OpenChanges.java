@@ -5,7 +5,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Tells a caller that is leaving when its writes can no longer apply. It does not tell one change
- * from another, so in a busy client that takes as long as the latest copy lasts. On the loop thread.
+ * from another, so in a busy client that takes as long as the latest copy lasts. On the loop
+ * thread.
  */
 final class OpenChanges {
   private final Network network;
