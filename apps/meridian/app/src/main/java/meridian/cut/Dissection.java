@@ -3,6 +3,7 @@ package meridian.cut;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntConsumer;
@@ -23,6 +24,9 @@ public final class Dissection {
 
   /** From this size up, a region's two sides are cut side by side. */
   private static final int WORTH_A_THREAD = 4_000;
+
+  /** With no component above this part of a region, a cut by position is balanced enough. */
+  private static final int MANY_COMPONENTS = 8;
 
   private final int leafSize;
   private final IntConsumer placed;
@@ -106,9 +110,35 @@ public final class Dissection {
     }
     // A few strays are not worth a cell of their own: they go along with a side of the cut.
     if (size - largest > leafSize / 4) {
-      return betweenComponents(order, componentEnds);
+      return region.hasCoordinates() && largest <= size / MANY_COMPONENTS
+          ? betweenNeighbourhoods(region, order, componentEnds)
+          : betweenComponents(order, componentEnds);
     }
     return leastCut(region, Directions.of(region, order[largestStart]));
+  }
+
+  /**
+   * Parts many small components across the middle of their longer side. A cell of scraps from all
+   * over the map would have a box as wide as the map, and every search by position would read it.
+   */
+  private static Cut betweenNeighbourhoods(Subgraph region, int[] order, IntArrayList ends) {
+    int[] along = extent(region.x()) >= extent(region.y()) ? region.x() : region.y();
+    long[] components = new long[ends.size()];
+    Arrays.setAll(components, c -> (long) along[order[ends.get(c) - 1]] << 32 | c);
+    Arrays.sort(components);
+    IntArrayList left = new IntArrayList();
+    IntArrayList right = new IntArrayList();
+    for (long component : components) {
+      int number = (int) component;
+      int start = number == 0 ? 0 : ends.get(number - 1);
+      (left.size() < order.length / 2 ? left : right).add(order, start, ends.get(number) - start);
+    }
+    return new Cut(left.toArray(), new int[0], right.toArray());
+  }
+
+  private static int extent(int[] positions) {
+    IntSummaryStatistics all = Arrays.stream(positions).summaryStatistics();
+    return all.getMax() - all.getMin();
   }
 
   /** Deals whole components to the smaller side, largest first. */
