@@ -495,6 +495,12 @@ def the_new_map_answers_before_its_release(record):
     release["before"] = release["after"] = 2**62
 
 
+@breaks("release-exact")
+def a_cursor_goes_on_in_the_next_map(record):
+    route = answered(record["map.route"])[-1]
+    record["map.old_page"].append(route | {"run": route["got"]["run"] - 1})
+
+
 @breaks("release-fresh")
 def runs_begin_again_after_a_release(record):
     [r for r in answered(record["map.route"]) if "stale" not in r["ask"]][-1]["got"]["run"] = 1

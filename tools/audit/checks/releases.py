@@ -1,7 +1,7 @@
 """Every run's answers are exact for one map, and each release switches the map at one run."""
 
 from checks import roads
-from checks.verdict import Verdict
+from checks.verdict import Verdict, answered
 from loads.releases import MAPS
 
 
@@ -20,11 +20,20 @@ def check(record, folder):
         exact.saw("releases", len(releases))
         exact.saw("without a file, to tiers", len(record["map.reread"]))
         exact.note("attempts killed or failed", sum(len(r["attempts"]) - 1 for r in releases))
+        pages(exact, record["map.old_page"])
         roads.freshness(fresh, roads.acknowledged(record, "map"), answers)
         for asked in record["map.dropped"]:
             fresh.require(asked["status"] != 200, f"a removed origin was answered: {asked}")
         roads.final_state(kept, folder / MAPS[len(releases) % 2], rows, record, "map")
     return [exact, fresh, kept]
+
+
+def pages(verdict, later_pages):
+    """After a release, a cursor leads to a page of its own run or to none."""
+    for page in answered(later_pages):
+        run = page["got"]["run"]
+        verdict.require(run == page["run"], f"{page['path']} went on in the next map, at {run}")
+    verdict.note("cursors that expired", sum(page["status"] == 404 for page in later_pages))
 
 
 def switches(verdict, runs, wrong, releases):

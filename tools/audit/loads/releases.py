@@ -5,6 +5,7 @@ import random
 import shutil
 
 import commands
+from calls import local_part
 from graph import Graph
 from loads.roads import WRITERS, Roads, await_caches, drop_space
 from loads.space import until
@@ -72,6 +73,7 @@ class Releases(Roads):
     def replace(self, op, *words):
         """Some attempts are killed. The same release is tried until one succeeds."""
         before, attempts = self.run(), []
+        page = self.caller.call("map.page", "GET", "/v1/reach?origin=capital&page_size=10")["got"]
 
         def succeeds():
             patience = random.choice([random.uniform(1, 5), 120, 120])
@@ -81,6 +83,11 @@ class Releases(Roads):
 
         until(succeeds, "a release")
         self.recorder.add(op, before=before, after=self.run(), attempts=attempts)
+        # A cursor that names no map may meet a service of 0.4.0, which makes no such promise.
+        if "&map=" in page.get("next", ""):
+            for server in self.services():
+                path, run = local_part(page["next"]), page["run"]
+                self.caller.once("map.old_page", "GET", path, None, server, (200, 404), run=run)
 
     def run(self):
         ask = {"origin": "capital", "to": 1}
