@@ -217,7 +217,7 @@ public final class NodeHttp implements AutoCloseable {
                                 workers))));
   }
 
-  private static @Nullable HttpError translate(Throwable failure) {
+  static @Nullable HttpError translate(Throwable failure) {
     return switch (failure) {
       case Refused refused when refused.isLocal() ->
           HttpError.unavailable(
@@ -228,9 +228,17 @@ public final class NodeHttp implements AutoCloseable {
               unknown.reason() == Reason.BUSY ? 429 : 503,
               "outcome_unknown",
               unknown.getMessage()
-                  + "; it may or may not have happened, so repeat it with the same Idempotency-Key");
+                  + "; it may or may not have happened"
+                  + adviceOn(unknown));
       default -> null;
     };
+  }
+
+  /** Keys go with their space, and a restored space of the same name may hold the change. */
+  private static String adviceOn(Unknown unknown) {
+    return unknown.reason() == Reason.NOT_FOUND
+        ? ", so look for it before you repeat it, since a restored space knows no earlier key"
+        : ", so repeat it with the same Idempotency-Key";
   }
 
   private static HttpError refusal(Reason reason, String message) {
