@@ -46,6 +46,7 @@ tuples with it (`KeyedCall`). So it has the first attempt's session and finds it
 elsewhere, is withdrawn under its own id and written as a keyed call of its own (`KeyedWrite`). Without the withdrawal a rollback would let it apply twice.
 
 *Rejected:* to store each tuple's partition under the key, which grows with the write; and to refuse such deploys, which would need every tuple of the last ten minutes.
+The first of these [was later built after all](storing-a-writes-plan.md).
 
 ## Costs
 

@@ -8,6 +8,6 @@
 
 **Fix.** A piece also ends at 1 MiB of real bytes, and queued writes share a request by their real size. The old rule stays beside the new one, so that other writes are cut as before.
 
-**Left.** A keyed write's repeat must be cut as its first attempt was, so it keeps the old cut. So does a completion, whose requests are named by their content.
+**Left.** A keyed write's repeat must be cut as its first attempt was, so it keeps the old cut until [its plan can be stored](../storing-a-writes-plan.md), at level 5. A completion always keeps it, since its requests are named by their content.
 
 **Test.** `ZeroRowsTest`. Its first form passed without the fix, because a simulated node takes larger calls than a real one. It now measures the calls.

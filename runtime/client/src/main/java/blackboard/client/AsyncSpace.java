@@ -262,7 +262,8 @@ public final class AsyncSpace {
   }
 
   /** A later part of a text whose write has begun, so that no deploy has it read again. */
-  CompletableFuture<Saved> writeMoreFrom(List<Record> records, TupleSource text) {
+  @Internal
+  public CompletableFuture<Saved> writeMoreFrom(List<Record> records, TupleSource text) {
     return cancellable(it -> it.write(Request.Write.UNFENCED, records, Optional.of(text)));
   }
 

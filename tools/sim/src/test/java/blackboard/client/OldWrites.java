@@ -41,12 +41,17 @@ public record OldWrites(AsyncSpace space, String key, List<? extends Record> tup
     return send(session(), piece.partition, id -> new Request.Write(id, piece.tuples));
   }
 
+  /** Asks for the reply to that piece. */
+  public CompletableFuture<Reply> recall() {
+    return send(session(), anchor(), id -> new Request.Remember(id, new byte[0]));
+  }
+
   private int anchor() {
     return batch().pieces.keySet().iterator().next();
   }
 
   private WriteBatch batch() {
-    return space.types().batch(tuples);
+    return space.types().batch(tuples).withStableCut();
   }
 
   private Key session() {

@@ -11,6 +11,7 @@ import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
+import blackboard.client.OldWrites;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.limits.Limits;
@@ -202,6 +203,23 @@ class CutsTest {
     deafenFor(1);
     script.await(other.complete(lease, List.of()));
     assertThat(script.readAll(Place.class)).isEmpty();
+  }
+
+  @Test
+  void aSavedWriteIsRecalledNoSoonerThanItIsAcknowledged() {
+    start(Kind.IN_RUNS);
+    deafenFor(3 * SECONDS);
+    var _ = script.space.freshVersion();
+    script.runFor(150 * MILLIS);
+    var write = new OldWrites(script.space, "k", new Place(PROMPT, 0, 0));
+    var acknowledged = write.write();
+    script.runFor(500 * MILLIS);
+    var recalled = write.recall();
+    script.runFor(500 * MILLIS);
+
+    assertThat(acknowledged).isNotDone();
+    assertThat(recalled).isNotDone();
+    assertThat(script.await(recalled)).isEqualTo(script.await(acknowledged));
   }
 
   @Test

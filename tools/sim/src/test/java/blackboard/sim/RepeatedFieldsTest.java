@@ -10,13 +10,17 @@ import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.Match;
 import blackboard.client.OldWrites;
 import blackboard.client.Partial;
+import blackboard.wire.FormatLevel;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes under one key that differ only in whether they give an added field its default. */
 @SuppressWarnings("SameNameButDifferent") // These are revisions of one record.
+@ParameterizedClass
+@ValueSource(ints = {4, 5})
 class RepeatedFieldsTest {
   record Narrow() implements Program {
     record Account(long id, long balance) {}
@@ -48,7 +52,11 @@ class RepeatedFieldsTest {
   private static final Record LEAVES_OFF = new Narrow.Account(1, 7);
   private static final Record GIVES_ZERO = new Wide.Account(1, 7, 0);
 
-  private final Script script = new Script(3, 4, new Narrow());
+  private final Script script;
+
+  RepeatedFieldsTest(int level) {
+    script = new Script(3, 4, new Narrow(), new FormatLevel(level));
+  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -9,6 +9,7 @@ import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.Completion;
 import blackboard.client.Match;
+import blackboard.wire.FormatLevel;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Arrays;
@@ -18,11 +19,14 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients have left at a key, when a deploy changes the key or the encoding. */
+@ParameterizedClass
+@ValueSource(ints = {4, 5})
 class RepeatsAcrossUpgradesTest {
   record Payment(long id, long account) {}
 
@@ -86,7 +90,13 @@ class RepeatsAcrossUpgradesTest {
   private static final List<Payment> PAYMENTS =
       LongStream.range(0, 8).mapToObj(id -> new Payment(id, 4711 + id % 2)).toList();
 
-  private Script script = new Script(3, 8, new Bank(false));
+  private final FormatLevel level;
+  private Script script;
+
+  RepeatsAcrossUpgradesTest(int level) {
+    this.level = new FormatLevel(level);
+    script = new Script(3, 8, new Bank(false), this.level);
+  }
 
   /** Gives the space as a client with the new program has it. */
   private AsyncSpace deploy(Program program) {
@@ -144,7 +154,7 @@ class RepeatsAcrossUpgradesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void repeatsGetTheirFirstResultsOnceTheirTypesAreLeftOut(boolean missedTheDeploy) {
-    script = new Script(3, 4, new Wider());
+    script = new Script(3, 4, new Wider(), level);
     Match<Job> jobs = Match.of(Job.class);
     AsyncSpace idle =
         script.await(new SimClients("idle", script.world, script.cluster).operator().space("test"));
@@ -172,7 +182,7 @@ class RepeatsAcrossUpgradesTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 60})
   void aTakeThatStillWaitedWhenItsTypeWasLeftOutIsRefused(int seconds) {
-    script = new Script(3, 4, new Wider());
+    script = new Script(3, 4, new Wider(), level);
     List<Match<Job>> matches = List.of(Match.of(Job.class), Match.of(Job.class).at(1L));
     for (Match<Job> match : matches) {
       var _ = script.space.once(match.toString()).take(match, Duration.ofMinutes(1));
@@ -188,7 +198,7 @@ class RepeatsAcrossUpgradesTest {
 
   @Test
   void aRepeatedCompletionCountsOnceItsOutputsArePacked() {
-    script = new Script(3, 4, new Plain());
+    script = new Script(3, 4, new Plain(), level);
     int[] values = {1, 2, 3, 400};
     script.await(script.space.write(new Plain.Reading(1, values)));
     String lease =
@@ -328,7 +338,7 @@ class RepeatsAcrossUpgradesTest {
 
   @Test
   void aRepeatIsTheSameCallOnceItsArraysArePacked() {
-    script = new Script(3, 4, new Plain());
+    script = new Script(3, 4, new Plain(), level);
     int[] values = {1, 2, 3, 400};
     script.await(script.space.once("k").write(new Plain.Reading(1, values)));
     AsyncSpace space = deploy(new Small());

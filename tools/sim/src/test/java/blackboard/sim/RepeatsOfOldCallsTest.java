@@ -9,16 +9,12 @@ import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.Match;
 import blackboard.client.OldTakes;
 import blackboard.client.OldWrites;
-import blackboard.core.channel.Outgoing;
 import blackboard.core.limits.Limits;
-import blackboard.core.machine.Caller;
-import blackboard.core.machine.Machine;
-import blackboard.core.partition.Partition;
-import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,25 +38,14 @@ class RepeatsOfOldCallsTest {
 
   private static final Match<Job> ALL = Match.of(Job.class);
 
-  private final Script script =
-      new Script(3, 4, new Jobs(false), Limits.forHeap(1L << 30), (_, it) -> justUpgraded(it));
+  private static final Interception JUST_UPGRADED =
+      new Interception(it ->
+          it instanceof Request.GetOldCallsTime
+              ? Optional.of(new Reply.Counted(60_000))
+              : Optional.empty());
 
-  private static Machine justUpgraded(Machine machine) {
-    if (!(machine instanceof Partition)) return machine;
-    return PlantedBugsTest.replace(
-        Machine.class,
-        machine,
-        "call",
-        call -> {
-          var caller = (Caller) call[0];
-          var body = (byte[]) call[1];
-          if (Codec.of(Request.class).decode(body) instanceof Request.GetOldCallsTime) {
-            caller.answer(Outgoing.REPLIES.encode(new Reply.Counted(60_000)));
-          } else {
-            machine.call(caller, body);
-          }
-        });
-  }
+  private final Script script =
+      new Script(3, 4, new Jobs(false), Limits.forHeap(1L << 30), JUST_UPGRADED);
 
   @Test
   void aTakeIsFoundByItsSteps() {
@@ -100,6 +85,17 @@ class RepeatsOfOldCallsTest {
 
     assertThat(script.await(space.take(ALL, 9, Duration.ZERO)))
         .containsExactlyInAnyOrderElementsOf(jobs);
+  }
+
+  @Test
+  void aWriteOfZerosKeepsTheCutThatItHadThen() {
+    var zeros =
+        new Script(1, 1, new ZeroRowsTest.Histograms(), Limits.forHeap(1L << 30), JUST_UPGRADED);
+    zeros.await(new OldWrites(zeros.space, "k", ZeroRowsTest.EMPTY).write());
+    zeros.await(zeros.space.once("k").write(ZeroRowsTest.EMPTY));
+
+    assertThat(zeros.await(zeros.space.count(Match.of(ZeroRowsTest.Histogram.class))))
+        .isEqualTo(ZeroRowsTest.EMPTY.size());
   }
 
   private AsyncSpace deployMove() {

@@ -31,7 +31,7 @@ import java.util.function.Predicate;
  */
 record EarlierAttempts(IdempotentCall call, IdempotentCall.Forms<?> forms) {
   /** The call as one program makes it. */
-  record Attempt(FirstUse use, int anchor, List<Trace> traces) {}
+  record Attempt(KeyUse use, int anchor, List<Trace> traces) {}
 
   /** A trace of the attempts that share a session. */
   private record Clue(Key session, int partition, Trace trace) {}
@@ -40,18 +40,12 @@ record EarlierAttempts(IdempotentCall call, IdempotentCall.Forms<?> forms) {
    * The use to claim the key for in place of the caller's own. 0.3.0 went on if the home did not
    * answer, so just after an upgrade from it, a call may be known by nothing but its replies.
    */
-  CompletableFuture<Optional<FirstUse>> proposal(Attempt own, FirstUses.Anchor anchor) {
+  CompletableFuture<Optional<KeyUse>> proposal(Attempt own, FirstUses.Anchor anchor) {
     OpenSpace open = call.space().open;
     if (anchor.revision() <= open.noOldCallsUpTo) return completedFuture(Optional.empty());
-    return open.partitions
-        .ask(
-            anchor.partition(),
-            new Request.GetOldCallsTime(),
-            Reply.Counted.class,
-            0,
-            call.leftMillis())
-        .thenCompose(left -> {
-          if (left.count() > 0) return withOthers(List.of(own));
+    return mayMeetOldCalls(call, anchor.partition())
+        .thenCompose(may -> {
+          if (may) return withOthers(List.of(own));
           open.noOldCallsUpTo = Math.max(open.noOldCallsUpTo, anchor.revision());
           return completedFuture(List.of(own));
         })
@@ -60,13 +54,22 @@ record EarlierAttempts(IdempotentCall call, IdempotentCall.Forms<?> forms) {
         .exceptionallyCompose(this::unlessHomeKnows);
   }
 
+  /** Whether a partition was taken over from 0.3.0 so lately that its calls may be repeated. */
+  static CompletableFuture<Boolean> mayMeetOldCalls(IdempotentCall call, int partition) {
+    return call.space()
+        .open
+        .partitions
+        .ask(partition, new Request.GetOldCallsTime(), Reply.Counted.class, 0, call.leftMillis())
+        .thenApply(left -> left.count() > 0);
+  }
+
   /** Replies that fit several programs are no matter if the key's use names the true one. */
-  private CompletableFuture<Optional<FirstUse>> unlessHomeKnows(Throwable failure) {
+  private CompletableFuture<Optional<KeyUse>> unlessHomeKnows(Throwable failure) {
     if (!(Futures.cause(failure) instanceof Unknown unclear)) return failedFuture(failure);
     return call.uses()
         .askHome()
-        .thenApply(
-            known -> Optional.of(known.filter(it -> !it.hasNoPlace()).orElseThrow(() -> unclear)));
+        .thenApply(known ->
+            Optional.of(known.filter(it -> !it.call().hasNoPlace()).orElseThrow(() -> unclear)));
   }
 
   /** Gives the use that a call must go on with, or refuses it if that cannot be known. */
@@ -80,7 +83,7 @@ record EarlierAttempts(IdempotentCall call, IdempotentCall.Forms<?> forms) {
    * program that gives it the same session will do.
    */
   CompletableFuture<Seen> place(Seen seen, List<Attempt> own) {
-    if (!seen.first().hasNoPlace()) return completedFuture(seen);
+    if (!seen.first().call().hasNoPlace()) return completedFuture(seen);
     return withOthers(own)
         .thenCompose(all -> {
           List<Attempt> fitting =
@@ -179,7 +182,7 @@ record EarlierAttempts(IdempotentCall call, IdempotentCall.Forms<?> forms) {
     FirstUses uses = call.uses();
     return (clue.trace().equals(Trace.STEPS)
             ? uses.hasSteps(clue.session(), clue.partition())
-            : uses.hasReply(clue.session(), clue.trace(), mayBeLost))
+            : uses.replyTo(clue.session(), clue.trace(), mayBeLost).thenApply(Optional::isPresent))
         .thenApply(isThere -> Optional.of(clue).filter(_ -> isThere));
   }
 }

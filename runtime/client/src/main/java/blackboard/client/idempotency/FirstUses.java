@@ -12,7 +12,6 @@ import blackboard.client.transport.Outages;
 import blackboard.client.transport.Partitions;
 import blackboard.client.transport.Router;
 import blackboard.client.writes.Writes;
-import blackboard.wire.space.FirstUse;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -45,13 +44,13 @@ final class FirstUses {
    * @param presumed whether it is the caller's own use, and one of those may know an earlier one
    * @param homeKnows whether the home has it already
    */
-  record Seen(FirstUse first, Set<Integer> lost, boolean presumed, boolean homeKnows) {
-    Seen(FirstUse first) {
+  record Seen(KeyUse first, Set<Integer> lost, boolean presumed, boolean homeKnows) {
+    Seen(KeyUse first) {
       this(first, Set.of(), false, true);
     }
 
     /** A use that the home has yet to hear of. */
-    Seen instead(FirstUse other) {
+    Seen instead(KeyUse other) {
       return new Seen(other, lost, false, false);
     }
   }
@@ -100,13 +99,13 @@ final class FirstUses {
   }
 
   /** Takes the key for a call, unless it has been used. */
-  CompletableFuture<Seen> claim(FirstUse mine, Anchor anchor) {
+  CompletableFuture<Seen> claim(KeyUse mine, Anchor anchor) {
     if (hasNoCopy(anchor)) {
       return remember(homeAs(anchor), AWAITED, mine, Request.Remember.NOBODY).thenApply(Seen::new);
     }
     return remember(Anchor.always(home), UNLESS_LOST, mine, Request.Remember.NOBODY)
         .thenCompose(first ->
-            first.equals(mine)
+            first.isSameAs(mine)
                 ? completedFuture(new Seen(mine))
                 : unlessLost(ask(anchor.partition(), UNLESS_LOST), () -> {})
                     .thenApply(copy -> new Seen(copy.orElse(first))))
@@ -115,7 +114,7 @@ final class FirstUses {
   }
 
   /** Leaves the copy, and gives the one that the anchor then has. */
-  CompletableFuture<FirstUse> copy(Seen seen, Anchor anchor) {
+  CompletableFuture<KeyUse> copy(Seen seen, Anchor anchor) {
     if (seen.homeKnows() && hasNoCopy(anchor)) return completedFuture(seen.first());
     int passTo = seen.homeKnows() ? Request.Remember.NOBODY : home;
     return remember(hasNoCopy(anchor) ? homeAs(anchor) : anchor, AWAITED, seen.first(), passTo);
@@ -127,12 +126,12 @@ final class FirstUses {
   }
 
   /** Uses no key up. */
-  CompletableFuture<Optional<FirstUse>> askHome() {
+  CompletableFuture<Optional<KeyUse>> askHome() {
     return ask(home, AWAITED);
   }
 
-  /** Whether a partition has answered one of a call's requests. It changes nothing. */
-  CompletableFuture<Boolean> hasReply(Key call, Trace trace, boolean mayBeLost) {
+  /** A partition's reply to one of a call's requests, if it has one. It changes nothing. */
+  CompletableFuture<Optional<Reply>> replyTo(Key call, Trace trace, boolean mayBeLost) {
     var reply =
         partitions.changeAs(
             call,
@@ -142,7 +141,7 @@ final class FirstUses {
             id -> new Request.Remember(id, new byte[0]),
             begunMillis,
             leftMillis());
-    return unlessLost(ifKnown(asLookup(reply)), () -> {}).thenApply(Optional::isPresent);
+    return unlessLost(ifKnown(asLookup(reply)), () -> {});
   }
 
   /** Whether a take has logged a step. If not, this leaves a step that any attempt passes over. */
@@ -167,7 +166,7 @@ final class FirstUses {
   }
 
   /** The anchor goes first: while this client reaches nobody, all the others would seem lost. */
-  private CompletableFuture<Seen> withoutHome(FirstUse mine, int anchor) {
+  private CompletableFuture<Seen> withoutHome(KeyUse mine, int anchor) {
     return ask(anchor, AWAITED)
         .thenCompose(copy ->
             copy.isPresent()
@@ -175,12 +174,12 @@ final class FirstUses {
                 : askAll(mine));
   }
 
-  private CompletableFuture<Seen> askAll(FirstUse mine) {
+  private CompletableFuture<Seen> askAll(KeyUse mine) {
     var lost = new TreeSet<>(Set.of(home));
     return partitions
         .onAll(partition -> unlessLost(ask(partition, UNLESS_LOST), () -> lost.add(partition)))
         .thenApply(answers -> {
-          Optional<FirstUse> first = answers.stream().flatMap(Optional::stream).findFirst();
+          Optional<KeyUse> first = answers.stream().flatMap(Optional::stream).findFirst();
           return new Seen(first.orElse(mine), lost, first.isEmpty(), false);
         });
   }
@@ -194,7 +193,7 @@ final class FirstUses {
     });
   }
 
-  private CompletableFuture<Optional<FirstUse>> ask(int partition, Router.Leader target) {
+  private CompletableFuture<Optional<KeyUse>> ask(int partition, Router.Leader target) {
     return ifKnown(send(Anchor.always(partition), target, new byte[0], Request.Remember.NOBODY));
   }
 
@@ -207,8 +206,8 @@ final class FirstUses {
                 : failedFuture(failure));
   }
 
-  private CompletableFuture<FirstUse> remember(
-      Anchor at, Router.Leader target, FirstUse use, int passTo) {
+  private CompletableFuture<KeyUse> remember(
+      Anchor at, Router.Leader target, KeyUse use, int passTo) {
     return send(at, target, use.encode(), passTo)
         .exceptionallyCompose(failure ->
             failedFuture(
@@ -219,7 +218,7 @@ final class FirstUses {
                     : failure));
   }
 
-  private CompletableFuture<FirstUse> send(
+  private CompletableFuture<KeyUse> send(
       Anchor at, Router.Leader target, byte[] value, int passTo) {
     int last = value.length == 0 ? Request.Write.UNFENCED : lastRevision;
     return asLookup(
@@ -231,7 +230,7 @@ final class FirstUses {
                 id -> new Request.Remember(id, value, passTo, at.revision(), last),
                 begunMillis,
                 leftMillis()))
-        .thenApply(first -> FirstUse.decode(((Reply.Remembered) first).value()));
+        .thenApply(first -> KeyUse.decode(((Reply.Remembered) first).value()));
   }
 
   private long leftMillis() {

@@ -56,6 +56,11 @@ final class GivenFields {
     return type == null || (type.isBag() && type.merge() == null) ? null : added;
   }
 
+  /** Whether the write has no row for which it matters. */
+  boolean isEmpty() {
+    return tuples.isEmpty();
+  }
+
   /** A hash of the counts, with the rows in the order of some placement of the same write. */
   int mark(WriteBatch placed) {
     return mark(placed, i -> counts[i]);
@@ -81,7 +86,6 @@ final class GivenFields {
    * @param known the number of fields that each type had at the first use
    */
   Verdict compare(int firstMark, WriteBatch placed, IntUnaryOperator known) {
-    if (tuples.isEmpty()) return Verdict.SAME;
     IntUnaryOperator knownThen = i -> known.applyAsInt(tuples.get(i).type());
     IntUnaryOperator shared = i -> Math.min(counts[i], knownThen.applyAsInt(i));
     if (firstMark == NO_MARK) {

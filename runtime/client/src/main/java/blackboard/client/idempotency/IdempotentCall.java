@@ -67,7 +67,7 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
   /** What a kind of call notes in its key's use, and how that lets it know its own repeats. */
   interface Notes<F> {
     /** Adds to a use that has only its session, its program and its places. */
-    default FirstUse addTo(FirstUse use) {
+    default KeyUse addTo(KeyUse use) {
       return use;
     }
 
@@ -76,7 +76,7 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
      *
      * @param byProgram works that out with the use's program, or refuses the call
      */
-    default CompletableFuture<F> asFirst(FirstUse first, Supplier<CompletableFuture<F>> byProgram) {
+    default CompletableFuture<F> asFirst(KeyUse first, Supplier<CompletableFuture<F>> byProgram) {
       return byProgram.get();
     }
 
@@ -122,10 +122,10 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
       Notes<F> notes,
       BiFunction<Replay, F, CompletableFuture<T>> make) {
     Attempt own = attemptOf(program, forms, form);
-    FirstUse mine = notes.addTo(own.use());
-    Function<FirstUse, CompletableFuture<F>> asFirst =
+    KeyUse mine = notes.addTo(own.use());
+    Function<KeyUse, CompletableFuture<F>> asFirst =
         first -> {
-          boolean isAcrossDeploy = first.isAcrossDeployFrom(mine);
+          boolean isAcrossDeploy = first.call().isAcrossDeployFrom(mine.call());
           if (first.session().equals(mine.session())
               && (!isAcrossDeploy || first.places() == mine.places())) {
             return completedFuture(form);
@@ -157,7 +157,7 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
       Notes<F> notes,
       BiFunction<Replay, F, CompletableFuture<T>> make) {
     int revision = space.types().spec.revision();
-    Function<FirstUse, CompletableFuture<F>> asFirst =
+    Function<KeyUse, CompletableFuture<F>> asFirst =
         first ->
             first.program() == FirstUse.ANY_PROGRAM
                 ? failedFuture(otherwise)
@@ -218,9 +218,9 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
       Seen seen,
       Anchor anchor,
       Forms<F> forms,
-      Function<FirstUse, CompletableFuture<F>> asFirst,
+      Function<KeyUse, CompletableFuture<F>> asFirst,
       BiFunction<Replay, F, CompletableFuture<T>> make) {
-    BiFunction<FirstUse, F, CompletableFuture<T>> go =
+    BiFunction<KeyUse, F, CompletableFuture<T>> go =
         (first, form) -> {
           var kept = new Seen(first, seen.lost(), false, seen.homeKnows());
           return make.apply(replay(kept, anchor, anchorOf(forms, form, first.session())), form);
@@ -231,13 +231,13 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
             uses()
                 .copy(seen, anchor)
                 .thenCompose(first ->
-                    first.equals(seen.first())
+                    first.isSameAs(seen.first())
                         ? go.apply(first, form)
                         : asFirst.apply(first).thenCompose(was -> go.apply(first, was))));
   }
 
   private <F> CompletableFuture<F> asFirstMade(
-      FirstUse first, Forms<F> forms, Supplier<Refused> ifNone) {
+      KeyUse first, Forms<F> forms, Supplier<Refused> ifNone) {
     Client client = space.open.client;
     return programOf(first)
         .thenApplyAsync(
@@ -260,7 +260,7 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
   private <F> Attempt attemptOf(int program, Forms<F> forms, F form) {
     Key session = sessionOf(forms, form);
     int anchor = anchorOf(forms, form, session);
-    var use = new FirstUse(session, program, placesOf(forms, form, session));
+    var use = new KeyUse(session, program, placesOf(forms, form, session));
     return new Attempt(use, anchor, forms.traces().apply(form));
   }
 
@@ -307,7 +307,7 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
                 .renew(seen, anchor.partition()));
   }
 
-  private CompletableFuture<Types> programOf(FirstUse first) {
+  private CompletableFuture<Types> programOf(KeyUse first) {
     PastPrograms past = space.open.past;
     return past.history(leftMillis())
         .thenCompose(revisions ->

@@ -6,19 +6,23 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
-import blackboard.client.OpenSpace;
+import blackboard.client.Client;
 import blackboard.client.Saved;
 import blackboard.client.TupleSource;
 import blackboard.client.idempotency.IdempotentCall.Forms;
 import blackboard.client.transport.Futures;
 import blackboard.client.typing.Types;
 import blackboard.client.writes.WriteBatch;
-import blackboard.program.Layout;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.space.FirstUse;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
+import blackboard.wire.space.WritePlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -33,14 +37,19 @@ public final class IdempotentWrite implements IdempotentCall.Notes<WriteBatch> {
 
   private final Optional<TupleSource> source;
 
+  /** A hash of what the caller gave, where programs may make different tuples of that. */
+  private final Supplier<OptionalLong> input;
+
   private IdempotentWrite(
       IdempotentCall call,
       Optional<WriteBatch> own,
       Optional<TupleSource> source,
+      Supplier<OptionalLong> input,
       List<Function<Types, WriteBatch>> others) {
     this.call = call;
     this.own = own;
     this.source = source;
+    this.input = input;
     forms =
         new Forms<>(
             WriteBatch::content,
@@ -61,13 +70,40 @@ public final class IdempotentWrite implements IdempotentCall.Notes<WriteBatch> {
    */
   public static CompletableFuture<Saved> of(
       IdempotentCall call, WriteBatch batch, Optional<TupleSource> source) {
+    return of(
+        call,
+        batch,
+        source,
+        () -> source.map(TupleSource::fingerprint).orElseGet(OptionalLong::empty));
+  }
+
+  /** For a piece that has moved. Whatever a repeat of its write makes of it is the same piece. */
+  static CompletableFuture<Saved> ofPiece(IdempotentCall call, WriteBatch batch, Key write) {
+    return of(call, batch, Optional.empty(), () -> OptionalLong.of(write.low()));
+  }
+
+  private static CompletableFuture<Saved> of(
+      IdempotentCall call,
+      WriteBatch batch,
+      Optional<TupleSource> source,
+      Supplier<OptionalLong> input) {
     int lastRevision = batch.lastRevision;
     List<Function<Types, WriteBatch>> others = new ArrayList<>();
     others.add(first -> first.place(batch.tuples(), lastRevision));
     others.add(first -> first.place(first.encodeAgain(batch.tuples(), batch.types), lastRevision));
     source.ifPresent(it -> others.add(formOf(it, lastRevision)));
-    var write = new IdempotentWrite(call, Optional.of(batch), source, others);
-    return call.run(batch.types, batch, write.forms, write, write::send);
+    Function<WriteBatch, CompletableFuture<Saved>> run =
+        own -> {
+          var write = new IdempotentWrite(call, Optional.of(own), source, input, others);
+          return call.run(own.types, own, write.forms, write, write::send);
+        };
+    if (batch.hasStableCut()) return run.apply(batch);
+    // An attempt of 0.3.0 may have left replies to its own cut, and no use that says so.
+    return call.space()
+        .settingOut(() -> EarlierAttempts.mayMeetOldCalls(call, batch.partitionOf(0)))
+        .thenComposeAsync(
+            may -> run.apply(may ? batch.withStableCut() : batch),
+            call.space().open.client.background);
   }
 
   /**
@@ -76,7 +112,52 @@ public final class IdempotentWrite implements IdempotentCall.Notes<WriteBatch> {
   public static CompletableFuture<Saved> repeat(
       IdempotentCall call, TupleSource source, Refused otherwise) {
     var write = refused(call, source, Request.Write.UNFENCED);
-    return call.repeat(otherwise, write.forms, write, write::send);
+    Supplier<CompletableFuture<Saved>> byProgram =
+        () -> call.repeat(otherwise, write.forms, write, write::send);
+    return call.space().types().spec.revision() == 1
+        ? byProgram.get()
+        : write
+            .recall()
+            .thenCompose(
+                saved -> saved.map(CompletableFuture::completedFuture).orElseGet(byProgram));
+  }
+
+  /**
+   * The result of an earlier write of the same input, if that was saved whole as it was planned.
+   */
+  private CompletableFuture<Optional<Saved>> recall() {
+    OptionalLong given = input.get();
+    return call.space()
+        .settingOut(() -> call.uses().askHome())
+        .thenComposeAsync(
+            known ->
+                known
+                    .filter(first -> hasInput(first, given))
+                    .map(this::recall)
+                    .orElseGet(() -> completedFuture(Optional.empty())),
+            call.space().open.client.network);
+  }
+
+  private CompletableFuture<Optional<Saved>> recall(KeyUse first) {
+    WritePlan plan = first.plan().orElseThrow();
+    FirstUses uses = call.uses();
+    return Futures.all(
+            Plans.traces(plan).stream()
+                .map(it -> uses.replyTo(first.session(), it, false))
+                .toList())
+        .thenApply(replies -> {
+          List<Long> versions = new ArrayList<>();
+          for (Optional<Reply> reply : replies) {
+            if (!(reply.orElse(null) instanceof Reply.Saved(long version))) return Optional.empty();
+            versions.add(version);
+          }
+          return Plans.shareOfEachTuple(plan)
+              .map(shares -> new Saved(Plans.versions(plan, shares, versions)));
+        });
+  }
+
+  private static boolean hasInput(KeyUse use, OptionalLong input) {
+    return input.isPresent() && use.plan().filter(it -> it.input().equals(input)).isPresent();
   }
 
   /** The same for records that could not be encoded or placed. */
@@ -89,7 +170,11 @@ public final class IdempotentWrite implements IdempotentCall.Notes<WriteBatch> {
   private static IdempotentWrite refused(
       IdempotentCall call, TupleSource source, int lastRevision) {
     return new IdempotentWrite(
-        call, Optional.empty(), Optional.of(source), List.of(formOf(source, lastRevision)));
+        call,
+        Optional.empty(),
+        Optional.of(source),
+        source::fingerprint,
+        List.of(formOf(source, lastRevision)));
   }
 
   private static Function<Types, WriteBatch> formOf(TupleSource source, int lastRevision) {
@@ -102,71 +187,62 @@ public final class IdempotentWrite implements IdempotentCall.Notes<WriteBatch> {
 
   /** Release 0.4.0 only compares places for equality, so they can carry the fields' mark too. */
   @Override
-  public FirstUse addTo(FirstUse use) {
+  public KeyUse addTo(KeyUse use) {
     WriteBatch batch = own.orElseThrow();
-    return new FirstUse(
-        use.session(), use.program(), use.places() + new GivenFields(batch).mark(batch));
+    int mark = new GivenFields(batch).mark(batch);
+    var marked = new FirstUse(use.session(), use.program(), use.places() + mark);
+    if (!call.space().open.client.level().isAtLeast(FormatLevel.V5)) {
+      return new KeyUse(marked, Optional.empty());
+    }
+    List<Integer> fieldCounts = mark == GivenFields.NO_MARK ? List.of() : fieldCounts(batch);
+    return new KeyUse(marked, Optional.of(Plans.of(batch, input.get(), fieldCounts)));
+  }
+
+  private static List<Integer> fieldCounts(WriteBatch batch) {
+    return batch.types.schema.layout().types().stream().map(it -> it.fields().size()).toList();
   }
 
   @Override
   public CompletableFuture<WriteBatch> asFirst(
-      FirstUse first, Supplier<CompletableFuture<WriteBatch>> byProgram) {
-    return own.filter(it -> hasOnlyGainedFields(first, it))
-        .map(CompletableFuture::completedFuture)
-        .orElseGet(
-            () -> byProgram.get().exceptionallyCompose(failure -> asReadByAnother(first, failure)));
+      KeyUse first, Supplier<CompletableFuture<WriteBatch>> byProgram) {
+    Client client = call.space().open.client;
+    return CompletableFuture.supplyAsync(
+            () -> own.flatMap(it -> withoutProgram(first, it)), client.background)
+        .whenCompleteAsync((_, _) -> {}, client.network)
+        .thenCompose(found ->
+            found.isPresent()
+                ? completedFuture(found.get())
+                : byProgram
+                    .get()
+                    .exceptionallyCompose(
+                        failure -> new LaterParts(call, forms, source).asFirst(first, failure)));
   }
 
-  /**
-   * A later part of a long text is read by the program that read the first part, but is placed and
-   * noted under the one that is present by then.
-   */
-  private CompletableFuture<WriteBatch> asReadByAnother(FirstUse first, Throwable failure) {
-    Optional<TupleSource> text = source.filter(TupleSource::isLaterPart);
-    if (text.isEmpty()
-        || call.space().types().spec.revision() == 1
-        || !(Futures.isRefusal(failure, Reason.INVALID)
-            || Futures.isRefusal(failure, Reason.NOT_FOUND))) {
-      return failedFuture(failure);
-    }
-    OpenSpace open = call.space().open;
-    return open.past
-        .allBut(_ -> false, call.leftMillis())
-        .thenApplyAsync(
-            programs -> findReading(first, text.get(), programs), open.client.background)
-        .whenCompleteAsync((_, _) -> {}, open.client.network)
-        .thenCompose(
-            found -> found.isPresent() ? completedFuture(found.get()) : failedFuture(failure));
-  }
-
-  private Optional<WriteBatch> findReading(FirstUse first, TupleSource text, List<Types> programs) {
-    return programs.stream()
-        .filter(it -> IdempotentCall.markOf(it.spec) == first.program())
-        .flatMap(placer ->
-            programs.reversed().stream()
-                .flatMap(reader ->
-                    PastPrograms.ifAccepted(() ->
-                        placer.place(
-                            reader.batch(text.under(reader.schema)).tuples(),
-                            Request.Write.UNFENCED))))
-        .filter(it -> call.sessionOf(forms, it).equals(first.session()))
-        .findFirst();
+  /** The write as a use placed it, if the use alone shows that this is a repeat. */
+  private Optional<WriteBatch> withoutProgram(KeyUse first, WriteBatch batch) {
+    if (first.plan().isEmpty())
+      return Optional.of(batch).filter(it -> hasOnlyGainedFields(first, it));
+    return Plans.place(batch, first.plan().get())
+        .filter(it ->
+            hasInput(first, input.get()) || call.sessionOf(forms, it).equals(first.session()));
   }
 
   /** Whether a deploy has added fields since the first use, which the write leaves off. */
-  private boolean hasOnlyGainedFields(FirstUse first, WriteBatch batch) {
+  private boolean hasOnlyGainedFields(KeyUse first, WriteBatch batch) {
     return markOf(first, batch) == GivenFields.NO_MARK
         && call.sessionOf(forms, batch).equals(first.session())
         && !new GivenFields(batch).givesDefault();
   }
 
-  private int markOf(FirstUse first, WriteBatch asFirst) {
+  private int markOf(KeyUse first, WriteBatch asFirst) {
     return first.places() - call.placesOf(forms, asFirst, first.session());
   }
 
   private CompletableFuture<Saved> send(Replay replay, WriteBatch asFirst) {
-    var sender = new PieceSender(call, replay, asFirst.withStableCut());
-    return switch (compareFields(replay.first(), asFirst)) {
+    KeyUse first = replay.first();
+    var sender =
+        new PieceSender(call, replay, cutAs(first, asFirst), !own.equals(Optional.of(asFirst)));
+    return switch (compareFields(first, asFirst)) {
       case SAME -> sender.send();
       case OTHER ->
           failedFuture(
@@ -189,10 +265,24 @@ public final class IdempotentWrite implements IdempotentCall.Notes<WriteBatch> {
     };
   }
 
-  private GivenFields.Verdict compareFields(FirstUse first, WriteBatch asFirst) {
-    int mark = markOf(first, asFirst);
+  /** Each piece must have the tuples that it had before, since it has the same request id. */
+  private WriteBatch cutAs(KeyUse first, WriteBatch asFirst) {
+    if (first.plan().isEmpty()) return asFirst.withStableCut();
+    return Plans.cut(asFirst, first.plan().get())
+        .orElseThrow(() ->
+            new Unknown(
+                Reason.INVALID,
+                "the write under the idempotency key '%s' was first placed otherwise than its program places it here"
+                    .formatted(call.key())));
+  }
+
+  private GivenFields.Verdict compareFields(KeyUse first, WriteBatch asFirst) {
     var given = new GivenFields(own.orElse(asFirst));
-    List<Layout.Type> then = asFirst.types.schema.layout().types();
-    return given.compare(mark, asFirst, type -> then.get(type).fields().size());
+    if (given.isEmpty() || (first.plan().isPresent() && hasInput(first, input.get())))
+      return GivenFields.Verdict.SAME;
+    List<Integer> then =
+        first.plan().map(WritePlan::fieldCounts).orElseGet(() -> fieldCounts(asFirst));
+    return given.compare(
+        markOf(first, asFirst), asFirst, type -> type < then.size() ? then.get(type) : 0);
   }
 }

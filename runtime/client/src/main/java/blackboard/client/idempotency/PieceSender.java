@@ -14,7 +14,6 @@ import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -29,9 +28,12 @@ final class PieceSender {
   private final IdempotentCall call;
   private final Replay replay;
   private final WriteBatch batch;
+  private final boolean mayHaveMoved;
   private final long timeoutMillis;
 
-  PieceSender(IdempotentCall call, Replay replay, WriteBatch batch) {
+  /** The flag says that the batch has been placed otherwise than by its own program. */
+  PieceSender(IdempotentCall call, Replay replay, WriteBatch batch, boolean mayHaveMoved) {
+    this.mayHaveMoved = mayHaveMoved;
     this.call = call;
     this.replay = replay;
     this.batch = batch;
@@ -54,7 +56,7 @@ final class PieceSender {
   private CompletableFuture<Long> send(WriteBatch.Piece piece) {
     return change(piece, id -> new Request.Write(id, piece.tuples, batch.lastRevision))
         .exceptionallyCompose(failure ->
-            Futures.isRefusal(failure, Reason.INVALID) && hasOtherProgram()
+            Futures.isRefusal(failure, Reason.INVALID) && (mayHaveMoved || hasOtherProgram())
                 ? change(piece, Request.Withdraw::new)
                 : failedFuture(failure))
         .thenCompose(reply ->
@@ -81,7 +83,7 @@ final class PieceSender {
         call.part("piece %d of partition %d".formatted(piece.sequence, piece.partition));
     return CompletableFuture.supplyAsync(
             () -> call.space().types().place(piece.tuples, batch.lastRevision), client.background)
-        .thenCompose(moved -> IdempotentWrite.of(part, moved, Optional.empty()))
+        .thenCompose(moved -> IdempotentWrite.ofPiece(part, moved, replay.first().session()))
         .thenApply(Saved::version)
         .whenCompleteAsync((_, _) -> {}, client.network);
   }

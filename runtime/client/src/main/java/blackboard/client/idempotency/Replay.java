@@ -9,7 +9,6 @@ import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
 import blackboard.wire.Digests;
 import blackboard.wire.codec.Output;
-import blackboard.wire.space.FirstUse;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -35,7 +34,7 @@ public final class Replay {
 
   private final Partitions partitions;
   private final String key;
-  private final FirstUse first;
+  private final KeyUse first;
   private final Runnable renewKey;
 
   /** A partition tells a repeat from a new use of the key by when the call was made. */
@@ -49,10 +48,10 @@ public final class Replay {
 
   private byte @Nullable [] lastProposed;
 
-  public Replay(
+  Replay(
       Partitions partitions,
       String key,
-      FirstUse first,
+      KeyUse first,
       int home,
       long begunMillis,
       Runnable renewKey) {
@@ -117,7 +116,7 @@ public final class Replay {
   }
 
   /** The use of the key that the call goes on with. */
-  FirstUse first() {
+  KeyUse first() {
     return first;
   }
 

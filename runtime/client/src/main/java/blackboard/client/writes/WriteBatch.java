@@ -59,18 +59,25 @@ public final class WriteBatch {
   private final List<Piece> pieceOfTuple = new ArrayList<>();
   private long bytes;
 
+  /** Whether every piece is known to end where {@link #isFull} says. */
+  private boolean hasStableCut = true;
+
   public WriteBatch(Types types) {
     this.types = types;
     filling = new Piece[types.spec.partitions()];
   }
 
   public void add(int partition, Tuple tuple) {
-    add(partition, tuple, (piece, next) -> isFull(piece, next) || isTooLarge(piece, next));
+    Piece piece = filling[partition];
+    boolean isFull = piece != null && isFull(piece, tuple);
+    boolean isTooLarge = piece != null && piece.bytes + size(tuple) > MOST_PIECE_BYTES;
+    hasStableCut &= isFull || !isTooLarge;
+    add(partition, tuple, isFull || isTooLarge);
   }
 
-  private void add(int partition, Tuple tuple, BiPredicate<Piece, Tuple> endsBefore) {
+  private void add(int partition, Tuple tuple, boolean beginsPiece) {
     Piece piece = filling[partition];
-    if (piece == null || endsBefore.test(piece, tuple)) {
+    if (piece == null || beginsPiece) {
       piece = new Piece(partition, piece == null ? 1 : piece.sequence + 1);
       filling[partition] = piece;
       pieces.computeIfAbsent(partition, _ -> new ArrayList<>()).add(piece);
@@ -87,10 +94,6 @@ public final class WriteBatch {
     return piece.stableBytes + Replay.stableLength(next) + TUPLE_OVERHEAD_BYTES > PIECE_BYTES;
   }
 
-  private static boolean isTooLarge(Piece piece, Tuple next) {
-    return piece.bytes + size(next) > MOST_PIECE_BYTES;
-  }
-
   private static int size(Tuple tuple) {
     return tuple.bytes().length + TUPLE_OVERHEAD_BYTES;
   }
@@ -100,18 +103,20 @@ public final class WriteBatch {
    * write whose cut is not stored must have this one.
    */
   public WriteBatch withStableCut() {
-    return allPieces().count() == pieces.size()
-        ? this
-        : rearranged(i -> pieceOfTuple.get(i).partition, WriteBatch::isFull);
+    return hasStableCut ? this : rearranged(this::partitionOf, WriteBatch::isFull);
   }
 
-  private WriteBatch rearranged(
+  /** The same tuples in other pieces. */
+  public WriteBatch rearranged(
       IntUnaryOperator partitionOfTuple, BiPredicate<Piece, Tuple> endsBefore) {
     var other = new WriteBatch(types);
     other.lastRevision = lastRevision;
+    other.hasStableCut = false;
     List<Tuple> tuples = tuples();
     for (int i = 0; i < tuples.size(); i++) {
-      other.add(partitionOfTuple.applyAsInt(i), tuples.get(i), endsBefore);
+      int partition = partitionOfTuple.applyAsInt(i);
+      Piece piece = other.filling[partition];
+      other.add(partition, tuples.get(i), piece != null && endsBefore.test(piece, tuples.get(i)));
     }
     return other;
   }
@@ -120,6 +125,19 @@ public final class WriteBatch {
   public static int stableSize(Tuple tuple) {
     return Math.max(
         Replay.stableLength(tuple) + TUPLE_OVERHEAD_BYTES, tuple.bytes().length & -4096);
+  }
+
+  public boolean hasStableCut() {
+    return hasStableCut;
+  }
+
+  public int size() {
+    return pieceOfTuple.size();
+  }
+
+  /** The partition of the tuple that has this index in the caller's order. */
+  public int partitionOf(int tuple) {
+    return pieceOfTuple.get(tuple).partition;
   }
 
   public long bytes() {

@@ -7,6 +7,7 @@ import blackboard.core.verbs.Calls;
 import blackboard.core.verbs.Refusal;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
+import blackboard.wire.space.WritePlan;
 import java.util.function.LongSupplier;
 
 /** Hands each call that reaches a leader to the part that answers it. */
@@ -65,12 +66,15 @@ final class CallDispatcher {
     if (parts.regrouper.stall().isPresent()) {
       throw new Refusal(Reply.Why.NOT_YET, parts.regrouper.stall().get());
     }
-    if (sizeBytes > MOST_KEPT_CALL_BYTES
-        && (request instanceof Request.StartWatch
-            || request instanceof Request.Advance
-            || request instanceof Request.Remember)) {
+    int mostBytes =
+        switch (request) {
+          case Request.StartWatch _, Request.Advance _ -> MOST_KEPT_CALL_BYTES;
+          case Request.Remember _ -> WritePlan.MAX_USE_BYTES;
+          default -> Integer.MAX_VALUE;
+        };
+    if (sizeBytes > mostBytes) {
       throw Refusal.invalid(
-          "this call has %d bytes; the limit is %d".formatted(sizeBytes, MOST_KEPT_CALL_BYTES));
+          "this call has %d bytes; the limit is %d".formatted(sizeBytes, mostBytes));
     }
     parts
         .cutting

@@ -113,12 +113,19 @@ final class Attempts {
       changes.passOn(same, turn.engine());
       sessions.record(same.id(), known);
     }
-    if (Changes.joinsNextRun(change)) {
+    if (Changes.joinsNextRun(change) || recallsSave(change, known)) {
       outgoing.acknowledge(call.caller, known);
     } else {
       outgoing.answer(call.caller, known);
     }
     return ANSWERED;
+  }
+
+  /** Whoever learns of a saved write by asking for its reply must wait as its writer does. */
+  private static boolean recallsSave(Request.Change change, byte[] known) {
+    return change instanceof Request.Remember asking
+        && asking.value().length == 0
+        && !(Outgoing.REPLIES.decode(known) instanceof Reply.Remembered);
   }
 
   /** Serves a change of which no copy has a stored reply. */

@@ -32,6 +32,10 @@ final class ReplyLog {
       Outgoing.REPLIES.encode(
           new Reply.Refused(Reply.Why.EXPIRED, "it was applied, and its reply is gone"));
 
+  /** An encoded reply begins with the number of its case, which fits one byte. */
+  private static final byte REMEMBERED_TAG =
+      Outgoing.REPLIES.encode(new Reply.Remembered(new byte[0]))[0];
+
   /** A reply, and when it was given. */
   record Entry(long millis, byte[] reply) {}
 
@@ -75,15 +79,25 @@ final class ReplyLog {
     return row.high() == KEY && row.low() == KEY && row.row() < Sessions.FLOOR;
   }
 
+  /** Whether a row holds a key's first use, which a repeat needs for as long as it is retried. */
+  static boolean holdsUse(Row row) {
+    int start = replyStart(row);
+    return start < row.bytes().length && row.bytes()[start] == REMEMBERED_TAG;
+  }
+
   /** Leaves a row only its time, its id and a refusal. */
   void dropReply(Row row) {
+    var out = new Output();
+    out.raw(Arrays.copyOf(row.bytes(), replyStart(row)));
+    out.raw(DROPPED);
+    store.put(Trees.SESSIONS, KEY, KEY, row.row(), out.toArray());
+  }
+
+  private static int replyStart(Row row) {
     var in = new Input(row.bytes());
     var _ = readSession(in);
     long _ = in.varLong();
-    var out = new Output();
-    out.raw(Arrays.copyOf(row.bytes(), row.bytes().length - in.remaining()));
-    out.raw(DROPPED);
-    store.put(Trees.SESSIONS, KEY, KEY, row.row(), out.toArray());
+    return in.position();
   }
 
   /** Completes a row that holds its time so far, and stores it. */

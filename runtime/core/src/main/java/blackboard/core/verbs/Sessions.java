@@ -204,10 +204,18 @@ final class Sessions {
   /**
    * A repeat under another program is only let in as new if the first attempt left no copy, and so
    * changed nothing. Later repeats must go where this one went, which a use of 0.3.0 does not say.
+   * They must also follow its plan, which may differ from that of an attempt under the same
+   * program.
    */
   private static boolean mayRepeat(Letter.KeyUsed use, ReplyLog.Entry own) {
     return holdsUse(
-        own.reply(), it -> it.hasNoPlace() || it.isAcrossDeployFrom(FirstUse.decode(use.value())));
+        own.reply(),
+        it -> {
+          FirstUse later = FirstUse.decode(use.value());
+          return it.hasNoPlace()
+              || it.isAcrossDeployFrom(later)
+              || it.session().equals(later.session());
+        });
   }
 
   /** Whether a stored reply is a key's use of which the change says more. */
@@ -322,7 +330,7 @@ final class Sessions {
       store.remove(Trees.SESSIONS, row.high(), row.low(), row.row());
       return;
     }
-    if (shared && row.bytes().length > SMALL_ROW_BYTES) {
+    if (shared && row.bytes().length > SMALL_ROW_BYTES && !ReplyLog.holdsUse(row)) {
       if (writtenMillis + Timings.KEEP_REPLY_MILLIS < context.clockMillis) {
         replyLog.dropReply(row);
       } else {

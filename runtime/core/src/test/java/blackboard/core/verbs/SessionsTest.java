@@ -2,11 +2,15 @@ package blackboard.core.verbs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Letter;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.store.Store;
+import blackboard.wire.space.FirstUse;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.PartitionTable;
+import blackboard.wire.space.Reply;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.Timings;
 import java.util.ArrayList;
@@ -21,6 +25,21 @@ class SessionsTest {
   private final Context context =
       new Context(new Store(), 0, new PartitionTable(PartitionTable.ONE_TIER, 1), false);
   private Sessions sessions = new Sessions(context);
+
+  @Test
+  void aKeysHomeTakesItsAnchorsWordOnTheSameCallButNotOnAnother() {
+    var id = new RequestId(new Key(1, 1), 1, 0, 0);
+    byte[] followed = new FirstUse(new Key(2, 2), 3, 5).encode();
+    for (byte[] use :
+        List.of(
+            new FirstUse(new Key(2, 2), 3, 4).encode(),
+            followed,
+            new FirstUse(new Key(9, 9), 3, 4).encode())) {
+      sessions.learn(new Letter.KeyUsed(id.session(), id.sequence(), use));
+    }
+
+    assertThat(replyTo(id)).isEqualTo(Outgoing.REPLIES.encode(new Reply.Remembered(followed)));
+  }
 
   @Test
   void keyedRepliesLastTheirTimeThroughSweepsAndNewLeadersAndThenGo() {

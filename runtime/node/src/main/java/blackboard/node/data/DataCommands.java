@@ -79,15 +79,16 @@ public final class DataCommands {
         try (OutputStream out = Files.newOutputStream(copy)) {
           System.in.transferTo(out);
         }
+        var whole = new TupleText(json, type, () -> open(copy));
         Schema program = space.async().schema();
         try {
           String known = space.async().type(type).name();
           json.tuples(program, known, Files.newInputStream(copy), tuple -> check(space, tuple));
         } catch (BlackboardException.Refused refused) {
-          repeat(space, copy, refused);
+          repeat(space, whole, refused);
           return;
         }
-        saveRest(space, program, copy);
+        saveRest(space, program, copy, whole);
       } catch (BlackboardException e) {
         if (saved > 0) note("The first " + saved + " tuples were saved.");
         throw e;
@@ -100,7 +101,8 @@ public final class DataCommands {
      * A deploy that the first part meets starts a new pass. Later ones change nothing: the write
      * began before them, and their programs might refuse its rest.
      */
-    private void saveRest(Space space, Schema program, Path input) throws IOException {
+    private void saveRest(Space space, Schema program, Path input, TupleText whole)
+        throws IOException {
       List<Record> part = new ArrayList<>();
       long[] index = {-saved};
       Schema[] reader = {program};
@@ -112,13 +114,13 @@ public final class DataCommands {
             if (index[0]++ < 0 || !reader[0].equals(program)) return;
             part.add(tuple);
             if (part.size() < PART_TUPLES) return;
-            savePart(space, part, input);
+            savePart(space, part, whole);
             if (saved == PART_TUPLES) reader[0] = readerOfRest(space, program, input);
           });
       if (reader[0].equals(program)) {
-        savePart(space, part, input);
+        savePart(space, part, whole);
       } else {
-        saveRest(space, reader[0], input);
+        saveRest(space, reader[0], input, whole);
       }
     }
 
@@ -135,14 +137,14 @@ public final class DataCommands {
     }
 
     /** An earlier program may have accepted the input under this key. */
-    private void repeat(Space space, Path input, BlackboardException.Refused otherwise) {
+    private void repeat(Space space, TupleText whole, BlackboardException.Refused otherwise) {
       for (long from = 0; saved == from; from += PART_TUPLES) {
         save(
             space,
             () -> {
               throw otherwise;
             },
-            json.source(type, () -> open(input), from, PART_TUPLES));
+            whole.part(from, PART_TUPLES));
       }
     }
 
@@ -154,8 +156,8 @@ public final class DataCommands {
       }
     }
 
-    private void savePart(Space space, List<Record> part, Path input) {
-      TupleSource source = json.source(type, () -> open(input), saved, part.size());
+    private void savePart(Space space, List<Record> part, TupleText whole) {
+      TupleSource source = whole.part(saved, PART_TUPLES);
       if (saved == 0) {
         save(space, () -> part, source);
       } else {

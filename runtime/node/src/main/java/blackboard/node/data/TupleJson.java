@@ -159,30 +159,9 @@ public final class TupleJson {
     values(json, type + " objects", tupleReader(program, type, each));
   }
 
-  /** The tuples of a text, or as many of them from an index on, as any revision reads them. */
-  public TupleSource source(String name, Supplier<InputStream> json, long from, long most) {
-    return new TupleSource() {
-      @Override
-      public List<Record> under(Schema program) {
-        List<Record> part = new ArrayList<>();
-        long[] index = {-from};
-        Consumer<Record> each =
-            tuple -> {
-              if (index[0]++ >= 0 && part.size() < most) part.add(tuple);
-            };
-        tuples(program, name, json.get(), each);
-        return part;
-      }
-
-      @Override
-      public boolean isLaterPart() {
-        return from > 0;
-      }
-    };
-  }
-
+  /** The tuples of a text, as any revision reads them. */
   public TupleSource source(String name, byte[] json) {
-    return source(name, () -> new ByteArrayInputStream(json), 0, Long.MAX_VALUE);
+    return new TupleText(this, name, () -> new ByteArrayInputStream(json)).part(0, Long.MAX_VALUE);
   }
 
   /** Reads an object that has an array of tuples under each type's name. */

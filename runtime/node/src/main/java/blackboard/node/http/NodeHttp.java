@@ -227,9 +227,7 @@ public final class NodeHttp implements AutoCloseable {
           new HttpError(
               unknown.reason() == Reason.BUSY ? 429 : 503,
               "outcome_unknown",
-              unknown.getMessage()
-                  + "; it may or may not have happened"
-                  + adviceOn(unknown));
+              unknown.getMessage() + "; it may or may not have happened" + adviceOn(unknown));
       default -> null;
     };
   }
