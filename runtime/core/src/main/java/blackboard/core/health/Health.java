@@ -158,6 +158,14 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
                     || slowNodes().contains(each.placement().leader()));
   }
 
+  /** The groups that would lose their majority of current replicas if these nodes stopped. */
+  public List<Group> strandedWithout(Collection<Integer> stopped) {
+    return groups.stream()
+        .filter(it -> it.voters().stream().anyMatch(stopped::contains) && !it.survives(stopped))
+        .map(GroupHealth::group)
+        .toList();
+  }
+
   /** The nodes that are too slow to lead. */
   public List<Integer> slowNodes() {
     return nodes.values().stream()

@@ -25,7 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
 @Command(
     name = "cluster",
     description = "Starts, inspects, resizes and stops a cluster.",
-    subcommands = {UpCommand.class, AutoscaleCommand.class})
+    subcommands = {UpCommand.class, RollCommand.class, AutoscaleCommand.class})
 public final class ClusterCommand {
   /** Which cluster a command is about, and where it writes. */
   static final class Where {
@@ -211,11 +211,7 @@ public final class ClusterCommand {
           throw new CommandException("node " + node + " is not a member of the cluster");
         }
       }
-      List<Group> stranded =
-          health.groups().stream()
-              .filter(g -> g.voters().stream().anyMatch(nodes::contains) && !g.survives(nodes))
-              .map(Health.GroupHealth::group)
-              .toList();
+      List<Group> stranded = health.strandedWithout(nodes);
       if (!stranded.isEmpty()) {
         throw new CommandException(
             "stopping %s now would leave no majority for %s; see 'cluster status'"

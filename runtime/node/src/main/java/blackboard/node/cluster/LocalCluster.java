@@ -319,7 +319,7 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private CommandException stopped(int node) {
+  CommandException stopped(int node) {
     return new CommandException(
         "node %d stopped; %s ends with:\n  %s"
             .formatted(node, log(node), processes.lastWords(node)));
@@ -330,7 +330,7 @@ public final class LocalCluster implements AutoCloseable {
     await(Health::healthy, patience, true);
   }
 
-  private void await(Predicate<Health> condition, Duration patience, boolean required) {
+  void await(Predicate<Health> condition, Duration patience, boolean required) {
     Deadline deadline = Deadline.inSeconds(patience.toSeconds());
     Health health = probe.requireHealth();
     while (!condition.test(health)) {
@@ -369,7 +369,11 @@ public final class LocalCluster implements AutoCloseable {
       throw new CommandException(
           "the members changed meanwhile, and are now %d; run this command again".formatted(size));
     }
-    // Leadership follows the replicas within seconds, unless a node is down.
+    awaitRest();
+  }
+
+  /** Leadership follows the replicas within seconds, unless a node is down. */
+  void awaitRest() {
     Deadline deadline = Deadline.inSeconds(10);
     while (!probe.requireHealth().isAtRest() && !deadline.hasPassed()) {
       Deadline.sleep(200);
@@ -463,6 +467,11 @@ public final class LocalCluster implements AutoCloseable {
   /** Stops every node, keeping the data. */
   public void down() {
     processes.stop(nodes(), false);
+  }
+
+  /** Lets a node hand over its leads, and waits until it is gone. */
+  void stop(int node) {
+    processes.stop(List.of(node), false);
   }
 
   /** Ends nodes as a crash would, and waits until they are gone. */

@@ -138,6 +138,18 @@ class ClusterCommandTest {
     scaling.join();
   }
 
+  /** tools/rolling has the upgrade itself. */
+  @Test
+  void aSmallNewClusterHasNothingToFinalizeAndCannotRoll() {
+    start(1);
+
+    assertThat(status().get("level").asInt()).isEqualTo(5);
+    assertThat(status().get("upgrade").isNull()).isTrue();
+    assertThat(succeed("finalize")).contains("nothing to finalize");
+    assertThat(fail("roll", "--back-to", folder.toString())).contains("holds no release");
+    assertThat(fail("roll")).contains("fewer than 3 nodes");
+  }
+
   @Test
   void credentialsThatALocalClusterWouldIgnoreAreRefused() {
     Ran up = run("up", "--port=0", "--credentials=keys");
