@@ -1,7 +1,9 @@
 package architecture;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.api.Program;
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.log.Entry;
 import blackboard.core.mesh.Handshake;
@@ -11,6 +13,8 @@ import blackboard.core.raft.Message;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
+import blackboard.program.Schema;
+import blackboard.wire.Digests;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Output;
@@ -21,6 +25,8 @@ import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.Patch;
 import blackboard.wire.space.Push;
 import blackboard.wire.space.Reply;
+import com.tngtech.archunit.core.domain.JavaMember;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
@@ -34,6 +40,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import meridian.rules.Meridian;
+import meridian.rules.MeridianInPlace;
+import meridian.rules.MeridianWithDoors;
+import meridian.rules.TallMeridian;
+import meridian.rules.TieredMeridian;
 import org.junit.jupiter.api.Test;
 
 /** The forms that no codec describes are written, at level 4, to the byte as 0.4.0 wrote them. */
@@ -54,6 +65,7 @@ class SampleBytesTest {
     entries();
     parcels();
     hashes();
+    programs();
     var changes =
         List.of(
             new Push.Change(new Key(-5, 7), null),
@@ -131,6 +143,39 @@ class SampleBytesTest {
                     table.ofRanged(key << 30, 1L << 50, 0)));
       }
     }
+  }
+
+  /**
+   * A node of 0.4.0 must load whatever is deployed at level 4, and Meridian's services of both
+   * releases must fit the rules of either. A change here needs a refusal at that level.
+   */
+  private void programs() {
+    noteDigest(
+        "what programs can import",
+        ArchitectureTest.PRODUCT.stream()
+            .filter(it -> it.getPackageName().equals("blackboard.api"))
+            .flatMap(it -> Stream.concat(it.getCodeUnits().stream(), it.getFields().stream()))
+            .filter(it -> it.getModifiers().contains(JavaModifier.PUBLIC))
+            .map(JavaMember::getFullName)
+            .sorted()
+            .toList()
+            .toString()
+            .getBytes(UTF_8));
+    for (Program rules :
+        List.of(
+            new Meridian(),
+            new MeridianInPlace(),
+            new MeridianWithDoors(),
+            new TallMeridian(),
+            new TieredMeridian())) {
+      noteDigest(
+          "layout of " + rules.getClass().getSimpleName(),
+          Schema.of(rules, null).layout().encode());
+    }
+  }
+
+  private void noteDigest(String form, byte[] bytes) {
+    note(form, Arrays.copyOf(Digests.sha256().digest(bytes), 16));
   }
 
   private void note(String form, byte[] bytes) {
