@@ -56,6 +56,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Noticing a silent node in a quarter of a second](a-quarter-of-a-second.md)
 - [Moving work off a node that limps](a-node-that-limps.md)
 - [A partial cut: detours for posts and calls](round-a-cut-link.md)
+- [A link is up only while it delivers](a-link-must-deliver.md)
 - [A new life for a space whose partition has gone back](a-new-life.md)
 - [A leap past the lost map](a-leap-past-the-lost-map.md)
 

@@ -101,6 +101,11 @@ final class NioConnection implements Network.Connection {
   }
 
   @Override
+  public boolean isReading() {
+    return reading;
+  }
+
+  @Override
   public long receivedBytes() {
     return receivedBytes;
   }

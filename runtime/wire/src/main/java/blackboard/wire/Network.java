@@ -48,6 +48,10 @@ public interface Network extends java.util.concurrent.Executor {
     /** Stops or resumes reading, to push back on the sender. */
     void setReading(boolean reading);
 
+    default boolean isReading() {
+      return true;
+    }
+
     /** Lifts the limit on frames, both ways. Between nodes a log entry of any size must pass. */
     default void allowLargeFrames() {}
 

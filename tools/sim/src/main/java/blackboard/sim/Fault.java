@@ -13,6 +13,8 @@ enum Fault {
   CUT_ONE_LINK,
   /** Some nodes cannot reach some others, and at least one reaches both. */
   PARTIAL_CUT,
+  /** In one direction, only small frames pass between a node and another, or the clients. */
+  NARROW_LINK,
   CUT_CLIENTS,
   /** What clients send on their present connections to a node is held up, while new ones work. */
   HOLD_CONNECTIONS,

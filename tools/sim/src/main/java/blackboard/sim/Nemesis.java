@@ -151,6 +151,14 @@ final class Nemesis {
       case CUT_ONE_LINK ->
           cut(List.of(node.address()), List.of(dice.pick(cluster.nodes()).address()));
       case PARTIAL_CUT -> cutAround(node);
+      case NARROW_LINK -> {
+        String other =
+            dice.chance(0.3) ? clients.process.address() : dice.pick(cluster.nodes()).address();
+        later(
+            dice.nextBoolean()
+                ? world.network().narrow(node.address(), other)
+                : world.network().narrow(other, node.address()));
+      }
       case CUT_CLIENTS -> cut(List.of(node.address()), List.of(clients.process.address()));
       case HOLD_CONNECTIONS ->
           later(world.network().hold(clients.process.address(), node.address()));

@@ -28,6 +28,7 @@ final class SimNetwork {
   private static final long CONNECT_TIMEOUT_NANOS = 3 * SECONDS;
 
   private static final int READ_BYTES = 512;
+  private static final int PACKET_BYTES = 1500;
 
   private record Listener(SimProcess process, Receiver receiver) {}
 
@@ -46,6 +47,7 @@ final class SimNetwork {
   private final Map<String, Listener> listeners = new HashMap<>();
   private final Set<String> withoutPower = new HashSet<>();
   private final Map<Direction, Cut> cuts = new HashMap<>();
+  private final List<Direction> narrowed = new ArrayList<>();
   private final Map<String, Long> delayNanos = new HashMap<>();
   private final Set<End> open = new LinkedHashSet<>();
   private final List<End> stalled = new ArrayList<>();
@@ -117,6 +119,21 @@ final class SimNetwork {
     return () -> {
       noteCutOff(Stream.of(from, to), began, timeline.nanos());
       ends.forEach(end -> end.holds--);
+      retryStalled();
+    };
+  }
+
+  /**
+   * Stalls each connection from one address to another at its first large frame, until the result
+   * is run. Small frames pass, as they do on a link with a wrong MTU.
+   */
+  Runnable narrow(String from, String to) {
+    var direction = new Direction(from, to);
+    narrowed.add(direction);
+    long began = timeline.nanos();
+    return () -> {
+      noteCutOff(Stream.of(from, to), began, timeline.nanos());
+      narrowed.remove(direction);
       retryStalled();
     };
   }
@@ -231,6 +248,11 @@ final class SimNetwork {
     }
 
     @Override
+    public boolean isReading() {
+      return reading;
+    }
+
+    @Override
     public void setReading(boolean nowReading) {
       if (nowReading && !reading) {
         process.execute(this::read);
@@ -311,12 +333,17 @@ final class SimNetwork {
         }
         return;
       }
-      while (!outgoing.isEmpty()) {
-        to.incoming.add(join(outgoing.remove()));
+      boolean isNarrow = narrowed.contains(new Direction(process.address(), remote));
+      while (!outgoing.isEmpty() && !(isNarrow && length(outgoing.element()) > PACKET_BYTES)) {
+        byte[] frame = join(outgoing.remove());
+        to.incoming.add(frame);
+        to.incomingBytes += frame.length;
+        outgoingBytes -= frame.length;
       }
-      to.incomingBytes += outgoingBytes;
-      outgoingBytes = 0;
-      if (closed && !silent) {
+      if (!outgoing.isEmpty()) {
+        transmitting = true;
+        stalled.add(this);
+      } else if (closed && !silent) {
         to.ending = "closed by peer";
       }
       to.process.execute(to::read);

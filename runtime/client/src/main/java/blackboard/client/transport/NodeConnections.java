@@ -88,6 +88,10 @@ public final class NodeConnections {
   static final byte[] NOTHING_NEWER =
       Codec.of(NodeRequest.class).encode(new NodeRequest.GetMap(Long.MAX_VALUE));
 
+  /** A way is chosen by a ping of several packets, since a link may pass only small ones. */
+  private static final byte[] LARGE_ECHO =
+      Codec.of(NodeRequest.class).encode(new NodeRequest.Echo(new byte[12 << 10]));
+
   private static final class Open {
     final Envelope envelope;
     final long deadlineNanos;
@@ -126,11 +130,11 @@ public final class NodeConnections {
   public NodeConnections(Network network, long silenceMillis) {
     this.network = network;
     this.tickMillis = Math.max(1, silenceMillis / SILENT_TICKS);
-    this.detours = new ClientDetours(network, tickMillis, this::ping, this::isNear);
+    this.detours = new ClientDetours(network, tickMillis, () -> ping(LARGE_ECHO), this::isNear);
   }
 
-  private byte[] ping() {
-    return ENVELOPES.encode(new Envelope.ToNode(PING, cluster, NOTHING_NEWER));
+  private byte[] ping(byte[] request) {
+    return ENVELOPES.encode(new Envelope.ToNode(PING, cluster, request));
   }
 
   /** The cluster that calls must name. */
@@ -338,7 +342,7 @@ public final class NodeConnections {
       openedNanos = network.nanos();
       connection = network.connect(address, this);
       connection.discardOnClose();
-      connection.send(ping());
+      connection.send(ping(NOTHING_NEWER));
       pinging = true;
       keepTicking();
     }
@@ -430,7 +434,7 @@ public final class NodeConnections {
       silentTicks = moving ? Math.min(silentTicks + 1, pingTicks) : silentTicks + 1;
       if (silentTicks >= pingTicks && !pinging) {
         pinging = true;
-        connection.send(ping());
+        connection.send(ping(NOTHING_NEWER));
       }
       if (silentTicks >= DEAD_TICKS) {
         fail(SILENT);

@@ -477,6 +477,7 @@ public final class Agent implements Owner {
     }
     switch (request) {
       case NodeRequest.GetMap(long have) -> answer(caller, history.since(have));
+      case NodeRequest.Echo(byte[] padding) -> answer(caller, new NodeReply.Echoed(padding));
       case NodeRequest.GetStatus _ -> answer(caller, new NodeReply.Status(status()));
       case NodeRequest.GetLevels _ ->
           answer(caller, new NodeReply.Levels(FormatLevel.NEWEST, level(), host.oldClients()));

@@ -616,6 +616,16 @@ public final class Host implements Network.Receiver {
     }
 
     @Override
+    public boolean canDoWithout(int peer) {
+      return detours.leadTo(peer)
+          && replicas.stream()
+              .map(replica -> replica.raft.members().voters())
+              .filter(voters -> voters.contains(peer))
+              .allMatch(
+                  voters -> 2 * voters.stream().filter(links::reachable).count() > voters.size());
+    }
+
+    @Override
     public boolean knowsOfACut() {
       return detours.knowsOfACut();
     }

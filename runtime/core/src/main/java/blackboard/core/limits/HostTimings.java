@@ -59,6 +59,15 @@ public final class HostTimings {
    */
   public static final int IDLE_LINK_MILLIS = 20_000;
 
+  /** A link on which nothing has arrived for this long counts as cut. TCP has tried three times. */
+  public static final int STALLED_LINK_MILLIS = 700;
+
+  /** A link that stalls again within this long is then left alone, for twice as long each time, */
+  public static final int RELAPSE_MILLIS = 60_000;
+
+  /** and for at most this long. */
+  public static final int LONGEST_REST_MILLIS = 30_000;
+
   /** How often a node looks at its replicas' room, logs and checkpoints, and at its detours. */
   public static final int CHORE_MILLIS = 200;
 

@@ -2,6 +2,7 @@ package blackboard.core.mesh;
 
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
+import blackboard.wire.codec.Since;
 import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.NodeReply.Verdict;
 import java.nio.ByteBuffer;
@@ -41,6 +42,20 @@ public sealed interface Handshake {
       long echoNanos,
       Vitals vitals)
       implements Handshake {}
+
+  /**
+   * A beat that also says how far its sender has read the connection.
+   *
+   * @param frames the whole frames since the hello
+   * @param bytes a count that rises during a long frame too
+   * @param pushesBack whether the sender has stopped reading on purpose
+   */
+  @Since(5)
+  record Receipt(Beat beat, long frames, long bytes, boolean pushesBack) implements Handshake {}
+
+  /** A large frame from the node that connects, which shows that such frames pass. */
+  @Since(5)
+  record Proof(byte[] padding) implements Handshake {}
 
   record Refusal(String reason) implements Handshake {}
 

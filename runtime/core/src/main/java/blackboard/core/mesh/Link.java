@@ -5,6 +5,8 @@ import blackboard.core.limits.Limits;
 import blackboard.core.mesh.Handshake.Beat;
 import blackboard.core.mesh.Handshake.Dismissal;
 import blackboard.core.mesh.Handshake.Hello;
+import blackboard.core.mesh.Handshake.Proof;
+import blackboard.core.mesh.Handshake.Receipt;
 import blackboard.core.mesh.Handshake.Refusal;
 import blackboard.core.mesh.PeerMessage.Detoured;
 import blackboard.core.mesh.PeerMessage.Hint;
@@ -48,6 +50,7 @@ final class Link implements Network.Receiver {
   private final Limits limits;
   private final Rhythm rhythm;
   private final Hiccups hiccups = new Hiccups();
+  private final Delivery delivery = new Delivery();
   private final PeerFrame batch = new PeerFrame();
   private @Nullable Connection outbound;
   private @Nullable Connection inbound;
@@ -57,6 +60,7 @@ final class Link implements Network.Receiver {
 
   private String dialled = "";
   private long session;
+  private long inboundFrames;
   private boolean flushDue;
 
   /** Whether the batch has more than posts, which can wait their turn for a connection. */
@@ -70,7 +74,7 @@ final class Link implements Network.Receiver {
   /** Whether the peer has been given up. Only its beat ends that: a hello shows one direction. */
   private boolean givenUp;
 
-  /** Whether it was given up for its silence, which its beats then tell it. */
+  /** Whether it was given up for its silence, which this node's beats then tell it. */
   private boolean deaf;
 
   private boolean retired;
@@ -90,7 +94,7 @@ final class Link implements Network.Receiver {
   /** The peer's clock less this node's, as its last beat made it seem; 0 before the first. */
   private long peerAheadNanos;
 
-  private final Durations roundTrips = new Durations();
+  private final RoundTrips roundTrips = new RoundTrips();
   private Vitals vitals = Vitals.UNKNOWN;
 
   Link(int node, Links links, Limits limits, Rhythm rhythm) {
@@ -116,7 +120,7 @@ final class Link implements Network.Receiver {
   }
 
   OptionalInt takeRoundTripMillis() {
-    return roundTrips.takeMedian();
+    return outbound == null ? OptionalInt.empty() : roundTrips.takeMillis();
   }
 
   boolean isOpening() {
@@ -158,7 +162,7 @@ final class Link implements Network.Receiver {
     }
     largestFrameBytes = Math.max(largestFrameBytes, batch.sizeBytes());
     if (batch.sizeBytes() >= FRAME_BYTES && outbound != null) {
-      outbound.send(batch.take());
+      transmit(outbound, batch.take());
     }
   }
 
@@ -181,8 +185,18 @@ final class Link implements Network.Receiver {
     }
     mustOpen = false;
     if (batch.sizeBytes() > 0 && outbound != null) {
-      outbound.send(batch.take());
+      transmit(outbound, batch.take());
     }
+  }
+
+  private void transmit(Connection connection, byte[]... frame) {
+    connection.send(frame);
+    delivery.frameSent();
+  }
+
+  /** Counts a frame from the peer, for the next beat to confirm. */
+  void frameRead() {
+    inboundFrames++;
   }
 
   long heardSince() {
@@ -236,6 +250,7 @@ final class Link implements Network.Receiver {
     boolean lost = restarted || inbound != null;
     closeInbound();
     inbound = connection;
+    inboundFrames = 0;
     peerAheadNanos = restarted ? 0 : peerAheadNanos;
     deaf = false;
     sendBeat(rhythm.beatMillis());
@@ -269,6 +284,7 @@ final class Link implements Network.Receiver {
   void tick(int millis) {
     idleMillis += millis;
     hiccups.pass(millis);
+    delivery.tick(millis);
     sinceBeatMillis += millis;
     if (sinceBeatMillis >= Math.min(sentPromiseMillis, HostTimings.LOOSE_BEAT_MILLIS)) {
       int nextMillis = links.beatMillis(node);
@@ -311,8 +327,9 @@ final class Link implements Network.Receiver {
     sentPromiseMillis = nextMillis;
     sinceBeatMillis = 0;
     if (inbound != null) {
-      inbound.send(
-          links.beat(nextMillis, deaf, peerAheadNanos == 0 ? 0 : links.nanos() + peerAheadNanos));
+      long echoNanos = peerAheadNanos == 0 ? 0 : links.nanos() + peerAheadNanos;
+      Beat beat = links.beat(nextMillis, deaf || delivery.hasFailed(), echoNanos);
+      inbound.send(links.frameOf(beat, inboundFrames, inbound));
     }
   }
 
@@ -340,7 +357,12 @@ final class Link implements Network.Receiver {
       answer = new Refusal(String.valueOf(e.getMessage()));
     }
     switch (answer) {
-      case Beat beat -> heard(beat);
+      case Beat beat -> {
+        // A peer that confirms nothing can only be trusted.
+        delivery.recover();
+        heard(beat);
+      }
+      case Receipt receipt -> heard(from, receipt);
       case Refusal(String reason) -> {
         noted = noted && reason.equals(lastRefusal);
         lastRefusal = reason;
@@ -350,7 +372,7 @@ final class Link implements Network.Receiver {
         links.heed(verdict);
         fail("it says that this node is no member");
       }
-      case Hello _ -> fail("it answered a hello with a hello");
+      case Hello _, Proof _ -> fail("it answered a hello with something other than a beat");
     }
   }
 
@@ -361,6 +383,24 @@ final class Link implements Network.Receiver {
       if (!links.retireIfUnneeded(this)) {
         fail(reason);
       }
+    }
+  }
+
+  private void heard(Connection on, Receipt receipt) {
+    boolean hadFailed = delivery.hasFailed();
+    int awakeMillis = Math.min(silentMillis, 2 * heardPromiseMillis);
+    if (delivery.stalls(receipt, awakeMillis, patienceMillis())) {
+      // A new connection also escapes the long waits that TCP has learnt on this one.
+      on.discardOnClose();
+      fail("it beats, but what is sent to it does not arrive");
+    } else {
+      if (delivery.owesProof() && !(delivery.isResting() && links.canDoWithout(node))) {
+        transmit(on, new Proof(new byte[Delivery.PROOF_BYTES]).frame());
+      }
+      heard(receipt.beat());
+    }
+    if (hadFailed != delivery.hasFailed()) {
+      sendBeat();
     }
   }
 
@@ -378,7 +418,7 @@ final class Link implements Network.Receiver {
     peerAheadNanos = beat.sentNanos() - links.nanos();
     vitals = beat.vitals();
     if (beat.echoNanos() != 0) {
-      roundTrips.add(links.nanos() - beat.echoNanos());
+      roundTrips.add(links.nanos() - beat.echoNanos(), rhythm.wasHeldUp(links.nanos()));
     }
     setDeaf(false);
     if (!beat.full().equals(full)) {
@@ -387,7 +427,7 @@ final class Link implements Network.Receiver {
     }
     if (beat.deaf()) {
       goDown("it does not hear this node");
-    } else if (!welcomed || down || givenUp) {
+    } else if ((!welcomed || down || givenUp) && !delivery.hasFailed()) {
       if (noted) {
         links.note(this + " is reachable");
       }
@@ -421,6 +461,7 @@ final class Link implements Network.Receiver {
     heardPromiseMillis = Math.max(rhythm.beatMillis(), HostTimings.LOOSE_BEAT_MILLIS);
     silentMillis = 0;
     dialled = known.get();
+    delivery.beginConnection();
     outbound = links.connect(dialled, this);
   }
 
@@ -447,7 +488,7 @@ final class Link implements Network.Receiver {
   }
 
   private void comeUp() {
-    if (down && outbound != null) {
+    if (down && outbound != null && !delivery.hasFailed()) {
       down = false;
       send(new PeerMessage.Reconnected());
     }

@@ -5,7 +5,9 @@ import blackboard.core.limits.Limits;
 import blackboard.core.mesh.Handshake.Beat;
 import blackboard.core.mesh.Handshake.Dismissal;
 import blackboard.core.mesh.Handshake.Hello;
+import blackboard.core.mesh.Handshake.Receipt;
 import blackboard.core.mesh.Handshake.Refusal;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Network.Connection;
 import blackboard.wire.Speaks;
 import blackboard.wire.codec.MalformedException;
@@ -52,6 +54,9 @@ public final class Links implements Detours.Direct {
 
     /** Whether some group or call must find out if the node dies. */
     boolean needs(int node);
+
+    /** Whether a detour leads to the node, and every group here has a majority without it. */
+    boolean canDoWithout(int node);
 
     /** Whether some messages are going round a cut link. */
     boolean knowsOfACut();
@@ -298,16 +303,20 @@ public final class Links implements Detours.Direct {
     return loop.nanos();
   }
 
-  byte[] beat(int nextMillis, boolean deaf, long echoNanos) {
+  Beat beat(int nextMillis, boolean deaf, long echoNanos) {
     return new Beat(
-            session,
-            nextMillis,
-            deaf,
-            full,
-            nanos(),
-            echoNanos,
-            vitals.withSyncWait(syncWaitMillis))
-        .frame();
+        session, nextMillis, deaf, full, nanos(), echoNanos, vitals.withSyncWait(syncWaitMillis));
+  }
+
+  /** Encodes a beat, with a receipt for what has been read if the peer can decode one. */
+  byte[] frameOf(Beat beat, long readFrames, Connection on) {
+    return peers.level().isAtLeast(FormatLevel.V5)
+        ? new Receipt(beat, readFrames, on.receivedBytes(), !on.isReading()).frame()
+        : beat.frame();
+  }
+
+  boolean canDoWithout(int node) {
+    return listener.canDoWithout(node);
   }
 
   private int mostIdleMillis() {
@@ -401,6 +410,12 @@ public final class Links implements Detours.Direct {
   }
 
   private void receive(Link link, Connection from, ByteBuffer frame) {
+    link.frameRead();
+    if (Handshake.isHandshake(frame)) {
+      // Only a proof follows the hello, and its sender is waiting to hear that it has passed.
+      link.sendBeat();
+      return;
+    }
     List<PeerMessage> messages;
     try {
       messages = PeerFrame.read(frame);

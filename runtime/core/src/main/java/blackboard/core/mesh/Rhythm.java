@@ -9,6 +9,7 @@ final class Rhythm {
   private final Peers peers;
   private final Hiccups own = new Hiccups();
   private long lastTickNanos;
+  private boolean lastTickWasLate;
   private long sinceStarvedMillis = HostTimings.STARVED_MEMORY_MILLIS;
 
   Rhythm(Limits limits, Peers peers, long nanos) {
@@ -37,6 +38,7 @@ final class Rhythm {
     int lateMillis =
         Math.clamp((nanos - lastTickNanos) / 1_000_000 - beatMillis(), 0, Integer.MAX_VALUE);
     lastTickNanos = nanos;
+    lastTickWasLate = lateMillis > beatMillis() / 2;
     own.pass(beatMillis());
 
     if (lateMillis <= HostTimings.MOST_PATIENCE_MILLIS) {
@@ -44,6 +46,11 @@ final class Rhythm {
     }
     sinceStarvedMillis =
         lateMillis > HostTimings.STARVED_MILLIS ? 0 : sinceStarvedMillis + beatMillis();
+  }
+
+  /** Whether this node has just been late for a tick, or is so now. */
+  boolean wasHeldUp(long nanos) {
+    return lastTickWasLate || (nanos - lastTickNanos) / 1_000_000 > 3L * beatMillis() / 2;
   }
 
   /**

@@ -64,6 +64,9 @@ public sealed interface NodeReply {
     public static final Levels OF_0_4 = new Levels(FormatLevel.V4, FormatLevel.V4, List.of());
   }
 
+  @Since(value = 5, anyLevel = true)
+  record Echoed(byte[] padding) implements NodeReply {}
+
   /** The caller's map after this reply, if the reply makes it newer. */
   default Optional<ClusterMap> advance(Optional<ClusterMap> had) {
     long version = had.map(ClusterMap::version).orElse(0L);

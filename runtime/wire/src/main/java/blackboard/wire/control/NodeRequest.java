@@ -97,4 +97,11 @@ public sealed interface NodeRequest {
   /** Gets {@link NodeReply.Levels}, or a refusal from a node of 0.4.0. */
   @Since(value = 5, anyLevel = true)
   record GetLevels() implements NodeRequest {}
+
+  /**
+   * Shows that large frames pass both ways. Gets {@link NodeReply.Echoed} with the same bytes, or a
+   * refusal from a node of 0.4.0.
+   */
+  @Since(value = 5, anyLevel = true)
+  record Echo(byte[] padding) implements NodeRequest {}
 }

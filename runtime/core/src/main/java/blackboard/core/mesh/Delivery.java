@@ -1,0 +1,96 @@
+package blackboard.core.mesh;
+
+import blackboard.core.limits.HostTimings;
+import blackboard.core.mesh.Handshake.Receipt;
+
+/**
+ * Judges whether the frames that this node sends on one link arrive. Beats cannot show that, since
+ * they are small and travel the other way; a link with a wrong MTU passes all of them.
+ *
+ * <p>Time is counted in ticks and progress in bytes, so neither a pause nor a long frame looks like
+ * a stall. A link that has stalled stays <i>failed</i> until a large frame has passed on a new
+ * connection. journal/a-link-must-deliver.md has the measurements.
+ */
+final class Delivery {
+  /** This is several packets at any MTU, so that a link which loses many seldom passes. */
+  static final int PROOF_BYTES = 64 << 10;
+
+  private long sentFrames;
+  private long readFrames;
+  private long readBytes;
+  private int stalledMillis;
+  private boolean hasFailed;
+
+  /** For how long a failed link is left alone, if the node can do without it. */
+  private int restMillis;
+
+  /** The time since the link last failed or came back. */
+  private long sinceChangeMillis = HostTimings.RELAPSE_MILLIS;
+
+  boolean hasFailed() {
+    return hasFailed;
+  }
+
+  boolean isResting() {
+    return hasFailed && sinceChangeMillis < restMillis;
+  }
+
+  /** Whether the present connection has yet to carry the frame that may end a failure. */
+  boolean owesProof() {
+    return hasFailed && sentFrames == 0;
+  }
+
+  void beginConnection() {
+    sentFrames = 0;
+    readFrames = 0;
+    readBytes = 0;
+    stalledMillis = 0;
+  }
+
+  void frameSent() {
+    sentFrames++;
+  }
+
+  void tick(int millis) {
+    sinceChangeMillis += millis;
+  }
+
+  /**
+   * Notes what the peer has read, and returns whether the connection must be given up.
+   *
+   * @param awakeMillis for how long the peer is known to have run since its last receipt
+   */
+  boolean stalls(Receipt receipt, int awakeMillis, int patienceMillis) {
+    // The bytes of a proof do not count, since all of it must pass in time.
+    boolean moves = receipt.frames() > readFrames || (!hasFailed && receipt.bytes() > readBytes);
+    readFrames = receipt.frames();
+    readBytes = receipt.bytes();
+    boolean isStuck = readFrames < sentFrames && !moves && !receipt.pushesBack();
+    stalledMillis = isStuck ? stalledMillis + awakeMillis : 0;
+    if (readFrames > 0) {
+      recover();
+    }
+    if (stalledMillis <= Math.max(HostTimings.STALLED_LINK_MILLIS, patienceMillis)) {
+      return false;
+    }
+    if (!hasFailed) {
+      hasFailed = true;
+      restMillis =
+          sinceChangeMillis >= HostTimings.RELAPSE_MILLIS
+              ? 0
+              : Math.clamp(
+                  2L * restMillis,
+                  HostTimings.STALLED_LINK_MILLIS,
+                  HostTimings.LONGEST_REST_MILLIS);
+      sinceChangeMillis = 0;
+    }
+    return true;
+  }
+
+  void recover() {
+    if (hasFailed) {
+      hasFailed = false;
+      sinceChangeMillis = 0;
+    }
+  }
+}

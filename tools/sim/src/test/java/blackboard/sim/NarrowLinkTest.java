@@ -1,0 +1,84 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.sim.TreeSum.Part;
+import blackboard.sim.TreeSum.Subtotal;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Links that pass beats and pings, and lose every large frame. The faults stay in place. */
+class NarrowLinkTest {
+  private final Script script = new Script(3, 6, new TreeSum(true));
+  private final SimNode coordinator = script.leader(script.partition(0));
+  private final List<SimNode> others =
+      script.cluster.nodes().stream().filter(node -> node != coordinator).toList();
+  private long sum;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void runsGoOnBesideOneLink(boolean fromCoordinator) {
+    String one = coordinator.address();
+    String other = others.getFirst().address();
+    var _ = fromCoordinator ? narrow(one, other) : narrow(other, one);
+
+    assertThatRunsGoOn();
+  }
+
+  @Test
+  void runsGoOnBesideANodeThatCanSendNothingLarge() {
+    others.forEach(other -> narrow(coordinator.address(), other.address()));
+
+    assertThatRunsGoOn();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aClientGoesRoundItsLink(boolean fromClient) {
+    String client = script.clients.process.address();
+    String node = coordinator.address();
+    var _ = fromClient ? narrow(client, node) : narrow(node, client);
+
+    assertThatRunsGoOn();
+  }
+
+  @Test
+  void aLinkThatHasOftenFailedReturnsAtOnceWhenAMajorityNeedsIt() {
+    for (int relapse = 0; relapse < 6; relapse++) {
+      script.rest();
+      Runnable mend = narrow(coordinator.address(), others.getFirst().address());
+      assertThat(timeOfARun()).isLessThan(3 * SECONDS);
+      script.runFor(SECONDS);
+      mend.run();
+    }
+    others.getLast().kill();
+
+    assertThat(timeOfARun()).isLessThan(3 * SECONDS);
+  }
+
+  private Runnable narrow(String from, String to) {
+    return script.world.network().narrow(from, to);
+  }
+
+  private void assertThatRunsGoOn() {
+    assertThat(timeOfARun()).isLessThan(3 * SECONDS);
+    for (int round = 0; round < 12; round++) {
+      script.runFor(1700 * MILLIS);
+      assertThat(timeOfARun()).as("round " + round).isLessThan(SECONDS);
+    }
+  }
+
+  private long timeOfARun() {
+    long startNanos = script.world.timeline().nanos();
+    List<Part> leaves = TreeSum.leaves(10_000, 3000);
+    sum += TreeSum.sum(leaves);
+    script.await(script.space.write(leaves));
+    script.finish();
+    assertThat(script.readAll(Subtotal.class)).contains(new Subtotal(TreeSum.ROOT, sum));
+    return script.world.timeline().nanos() - startNanos;
+  }
+}
