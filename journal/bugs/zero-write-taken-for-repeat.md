@@ -15,10 +15,11 @@ Release 0.4.0 only compares that number, and fetches the first program if it dif
 **A use that 0.4.0 noted has no mark.** Then there are two cases.
 
 - The repeat leaves its trailing defaults off. If the first write gave them, making the repeat as well would change no row, so it succeeds.
-- The repeat gives a default. It finishes the write, since it is most likely a true repeat, and ends as `Unknown`.
+- The repeat gives a default. It finishes the write, since it is most likely a true repeat, and then reads those rows (`StoredDefaults`). If they have the defaults, it succeeds; otherwise it ends as `Unknown`.
+  At first it always ended so. A roll between real processes of both releases then gave 503 to every true repeat of such a write, and Java callers always give every field.
   Refusing it before sending was rejected: a write that 0.4.0 had saved in part could then never be finished.
 
-**Cost.** One more pass over such rows, which was not measured. During a rolling upgrade, that second case gets `Unknown` where 0.4.0 answered it.
+**Cost.** One more pass over such rows, which was not measured. During a rolling upgrade, a true repeat in that second case gets `Unknown` if the field has been set since, or it has over 1,000 such rows, or they are merged.
 A client of 0.4.0 still takes the different write for a repeat.
 
 **Test.** `RepeatedFieldsTest`.

@@ -101,7 +101,7 @@ class RepeatedFieldsTest {
   }
 
   @Test
-  void whereAnOlderReleaseNotedNoFieldsADefaultIsNeverAcknowledgedThoughItsWriteIsFinished() {
+  void whereAnOlderReleaseNotedNoFieldsADefaultIsAcknowledgedOnlyIfItIsStored() {
     AsyncSpace space = script.deploy(new Wide());
     script.await(space.write(new Wide.Account(1, 1, 500)));
     var applied = new OldWrites(space, "applied", LEAVES_OFF);
@@ -113,8 +113,7 @@ class RepeatedFieldsTest {
     assertThat(Depot.failureOf(script, space.once("applied").write(GIVES_ZERO)))
         .isInstanceOf(Unknown.class);
     script.await(space.once("applied").write(LEAVES_OFF));
-    assertThat(Depot.failureOf(script, space.once("begun").write(begun)))
-        .isInstanceOf(Unknown.class);
+    script.await(space.once("begun").write(begun));
     assertThat(accounts(space)).containsExactlyInAnyOrder(new Wide.Account(1, 7, 500), begun);
   }
 

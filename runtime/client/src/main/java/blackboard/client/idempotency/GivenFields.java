@@ -90,7 +90,7 @@ final class GivenFields {
     IntUnaryOperator shared = i -> Math.min(counts[i], knownThen.applyAsInt(i));
     if (firstMark == NO_MARK) {
       // Leaving a field off changes nothing that the same write with its default has not changed.
-      return givesDefault(shared) ? Verdict.UNSURE : Verdict.SAME;
+      return rowsWithDefault(shared).isEmpty() ? Verdict.SAME : Verdict.UNSURE;
     }
     IntUnaryOperator whole =
         i -> counts[i] >= knownNow(i) ? knownThen.applyAsInt(i) : shared.applyAsInt(i);
@@ -101,19 +101,21 @@ final class GivenFields {
         : Verdict.OTHER;
   }
 
-  /** Whether some row ends in an added field that has its default. */
-  boolean givesDefault() {
-    return givesDefault(i -> counts[i]);
+  /** The rows that end in an added field that has its default. */
+  List<Tuple> rowsWithDefault() {
+    return rowsWithDefault(i -> counts[i]);
   }
 
-  private boolean givesDefault(IntUnaryOperator count) {
+  private List<Tuple> rowsWithDefault(IntUnaryOperator count) {
     return IntStream.range(0, counts.length)
-        .anyMatch(i -> {
+        .filter(i -> {
           AddedFields added = addedFields(types, tuples.get(i));
           return added != null
               && count.applyAsInt(i) > required(i)
               && !added.hasDataAfter(count.applyAsInt(i) - 1, tuples.get(i).bytes());
-        });
+        })
+        .mapToObj(tuples::get)
+        .toList();
   }
 
   private int required(int index) {

@@ -231,7 +231,7 @@ public final class IdempotentWrite implements IdempotentCall.Notes<WriteBatch> {
   private boolean hasOnlyGainedFields(KeyUse first, WriteBatch batch) {
     return markOf(first, batch) == GivenFields.NO_MARK
         && call.sessionOf(forms, batch).equals(first.session())
-        && !new GivenFields(batch).givesDefault();
+        && new GivenFields(batch).rowsWithDefault().isEmpty();
   }
 
   private int markOf(KeyUse first, WriteBatch asFirst) {
@@ -252,16 +252,14 @@ public final class IdempotentWrite implements IdempotentCall.Notes<WriteBatch> {
                           + " repeat that write as it was, or use a new key for a new one")
                       .formatted(call.key())));
       // The write may well be a true repeat, which must finish what its first attempt began.
-      case UNSURE ->
-          sender
-              .send()
-              .thenApply(_ -> {
-                throw new Unknown(
-                    Reason.INVALID,
-                    ("a write of these tuples is saved under the idempotency key '%s', but an older release"
-                            + " did not note whether it gave the fields that have their defaults here; read the rows")
-                        .formatted(call.key()));
-              });
+      case UNSURE -> {
+        WriteBatch given = own.orElse(asFirst);
+        var stored = new StoredDefaults(call, given.types);
+        yield sender
+            .send()
+            .thenCompose(saved ->
+                stored.confirm(new GivenFields(given).rowsWithDefault()).thenApply(_ -> saved));
+      }
     };
   }
 

@@ -232,11 +232,14 @@ public final class NodeHttp implements AutoCloseable {
     };
   }
 
-  /** Keys go with their space, and a restored space of the same name may hold the change. */
   private static String adviceOn(Unknown unknown) {
-    return unknown.reason() == Reason.NOT_FOUND
-        ? ", so look for it before you repeat it, since a restored space knows no earlier key"
-        : ", so repeat it with the same Idempotency-Key";
+    return switch (unknown.reason()) {
+      // Keys go with their space, and a restored space of the same name may hold the change.
+      case NOT_FOUND ->
+          ", so look for it before you repeat it, since a restored space knows no earlier key";
+      case INVALID -> ", and a repeat with the same Idempotency-Key is safe but may end alike";
+      default -> ", so repeat it with the same Idempotency-Key";
+    };
   }
 
   private static HttpError refusal(Reason reason, String message) {
