@@ -42,6 +42,14 @@ Until then a cursor is judged by the run that it already had: the map must be kn
 
 Paging in the order of ids would survive a release, but costs a whole search for each page.
 
+## Tried on real processes
+
+| Setting | Result |
+|---|---|
+| Nodes of 0.4.0, a whole and a regional service of 0.4.0, and a regional one of this build. A release was lost; then this build's loader, 0.4.0's and this one's again each released. | The numbers went from 1 to 3,713. All 1,800 answers were exact, and reach sets paged through the three services in turn were whole. |
+| Six tiers, reached with small cells on 4,900 vertices; whole and regional services; three releases and three killed nodes | All 7,080 answers were exact, under 8,700 rows. |
+| A loader with `--tiers`, frozen 0 to 1.3 s after it began to add them, while another released; six trials | All 6,920 answers were exact. Two loaders saw that they were overtaken, and four ended normally. |
+
 ## What remains
 
 - Like the leap of runs, the skip is a margin and no proof. It is under 100 maps after 57 losses of one space.

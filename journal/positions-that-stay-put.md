@@ -45,6 +45,11 @@ A service of 0.4.0 and one of this build shared one space on a 0.4.0 node. Each 
 
 `RandomPositionsTest` holds the same on random maps, and checks the flood against the index's own search. It passed 1,500 seeds, and keeps 40.
 
+## Scraps and the cut
+
+The same test found that snapping slowed as scraps multiplied: 53 to 54 ms of processor for a route beside 6,400 lanes that were cut off, and about 2 ms with them joined. The loader dealt separate parts to cells by size alone,
+so each cell of scraps had a box as wide as the map. Where no part has over an eighth of the vertices, it now divides them by position. The same test then gave 2.5 ms and 2.3 ms, on a busy machine. A map gains this with its next load or release.
+
 ## Wrong guesses
 
 - Ties first went to the connected road, as in 0.4.0. "Connected" differs for a start and a finish, so a tie could give one position two nearest points. Ties now go by ids.
