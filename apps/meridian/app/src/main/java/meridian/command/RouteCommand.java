@@ -85,6 +85,9 @@ public final class RouteCommand implements Callable<Integer> {
       if (reply.has("length")) {
         System.err.printf("%.0f m long%n", reply.path("length").asDouble());
       }
+      if (reply.has("zone_crossings")) {
+        System.err.println("destination-only zones crossed: " + reply.path("zone_crossings"));
+      }
       if (path) {
         System.out.println(
             reply.path("path").valueStream().map(JsonNode::toString).collect(joining(" ")));

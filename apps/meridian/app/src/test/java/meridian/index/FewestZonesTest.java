@@ -213,11 +213,17 @@ class FewestZonesTest {
           .isEqualTo(banned ? Optional.empty() : best);
       if (route.reachable() && snap(from).isNode() && snap(to).isNode()) {
         assertThat(route.path()).startsWith(from.one()).endsWith(to.one());
-        assertThat(search.costOf(route.path())).isEqualTo(best);
+        checkPath(route);
       }
       note(Case.BANNED_CROSSING, banned);
       note(Case.SEVERAL_CROSSINGS, route.zoneCrossings() > 1);
       return route;
+    }
+
+    void checkPath(Route route) {
+      assertThat(search.costOf(route.path()))
+          .as(() -> Arrays.toString(route.path()))
+          .isEqualTo(costOf(route));
     }
 
     Optional<Cost> costOf(Route route) {
@@ -236,7 +242,7 @@ class FewestZonesTest {
         checkNearestMember(origin, to, route);
         if (route.reachable() && snap(to).isNode()) {
           assertThat(route.path()[0]).isIn(LongStream.of(origin.vertices()).boxed().toList());
-          assertThat(search.costOf(route.path())).isEqualTo(costOf(route));
+          checkPath(route);
           times.put(to.one(), route.time());
         }
         note(Case.CROSSING_WITHIN_LIMIT, origin.limit().isPresent() && route.zoneCrossings() > 0);

@@ -21,13 +21,13 @@ import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
 import meridian.index.build.CellTree;
 import meridian.index.position.Snap;
-import meridian.osm.MapText;
+import meridian.osm.RandomTown;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Every kind of lookup on split maps, against a search that remembers a car's last four nodes. */
 class RandomMapsTest {
-  private static final int SIDE = 5;
+  private static final int SIDE = RandomTown.SIDE;
 
   @TempDir Path folder;
 
@@ -63,11 +63,7 @@ class RandomMapsTest {
 
   private final class Town {
     final SplittableRandom random;
-    final MapText text = new MapText();
-    final Map<List<Long>, Long> ways = new HashMap<>();
-    final Set<Long> barriers = new HashSet<>();
-    final List<List<Long>> forbidden = new ArrayList<>();
-    final List<List<Long>> compulsory = new ArrayList<>();
+    final RandomTown town;
     final Interpreter space = new Interpreter();
     final Graph graph;
     final int[] weights;
@@ -76,22 +72,8 @@ class RandomMapsTest {
 
     Town(long seed, double localShare) {
       random = new SplittableRandom(seed);
-      for (long node = 0; node < SIDE * SIDE; node++) {
-        if (random.nextInt(15) == 0) {
-          barriers.add(node);
-        }
-        double east = node % SIDE + random.nextDouble(0.4);
-        double north = Math.floorDiv(node, SIDE) + random.nextDouble(0.4);
-        text.node(node, east, north, barriers.contains(node) ? "barrier=bollard" : "");
-        for (long other : new long[] {node % SIDE == 0 ? -1 : node - 1, node - SIDE}) {
-          if (other >= 0 && random.nextInt(5) > 0) {
-            addWay(node, other, random.nextDouble() < localShare);
-          }
-        }
-      }
-      Graph unrestricted = text.read(folder);
-      IntStream.range(0, 12).forEach(_ -> restrict(unrestricted));
-      graph = text.read(folder);
+      town = new RandomTown(random, new RandomTown.Mix(0.2, 1.0 / 3, localShare, true), folder);
+      graph = town.graph;
       weights = graph.weights().clone();
       depots = new long[] {graph.ids()[0], graph.ids()[graph.vertexCount() / 2]};
       var origins =
@@ -102,74 +84,13 @@ class RandomMapsTest {
       index = new RoadIndex(space);
     }
 
-    void addWay(long one, long other, boolean local) {
-      long way = ways.size() + 1L;
-      ways.put(List.of(one, other), way);
-      ways.put(List.of(other, one), way);
-      String oneWay = List.of("yes", "-1", "no", "no", "no", "no").get(random.nextInt(6));
-      text.way(
-          way, "highway=road,oneway=" + oneWay + (local ? ",access=destination" : ""), one, other);
-    }
-
-    /** Along a random walk that repeats no node. */
-    void restrict(Graph roads) {
-      int at = random.nextInt(roads.vertexCount());
-      List<Long> walk = new ArrayList<>(List.of(roads.ids()[at]));
-      for (int steps = 2 + random.nextInt(3); steps > 0; steps--) {
-        if (roads.degree(at) == 0) {
-          return;
-        }
-        at = roads.heads()[roads.firstEdge()[at] + random.nextInt(roads.degree(at))];
-        if (walk.contains(roads.ids()[at])) {
-          return;
-        }
-        walk.add(roads.ids()[at]);
-      }
-      int last = walk.size() - 2;
-      var members = new StringBuilder(last == 1 ? "via:n" + walk.get(1) + " " : "");
-      for (int i = last; i >= 0; i--) {
-        members.append(i == 0 ? "from" : i == last ? "to" : "via").append(":w");
-        members.append(ways.get(walk.subList(i, i + 2))).append(' ');
-      }
-      boolean only = random.nextInt(3) == 0;
-      (only ? compulsory : forbidden).add(walk);
-      text.restriction(
-          "restriction=" + (only ? "only" : "no") + "_left_turn", members.toString().strip());
-    }
-
     int weight(long from, long to) {
-      int edge = edge(from, to);
+      int edge = town.edge(from, to);
       return edge < 0 ? -1 : weights[edge];
     }
 
-    int edge(long from, long to) {
-      return graph.edge(graph.vertexOf(from), graph.vertexOf(to));
-    }
-
     boolean mayGo(List<Long> past, long next) {
-      int size = past.size();
-      long here = past.getLast();
-      if (weight(here, next) < 0) {
-        return false;
-      }
-      boolean back = size > 1 && past.get(size - 2) == next;
-      long roads = ways.keySet().stream().filter(ends -> ends.getFirst() == here).count();
-      boolean midRoad = roads == 2 && graph.degree(graph.vertexOf(here)) == 2;
-      if (size > 1 && (barriers.contains(here) ? !back : back && midRoad)) {
-        return false;
-      }
-      for (int driven = 2; driven <= size; driven++) {
-        List<Long> last = past.subList(size - driven, size);
-        int n = driven;
-        if (forbidden.stream()
-                .anyMatch(
-                    w -> w.size() == n + 1 && w.subList(0, n).equals(last) && w.get(n) == next)
-            || compulsory.stream()
-                .anyMatch(w -> w.size() > n && w.subList(0, n).equals(last) && w.get(n) != next)) {
-          return false;
-        }
-      }
-      return true;
+      return weight(past.getLast(), next) >= 0 && town.mayGo(past, next);
     }
 
     /** The time to each node, or with {@code next}, only where the car may go on to that node. */
@@ -187,14 +108,10 @@ class RandomMapsTest {
         if (next < 0 || mayGo(car.past(), next)) {
           times.putIfAbsent(here, car.time());
         }
-        for (long onward : new long[] {here - 1, here + 1, here - SIDE, here + SIDE}) {
-          if (graph.vertexOf(onward) >= 0 && mayGo(car.past(), onward)) {
-            List<Long> past = new ArrayList<>(car.past());
-            past.add(onward);
+        for (long onward : town.neighbours(here)) {
+          if (mayGo(car.past(), onward)) {
             queue.add(
-                new Car(
-                    car.time() + weight(here, onward),
-                    List.copyOf(past.subList(Math.max(0, past.size() - 4), past.size()))));
+                new Car(car.time() + weight(here, onward), RandomTown.after(car.past(), onward)));
           }
         }
       }
