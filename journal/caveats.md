@@ -31,6 +31,6 @@ Where a row has several verdicts, the first is its worst. Names in brackets are 
 | K24 | Half a surrogate pair; JavaScript's numbers; default fields | **Mended:** the half is [refused](bugs/known-L3.md), except in [a program not yet deployed again](bugs/old-rule-parks-on-half-a-pair.md). The JSON is exact, and the parser rounds. A new tuple of an older rule has no value to keep. |
 | K25 | A backup lacks leases, watches, revisions and the replica count | **Narrowed.** [Replicas come back, and lost tiers are named](bugs/restore-lowers-replicas.md). Leases and watches belong to the lost cluster's clients. |
 | K26 | `traffic -` applies rows before a bad one; a direct `Change`; a release drops traffic | **Narrowed.** What fits no edge is [saved by default](one-reading-of-an-edge.md). A live feed cannot know its later lines. A direct `Change` can still overtake; the doors' program could refuse one. |
-| K27 | `stale=ok` waits for uncached rows; conditional tags, turns and zones | **Bug:** two added segments can still open a zone (`added-detour-opens-zone`). The wait is [narrowed](bugs/stale-lookups-wait-beside-live-replica.md), mostly to rows that no live replica has. Conditional tags and the cost of turns are missing features. |
+| K27 | `stale=ok` waits for uncached rows; conditional tags, turns and zones | Zones are [mended](fewest-zones.md). The wait is [narrowed](bugs/stale-lookups-wait-beside-live-replica.md), mostly to rows that no live replica has. Conditional tags and the cost of turns are missing features. |
 | K28 | One level of access; no revocation; only TCP's checksum | **Missing features** that the brief does not ask for. Plain frames stay on loopback, and TLS checks the others. Data is now [private to its owner](bugs/data-readable-by-all.md). |
 | K29 | What the simulator and `chaos` cannot show | **A limit of the tests.** `chaos` runs sockets, files and threads, the outside check has HTTP and power cuts, and `NewLifeTest` loses a majority. Random storms still never lose two nodes for good. |

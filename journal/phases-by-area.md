@@ -1,5 +1,7 @@
 # Phases by area
 
+[The fewest zones](fewest-zones.md) has replaced this design.
+
 This design ended [added-segment-opens-nested-zone](bugs/added-segment-opens-nested-zone.md).
 
 **Invariant.** A car that has driven on an open network, and has stayed in that network's area since, does not come back to it
@@ -45,7 +47,7 @@ also brought out [zone-traffic-fails-release](bugs/zone-traffic-fails-release.md
 ## What stays open
 
 Two added segments can lead out of the area of a network other than the main one, and back into its zone. The car has forgotten
-that network by then. `tools/known-issues/added-detour-opens-zone.py` shows it.
+that network by then. The known issue `added-detour-opens-zone` showed it.
 
 At a node of island B, a car that came from island A's network must keep out of A's zone. One that came from C, or started on B,
 may need that zone to reach A. So B needs copies for every other network of the map, since the load cannot know which of them

@@ -1,5 +1,7 @@
 # Zones behind zones
 
+[The fewest zones](fewest-zones.md) has replaced this design.
+
 A destination-only road may be used only to leave a trip's start or to reach its end. `LocalTraffic` does that with states
 and no penalty: a car is leaving, through or arriving, and an arriving car stops when it is back on the open network. That had
 two holes, which ended [zone-open-behind-zone](bugs/zone-open-behind-zone.md) and

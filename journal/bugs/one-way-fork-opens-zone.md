@@ -14,5 +14,5 @@ and a quarter of the roads destination-only, have 3.5 to 4 times the vertices, a
 
 **Test.** `OneWayZonesTest` compares all trips between nodes and positions in random towns with the same towns with their zones closed, and open.
 
-**What stays open,** as it was before. A car forgets its junctions on an added segment, since labels do not hold them: `tools/known-issues/added-segment-opens-one-way-zone.py`.
+**What stayed open,** until [the fewest zones](../fewest-zones.md) replaced all of this. A car forgets its junctions on an added segment, since labels do not hold them: `added-segment-opens-one-way-zone`.
 Only 64 junctions of a part are guarded, since the copies could otherwise grow as the square of its size.

@@ -1,4 +1,4 @@
-# A second one-way road into a zone opens it to through traffic (open)
+# A second one-way road into a zone opens it to through traffic
 
 **Found** by an outside test of [the fix for one-way forks](one-way-fork-opens-zone.md), by a model. It is older than that fix.
 
@@ -6,6 +6,6 @@
 
 **Cause,** by reading. `OpenNetworks.addLargest` makes a network of only the largest weak part of the open roads, so `OneWayTraffic` never guards the other.
 
-**Not tried,** for lack of time before the release.
+**Fix.** [The fewest zones](../fewest-zones.md) needs no network to guard a road. The map must be loaded again.
 
-**Test.** `tools/known-issues/second-one-way-source-opens-zone.py`, which is expected to fail.
+**Test.** `MapRulesTest.aSecondOneWayRoadOpensNoZone`, and `FewestZonesTest`.

@@ -15,7 +15,6 @@ import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
