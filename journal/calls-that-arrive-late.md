@@ -72,12 +72,27 @@ The half second cannot be zero: a copy that left just before its caller did look
 
 **An earlier moment also says that the copy may be minutes old.** If its key was last used 11 to 16 minutes ago, a leader then cannot tell a new use from a delayed repeat, and sends it back for ever.
 Raising the request's age instead would have made such a use count as a repeat, which loses it. At level 5 no client lets a copy last for over 30 s, and the leader relies on that.
-At level 4, a client that gets two timely copies back sends one without an end.
+At level 4, a client that gets a timely copy back sends one without an end.
+
+**Half a second is shorter than a task may be.** Behind tasks of 3 s, a copy waited for one batch, came back, and its successor waited for another, which could use up an HTTP call's 8 s.
+A lease's script showed the delay. Now a client sends a successor shortly *before* a copy ends, if the node has answered a ping just then, so one is always waiting. Each lasts three times as long as the wait so far,
+which keeps them to about three. A node that is cut off answers no ping, so there the first half second stands. A take's arrival is timed when its node reads it, and not when its leader gets to it.
 
 **The control group's messages have no date at all.** `Dated` and `GetClock` are new at level 5. Each change asks for the clock first, since changes are rare and a jar should not travel twice.
 At level 4 the leader could have timed a change from a `GetReceipt` on the same connection. That would be a second protocol, with state for each connection, for the days of one upgrade, so it was not built.
 
 **A call with a timeout of a millisecond used to succeed,** since the client looked at its time only every 50 ms. Ends therefore lie 50 ms past the timeout.
+
+## Cost
+
+Both clients ran against one node of 0.4.0 on a busy machine, three times in turn. The differences are within the noise. These runs came before copies had successors.
+
+| | 0.4.0's client | With ends |
+|---|--:|--:|
+| One writer, median in µs | 1,159; 1,160; 1,590 | 1,341; 913; 1,515 |
+| 64 writers, a second | 18,874; 24,661; 14,279 | 19,227; 26,355; 18,629 |
+| The same under keys | 7,224; 7,776; 6,091 | 7,048; 6,395; 7,855 |
+| 16 keyed writers of 100 kB over 4 Mbit/s, a second; one run | 4.7, none failed | 4.5, none failed |
 
 ## What is left
 

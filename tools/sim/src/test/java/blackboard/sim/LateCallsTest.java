@@ -14,13 +14,15 @@ import blackboard.core.limits.Limits;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Machine;
 import blackboard.wire.FormatLevel;
+import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ControlRequest;
+import blackboard.wire.space.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -321,28 +323,59 @@ class LateCallsTest {
 
   @Test
   void anOrdinaryWriteIsOneRequestAlsoAfterMinutesOfRest() {
-    var calls = new AtomicInteger();
+    List<Long> calls = startNotingCalls();
+    for (long seconds : new long[] {0, 1, 20, 200}) {
+      script.runFor(seconds * SECONDS);
+      calls.clear();
+      script.await(quitters.within(Duration.ofSeconds(8)).write(new Row(1, seconds)));
+
+      assertThat(calls).hasSize(1);
+    }
+  }
+
+  /** A copy that had to be sent again after one long batch would wait for the next one too. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCallThatWaitsForALongBatchIsServedStraightAfterIt(boolean takes) {
+    List<Long> calls = startNotingCalls();
+    SimNode leader = script.leader(script.partition(0));
+    double workNanos =
+        LongStream.generate(script.world.weather()::workNanos).limit(100).average().orElseThrow();
+    for (int round = 0; round < 5; round++) {
+      for (int id = 0; id < 10; id++) script.await(quitters.write(new Job(1, id)));
+      script.runFor(SECONDS);
+      calls.clear();
+      leader.starveOfProcessor((int) (3 * SECONDS / workNanos));
+      CompletableFuture<?> call = takes ? quitters.take(JOBS) : quitters.write(new Row(1, 2));
+      script.runFor(50 * MILLIS);
+      leader.starveOfProcessor(1);
+      script.await(call);
+
+      assertThat(calls).containsOnly(calls.getFirst());
+    }
+  }
+
+  /** Gives a list that gains the time at which each write or take is handed to the leader. */
+  private List<Long> startNotingCalls() {
+    List<Long> calls = new ArrayList<>();
     start(
         new Script(
-            3,
+            1,
             1,
             new Office(false),
             Limits.forHeap(1L << 30),
-            (_, machine) ->
+            (world, machine) ->
                 PlantedBugsTest.replace(
                     Machine.class,
                     machine,
                     "call",
                     call -> {
-                      calls.incrementAndGet();
+                      Request request = Codec.of(Request.class).decode((byte[]) call[1]);
+                      if (request instanceof Request.Write || request instanceof Request.Take) {
+                        calls.add(world.timeline().nanos());
+                      }
                       machine.call((Caller) call[0], (byte[]) call[1]);
                     })));
-    for (long seconds : new long[] {0, 1, 20, 200}) {
-      script.runFor(seconds * SECONDS);
-      calls.set(0);
-      script.await(quitters.within(Duration.ofSeconds(8)).write(new Row(1, seconds)));
-
-      assertThat(calls).hasValue(1);
-    }
+    return calls;
   }
 }

@@ -60,13 +60,13 @@ public final class ControlCalls {
         new Router.Leader(),
         _ -> copies.next(),
         REPLIES,
-        copies::judge,
-        Optional.of(expiry),
+        ControlCalls::judge,
+        Optional.of(copies),
         0);
   }
 
   /** Changes are rare and may hold a jar, so each asks for the leader's clock before it is sent. */
-  private final class Copies {
+  private final class Copies implements Router.Copies<ControlReply> {
     private final ControlRequest.Change change;
     private final byte[] undated;
     private final Expiry expiry;
@@ -89,18 +89,24 @@ public final class ControlCalls {
               : new ControlRequest.GetClock());
     }
 
-    Optional<Router.Setback> judge(ControlReply reply) {
-      if (!(reply instanceof ControlReply.Redate(Moment now))) {
+    @Override
+    public Expiry expiry() {
+      return expiry;
+    }
+
+    @Override
+    public void heard(ControlReply reply) {
+      if (reply instanceof ControlReply.Redate(Moment now)) {
+        knowsClock = true;
+        expiry.sentBack(now);
+      } else {
         expiry.answered();
-        return ControlCalls.judge(reply);
       }
-      knowsClock = true;
-      expiry.sentBack(now);
-      return Optional.of(Router.Setback.REDATE);
     }
   }
 
   private static Optional<Router.Setback> judge(ControlReply reply) {
+    if (reply instanceof ControlReply.Redate) return Optional.of(Router.Setback.REDATE);
     if (!(reply instanceof ControlReply.Refused(ControlReply.Why why, String message))) {
       return Optional.empty();
     }

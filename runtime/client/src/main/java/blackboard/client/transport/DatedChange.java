@@ -8,7 +8,7 @@ import blackboard.wire.space.Timings;
 import java.util.function.Function;
 
 /** Makes the copies of one change to a partition, each with the end that suits its kind. */
-final class DatedChange {
+final class DatedChange implements Router.Copies<Reply> {
   private final Expiry expiry;
   private final Function<RequestId, Request.Change> change;
 
@@ -21,10 +21,9 @@ final class DatedChange {
   /**
    * At level 4 a leader takes an end for a sign that the copy may be minutes old. If the key was
    * last used 11 to 16 minutes ago, it then cannot tell a new use from a repeat, and sends back
-   * every copy that has one. This counts those in a row; a single answer may be meant for an
-   * earlier copy.
+   * every copy that has one.
    */
-  private int timelyCopiesSentBack;
+  private boolean leaderRefusesEnds;
 
   DatedChange(Expiry expiry, Function<RequestId, Request.Change> change) {
     this.expiry = expiry;
@@ -36,7 +35,7 @@ final class DatedChange {
     Request.Change plain = change.apply(id);
     lastRevision = Request.Taker.ANY_REVISION;
     arrivalEnd = Moment.UNKNOWN;
-    if (timelyCopiesSentBack > 1) return plain;
+    if (leaderRefusesEnds) return plain;
     return switch (plain) {
       // These give back what their caller did not get, which is better late than never.
       case Request.EndHandover _ -> plain;
@@ -87,13 +86,18 @@ final class DatedChange {
     return dated;
   }
 
-  void heard(Reply reply) {
+  @Override
+  public Expiry expiry() {
+    return expiry;
+  }
+
+  @Override
+  public void heard(Reply reply) {
     if (reply instanceof Reply.Redate(Moment now, int revision)) {
-      boolean wasTimely =
+      leaderRefusesEnds =
           now.term() == arrivalEnd.term()
               && now.millis() <= arrivalEnd.millis()
               && revision <= lastRevision;
-      timelyCopiesSentBack = wasTimely ? timelyCopiesSentBack + 1 : 0;
       expiry.sentBack(now);
     } else if (!(reply instanceof Reply.Refused)) {
       expiry.answered();

@@ -20,16 +20,23 @@ final class Expiry {
   /** The slowest link over which the first copy of a large change is in time: 100 kB/s. */
   private static final int BYTES_PER_MILLI = 100;
 
+  /** A brief copy that is still unanswered gets a successor this long before its end. */
+  private static final long RENEWAL_MILLIS = 150;
+
   private final LeaderClock clock;
   private final OpenChanges open;
   private final Network network;
   private final long deadlineMillis;
 
-  /** The longest that a copy has taken to be sent back. */
-  private long bounceMillis;
+  /** The longest that a copy has gone unanswered, of those that were sent back or renewed. */
+  private long slowestMillis;
 
+  /** When the latest copy was sent, or the first of those that it renews. */
   private long sentMillis;
+
   private boolean isBrief;
+  private boolean isRenewing;
+  private long renewalMillis = Long.MAX_VALUE;
 
   // The term of the latest copy, and when it is over by this client's clock.
   private long term = Moment.UNKNOWN.term();
@@ -58,7 +65,7 @@ final class Expiry {
 
   /** How long a small copy may take to reach the leader. */
   long travelMillis() {
-    return Math.max(Timings.TRAVEL_MILLIS, ROUND_TRIPS * bounceMillis);
+    return Math.max(Timings.TRAVEL_MILLIS, ROUND_TRIPS * slowestMillis);
   }
 
   /**
@@ -67,21 +74,47 @@ final class Expiry {
    */
   Moment briefEnd(long bytes) {
     long lifeMillis = Math.max(travelMillis(), ROUND_TRIPS * clock.roundTripMillis());
-    Moment end = endAfter(Math.min(lifeMillis + bytes / BYTES_PER_MILLI, Timings.COPY_MILLIS));
+    lifeMillis = Math.min(lifeMillis + bytes / BYTES_PER_MILLI, Timings.COPY_MILLIS);
+    Moment end = endAfter(lifeMillis);
     isBrief = true;
-    if (term != Moment.UNKNOWN.term()) open.noteBriefCopy(overMillis);
+    if (term != Moment.UNKNOWN.term()) {
+      open.noteBriefCopy(overMillis);
+      // No later copy could outlast one that lasts until the call's end.
+      if (end.millis() < clock.passedAt(deadlineMillis)) {
+        renewalMillis = millis() + lifeMillis - RENEWAL_MILLIS;
+      }
+    }
     return end;
   }
 
   /** The end of a copy that is sent now, and may apply for so long if the call lasts. */
   Moment endAfter(long lifeMillis) {
-    sentMillis = millis();
+    long nowMillis = millis();
+    if (!isRenewing) sentMillis = nowMillis;
+    isRenewing = false;
     isBrief = false;
+    renewalMillis = Long.MAX_VALUE;
     long endMillis =
-        Math.min(clock.likelyAt(sentMillis) + lifeMillis, clock.passedAt(deadlineMillis));
+        Math.min(clock.likelyAt(nowMillis) + lifeMillis, clock.passedAt(deadlineMillis));
     term = clock.reading().term();
     overMillis = Math.min(deadlineMillis, clock.whenPassed(endMillis));
     return new Moment(term, endMillis);
+  }
+
+  /**
+   * Whether the latest copy is about to end. If it only waits for a long batch of its leader's, it
+   * would come back after that, and the next would have to wait for another.
+   */
+  boolean needsRenewal() {
+    return millis() >= renewalMillis;
+  }
+
+  /** The next copy is sent while the latest is still unanswered. */
+  void renew() {
+    lost();
+    slowestMillis = Math.max(slowestMillis, millis() - sentMillis);
+    isRenewing = true;
+    renewalMillis = Long.MAX_VALUE;
   }
 
   void answered() {
@@ -91,9 +124,10 @@ final class Expiry {
   /** The leader has sent the latest copy back, with a reading of its clock. */
   void sentBack(Moment now) {
     if (now.term() == term) {
-      bounceMillis = Math.max(bounceMillis, millis() - sentMillis);
+      slowestMillis = Math.max(slowestMillis, millis() - sentMillis);
       answered();
     }
+    renewalMillis = Long.MAX_VALUE;
     clock.set(now, millis());
   }
 

@@ -220,6 +220,12 @@ public final class NodeConnections {
     listeners.compute(listener, (_, _) -> heard);
   }
 
+  /** Whether a node has been heard just now, or has had no time to answer a ping. */
+  boolean isResponsive(String address) {
+    Link link = links.get(address);
+    return link != null && link.proven && link.silentTicks <= pingTicks;
+  }
+
   /** Whether a node is worth calling. Asking about one that is not starts to probe it. */
   public boolean isLively(String address) {
     Link link = links.get(address);

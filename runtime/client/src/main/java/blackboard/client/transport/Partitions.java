@@ -350,8 +350,8 @@ public final class Partitions {
             target,
             age -> REQUESTS.encode(copies.nextCopy(id.apply(age))),
             REPLIES,
-            reply -> judgeChange(copies, reply),
-            Optional.of(expiry),
+            this::judgeChange,
+            Optional.of(copies),
             0),
         patience(timeoutMillis));
   }
@@ -375,9 +375,8 @@ public final class Partitions {
     return enteredRevision;
   }
 
-  private Optional<Router.Setback> judgeChange(DatedChange copies, Reply reply) {
+  private Optional<Router.Setback> judgeChange(Reply reply) {
     noteRevision(reply);
-    copies.heard(reply);
     if (reply instanceof Reply.Passed(int last, int present)) {
       String why = "the write was for revision %d, and the space is at %d".formatted(last, present);
       return judge(new Reply.Refused(Reply.Why.INVALID, why));

@@ -66,12 +66,20 @@ public final class Router {
     static final Setback REDATE = new Setback(Reason.UNAVAILABLE, "", Remedy.AGAIN);
   }
 
+  /** The copies of a change. */
+  interface Copies<R> {
+    Expiry expiry();
+
+    /** Hears the answer to the latest. */
+    void heard(R reply);
+  }
+
   /**
    * A call.
    *
    * @param body encodes it, given how many milliseconds ago it was first sent, or throws {@link
    *     GivenUp}
-   * @param expiry present if it may change something
+   * @param copies present if it may change something
    * @param waitMillis how long the node may hold it on purpose
    */
   public record Errand<R>(
@@ -80,7 +88,7 @@ public final class Router {
       LongFunction<byte[]> body,
       Codec<R> replies,
       Function<R, Optional<Setback>> judge,
-      Optional<Expiry> expiry,
+      Optional<Copies<R>> copies,
       long waitMillis) {}
 
   private final Network network;
@@ -112,7 +120,7 @@ public final class Router {
 
   public <R> CompletableFuture<R> send(Errand<R> errand, long timeoutMillis) {
     var trip = new Trip<>(errand, timeoutMillis);
-    if (errand.expiry().isPresent()) openChanges.add(trip.result);
+    if (errand.copies().isPresent()) openChanges.add(trip, trip.result);
     int space = errand.group().space();
     if (confirmations.doubts(space)) {
       Futures.then(
@@ -169,8 +177,13 @@ public final class Router {
     outages.forgetDropped(map);
   }
 
-  private final class Trip<R> {
+  private static final class Copy {
+    boolean isRenewed;
+  }
+
+  private final class Trip<R> implements OpenChanges.Change {
     private final Errand<R> errand;
+    private final @Nullable Expiry expiry;
     private final CompletableFuture<R> result = new CompletableFuture<>();
     private final long startNanos = network.nanos();
     private final long deadlineNanos;
@@ -181,6 +194,13 @@ public final class Router {
 
     /** The node whose answer it waits for, or 0 between attempts. */
     private int asked;
+
+    private String askedAddress = "";
+
+    private Copy latest = new Copy();
+
+    /** How many copies have been given a successor, and have yet to be answered. */
+    private int openRenewed;
 
     /** The silent nodes whose successors it has asked for. */
     private final Set<Integer> doubted = new HashSet<>();
@@ -195,6 +215,7 @@ public final class Router {
 
     Trip(Errand<R> errand, long timeoutMillis) {
       this.errand = errand;
+      expiry = errand.copies().map(Copies::expiry).orElse(null);
       this.deadlineNanos = startNanos + timeoutMillis * 1_000_000;
     }
 
@@ -257,6 +278,9 @@ public final class Router {
       boolean movable = isMovable();
       long answerNanos = (errand.waitMillis() + Timings.ANSWER_MILLIS) * 1_000_000;
       asked = node;
+      askedAddress = address;
+      Copy copy = new Copy();
+      latest = copy;
       links.call(
           address,
           call ->
@@ -265,7 +289,9 @@ public final class Router {
                   : new Envelope.ToReplica(call, links.cluster(), errand.group(), body, movable),
           toLeader ? now + Math.min(answerNanos, deadlineNanos - now) : deadlineNanos,
           outcome -> {
-            if (!stalled.remove(node)) {
+            if (copy.isRenewed) {
+              heardOfRenewed(outcome);
+            } else if (!stalled.remove(node)) {
               heard(node, outcome);
             } else if (outcome instanceof NodeConnections.Answered(byte[] late)) {
               acceptIfGood(late);
@@ -274,15 +300,37 @@ public final class Router {
           new NodeConnections.Impatience() {
             @Override
             public void doubted() {
-              if (toLeader) awaitSuccessor(node);
+              if (toLeader && !copy.isRenewed) awaitSuccessor(node);
             }
 
             @Override
             public void stalled() {
-              if (stalled.add(node))
+              if (!copy.isRenewed && stalled.add(node))
                 heard(node, new NodeConnections.Lost(true, NodeConnections.SILENT));
             }
           });
+    }
+
+    @Override
+    public void renewIfDue() {
+      if (closed || isFailing || asked == 0 || result.isDone()) return;
+      if (expiry != null && expiry.needsRenewal() && links.isResponsive(askedAddress)) {
+        expiry.renew();
+        latest.isRenewed = true;
+        openRenewed++;
+        send(asked, askedAddress, network.nanos());
+      }
+    }
+
+    /** Its successor deals with anything but success. */
+    private void heardOfRenewed(NodeConnections.Outcome outcome) {
+      openRenewed--;
+      if (outcome instanceof NodeConnections.Answered(byte[] body)) {
+        acceptIfGood(body);
+        if (result.isDone() && expiry != null) expiry.answered();
+      } else {
+        mayHaveApplied = true;
+      }
     }
 
     /**
@@ -386,7 +434,7 @@ public final class Router {
 
     private void noteLostCopy() {
       mayHaveApplied = true;
-      errand.expiry().ifPresent(Expiry::lost);
+      if (expiry != null) expiry.lost();
     }
 
     private void noteLeader(boolean exists) {
@@ -404,6 +452,7 @@ public final class Router {
         fail(Reason.INVALID, "node " + node + " sent a reply that this client cannot read: " + e);
         return;
       }
+      errand.copies().ifPresent(it -> it.heard(reply));
       Setback setback = errand.judge().apply(reply).orElse(null);
       if (setback == null) {
         result.complete(reply);
@@ -444,10 +493,10 @@ public final class Router {
     /** A change does not fail while a copy of it may yet apply. */
     private void fail(Reason why, String message) {
       isFailing = true;
-      long doubtMillis = errand.expiry().map(Expiry::millisInDoubt).orElse(0L);
+      long doubtMillis = expiry == null ? 0 : expiry.millisInDoubt();
       if (doubtMillis > 0) {
         network.schedule(doubtMillis, () -> fail(why, message));
-      } else if (errand.expiry().isPresent() && mayHaveApplied) {
+      } else if (expiry != null && (mayHaveApplied || openRenewed > 0)) {
         result.completeExceptionally(new Unknown(why, message));
       } else {
         result.completeExceptionally(new Refused(why, message));

@@ -1,12 +1,12 @@
 package blackboard.core.host;
 
 import blackboard.core.machine.Caller;
+import blackboard.core.mesh.Loop;
 import blackboard.wire.Envelope;
 import blackboard.wire.Envelope.Answer;
 import blackboard.wire.Envelope.Redirect;
 import blackboard.wire.codec.MalformedException;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /** A call that this node has received. It gets at most one reply. */
@@ -60,7 +60,8 @@ final class Call implements Caller {
     void serve(Origin origin, Envelope envelope);
   }
 
-  private final Executor loop;
+  private final Loop loop;
+  private final long readNanos;
   private final Origin origin;
   private final long id;
   private @Nullable Set<Call> unanswered;
@@ -69,8 +70,9 @@ final class Call implements Caller {
   private long reservedBytes;
   private volatile boolean swamped;
 
-  Call(Executor loop, Origin origin, long id) {
+  Call(Loop loop, Origin origin, long id) {
     this.loop = loop;
+    readNanos = loop.nanos();
     this.origin = origin;
     this.id = id;
   }
@@ -121,6 +123,11 @@ final class Call implements Caller {
   @Override
   public boolean isGone() {
     return origin.isGone();
+  }
+
+  @Override
+  public long millisAtNode() {
+    return (loop.nanos() - readNanos) / 1_000_000;
   }
 
   @Override

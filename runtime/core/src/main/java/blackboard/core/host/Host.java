@@ -441,21 +441,21 @@ public final class Host implements Network.Receiver {
   private void serve(Call.Origin origin, Envelope envelope) {
     switch (envelope) {
       case ToLeader(long id, long _, Group group, byte[] body) ->
-          serve(group, new Call(loop::execute, origin, id), ReplicaGate::call, body);
+          serve(group, new Call(loop, origin, id), ReplicaGate::call, body);
       case ToReplica(long id, long _, Group group, byte[] body, boolean movable) ->
           serve(
               group,
-              new Call(loop::execute, origin, id),
+              new Call(loop, origin, id),
               (gate, call, read) -> gate.read(call, read, movable),
               body);
       case Envelope.WhoSucceeds(long id, long _, Group group, int silent) ->
           serve(
               group,
-              new Call(loop::execute, origin, id),
+              new Call(loop, origin, id),
               (gate, call, _) -> gate.nameSuccessor(call, silent),
               new byte[0]);
       case ToNode(long id, long _, byte[] body) -> {
-        Call call = new Call(loop::execute, origin, id);
+        Call call = new Call(loop, origin, id);
         call.handle(() -> owner.call(call, body));
       }
       case Answer _,

@@ -18,6 +18,11 @@ public interface Caller {
     return false;
   }
 
+  /** How long ago this node read the call, which may since have waited for a long batch. */
+  default long millisAtNode() {
+    return 0;
+  }
+
   /** Whether the caller has sent nothing for so long that it may be dead. */
   default boolean isSilent() {
     return false;

@@ -133,7 +133,7 @@ public final class Calls implements Audience {
       throw new Refusal(
           Reply.Why.BUSY, "partition %d has too many calls waiting".formatted(context.partition));
     }
-    if (request instanceof Request.Change change && dating.comesLate(change)) {
+    if (request instanceof Request.Change change && dating.comesLate(change, caller)) {
       leases.spare(request, batchMillis);
       caller.answer(dating.redate());
       return;

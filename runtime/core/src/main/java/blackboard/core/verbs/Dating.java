@@ -3,6 +3,7 @@ package blackboard.core.verbs;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.ledger.Ledger;
+import blackboard.core.machine.Caller;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -39,11 +40,11 @@ final class Dating {
   }
 
   /** For a copy that has just arrived. A take that was long on its way may be a dead taker's. */
-  boolean comesLate(Request.Change change) {
+  boolean comesLate(Request.Change change, Caller caller) {
     return hasEnded(change.id())
         || (change instanceof Request.Take take
             && take.id().sentAfter().isPresent()
-            && nowMillis() > take.arrivalEndMillis());
+            && nowMillis() - caller.millisAtNode() > take.arrivalEndMillis());
   }
 
   /**
