@@ -30,6 +30,37 @@ and the handing over of leads that went with it.
 - The first return is immediate, since an absent replica costs safety, and [limping](a-node-that-limps.md) already keeps the leads away. Relapses wait 2.5 s, doubling to
   40 s. The longer waits of a limp would gain nothing, because the replicas are rebuilt elsewhere after 35 s.
 
+## Nodes without room
+
+A full node still counts towards majorities, and equal nodes fill together. If each withdrew, takes would stop too, and nobody could free any room. So a full node needs permission.
+
+| Who gives it | |
+|---|---|
+| The control group, in the map | It needs a new edit, and so would not work beside 0.4.0 or while the control group is down. |
+| Nobody: go by the `full` flag in beats | That says nothing of how much room the partners have, nor whether they have caught up. |
+| **The partners' status, read as `can-stop` reads it** | Chosen. A node asks only once it is full, and counts no partner that is. So of two that fill together, at least one sees the other. |
+
+Partners must also have a quarter more capacity. That rules out a false verdict from overload among equal heaps by construction, whatever the timing.
+
+Three things did not work at first.
+
+- **A node that is refused writes need not be full.** Its leader refuses a write that would pass the quota, so the node stayed just under it for ever. It now asks from 90%.
+- **Writes were refused while the node asked.** A leader now answers `BUSY`, which clients retry, for the first 3 s of a shortage that only a minority has.
+- **A leader of 0.4.0 heeds a dead follower's room for 30 s.** So a node takes back its allowances 50 ms before it hangs up.
+
+A node that returns to groups which had outgrown it asks for images, since the log would lead it through the states that did not fit.
+
+## What lasting faults found
+
+`Endurance` leaves two faults in place and demands a run within 5 s. In its first 700 seeds it found these.
+
+| Beside | What went wrong | Now |
+|---|---|---|
+| A cut, a full disk | The full node could not ask the partner behind the cut, and did not find it current. | It asks by a detour, and counts a partner that only it cannot reach. |
+| A cut, a slow disk | With one partner left, the node was not judged. Its handover then waited for its own disk. | One partner is enough to judge a disk, and a successor with the whole log waits only 0.4 s for the commit. |
+| A hung disk, among many small nodes | We had given those 10 s, and had deleted the leader's own watch. | They get 3 s. |
+| A long absence, after an accepted loss | The forgotten node judged itself by the map of its start, and never joined anew. That bug is older. | It goes by the last map in which it was a member. |
+
 ## A wrong guess
 
 We thought that a node with a hung disk could do nothing for anyone. An older test showed one thing: two unsure voters need their learner's word that it has no

@@ -1,7 +1,5 @@
 # One full follower stops writes that the other two have room for
 
-**Open.** `tools/known-issues/full-follower-stops-writes.py` shows it. Two designs were worked out, and neither was built.
-
 **Found by** a model that [read the code against the documentation](../reading-against-the-documentation.md#a-follower-with-less-room).
 
 **Cause.** A leader obeys the smallest allowance of all its replicas, and its own.
@@ -12,3 +10,7 @@
 | Let it log entries without applying them | That keeps the majority. But it needs images from the leader to trim its log, must not load them at a restart, and if it wins an election must pass on a state that it does not hold. |
 
 In both, a full leader must also hand over, and the balancer must not give the lead back.
+
+**Fix.** A node that fills beside larger partners now [withdraws, and counts as dead](../an-unfit-node-is-dead.md#nodes-without-room).
+
+**Test.** `FullNodeTest.aSmallNodeLetsTheOthersFillAndReturnsOnlyToWhatFits`.

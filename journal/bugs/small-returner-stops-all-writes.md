@@ -1,4 +1,4 @@
-# A small node that returns fills itself, and stops every space's writes (open)
+# A small node that returns fills itself, and stops every space's writes
 
 **Found** by an outside test of [the fix for small nodes](small-node-dies.md), by a model.
 
@@ -7,6 +7,6 @@ Before that fix the node died after 45 s, and the writes then went on. The fix s
 
 **Cause.** `Host.weigh` lets rows take the whole account, and keeps nothing for the replicas' own costs or for other spaces. [One full follower then stops writes](full-follower-stops-writes.md).
 
-**Not tried,** for lack of time before the release. A lower bound must still let a nearly full node of the usual size catch up.
+**Fix.** A node that fills beside larger partners now [withdraws, and counts as dead](../an-unfit-node-is-dead.md#nodes-without-room). It then holds no copy of the small space either.
 
-**Test.** `tools/known-issues/small-returner-stops-all-writes.py`, which is expected to fail.
+**Test.** `FullNodeTest.aSmallNodeThatReturnsToTooMuchHoldsUpNoWrite`.

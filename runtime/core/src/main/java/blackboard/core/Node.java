@@ -15,6 +15,7 @@ import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +48,9 @@ public final class Node implements Network.Receiver, AutoCloseable {
   }
 
   private void dismissed(Dismissal news) {
+    Incarnation last = Objects.requireNonNull(agent).incarnation();
     agent = null;
-    enrolment.dismissed(news);
+    enrolment.dismissed(last, news);
   }
 
   /** The node's copy of the map, once it has one. Any thread may ask. */

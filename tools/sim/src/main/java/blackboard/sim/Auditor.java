@@ -381,6 +381,11 @@ final class Auditor {
       }
 
       @Override
+      public long majorityQuotaBytes() {
+        return leadership.majorityQuotaBytes();
+      }
+
+      @Override
       public Optional<String> followerFull() {
         return leadership.followerFull();
       }

@@ -66,12 +66,13 @@ class KeysOnFullDiskTest {
     assertThat(script.await(script.space.once("later").take(ALL))).isPresent();
   }
 
-  /** Gives a node that holds them. */
+  /** Gives a node that holds them, and that cannot withdraw since another is down. */
   private SimNode storeNotes(boolean leads) {
     long[] filling = new long[2000];
     Arrays.fill(filling, Long.MIN_VALUE);
     for (int i = 0; i < NOTES; i++) script.await(script.space.write(new Note(i, filling)));
     SimNode leader = script.leader(script.partition(0));
+    script.cluster.node((leader.id() + 1) % 3 + 1).kill();
     return leads ? leader : script.cluster.node(leader.id() % 3 + 1);
   }
 

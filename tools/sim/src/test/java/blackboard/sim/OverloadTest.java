@@ -180,6 +180,8 @@ class OverloadTest {
     small.start();
     script.rest();
     script.runFor(SECONDS);
+    // Otherwise the small node would withdraw once it is full.
+    script.cluster.node(6 - leader.id() - small.id()).kill();
     small.slowDownWorkers(1000);
     script.await(script.space.write(jobs(2000)));
     script.runFor(20 * SECONDS);
@@ -227,6 +229,7 @@ class OverloadTest {
 
   private static void assertSaysItStalls(Script script, String words) {
     assertThat(script.cluster.nodes())
+        .filteredOn(SimNode::isRunning)
         .flatMap(node -> node.status().orElseThrow().problems())
         .anyMatch(problem ->
             problem.startsWith("space test makes no progress") && problem.contains(words));

@@ -107,8 +107,8 @@ public final class Agent implements Owner {
     jars = new Jars(parts.storage(), calls, this::anyPeer);
     meter = new LoadMeter(self, config, parts, host, calls);
     replicas = new Replicas(self, map.cluster(), config, parts, host, calls, jars, meter, feed);
-    partners = new PartnerSurvey(self, parts.network(), config.tuning(), this::map, this::status);
-    withdrawal = new Withdrawal(self, parts, host, partners);
+    partners = new PartnerSurvey(self, parts.network(), host, config.tuning(), this::map, this::status);
+    withdrawal = new Withdrawal(self, parts, host, meter.overload, partners);
   }
 
   public void start() {
@@ -368,7 +368,7 @@ public final class Agent implements Owner {
         incarnation,
         map().version(),
         parts.cpuNanos().getAsLong(),
-        meter.latest(),
+        meter.current(),
         problems,
         replicas.statuses(),
         meter.overload.memory(),
@@ -451,7 +451,9 @@ public final class Agent implements Owner {
 
   @Override
   public Allowance allowance(Group group) {
-    return meter.allowance(group).withDisk(parts.storage().isShort());
+    return withdrawal.isLeaving()
+        ? Allowance.UNLIMITED
+        : meter.allowance(group).withDisk(parts.storage().isShort());
   }
 
   @Override

@@ -144,8 +144,17 @@ public final class Enrolment {
         });
   }
 
-  /** Acts on the news that the node is no member. None of its replicas may be open. */
-  public void dismissed(Dismissal news) {
+  /**
+   * Acts on the news that a node which has served is no member. None of its replicas may be open.
+   *
+   * @param last says up to which map it was one, which decides how later maps judge it
+   */
+  public void dismissed(Incarnation last, Dismissal news) {
+    self = last;
+    dismissed(news);
+  }
+
+  private void dismissed(Dismissal news) {
     Incarnation was = Objects.requireNonNull(self);
     String advice = "; to join as a new node, start it on an empty data folder";
     switch (news.standing()) {

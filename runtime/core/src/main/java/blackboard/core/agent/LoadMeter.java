@@ -102,8 +102,10 @@ final class LoadMeter {
     return gauge == null ? 0 : gauge.partition.load().parked();
   }
 
-  NodeLoad latest() {
-    return latest;
+  /** The last window's load, with the holdings of this moment. */
+  NodeLoad current() {
+    return new NodeLoad(
+        self, latest.cores(), latest.work(), latest.backlog(), latest.leading(), holdings());
   }
 
   /** Notes a map that is on disk. */
@@ -119,9 +121,7 @@ final class LoadMeter {
   /** What the control group acts on at once does not wait for the end of a window. */
   private void noteUrgentChange() {
     if (leaving != latest.holdings().leaving() || overload.isFull() != latest.holdings().full()) {
-      latest =
-          new NodeLoad(
-              self, latest.cores(), latest.work(), latest.backlog(), latest.leading(), holdings());
+      latest = current();
     }
   }
 

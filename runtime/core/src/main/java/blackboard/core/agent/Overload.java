@@ -1,5 +1,6 @@
 package blackboard.core.agent;
 
+import blackboard.core.health.Capacities;
 import blackboard.core.partition.Partition;
 import blackboard.core.room.Quota;
 import blackboard.core.room.Remedy;
@@ -50,6 +51,13 @@ final class Overload {
   boolean isFull() {
     return parts.full().isPresent()
         || replicas.values().stream().anyMatch(each -> each.space.quota().full().isPresent());
+  }
+
+  /** Whether they soon may be. A write is refused while a little of its space's quota is left. */
+  boolean isNearlyFull() {
+    double leastBytes = (1 - Capacities.MOST_FILL) * Quota.ofLoneSpace(parts.memory());
+    return parts.full().isPresent()
+        || replicas.values().stream().anyMatch(each -> each.space.quota().freeBytes() < leastBytes);
   }
 
   NodeLoad.Spare spare() {

@@ -11,24 +11,28 @@ import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
+import blackboard.core.host.Host;
+import blackboard.core.host.Outcome;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /**
  * Asks the nodes that share a group with this one for their status, as an operator's command would.
- * It calls as a client, so it works while the node has withdrawn, and is no sign of life.
  */
 final class PartnerSurvey {
   private static final int ANSWER_MILLIS = 1000;
   private static final int GAP_MILLIS = 500;
 
-  /** In a large cluster, hundreds of nodes may be asking. */
+  /** A large cluster has no time to spare for the many connections of a node without links. */
   private static final int LARGE_GAP_MILLIS = 5000;
 
   private final int self;
   private final Network network;
+  private final Host host;
   private final Tuning tuning;
   private final Supplier<ClusterMap> maps;
   private final Supplier<NodeStatus> ownStatus;
@@ -38,11 +42,13 @@ final class PartnerSurvey {
   PartnerSurvey(
       int self,
       Network network,
+      Host host,
       Tuning tuning,
       Supplier<ClusterMap> maps,
       Supplier<NodeStatus> ownStatus) {
     this.self = self;
     this.network = network;
+    this.host = host;
     this.tuning = tuning;
     this.maps = maps;
     this.ownStatus = ownStatus;
@@ -58,9 +64,9 @@ final class PartnerSurvey {
 
   /**
    * Starts a survey, unless one is under way or has just ended. Its result is true only of this
-   * node's own groups.
+   * node's own groups, and comes with this node's own status.
    */
-  void askIfDue(Consumer<Health> then) {
+  void askIfDue(BiConsumer<Health, NodeStatus> then) {
     if (resting) {
       return;
     }
@@ -71,13 +77,10 @@ final class PartnerSurvey {
     if (awaited.isEmpty()) {
       finish(map, answers, then);
     }
-    byte[] question = Codec.of(NodeRequest.class).encode(new NodeRequest.GetStatus());
     for (int node : List.copyOf(awaited)) {
-      DirectCall.make(
-          network,
-          map.member(node).orElseThrow().address(),
-          new Envelope.ToNode(1, map.cluster(), question),
-          ANSWER_MILLIS,
+      ask(
+          node,
+          map,
           body -> {
             if (body.map(Codec.of(NodeReply.class)::decode).orElse(null)
                 instanceof NodeReply.Status(NodeStatus status)) {
@@ -91,15 +94,37 @@ final class PartnerSurvey {
     }
   }
 
+  /** The links go round a cut. A node that has withdrawn has none, and calls as a client. */
+  private void ask(int node, ClusterMap map, Consumer<Optional<byte[]>> then) {
+    byte[] question = Codec.of(NodeRequest.class).encode(new NodeRequest.GetStatus());
+    if (host.withdrawal().isPresent()) {
+      String address = map.member(node).orElseThrow().address();
+      var call = new Envelope.ToNode(1, map.cluster(), question);
+      DirectCall.make(network, address, call, ANSWER_MILLIS, then);
+    } else {
+      host.callNode(
+          node,
+          question,
+          ANSWER_MILLIS,
+          outcome ->
+              then.accept(
+                  outcome instanceof Outcome.Answered(byte[] body)
+                      ? Optional.of(body)
+                      : Optional.empty()));
+    }
+  }
+
   void close() {
     closed = true;
   }
 
-  private void finish(ClusterMap map, List<NodeStatus> answers, Consumer<Health> then) {
+  private void finish(ClusterMap map, List<NodeStatus> answers, BiConsumer<Health, NodeStatus> then) {
     if (!closed) {
-      network.schedule(tuning.isLarge(map) ? LARGE_GAP_MILLIS : GAP_MILLIS, () -> resting = false);
-      answers.add(ownStatus.get());
-      then.accept(Health.of(map, answers));
+      boolean isCostly = tuning.isLarge(map) && host.withdrawal().isPresent();
+      network.schedule(isCostly ? LARGE_GAP_MILLIS : GAP_MILLIS, () -> resting = false);
+      NodeStatus own = ownStatus.get();
+      answers.add(own);
+      then.accept(Health.of(map, answers), own);
     }
   }
 }

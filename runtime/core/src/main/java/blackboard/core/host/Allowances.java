@@ -44,6 +44,12 @@ final class Allowances {
     return all;
   }
 
+  /** What one follower last allowed. */
+  Allowance of(int follower) {
+    Heard last = heard.get(follower);
+    return last == null ? Allowance.UNLIMITED : last.allowance;
+  }
+
   /** Whether the leader should hear of this allowance, which then counts as told. */
   boolean isNews(Raft raft, Allowance now, long slackBytes) {
     if (raft.leader() == toldNode

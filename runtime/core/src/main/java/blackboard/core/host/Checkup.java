@@ -121,9 +121,8 @@ final class Checkup {
             Integer.MAX_VALUE);
     boolean busy = processor.busyPercent() >= BUSY_PERCENT;
     Optional<String> before = ailment();
-    // With one partner, nothing tells which end of their link is the slow one.
     limp.note(
-        partners.size() < 2
+        partners.isEmpty()
             ? Optional.empty()
             : symptom(new Vitals(roundTrip, sync, stretch, false, false), busy, partners));
     if (before.isPresent() != ailment().isPresent()) {
@@ -144,14 +143,16 @@ final class Checkup {
     int stretch = usual(partners, Vitals::stretchPercent);
     int roundTrip = usual(partners, Vitals::roundTripMillis);
     int sync = usual(partners, Vitals::syncMillis);
-    if (!busy
+    // With one partner, nothing tells which end of their link is the slow one.
+    boolean onlyDisk = busy || partners.size() < 2;
+    if (!onlyDisk
         && own.stretchPercent() >= Math.max(LEAST_STRETCH_PERCENT, STRETCH_FACTOR * stretch)
         && own.stretchPercent() - 100 >= WAIT_FACTOR * (stretch - 100)) {
       return Optional.of(
           "it waits for a processor %d%% of the time, and its partners %d%%"
               .formatted(
                   100 - 10_000 / own.stretchPercent(), 100 - 10_000 / Math.max(100, stretch)));
-    } else if (!busy
+    } else if (!onlyDisk
         && own.roundTripMillis() >= LEAST_ROUND_TRIP_MILLIS + ROUND_TRIP_FACTOR * roundTrip) {
       return Optional.of(
           "its round trips take %d ms, and its partners' %d"

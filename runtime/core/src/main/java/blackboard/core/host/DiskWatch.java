@@ -75,9 +75,8 @@ final class DiskWatch {
   private long hungMillis() {
     long logMillis = storage.logStallMillis();
     long longestMillis = Math.max(logMillis, storage.choreStallMillis());
-    return longestMillis >= LONG_HUNG_DISK_MILLIS
-            || (logMillis >= HUNG_DISK_MILLIS && !links.isCrowded())
-        ? longestMillis
-        : 0;
+    // Where beats are slow, it takes longer to hear that the partners wait too.
+    int leastMillis = HUNG_DISK_MILLIS + (links.isCrowded() ? 2 * links.beatMillis() : 0);
+    return logMillis >= leastMillis || longestMillis >= LONG_HUNG_DISK_MILLIS ? longestMillis : 0;
   }
 }

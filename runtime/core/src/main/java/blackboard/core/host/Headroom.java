@@ -22,6 +22,9 @@ final class Headroom {
 
   private State state = State.FITS;
 
+  /** Whether the whole node was outgrown while it was away, which no leader's word will show. */
+  private boolean distrustsLog;
+
   // The leader's state that this replica is on its way to.
   private long comingIndex;
   private long comingBytes;
@@ -42,10 +45,10 @@ final class Headroom {
   /** Takes the leader's word on its state, and whether this replica's log lacks some of that. */
   void hear(long index, long sizeBytes, boolean fits, boolean lacks) {
     if (!lacks) {
-      state = State.FITS;
+      reset();
     } else if (!fits) {
       state = State.OUTGROWN;
-    } else if (state == State.OUTGROWN) {
+    } else if (state == State.OUTGROWN || distrustsLog) {
       state = State.WANTS_IMAGE;
     }
     comingIndex = index;
@@ -63,8 +66,13 @@ final class Headroom {
     return !(message instanceof ImageOffer) || wantsImage();
   }
 
-  /** It has begun to take an image, or leads. */
+  void distrustLog() {
+    distrustsLog = true;
+  }
+
+  /** It has begun to take an image, lacks nothing, or leads. */
   void reset() {
+    distrustsLog = false;
     state = State.FITS;
   }
 }

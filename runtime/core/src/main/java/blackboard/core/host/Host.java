@@ -311,6 +311,16 @@ public final class Host implements Network.Receiver {
     links.withdraw(why);
   }
 
+  /** Has each replica tell its leader at once if its allowance has changed. */
+  public void reviewRoom() {
+    replicas.forEach(Replica::reviewRoom);
+  }
+
+  /** Says that the entries which the replicas have missed lead through states that do not fit. */
+  public void catchUpByImages() {
+    replicas.forEach(replica -> replica.headroom.distrustLog());
+  }
+
   public void rejoin() {
     links.rejoin();
   }

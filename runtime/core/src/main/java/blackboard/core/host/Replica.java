@@ -237,13 +237,29 @@ final class Replica implements Environment {
               .filter(peer -> peer.matchIndex() > 0 || members.voters().contains(peer.node()))
               .flatMap(peer -> links.full(peer.node()).stream())
               .findFirst(),
-          allowances.ofFollowers(raft, links::reachable, loop.nanos()));
+          allowances.ofFollowers(raft, links::reachable, loop.nanos()),
+          majorityQuotaBytes(members.voters()));
     } else if (leader != 0 && leader != self && !group.equals(Group.CONTROL)) {
       Allowance own = owner.allowance(group);
       if (allowances.isNews(raft, own, shared.roomSlackBytes().getAsLong())) {
         links.send(leader, new PeerMessage.Allows(group, own));
       }
     }
+  }
+
+  private long majorityQuotaBytes(List<Integer> voters) {
+    if (voters.size() < 3) {
+      return 0;
+    }
+    return voters.stream().mapToLong(this::quotaBytes).sorted().toArray()[(voters.size() - 1) / 2];
+  }
+
+  private long quotaBytes(int voter) {
+    if (voter == self) {
+      return owner.full().isPresent() ? 0 : owner.allowance(group).quotaBytes();
+    }
+    boolean hasRoom = links.reachable(voter) && links.full(voter).isEmpty();
+    return hasRoom ? allowances.of(voter).quotaBytes() : 0;
   }
 
   void checkpoint() {

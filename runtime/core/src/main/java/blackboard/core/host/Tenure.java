@@ -40,6 +40,7 @@ final class Tenure implements Leadership {
   private final Runnable flushReplica;
   private volatile Optional<String> followerFull = Optional.empty();
   private volatile Allowance followersAllow = Allowance.UNLIMITED;
+  private volatile long majorityQuotaBytes;
 
   // Only the machine's thread uses these.
   private final List<Wish> gathered = new ArrayList<>();
@@ -79,7 +80,13 @@ final class Tenure implements Leadership {
     return followersAllow;
   }
 
-  void setFollowersRoom(Optional<String> why, Allowance allowance) {
+  @Override
+  public long majorityQuotaBytes() {
+    return majorityQuotaBytes;
+  }
+
+  void setFollowersRoom(Optional<String> why, Allowance allowance, long majorityBytes) {
+    majorityQuotaBytes = majorityBytes;
     followersAllow = allowance;
     followerFull = why;
   }

@@ -106,10 +106,7 @@ public final class HostTimings {
   /** A disk hangs if the log has waited this long with no sync finished. */
   public static final int HUNG_DISK_MILLIS = 2000;
 
-  /**
-   * The same for other files, whose steps are larger, and for the small nodes that share a disk by
-   * the hundred.
-   */
+  /** The same for other files, whose steps are larger. */
   public static final int LONG_HUNG_DISK_MILLIS = 10_000;
 
   /** How often an idle node tries its disk. */

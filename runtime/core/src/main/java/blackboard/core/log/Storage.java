@@ -205,7 +205,8 @@ public final class Storage implements AutoCloseable {
 
   /** The most tuples that there is room for: each is in a checkpoint, with a log of thrice that. */
   public long capacityBytes() {
-    return Math.max(0, room.freeBytes() + sizeBytes() - options.reserveBytes()) / 4;
+    long freeBytes = outOfRoom() ? 0 : room.freeBytes();
+    return Math.max(0, freeBytes + sizeBytes() - options.reserveBytes()) / 4;
   }
 
   /** Sets the size of the largest state that may have to be saved, to keep room for it. */

@@ -26,6 +26,12 @@ final class RaftLeader {
   private static final int HANDOVER_TICKS =
       HostTimings.HANDOVER_MILLIS / HostTimings.LEADER_TICK_MILLIS;
 
+  /**
+   * A successor that holds the whole log waits this long for its commit. Beside a cut link that
+   * needs this leader's disk, which may be the very reason to hand over.
+   */
+  private static final int SLOW_COMMIT_TICKS = 2;
+
   private static final int MAX_BATCH_BYTES = 512 << 10;
   private static final int ENTRY_OVERHEAD_BYTES = 32;
 
@@ -390,7 +396,7 @@ final class RaftLeader {
     if (successor != null
         && !successorTold
         && successor.matchIndex == last
-        && raft.commitIndex() == last) {
+        && (raft.commitIndex() == last || handoverTicks >= SLOW_COMMIT_TICKS)) {
       successorTold = true;
       environment.send(successor.node, new TakeOver(raft.term()));
     }

@@ -20,14 +20,23 @@ public final class LeadersRoom implements GrowthAllowance {
     LIMIT
   }
 
+  /** A node that is unfit for want of room withdraws within this time, even beside a cut. */
+  private static final long WITHDRAWAL_NANOS = 3_000_000_000L;
+
+  /** A refusal after this long without any is the first of a new shortage. */
+  private static final long SHORTAGE_GAP_NANOS = 10_000_000_000L;
+
   private final Surroundings node;
   private final Leadership leadership;
   private final Footprint footprint;
+  private long firstRefusalNanos;
+  private long lastRefusalNanos;
 
   public LeadersRoom(Surroundings node, Leadership leadership, Footprint footprint) {
     this.node = node;
     this.leadership = leadership;
     this.footprint = footprint;
+    lastRefusalNanos = node.nanos() - SHORTAGE_GAP_NANOS;
   }
 
   @Override
@@ -104,6 +113,20 @@ public final class LeadersRoom implements GrowthAllowance {
     return node.diskIsShort() || leadership.followersAllow().diskIsShort()
         ? nodeFull().or(() -> Optional.of("the disk of one of its replicas is full"))
         : Optional.empty();
+  }
+
+  /**
+   * Notes that a call of this size has found no room, and says whether it should try again. It
+   * should if only a minority of the replicas lack room, and those have had no time to withdraw.
+   */
+  public boolean isWorthWaiting(long bytes) {
+    long now = node.nanos();
+    if (now - lastRefusalNanos >= SHORTAGE_GAP_NANOS) {
+      firstRefusalNanos = now;
+    }
+    lastRefusalNanos = now;
+    return now - firstRefusalNanos < WITHDRAWAL_NANOS
+        && leadership.majorityQuotaBytes() > (sizeBytes() + bytes) / 4 * 5;
   }
 
   /** What the partitions that send here have to know. */

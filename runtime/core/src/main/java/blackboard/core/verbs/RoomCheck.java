@@ -128,15 +128,15 @@ record RoomCheck(Context context, LeadersRoom room, Leases leases) {
   }
 
   private void admit(Level level, long bytes) {
-    room.admit(level, bytes).ifPresent(this::refuse);
+    room.admit(level, bytes).ifPresent(why -> refuse(why, bytes));
   }
 
   private void refuseIfDiskIsShort() {
-    room.shortDisk().ifPresent(why -> refuse(why + ", or take tuples out without a key"));
+    room.shortDisk().ifPresent(why -> refuse(why + ", or take tuples out without a key", 0));
   }
 
-  private void refuse(String reason) {
+  private void refuse(String reason, long bytes) {
     throw new Refusal(
-        Reply.Why.FULL, "partition %d has no room: %s".formatted(context.partition, reason));
+        room.isWorthWaiting(bytes) ? Reply.Why.BUSY : Reply.Why.FULL, "partition %d has no room: %s".formatted(context.partition, reason));
   }
 }
