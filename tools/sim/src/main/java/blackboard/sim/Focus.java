@@ -35,6 +35,8 @@ enum Focus {
   DISKS,
   /** Many nodes, and every storm ends in a partial cut that work must get round. */
   CUTS,
+  /** Every storm is followed by two faults that last; see {@link Endurance}. */
+  LASTING,
   /**
    * Every space works in runs, and gains tiers by a deploy. The faults and the load are as drawn.
    */
@@ -92,6 +94,7 @@ enum Focus {
                   CRASH_MID_STEP));
       case CUTS ->
           lean(drawn, dice, dice.nextInt(5, 9), false, List.of(Fault.PARTIAL_CUT, POWER_CUT_ALL));
+      case LASTING -> lean(drawn, dice, dice.nextInt(3, 8), false, List.of(POWER_CUT_ALL));
       case BIRTH ->
           lean(
               drawn,
@@ -112,6 +115,7 @@ enum Focus {
                   OTHER_FOLDER,
                   EMPTY_DISK,
                   DAMAGED_DISK,
+                  Fault.HUNG_DISK,
                   FULL_DISK,
                   POWER_CUT_ALL));
     };

@@ -181,6 +181,10 @@ final class Nemesis {
         node.slowDownDisk((int) dice.spread(5, 100));
         later(node::mendDisk);
       }
+      case HUNG_DISK -> {
+        node.hangDisk();
+        later(node::mendDisk);
+      }
       case SLOW_LINK ->
           later(world.network().delay(node.address(), dice.spread(20 * MILLIS, 400 * MILLIS)));
       case SLOW_PROCESSOR -> {

@@ -127,6 +127,7 @@ final class Simulation {
   private final Operator operator;
   private final Nemesis nemesis;
   private double cutChance = 0.1;
+  private double enduranceChance = 0.1;
   private OptionalLong finalizeAfterNanos = OptionalLong.empty();
   private boolean stopping;
 
@@ -179,6 +180,9 @@ final class Simulation {
     if (world.dice().chance(0.7)) {
       simulation.cluster.letPickIds();
     }
+    if (focus == Focus.LASTING) {
+      simulation.enduranceChance = 1;
+    }
     if (focus == Focus.CUTS) {
       simulation.cutChance = 1;
     }
@@ -221,6 +225,9 @@ final class Simulation {
     }
     if (verdict.passed() && world.dice().chance(0.25)) {
       succeed(running);
+    }
+    if (verdict.passed() && world.dice().chance(enduranceChance)) {
+      new Endurance(world, cluster, clients).run(this::rest);
     }
     count(running.session, verdict);
     if (verdict.passed()) {

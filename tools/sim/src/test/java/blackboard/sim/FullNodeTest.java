@@ -73,7 +73,8 @@ class FullNodeTest {
     }
     script.runFor(20 * SECONDS);
     assertThat(script.world.coverage().of("node: withdrew")).isZero();
-    assertThat(Depot.failureOf(script, script.space.write(box(id))).reason()).isEqualTo(Reason.FULL);
+    assertThat(Depot.failureOf(script, script.space.write(box(id))).reason())
+        .isEqualTo(Reason.FULL);
   }
 
   @Test

@@ -107,7 +107,8 @@ public final class Agent implements Owner {
     jars = new Jars(parts.storage(), calls, this::anyPeer);
     meter = new LoadMeter(self, config, parts, host, calls);
     replicas = new Replicas(self, map.cluster(), config, parts, host, calls, jars, meter, feed);
-    partners = new PartnerSurvey(self, parts.network(), host, config.tuning(), this::map, this::status);
+    partners =
+        new PartnerSurvey(self, parts.network(), host, config.tuning(), this::map, this::status);
     withdrawal = new Withdrawal(self, parts, host, meter.overload, partners);
   }
 

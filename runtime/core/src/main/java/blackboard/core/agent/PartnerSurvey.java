@@ -1,6 +1,8 @@
 package blackboard.core.agent;
 
 import blackboard.core.health.Health;
+import blackboard.core.host.Host;
+import blackboard.core.host.Outcome;
 import blackboard.core.limits.Tuning;
 import blackboard.wire.Envelope;
 import blackboard.wire.Network;
@@ -13,11 +15,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
-import blackboard.core.host.Host;
-import blackboard.core.host.Outcome;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -118,7 +118,8 @@ final class PartnerSurvey {
     closed = true;
   }
 
-  private void finish(ClusterMap map, List<NodeStatus> answers, BiConsumer<Health, NodeStatus> then) {
+  private void finish(
+      ClusterMap map, List<NodeStatus> answers, BiConsumer<Health, NodeStatus> then) {
     if (!closed) {
       boolean isCostly = tuning.isLarge(map) && host.withdrawal().isPresent();
       network.schedule(isCostly ? LARGE_GAP_MILLIS : GAP_MILLIS, () -> resting = false);

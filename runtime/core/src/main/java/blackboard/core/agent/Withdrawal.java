@@ -10,11 +10,11 @@ import static blackboard.core.limits.HostTimings.SHORTEST_ABSENCE_MILLIS;
 import blackboard.core.health.Capacities;
 import blackboard.core.health.Health;
 import blackboard.core.host.Host;
+import blackboard.wire.Group;
 import blackboard.wire.control.NodeStatus;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import blackboard.wire.Group;
 
 /**
  * Decides whether this node is <i>unfit</i>: whether its groups are better off without it. An unfit
@@ -93,7 +93,10 @@ final class Withdrawal {
 
   private void leaveIfSpare(Health health, NodeStatus own) {
     var capacities = new Capacities(health, own);
-    if (host.withdrawal().isEmpty() && !leaving && overload.isNearlyFull() && capacities.isSpare(node -> !host.reachable(node))) {
+    if (host.withdrawal().isEmpty()
+        && !leaving
+        && overload.isNearlyFull()
+        && capacities.isSpare(node -> !host.reachable(node))) {
       lackOfRoom(capacities).ifPresent(why -> leave(why, true));
     }
   }

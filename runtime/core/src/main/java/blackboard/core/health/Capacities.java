@@ -42,8 +42,7 @@ public final class Capacities {
   /** Whether its groups have outgrown the node, and each has a larger one. */
   public boolean isTooSmall() {
     return !fits(own)
-        && ownPartitions()
-            .allMatch(group -> answering(group.voters()).anyMatch(this::isLarger));
+        && ownPartitions().allMatch(group -> answering(group.voters()).anyMatch(this::isLarger));
   }
 
   /** Whether catching up would free much of the node's disk, since its groups have shrunk. */
@@ -65,9 +64,11 @@ public final class Capacities {
     return ownPartitions().anyMatch(group -> group.voters().contains(own.node()))
         && ownGroups.stream()
             .allMatch(group ->
-                2 * answering(group.voters())
-                        .filter(it -> isCurrent(group, it.node(), cutOff) && hasRoomFor(group, it))
-                        .count()
+                2
+                        * answering(group.voters())
+                            .filter(
+                                it -> isCurrent(group, it.node(), cutOff) && hasRoomFor(group, it))
+                            .count()
                     > group.voters().size());
   }
 
@@ -103,7 +104,8 @@ public final class Capacities {
   /** What a node will hold once it has caught up, and has deleted what has moved away. */
   private long neededBytes(NodeStatus node) {
     return node.replicas().stream()
-        .filter(it -> health.map().placement(it.group()).filter(at -> at.holds(node.node())).isPresent())
+        .filter(it ->
+            health.map().placement(it.group()).filter(at -> at.holds(node.node())).isPresent())
         .mapToLong(it -> leadersBytes.getOrDefault(it.group(), it.sizeBytes()))
         .sum();
   }

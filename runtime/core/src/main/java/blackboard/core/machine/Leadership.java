@@ -64,7 +64,9 @@ public interface Leadership {
   /** Runs a job as one of the machine's events, when {@link #answerConfirmed} would answer. */
   void whenConfirmed(Runnable job);
 
-  /** The quota that a majority of the voters would allow without the others, or 0 if none could go. */
+  /**
+   * The quota that a majority of the voters would allow without the others, or 0 if none could go.
+   */
   default long majorityQuotaBytes() {
     return 0;
   }

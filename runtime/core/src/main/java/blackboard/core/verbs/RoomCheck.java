@@ -137,6 +137,7 @@ record RoomCheck(Context context, LeadersRoom room, Leases leases) {
 
   private void refuse(String reason, long bytes) {
     throw new Refusal(
-        room.isWorthWaiting(bytes) ? Reply.Why.BUSY : Reply.Why.FULL, "partition %d has no room: %s".formatted(context.partition, reason));
+        room.isWorthWaiting(bytes) ? Reply.Why.BUSY : Reply.Why.FULL,
+        "partition %d has no room: %s".formatted(context.partition, reason));
   }
 }
