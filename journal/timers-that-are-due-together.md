@@ -27,6 +27,14 @@ A new leader finds its triggers by key, in steps, so it enables no timer until i
 
 Partitions have their own clocks, so nothing orders timers between them. Nor are timers at different keys of one partition ordered once their tasks wait for other partitions.
 
+## Time in a test
+
+`Embedded` has four partitions, so the order within one is not enough there. `advance` now asks its node when the next timer or lease is due, skips to that, and waits for the space to finish.
+Chains of timers therefore run too, which costs a step for each link. The real time that the steps take counts towards the advance; otherwise a long chain would
+carry the clock past a timer that the test expects not to have fired. A space that cannot finish is not stepped, or each step would cost its 10 s.
+
+The first version published the due time in nanoseconds. A lease of millions of years overflowed that, looked overdue for ever, and made `LongLeaseTest` wait for its 2,000 days in earnest.
+
 ## The reported wait
 
 `oldest_wait_seconds` counted from the making of a task, so a timer of 25 s showed 26.4 s when it had been due for 1.7 s. The same held for the time that a task had
@@ -34,4 +42,4 @@ waited for an input or a stage. A task now notes when it was last enabled.
 
 ## Tests
 
-`TimerOrderTest`, with 1,500 timers at one key and at nine, with and without a new leader.
+`TimerOrderTest`, with 1,500 timers at one key and at nine, with and without a new leader; `EmbeddedTest` for the steps.

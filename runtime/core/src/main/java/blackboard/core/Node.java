@@ -1,5 +1,6 @@
 package blackboard.core;
 
+import java.time.Duration;
 import blackboard.core.agent.Agent;
 import blackboard.core.agent.Dismissal;
 import blackboard.core.agent.Enrolment;
@@ -61,6 +62,11 @@ public final class Node implements Network.Receiver, AutoCloseable {
   /** What the node sees, once it serves. */
   public Optional<NodeStatus> status() {
     return Optional.ofNullable(agent).map(Agent::status);
+  }
+
+  /** How long it is until the next timer or lease of a space is due on this node. */
+  public Optional<Long> millisToNextTimer(int space) {
+    return Optional.ofNullable(agent).flatMap(it -> it.millisToNextTimer(space));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package blackboard.node;
 
+import java.util.Comparator;
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
@@ -112,18 +113,31 @@ public final class Embedded implements AutoCloseable {
     return deploy(name, program, Deployment.withPartitions(PARTITIONS));
   }
 
-  /** Creates or upgrades the space of this name. */
+  /**
+   * Creates or upgrades the space of this name.
+   *
+   * @throws IllegalArgumentException if the program differs from what its constructor without
+   *     arguments makes, since that is what any node runs
+   */
   public Space deploy(String name, Program program, Deployment options) {
+    Optional<String> field = ProgramState.difference(program);
+    if (field.isPresent()) {
+      throw new IllegalArgumentException(
+          ("a node runs new %s(), and the given instance differs from that in '%s'; deploy a"
+                  + " subclass whose constructor sets it, or keep the setting in a table")
+              .formatted(program.getClass().getSimpleName(), field.get()));
+    }
     client.deploy(name, program.getClass(), options);
     return client.space(name, program);
   }
 
   /**
-   * Lets time pass at once in every space, and waits for what that sets off: timers fire, and
-   * leases run out. Work that is under way is finished first. A timer that is set by one that fires
-   * here counts from the new time, so advance once for each link of a chain.
+   * Lets time pass in every space as fast as its work allows: timers fire, and leases run out, in
+   * the order of their times. The clock steps from each to the next and waits for what that sets
+   * off, so a timer that one of them sets fires too, a few milliseconds late as in real time. Work
+   * that is under way is finished first.
    *
-   * <p>Each of the two waits ends after 10 s if a space cannot finish.
+   * <p>A space that does not finish within 10 s is waited for only once more, at the end.
    *
    * @throws IllegalArgumentException unless the time is from 0 to 3,650 days
    */
@@ -132,13 +146,44 @@ public final class Embedded implements AutoCloseable {
       throw new IllegalArgumentException("the clock advances by 0 to 3650 days, not by " + time);
     }
     List<Space> all = client.spaces().stream().map(it -> client.space(it.name())).toList();
-    all.forEach(space -> space.await(PATIENCE));
-    node.skip(time);
-    for (Space space : all) {
-      // Only this call reaches every partition, and so has it look at its clock.
-      var _ = space.stats();
-      space.await(PATIENCE);
+    List<Space> finishing = settle(all);
+    long startNanos = System.nanoTime();
+    Duration unskipped = time;
+    while (true) {
+      Optional<Duration> next = untilNextTimer(finishing);
+      Duration left = unskipped.minusNanos(System.nanoTime() - startNanos);
+      if (!left.isPositive() || next.isEmpty() || next.get().compareTo(left) >= 0) {
+        node.skip(left.isPositive() ? left : Duration.ZERO);
+        var _ = settle(all);
+        return;
+      }
+      if (next.get().isPositive()) {
+        node.skip(next.get());
+        unskipped = unskipped.minus(next.get());
+      }
+      finishing = settle(finishing);
     }
+  }
+
+  /** Waits for the work that is due, and gives the spaces that have finished it. */
+  private static List<Space> settle(List<Space> spaces) {
+    return spaces.stream()
+        .filter(space -> {
+          // Only this call reaches every partition, and so has it look at its clock.
+          var _ = space.stats();
+          return space.await(PATIENCE).finished();
+        })
+        .toList();
+  }
+
+  private Optional<Duration> untilNextTimer(List<Space> spaces) {
+    return spaces.stream()
+        .flatMap(space -> {
+          // A partition answers only after the step that set its last timer has ended.
+          var _ = space.stats();
+          return node.untilNextTimer(space.spec().id()).stream();
+        })
+        .min(Comparator.naturalOrder());
   }
 
   /** Does what {@code cluster finalize} does. */

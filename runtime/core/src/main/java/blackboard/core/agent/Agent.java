@@ -1,5 +1,6 @@
 package blackboard.core.agent;
 
+import java.time.Duration;
 import blackboard.core.control.MapHistory;
 import blackboard.core.control.OperatorChanges;
 import blackboard.core.control.Tree;
@@ -346,6 +347,10 @@ public final class Agent implements Owner {
     List<Member> members = map().members();
     int node = members.get(parts.random().nextInt(members.size())).id();
     return node == self ? Tree.ROOT : node;
+  }
+
+  public Optional<Long> millisToNextTimer(int space) {
+    return replicas.millisToNextTimer(space);
   }
 
   public NodeStatus status() {

@@ -1,5 +1,7 @@
 package blackboard.core.agent;
 
+import java.util.Comparator;
+import java.time.Duration;
 import blackboard.core.control.ControlMachine;
 import blackboard.core.control.LostMoves;
 import blackboard.core.host.Founder;
@@ -203,6 +205,17 @@ final class Replicas {
     var partition = new Partition(group, spec, space);
     meter.add(group, partition, space);
     return partition;
+  }
+
+  /** How long it is until the next timer of a space's partitions that this node leads. */
+  Optional<Long> millisToNextTimer(int space) {
+    return groupsOf(space).stream()
+        .map(open::get)
+        .flatMap(it ->
+            it.machine instanceof Partition partition
+                ? partition.millisToNextTimer().stream()
+                : Stream.empty())
+        .min(Comparator.naturalOrder());
   }
 
   private List<Group> groupsOf(int space) {

@@ -422,6 +422,10 @@ final class Leader {
     return context.nowMillis();
   }
 
+  long nextTimerOnNodesClock() {
+    return parts.nextTimerOnNodesClock();
+  }
+
   long busyNanos() {
     return busyNanos;
   }

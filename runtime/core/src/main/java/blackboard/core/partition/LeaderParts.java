@@ -174,6 +174,12 @@ final class LeaderParts {
     return backlog() > surroundings.limits().backlogTasks();
   }
 
+  /** {@link #nextTimerMillis} by {@link Surroundings#nanos}, in milliseconds and rounded up. */
+  long nextTimerOnNodesClock() {
+    long millis = nextTimerMillis();
+    return millis == Long.MAX_VALUE ? millis : millis + Math.ceilDiv(zeroNanos, 1_000_000);
+  }
+
   long nextTimerMillis() {
     return Math.min(
         calls.nextLeaseEndMillis(), engine == null ? Long.MAX_VALUE : engine.nextTimerMillis());

@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import java.time.Duration;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.tuples.Trees;
@@ -87,6 +88,7 @@ public final class Partition implements Machine {
   private @Nullable TupleOverheads weights;
   private volatile boolean practiceWanted;
   private volatile boolean urgent;
+  private volatile long nextTimerMillis = Long.MAX_VALUE;
   private volatile int revision;
   private volatile long storedBytes;
   private @Nullable JitWarmup practice;
@@ -128,6 +130,14 @@ public final class Partition implements Machine {
   /** Any thread may ask. */
   public Load load() {
     return load;
+  }
+
+  /** How long it is until a timer or a lease of its last step is due. Any thread may ask. */
+  public Optional<Long> millisToNextTimer() {
+    long dueMillis = nextTimerMillis;
+    return dueMillis == Long.MAX_VALUE
+        ? Optional.empty()
+        : Optional.of(dueMillis - Math.floorDiv(surroundings.nanos(), 1_000_000));
   }
 
   /** A revision that this replica has reached. Any thread may ask. */
@@ -309,6 +319,7 @@ public final class Partition implements Machine {
   public long step() {
     long dueMillis = term == null ? stepPractice() : stepTerm(term);
     urgent = leader != null && leader.isUrgent();
+    nextTimerMillis = leader == null ? Long.MAX_VALUE : leader.nextTimerOnNodesClock();
     long now = surroundings.nanos();
     if (now - trimNanos >= 0) {
       trimNanos = now + TRIM_MILLIS * 1_000_000;

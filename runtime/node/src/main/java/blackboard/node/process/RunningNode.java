@@ -179,6 +179,14 @@ public final class RunningNode implements AutoCloseable {
     skippedNanos.accumulateAndGet(time.toNanos(), Math::addExact);
   }
 
+  /** How far it can {@link #skip} before a timer or a lease of a space is due. */
+  public Optional<Duration> untilNextTimer(int space) {
+    return CompletableFuture.supplyAsync(
+            () -> Optional.ofNullable(node).flatMap(it -> it.millisToNextTimer(space)), network)
+        .applyToEither(ended.thenApply(_ -> Optional.<Long>empty()), it -> it.map(Duration::ofMillis))
+        .join();
+  }
+
   /** Its copy of the cluster map, once it has one. */
   public Optional<ClusterMap> map() {
     return Optional.ofNullable(node).flatMap(Node::map);

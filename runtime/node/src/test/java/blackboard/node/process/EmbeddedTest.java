@@ -1,5 +1,8 @@
 package blackboard.node.process;
 
+import java.util.function.LongUnaryOperator;
+import java.util.regex.Pattern;
+import blackboard.api.Bag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -120,6 +123,87 @@ class EmbeddedTest {
       assertThat(space.take(first)).isEmpty();
       embedded.advance(Duration.ofDays(400));
       assertThat(space.take(first)).isPresent();
+    }
+  }
+
+  /** Rings again so many times, each after the same wait. */
+  record Alarm(long key, long seconds, int repeats) {}
+
+  record Rung(long id, String keys) {}
+
+  static class Ringing implements Program {
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.ranged(4);
+      var alarms = rules.bag(Alarm.class, ids, Alarm::key);
+      rules
+          .rule("ring", alarms)
+          .after(alarm -> Duration.ofSeconds(alarm.seconds))
+          .with(rules.table(Rung.class, ids, Rung::id).slot(_ -> 0L))
+          .fire((alarm, rung, out) -> {
+            rung.set(new Rung(0, rung.orElse(new Rung(0, "")).keys + alarm.key));
+            if (alarm.repeats > 0) {
+              out.emit(alarms, new Alarm(alarm.key, alarm.seconds, alarm.repeats - 1));
+            }
+          });
+    }
+  }
+
+  static final class RingingInRuns extends Ringing {
+    @Override
+    public void define(Rules rules) {
+      rules.inRuns();
+      super.define(rules);
+    }
+  }
+
+  @Test
+  void oneAdvanceFiresTheTimersOfAllPartitionsAsRealTimeWould() {
+    try (Embedded embedded = Embedded.start()) {
+      var spaces = List.of(embedded.deploy(new Ringing()), embedded.deploy(new RingingInRuns()));
+      for (Space space : spaces) {
+        space.write(
+            new Alarm(0, 7000, 0), new Alarm(1, 2000, 9), new Alarm(2, 5000, 0), new Alarm(3, 1000, 0));
+      }
+      embedded.advance(Duration.ofMinutes(150));
+      for (Space space : spaces) {
+        assertThat(space.readAll(Match.of(Rung.class))).containsExactly(new Rung(0, "3112101"));
+      }
+    }
+  }
+
+  @SuppressWarnings({"UnusedVariable", "UnnecessaryLambda"}) // Only their comparison reads its fields.
+  static final class Priced implements Program {
+    private final Pattern shops;
+    private final List<long[]> cents;
+    private final LongUnaryOperator rounding = amount -> amount / 10;
+    private Bag<Long, Offer> offers;
+
+    Priced() {
+      this("[a-z]+", 500);
+    }
+
+    Priced(String shops, long cents) {
+      this.shops = Pattern.compile(shops);
+      this.cents = List.of(new long[] {cents});
+    }
+
+    @Override
+    public void define(Rules rules) {
+      offers = rules.bag(Offer.class, rules.hashed(Long.class), Offer::id);
+    }
+  }
+
+  @Test
+  void anInstanceThatNoNodeWouldRunIsRefused() {
+    try (Embedded embedded = Embedded.start()) {
+      var usual = new Priced();
+      embedded.deploy(usual);
+      embedded.deploy(usual);
+      assertThatThrownBy(() -> embedded.deploy(new Priced("[a-z]+", 7)))
+          .hasMessageContaining("differs from that in 'cents'");
+      assertThatThrownBy(() -> embedded.deploy(new Priced(".*", 500)))
+          .hasMessageContaining("differs from that in 'shops'");
     }
   }
 
