@@ -1,5 +1,6 @@
 package blackboard.client;
 
+import blackboard.client.deploy.LostLayouts;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.backup.BackupFile;
 import blackboard.client.backup.Export;
@@ -109,18 +110,21 @@ public final class Backup {
                     .thenCompose(map ->
                         client
                             .jar(spec)
+                            .thenCombine(
+                                LostLayouts.addTo(client, spec),
+                                (jar, whole) -> new BackupFile.Head(whole, version, jar))
                             .thenComposeAsync(
-                                jar -> write(jar, map.replicasOf(spec.id())), client.background)))
+                                head -> write(head, map.replicasOf(spec.id())), client.background)))
         .exceptionallyCompose(failure ->
             !begun && Futures.isRefusal(failure, Reason.EXPIRED)
                 ? save(client, spec.name(), out)
                 : CompletableFuture.failedFuture(failure));
   }
 
-  private CompletableFuture<Summary> write(byte[] jar, int replicas) {
+  private CompletableFuture<Summary> write(BackupFile.Head head, int replicas) {
     begun = true;
     var file = new BackupFile.Writer(out);
-    file.add(new BackupFile.Head(spec, version, jar));
+    file.add(head);
     file.add(new BackupFile.Replicas(replicas));
     List<Integer> types =
         Layout.decode(spec.layout()).types().stream().map(Layout.Type::id).toList();

@@ -111,6 +111,15 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
           all);
     }
 
+    /** This type with the fields and constants that another history has added to it. */
+    private Type including(Type other) {
+      refuseIf(!name.equals(other.name), "its number was that of " + other.name);
+      return evolve(
+          new Type(
+              id, name, kind, other.keys, keyField, List.of(), List.of(), fixedWidth, required,
+              other.fields));
+    }
+
     private List<Field> joinFields(List<Field> next) {
       var all = new ArrayList<>(next.size() > fields.size() ? next : fields);
       for (int i = 0; i < Math.min(fields.size(), next.size()); i++) {
@@ -169,6 +178,31 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
     public boolean isBag() {
       return this != TABLE && this != TABLE_OF_ROWS;
     }
+  }
+
+  /**
+   * This layout with the types, fields and constants that only another has.
+   *
+   * @throws ProgramException if the two give one place different meanings
+   */
+  public Layout including(Layout other) {
+    var all = new ArrayList<>(types);
+    for (Type type : other.types) {
+      if (type.id < all.size()) {
+        all.set(type.id, all.get(type.id).including(type));
+      } else {
+        all.add(type);
+      }
+    }
+    return new Layout(inRuns, List.copyOf(all), sharesInPlace);
+  }
+
+  /** A revision whose layout is {@link #including} that of another. */
+  public static SpaceSpec keeping(SpaceSpec spec, SpaceSpec other) {
+    if (Arrays.equals(spec.layout(), other.layout())) return spec;
+    Layout own = decode(spec.layout());
+    Layout both = own.including(decode(other.layout()));
+    return both.equals(own) ? spec : spec.withLayout(both.encode());
   }
 
   /** A record's fields as they are stored. */

@@ -57,8 +57,12 @@ public final class RevisionWait {
 
   /** The revision that a space runs. No revision is 0, so this forgoes none. */
   public static CompletableFuture<SpaceSpec> running(Partitions partitions) {
+    return running(partitions, 0, RUNNING_MILLIS);
+  }
+
+  static CompletableFuture<SpaceSpec> running(Partitions partitions, int partition, long millis) {
     return partitions
-        .ask(0, new Request.Forgo(0, ""), Reply.Running.class, 0, RUNNING_MILLIS)
+        .ask(partition, new Request.Forgo(0, ""), Reply.Running.class, 0, millis)
         .thenApply(Reply.Running::spec);
   }
 

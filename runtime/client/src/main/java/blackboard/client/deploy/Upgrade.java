@@ -123,6 +123,27 @@ public final class Upgrade {
   /** With a token under which the control group remembers the change. */
   public static CompletableFuture<SpaceSpec> to(
       Client client, SpaceSpec old, byte[] jar, Schema next, OptionalLong token) {
+    Layout known = Layout.decode(old.layout());
+    if (known.including(next.layout()).equals(known)) return begin(client, old, jar, next, token);
+    return LostLayouts.restore(client, old)
+        .thenCompose(whole ->
+            (whole.revision() == old.revision() ? completedFuture(next) : redefine(client, whole, jar))
+                .thenCompose(schema -> begin(client, whole, jar, schema, token)));
+  }
+
+  /** A program that does not fit is the caller's mistake, and no fault of this process. */
+  private static CompletableFuture<Schema> redefine(Client client, SpaceSpec whole, byte[] jar) {
+    return client
+        .define(whole, jar)
+        .exceptionally(failure -> {
+          throw new Refused(
+              Reason.INVALID,
+              "tuples of a lost deploy may remain, and " + Futures.cause(failure).getMessage());
+        });
+  }
+
+  private static CompletableFuture<SpaceSpec> begin(
+      Client client, SpaceSpec old, byte[] jar, Schema next, OptionalLong token) {
     // After an accepted loss, the caller may have the only copy of the present jar.
     return (nameOf(jar).equals(old.program()) ? client.define(old, jar) : client.download(old))
         .thenApply(present -> new Upgrade(client, old, jar, next, present, token))

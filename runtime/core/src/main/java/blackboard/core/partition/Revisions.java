@@ -1,5 +1,8 @@
 package blackboard.core.partition;
 
+import blackboard.wire.codec.MalformedException;
+import blackboard.program.ProgramException;
+import blackboard.program.Layout;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.Ledger;
@@ -119,8 +122,8 @@ final class Revisions {
         byte[] now = INHERITED.encode(new Inherited(context.clockMillis));
         context.store.put(Trees.META, Trees.META_INHERITED, 0, 0, now);
       }
-      stored = spec;
-      context.store.put(Trees.META, Trees.META_RUNNING, 0, 0, SPECS.encode(spec));
+      stored = withStoredLayout(spec);
+      context.store.put(Trees.META, Trees.META_RUNNING, 0, 0, SPECS.encode(stored));
     }
     int revision = ledger.phase().revision();
     context.held = spec != null && spec.isHeld() && pledges.lapsed != revision;
@@ -131,6 +134,19 @@ final class Revisions {
       pledge(new Pledges(pledges.sealed, revision, pledges.forgone, pledges.sealedMillis));
     }
     return context.held ? lapseMillis : Long.MAX_VALUE;
+  }
+
+  /**
+   * A revision's layout lacks something that this partition has run only if the control group has
+   * lost a deploy. The tuples of that may still be here, so the next deploy must hear of it.
+   */
+  private SpaceSpec withStoredLayout(SpaceSpec spec) {
+    try {
+      return stored == null ? spec : Layout.keeping(spec, stored);
+    } catch (ProgramException | MalformedException _) {
+      // A deploy by release 0.4.0 did not ask, and has given the place away.
+      return spec;
+    }
   }
 
   Reply keepHold(Request.KeepHold keep) {
@@ -175,7 +191,7 @@ final class Revisions {
     if (!spec.program().equals(forgo.program()) && forgo.revision() > pledges.forgone) {
       pledge(new Pledges(pledges.sealed, pledges.lapsed, forgo.revision(), pledges.sealedMillis));
     }
-    return new Reply.Running(spec);
+    return new Reply.Running(withStoredLayout(spec));
   }
 
   /** Where the coordinator should take the space. One that is being restored does not begin. */

@@ -33,6 +33,11 @@ public record SpaceSpec(
     return "revision %d of %s does not load".formatted(revision, name);
   }
 
+  public SpaceSpec withLayout(byte[] other) {
+    return new SpaceSpec(
+        id, name, partitions, traced, firstVersion, revision, program, other, pausedRules);
+  }
+
   public Pauses pauses() {
     return Pauses.decode(pausedRules);
   }
