@@ -5,4 +5,5 @@
 - **Cause.** The old constructor made the template's value. A partition sees only the bytes.
 - **Fix.** If an HTTP template names a field whose type holds a record, the node first confirms the space's program. That covers reads, counts, takes, leases, watches and explanations. Keys are left as they were, so that lookups pay nothing.
 - **Cost.** One round trip to the control group for each such request, and 503 if neither it nor most nodes answer. Templates of plain values send nothing more. Not measured.
+- **Since** replaced by [a fix for every way in](../records-made-from-text.md), which needs no control group.
 - **Test.** `MissedDeployTest`.

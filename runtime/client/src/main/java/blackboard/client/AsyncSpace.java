@@ -21,10 +21,10 @@ import blackboard.client.transport.GivenUp;
 import blackboard.client.transport.Partitions;
 import blackboard.client.typing.ProgramCopy;
 import blackboard.client.typing.ResolvedMatch;
-import blackboard.client.typing.TableKey;
 import blackboard.client.typing.Types;
 import blackboard.client.typing.Typing;
 import blackboard.client.writes.CallOrder;
+import blackboard.client.writes.Removal;
 import blackboard.client.writes.WriteBatch;
 import blackboard.client.writes.Writes;
 import blackboard.program.Schema;
@@ -378,10 +378,8 @@ public final class AsyncSpace {
     if (keyed.isPresent()) return new IdempotentRemoval(keyed.get(), key, row).make(typing);
     return inOrder(
         typing
-            .typed(types -> completedFuture(TableKey.of(types, key)))
-            .thenApply(it ->
-                millis ->
-                    open.writes.inTurn(it.search().first(), whileWanted(it.removal(row)), millis)));
+            .typed(types -> completedFuture(Removal.of(this, types, key, row)))
+            .thenApply(removal -> millis -> open.writes.inTurn(removal, millis)));
   }
 
   public <T extends Record> CompletableFuture<Optional<T>> read(Match<T> match) {
@@ -584,13 +582,17 @@ public final class AsyncSpace {
           client
               .onLoop(() -> open.watches.start(search, timeoutMillis))
               .thenApply(cursor -> Tokens.write(cursor, partitions));
-      if (match.key != null || search.filter().key().isEmpty()) return started;
-      // The field may have ceased to be the key. A peek tells which program the leader runs.
+      boolean byKeyField =
+          search.filter().key().isPresent() && match.under(types.schema).key == null;
+      if (!byKeyField && !search.isConstructed()) return started;
+      // The field may have ceased to be the key, or a constructor have changed. A peek tells which
+      // program the leader runs.
       return started.thenCompose(cursor ->
           typing.unlessOutdated(
               types,
               client
-                  .onLoop(() -> open.reads.peek(search.first(), search, 1, false, 0, timeoutMillis))
+                  .onLoop(
+                      () -> open.reads.glance(search.first(), search, 1, false, 0, timeoutMillis))
                   .thenApply(_ -> cursor),
               () -> unwatch(cursor).thenCompose(_ -> watch(match))));
     });
@@ -658,7 +660,15 @@ public final class AsyncSpace {
 
   /** The query's code waits for the cluster, so it runs on the given threads. */
   public <R> CompletableFuture<R> query(Record question, Class<R> answer, Executor mayBlock) {
-    return typing.reading(types -> Query.of(this, types, question).run(answer, mayBlock));
+    return queryFrom(_ -> question, answer, mayBlock);
+  }
+
+  /** The same for a text, which the program that answers it must also have read. */
+  @Internal
+  public <R> CompletableFuture<R> queryFrom(
+      Function<Schema, Record> text, Class<R> answer, Executor mayBlock) {
+    return typing.reading(
+        types -> Query.of(this, types, text.apply(types.schema)).run(answer, mayBlock));
   }
 
   public <T extends Record> CompletableFuture<List<Explanation<T>>> explain(

@@ -1,9 +1,9 @@
 package blackboard.client;
 
-import blackboard.client.deploy.LostLayouts;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.backup.BackupFile;
 import blackboard.client.backup.Export;
+import blackboard.client.deploy.LostLayouts;
 import blackboard.client.transport.Futures;
 import blackboard.net.UsersFiles;
 import blackboard.program.Layout;

@@ -70,8 +70,9 @@ public final class Match<T extends Record> {
   }
 
   /**
-   * A template that each revision of a program reads for itself, so that a repeat under a key is
-   * known after a deploy. It is for takes and removals, and cannot be narrowed.
+   * A template that each revision of a program reads for itself, so that no record outlives the
+   * constructor that made it, and a repeat under a key is known after a deploy. It cannot be
+   * narrowed.
    *
    * @param text throws {@link BlackboardException.Refused} if that program does not accept it
    */

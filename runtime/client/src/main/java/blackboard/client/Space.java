@@ -3,6 +3,7 @@ package blackboard.client;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.transport.Futures;
+import blackboard.program.Schema;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -262,6 +263,11 @@ public final class Space {
   /** Runs one of the program's queries in this process, on a fresh snapshot. */
   public <R> R query(Record question, Class<R> answer) {
     return Futures.await(async.query(question, answer, queries));
+  }
+
+  @Internal
+  public <R> R queryFrom(Function<Schema, Record> text, Class<R> answer) {
+    return Futures.await(async.queryFrom(text, answer, queries));
   }
 
   /** Why some matches have not fired. */

@@ -1,6 +1,5 @@
 package blackboard.core;
 
-import java.time.Duration;
 import blackboard.core.agent.Agent;
 import blackboard.core.agent.Dismissal;
 import blackboard.core.agent.Enrolment;

@@ -116,7 +116,15 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
       refuseIf(!name.equals(other.name), "its number was that of " + other.name);
       return evolve(
           new Type(
-              id, name, kind, other.keys, keyField, List.of(), List.of(), fixedWidth, required,
+              id,
+              name,
+              kind,
+              other.keys,
+              keyField,
+              List.of(),
+              List.of(),
+              fixedWidth,
+              required,
               other.fields));
     }
 

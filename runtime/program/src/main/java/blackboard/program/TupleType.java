@@ -51,6 +51,8 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   private final Codec<Object> codec;
   private final boolean sortedWhenStored;
   private final boolean keySeesOrder;
+  private final boolean keyHoldsRecord;
+  private final List<Boolean> fieldsWithRecords;
   private @Nullable ToLongFunction<Object> row;
   private @Nullable BinaryOperator<Object> merge;
   private boolean ignoresWaiting;
@@ -79,6 +81,9 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     this.keyField = Shapes.fieldOf(recordClass, key);
     this.row = row;
     this.codec = codec;
+    this.keyHoldsRecord = Shapes.holdsRecord(keying.type());
+    this.fieldsWithRecords =
+        fields.stream().map(field -> Shapes.holdsRecord(field.getGenericType())).toList();
     this.sortedWhenStored = Shapes.holdsSetOrMap(recordClass);
     this.keySeesOrder =
         sortedWhenStored
@@ -236,6 +241,15 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   /** The fields' names and types, in order. */
   public List<RecordComponent> fields() {
     return fields;
+  }
+
+  /** Whether making a value of a field runs a constructor of the program's. */
+  public boolean holdsRecord(int field) {
+    return fieldsWithRecords.get(field);
+  }
+
+  public boolean keyHoldsRecord() {
+    return keyHoldsRecord;
   }
 
   /** The index of the field with this name. */

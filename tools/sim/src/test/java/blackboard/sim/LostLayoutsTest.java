@@ -1,7 +1,5 @@
 package blackboard.sim;
 
-import blackboard.client.deploy.Dropping;
-import blackboard.client.backup.BackupFile;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,13 +9,15 @@ import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Backup;
 import blackboard.client.Match;
+import blackboard.client.backup.BackupFile;
+import blackboard.client.deploy.Dropping;
 import blackboard.client.deploy.Upgrade;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.Group;
 import blackboard.wire.space.SpaceSpec;
-import java.io.ByteArrayOutputStream;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -62,8 +62,8 @@ public final class LostLayouts {
   }
 
   /**
-   * Saves what was lost, as a revision of the present program, in which it counts as left out. Gives
-   * the space's newest revision.
+   * Saves what was lost, as a revision of the present program, in which it counts as left out.
+   * Gives the space's newest revision.
    */
   static CompletableFuture<SpaceSpec> restore(Client client, SpaceSpec present) {
     return addTo(client, present)

@@ -127,7 +127,9 @@ public final class Upgrade {
     if (known.including(next.layout()).equals(known)) return begin(client, old, jar, next, token);
     return LostLayouts.restore(client, old)
         .thenCompose(whole ->
-            (whole.revision() == old.revision() ? completedFuture(next) : redefine(client, whole, jar))
+            (whole.revision() == old.revision()
+                    ? completedFuture(next)
+                    : redefine(client, whole, jar))
                 .thenCompose(schema -> begin(client, whole, jar, schema, token)));
   }
 

@@ -5,8 +5,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import blackboard.client.Match;
 import blackboard.client.transport.Futures;
 import blackboard.client.typing.TableKey;
+import blackboard.client.typing.Types;
 import blackboard.client.typing.Typing;
 import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -19,8 +21,19 @@ public record IdempotentRemoval(IdempotentCall call, Match<?> key, long row) {
   public CompletableFuture<Long> make(Typing typing) {
     return Futures.either(
         typing.typed(types -> completedFuture(Map.entry(types, TableKey.of(types, key)))),
-        place -> call.run(place.getKey(), place.getValue(), forms(), this::send),
+        place -> make(place.getKey(), place.getValue(), typing),
         failure -> call.repeatIfRefused(failure, forms(), this::send));
+  }
+
+  /** A key that an older constructor has made must not become that of the call's first use. */
+  private CompletableFuture<Long> make(Types types, TableKey place, Typing typing) {
+    int last =
+        place.search().isConstructed()
+            ? call.space().lastFor(types.spec.revision())
+            : Request.Write.UNFENCED;
+    return call.space()
+        .readAgainIfPassed(
+            last, call.upTo(last).run(types, place, forms(), this::send), _ -> make(typing));
   }
 
   private IdempotentCall.Forms<TableKey> forms() {
@@ -38,7 +51,7 @@ public record IdempotentRemoval(IdempotentCall call, Match<?> key, long row) {
         .change(
             1,
             place.search().first(),
-            call.space().whileWanted(place.removal(row)),
+            call.space().whileWanted(place.removal(row)::apply),
             Reply.Saved.class,
             millis)
         .thenApply(Reply.Saved::version);

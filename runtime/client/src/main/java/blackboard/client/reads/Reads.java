@@ -175,7 +175,7 @@ public final class Reads {
   }
 
   /** How many matches a peek finds. No tuple travels, so every partition may be asked at once. */
-  CompletableFuture<Integer> glance(
+  public CompletableFuture<Integer> glance(
       int partition,
       ResolvedMatch search,
       int most,

@@ -336,6 +336,11 @@ final class Taking {
     return partitions.enteredRevision() > checkedRevision;
   }
 
+  /** Whether the template may name other tuples than it would under the partitions' program. */
+  private boolean isMisread() {
+    return order.search().isConstructed() && isOutdated();
+  }
+
   private void lookUnderNewProgram() {
     checkedRevision = partitions.enteredRevision();
     Futures.then(
@@ -414,7 +419,7 @@ final class Taking {
     Function<RequestId, Request.Change> take =
         id -> {
           underWay = new Sent(partition, id);
-          if (caller.isDone()) return new Request.Withdraw(id);
+          if (caller.isDone() || isMisread()) return new Request.Withdraw(id);
           var taker =
               new Request.Taker(
                   chooser,
@@ -423,7 +428,7 @@ final class Taking {
                   room.isBounded(),
                   replay.isEmpty(),
                   endMillis - partitions.millis(),
-                  order.fit().fields() == Fit.ALL_FIELDS
+                  order.fit().fields() == Fit.ALL_FIELDS || order.search().isConstructed()
                       ? Math.max(order.revision(), partitions.enteredRevision())
                       : Request.Taker.ANY_REVISION);
           return new Request.Take(
@@ -491,7 +496,9 @@ final class Taking {
   }
 
   private void queueAgain(int partition) {
-    if (partitions.millis() < retryEndMillis) {
+    if (isMisread() && !caller.isDone()) {
+      lookUnderNewProgram();
+    } else if (partitions.millis() < retryEndMillis) {
       propose(partition);
     } else {
       String awaited = order.inRuns() ? "the present run to end" : "a reserved key, or a search";

@@ -44,7 +44,7 @@ final class DatedChange implements Router.Copies<Reply> {
           endingAt(
               id,
               expiry.briefEnd(write.tuples().stream().mapToLong(it -> it.bytes().length).sum()));
-      case Request.Remove _ -> endingAt(id, expiry.briefEnd(0));
+      case Request.Remove _, Request.RemoveUpTo _ -> endingAt(id, expiry.briefEnd(0));
       case Request.Take take -> dated(take);
       // Sending these back could cost them their lease, or the run that they have waited for.
       default -> endingAt(id, expiry.endAfter(Timings.COPY_MILLIS));

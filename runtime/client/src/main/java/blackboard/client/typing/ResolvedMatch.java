@@ -16,24 +16,26 @@ import java.util.stream.IntStream;
  * @param first the first partition to search
  * @param end the partition after the last
  * @param atLeader whether one leader's answer is complete: a key of a table in a free-running space
+ * @param isConstructed whether a constructor of the program has made one of its values, which
+ *     another revision's might make differently. No partition can tell that from its bytes.
  * @param fit for a take that has met tuples which its record cannot hold
  */
 public record ResolvedMatch(
-    Filter filter, int first, int end, boolean atLeader, Optional<Fit> fit) {
-  ResolvedMatch(Filter filter, int first, int end, boolean atLeader) {
-    this(filter, first, end, atLeader, Optional.empty());
+    Filter filter, int first, int end, boolean atLeader, boolean isConstructed, Optional<Fit> fit) {
+  ResolvedMatch(Filter filter, int first, int end, boolean atLeader, boolean isConstructed) {
+    this(filter, first, end, atLeader, isConstructed, Optional.empty());
   }
 
   public ResolvedMatch whole() {
-    return new ResolvedMatch(filter, first, end, atLeader);
+    return new ResolvedMatch(filter, first, end, atLeader, isConstructed);
   }
 
   public ResolvedMatch narrowedTo(Fit record) {
-    return new ResolvedMatch(filter, first, end, atLeader, Optional.of(record));
+    return new ResolvedMatch(filter, first, end, atLeader, isConstructed, Optional.of(record));
   }
 
   public ResolvedMatch at(int partition) {
-    return new ResolvedMatch(filter, partition, partition + 1, atLeader, fit);
+    return new ResolvedMatch(filter, partition, partition + 1, atLeader, isConstructed, fit);
   }
 
   public boolean inOnePartition() {

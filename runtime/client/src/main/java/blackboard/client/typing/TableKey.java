@@ -24,7 +24,7 @@ public record TableKey(ResolvedMatch search) {
     return new TableKey(search);
   }
 
-  public Function<RequestId, Request.Change> removal(long row) {
+  public Function<RequestId, Request.Remove> removal(long row) {
     Filter filter = search.filter();
     var position = new Position(filter.key().orElseThrow(), row);
     int field =

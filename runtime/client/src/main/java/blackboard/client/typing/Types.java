@@ -251,9 +251,11 @@ public final class Types {
     Match<?> match = template.under(schema);
     Optional<Key> key = Optional.ofNullable(match.key).map(given -> key(type, given));
     List<Filter.Equal> fields = new ArrayList<>();
+    boolean constructed = key.isPresent() && type.keyHoldsRecord();
     for (Match.Equal equal : match.fields) {
       int index = field(type, equal.field());
       RecordComponent field = type.fields().get(index);
+      constructed |= type.holdsRecord(index);
       Object value =
           LookAlikes.convert(equal.value(), field.getGenericType(), type + "." + equal.field());
       if (key.isEmpty() && type.keyField().equals(OptionalInt.of(index))) {
@@ -268,11 +270,12 @@ public final class Types {
       if (key.isPresent()) {
         throw new Refused(Reason.INVALID, match + " is in one partition, so scan it whole");
       }
-      return new ResolvedMatch(filter, match.span.first(), match.span.end(), false);
+      return new ResolvedMatch(filter, match.span.first(), match.span.end(), false, constructed);
     }
-    if (key.isEmpty()) return new ResolvedMatch(filter, 0, spec.partitions(), false);
+    if (key.isEmpty()) return new ResolvedMatch(filter, 0, spec.partitions(), false, constructed);
     int partition = partitionOf(type, key.get());
-    return new ResolvedMatch(filter, partition, partition + 1, !type.isBag() && !schema.inRuns());
+    return new ResolvedMatch(
+        filter, partition, partition + 1, !type.isBag() && !schema.inRuns(), constructed);
   }
 
   private static int field(TupleType type, String name) {

@@ -10,6 +10,7 @@ import blackboard.client.Saved;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.GivenUp;
 import blackboard.client.transport.Partitions;
+import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.Tuple;
@@ -33,7 +34,7 @@ public final class Writes {
       List<Tuple> tuples,
       int bytes,
       int lastRevision,
-      @Nullable Function<RequestId, Request.Change> other,
+      CallOrder.@Nullable Sender<Reply.Saved> other,
       long queuedMillis,
       long timeoutMillis,
       BooleanSupplier isGivenUp,
@@ -115,9 +116,20 @@ public final class Writes {
     return sent;
   }
 
-  /** Makes some other change after the writes that came before it. */
+  /** Makes a removal after the writes that came before it. */
+  public CompletableFuture<Long> inTurn(Removal removal, long timeoutMillis) {
+    return addTurn(removal.partition(), removal::send, timeoutMillis);
+  }
+
+  /** The same for some other change. */
   public CompletableFuture<Long> inTurn(
       int partition, Function<RequestId, Request.Change> change, long timeoutMillis) {
+    return addTurn(
+        partition, millis -> partitions.changeInOrder(partition, change, millis), timeoutMillis);
+  }
+
+  private CompletableFuture<Long> addTurn(
+      int partition, CallOrder.Sender<Reply.Saved> change, long timeoutMillis) {
     var version = new CompletableFuture<Long>();
     lane(partition)
         .add(
@@ -264,12 +276,12 @@ public final class Writes {
       busy = !turns.isEmpty();
       if (!busy) return;
       Turn first = turns.getFirst();
-      Function<RequestId, Request.Change> change =
-          first.other() != null ? first.other() : new SharedWrite(turns);
       long timeoutMillis = millisLeft(turns.getLast());
       long dueMillis = partitions.millis() + timeoutMillis;
       Futures.when(
-          partitions.changeInOrder(partition, change, timeoutMillis),
+          first.other() != null
+              ? first.other().send(timeoutMillis)
+              : partitions.changeInOrder(partition, new SharedWrite(turns), timeoutMillis),
           saved -> {
             // An answer that lay unread while this process was paused gives the others no time.
             movedMillis = Math.min(partitions.millis(), dueMillis);

@@ -1,6 +1,5 @@
 package blackboard.core.agent;
 
-import java.time.Duration;
 import blackboard.core.control.MapHistory;
 import blackboard.core.control.OperatorChanges;
 import blackboard.core.control.Tree;

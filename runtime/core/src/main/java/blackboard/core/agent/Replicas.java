@@ -1,7 +1,5 @@
 package blackboard.core.agent;
 
-import java.util.Comparator;
-import java.time.Duration;
 import blackboard.core.control.ControlMachine;
 import blackboard.core.control.LostMoves;
 import blackboard.core.host.Founder;
@@ -20,6 +18,7 @@ import blackboard.wire.control.Placement;
 import blackboard.wire.control.Roll;
 import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

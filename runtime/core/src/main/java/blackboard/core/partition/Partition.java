@@ -1,6 +1,5 @@
 package blackboard.core.partition;
 
-import java.time.Duration;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.tuples.Trees;

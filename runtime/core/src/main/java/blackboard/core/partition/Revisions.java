@@ -1,8 +1,5 @@
 package blackboard.core.partition;
 
-import blackboard.wire.codec.MalformedException;
-import blackboard.program.ProgramException;
-import blackboard.program.Layout;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.Ledger;
@@ -14,7 +11,10 @@ import blackboard.core.room.Surroundings.Loaded;
 import blackboard.core.store.Store;
 import blackboard.core.verbs.Refusal;
 import blackboard.core.verbs.Regrouping;
+import blackboard.program.Layout;
+import blackboard.program.ProgramException;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.MalformedException;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;

@@ -63,7 +63,7 @@ record Changes(
     return switch (change) {
       case Request.Take _, Request.Unpark _ -> true;
       case Request.Complete _, Request.Renew _, Request.Withdraw _, Request.EndHandover _ -> false;
-      case Request.Write _, Request.Remove _, Request.Remember _ -> false;
+      case Request.Write _, Request.Remove _, Request.RemoveUpTo _, Request.Remember _ -> false;
       case Request.StartWatch _, Request.StopWatch _ -> false;
       case Request.Import _, Request.ImportPiece _ -> false;
     };
@@ -73,6 +73,7 @@ record Changes(
   static boolean joinsNextRun(Request request) {
     return request instanceof Request.Write
         || request instanceof Request.Remove
+        || request instanceof Request.RemoveUpTo
         || request instanceof Request.Complete;
   }
 
@@ -81,6 +82,7 @@ record Changes(
     return switch (change) {
       case Request.Write write -> write(write, turn);
       case Request.Remove remove -> remove(remove, turn);
+      case Request.RemoveUpTo fenced -> remove(fenced.removal(), turn);
       case Request.Take take -> take(take, turn);
       case Request.Withdraw _ -> new Ready(new Reply.Untaken());
       case Request.EndHandover end -> endHandover(end, turn);

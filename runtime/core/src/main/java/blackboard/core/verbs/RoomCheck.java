@@ -41,11 +41,12 @@ record RoomCheck(Context context, LeadersRoom room, Leases leases) {
       case Request.ImportPiece piece -> admit(Level.LIMIT, piece.bytes().length);
       case Request.Take take when take.leaseMillis() > 0 -> admitLasting();
       case Request.StartWatch _ -> admitLasting();
-      case Request.Remove _ when engine.schema().inRuns() -> admitReply();
+      case Request.Remove _, Request.RemoveUpTo _ when engine.schema().inRuns() -> admitReply();
       case Request.Complete complete when endsALease(complete) -> {}
       case Request.Remember asking when asking.value().length == 0 -> {}
       case Request.Take _,
           Request.Remove _,
+          Request.RemoveUpTo _,
           Request.Complete _,
           Request.Renew _,
           Request.Unpark _,

@@ -203,7 +203,7 @@ public final class DataCommands {
     @Override
     boolean run(Space space) {
       if (limit < 1) throw new CommandException("--limit must be positive");
-      Match<Record> match = where.match(json);
+      Match<Record> match = where.match();
       long left = limit;
       var coming = space.async().firstPage(match, Math.clamp(left, 1, PAGE), wait.time);
       while (coming != null) {
@@ -226,7 +226,7 @@ public final class DataCommands {
 
     @Override
     boolean run(Space space) {
-      print(List.of(space.count(where.match(json))));
+      print(List.of(space.count(where.match())));
       return true;
     }
   }
@@ -260,15 +260,14 @@ public final class DataCommands {
       var printout = new Printout(this);
       Runtime.getRuntime().addShutdownHook(new Thread(printout::stop));
       AsyncSpace from = once.apply(space, "").async();
-      Handover<Record> taken =
-          from.takeFor(where.repeatableMatch(), limit, lease, wait.time).join();
+      Handover<Record> taken = from.takeFor(where.match(), limit, lease, wait.time).join();
       List<?> lines = lease.isPresent() ? taken.leased() : taken.tuples();
       int shown = printout.print(taken, lines, lease.isEmpty() && taken.canGiveBack());
       // What went back is taken again, in portions that the reader has managed.
       int left = lines.size() - shown;
       while (left > 0 && !printout.isStopped()) {
         taken =
-            from.takeFor(where.match(json), Math.clamp(2L * shown, 1, left), lease, Duration.ZERO)
+            from.takeFor(where.match(), Math.clamp(2L * shown, 1, left), lease, Duration.ZERO)
                 .join();
         shown = printout.print(taken, taken.tuples(), true);
         left = taken.tuples().isEmpty() ? 0 : left - shown;
@@ -356,7 +355,7 @@ public final class DataCommands {
 
     @Override
     boolean run(Space space) {
-      print(List.of(object("version", space.remove(where.match(json), row))));
+      print(List.of(object("version", space.remove(where.match(), row))));
       return true;
     }
   }
@@ -375,7 +374,7 @@ public final class DataCommands {
 
     @Override
     boolean run(Space space) {
-      String first = space.watch(where.match(json));
+      String first = space.watch(where.match());
       Runnable unwatch =
           () -> {
             try {
@@ -438,7 +437,8 @@ public final class DataCommands {
 
     @Override
     boolean run(Space space) {
-      Object answer = space.query(json.question(question, fields.getBytes(UTF_8)), Object.class);
+      Object answer =
+          space.queryFrom(json.question(question, fields.getBytes(UTF_8)), Object.class);
       print(List.of(new TupleJson.Answer(answer)));
       return true;
     }

@@ -45,7 +45,7 @@ public final class ExplainCommand extends SpaceCommand {
       explainSpace(space);
       return true;
     }
-    Match<Record> match = json.match(type.get(), Where.byName(fields, command), key);
+    Match<Record> match = TupleJson.match(type.get(), Where.byName(fields, command), key);
     List<Explanation<Record>> explanations = space.explain(match, limit);
     for (Explanation<Record> each : explanations) {
       say(
@@ -55,7 +55,10 @@ public final class ExplainCommand extends SpaceCommand {
       each.reasons().forEach(reason -> say("  " + reason));
     }
     if (explanations.isEmpty())
-      say("No tuple matches " + match + ": it has fired or been taken, or has not arrived.");
+      say(
+          "No tuple matches "
+              + match.under(space.async().schema())
+              + ": it has fired or been taken, or has not arrived.");
     return true;
   }
 

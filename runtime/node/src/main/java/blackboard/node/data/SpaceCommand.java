@@ -78,12 +78,8 @@ abstract class SpaceCommand implements Callable<Integer> {
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
-    Match<Record> match(TupleJson json) {
-      return json.match(type, byName(fields, command), key);
-    }
-
-    Match<Record> repeatableMatch() {
-      return TupleJson.repeatableMatch(type, byName(fields, command), key);
+    Match<Record> match() {
+      return TupleJson.match(type, byName(fields, command), key);
     }
 
     /** The parser's own maps let the last of two values for one field stand for both. */

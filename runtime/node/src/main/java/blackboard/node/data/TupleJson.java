@@ -17,11 +17,9 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.io.StringWriter;
-import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -258,22 +256,28 @@ public final class TupleJson {
     };
   }
 
-  public Record question(String query, byte[] json) {
-    QueryDef definition = space.schema().query(query);
+  /** A query's question, as any revision reads it. */
+  public Function<Schema, Record> question(String query, byte[] json) {
+    return program -> question(program, query, json);
+  }
+
+  private Record question(Schema program, String query, byte[] json) {
+    QueryDef definition = program.query(query);
     if (definition == null) {
-      List<String> names = space.schema().queries().stream().map(QueryDef::name).toList();
+      List<String> names = program.queries().stream().map(QueryDef::name).toList();
       throw new Refused(
           Reason.NOT_FOUND,
           "%s has no query %s; it has %s".formatted(space.spec().name(), query, names));
     }
     byte[] given = json.length == 0 ? "{}".getBytes(UTF_8) : json;
     Type wanted = definition.question();
+    JsonMapper itsMapper = mapperOf(program);
     return (Record)
         checked(
             query,
             wanted,
             "",
-            () -> parseValue(mapper, query, wanted, () -> mapper.createParser(given)));
+            () -> parseValue(itsMapper, query, wanted, () -> itsMapper.createParser(given)));
   }
 
   /**
@@ -282,8 +286,9 @@ public final class TupleJson {
    *
    * @param key the key, for a type that computes it
    */
-  public Match<Record> match(String name, Map<String, String> fields, Optional<String> key) {
-    return match(mapper, space.type(name), fields, key);
+  public static Match<Record> match(String name, Map<String, String> fields, Optional<String> key) {
+    return Match.ofText(
+        name, program -> match(mapperOf(program), typeIn(program, name), fields, key));
   }
 
   private static Match<Record> match(
@@ -306,34 +311,6 @@ public final class TupleJson {
     return key.isPresent()
         ? match.at(value(mapper, "the key of " + name, type.keyClass(), key.get()))
         : match;
-  }
-
-  /** A template as any revision reads it, for a take or a removal that may be a repeat. */
-  public static Match<Record> repeatableMatch(
-      String name, Map<String, String> fields, Optional<String> key) {
-    return Match.ofText(
-        name, program -> match(mapperOf(program), typeIn(program, name), fields, key));
-  }
-
-  /** Whether a constructor of the program may make the value of this field, which is no key. */
-  public boolean holdsRecord(String name, String field) {
-    TupleType type = space.schema().type(name);
-    if (type == null) return false;
-    OptionalInt index = type.field(field);
-    return index.isPresent()
-        && !index.equals(type.keyField())
-        && holdsRecord(type.fields().get(index.getAsInt()).getGenericType());
-  }
-
-  private static boolean holdsRecord(Type type) {
-    return switch (type) {
-      case Class<?> array when array.isArray() -> holdsRecord(array.componentType());
-      case Class<?> plain -> plain.isRecord() || (plain.isInterface() && plain.isSealed());
-      case ParameterizedType generic ->
-          holdsRecord(generic.getRawType())
-              || Arrays.stream(generic.getActualTypeArguments()).anyMatch(it -> holdsRecord(it));
-      default -> true;
-    };
   }
 
   private static TupleType typeIn(Schema program, String name) {

@@ -8,8 +8,6 @@ import blackboard.client.Client;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
 import blackboard.node.data.Documents;
-import blackboard.node.data.TupleJson;
-import blackboard.web.Call;
 import blackboard.web.Capacity;
 import blackboard.web.HttpError;
 import blackboard.web.Metrics;
@@ -27,7 +25,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -116,12 +113,12 @@ public final class NodeHttp implements AutoCloseable {
     return new Routes()
         .translating(NodeHttp::translate)
         .post(TUPLES, RouteInput.BODY, inSpace(TupleVerbs::write))
-        .get(TUPLES, TEMPLATE, matching(TupleVerbs::read))
+        .get(TUPLES, TEMPLATE, inSpace(TupleVerbs::read))
         .delete(TUPLES, TEMPLATE, inSpace(TupleVerbs::remove))
-        .post(TUPLES + "/take", TEMPLATE, matching(TupleVerbs::take))
-        .get(TUPLES + "/count", TEMPLATE, matching(TupleVerbs::count))
-        .get(TUPLES + "/explain", TEMPLATE, matching(TupleVerbs::explain))
-        .post(TUPLES + "/lease", TEMPLATE, matching(TupleVerbs::lease))
+        .post(TUPLES + "/take", TEMPLATE, inSpace(TupleVerbs::take))
+        .get(TUPLES + "/count", TEMPLATE, inSpace(TupleVerbs::count))
+        .get(TUPLES + "/explain", TEMPLATE, inSpace(TupleVerbs::explain))
+        .post(TUPLES + "/lease", TEMPLATE, inSpace(TupleVerbs::lease))
         .post(SPACE + "/leases/complete", RouteInput.BODY, inSpace(TupleVerbs::completeMany))
         .post(
             SPACE + "/leases/renew",
@@ -134,7 +131,7 @@ public final class NodeHttp implements AutoCloseable {
             RouteInput.parameters("lease_ms"),
             inSpace(TupleVerbs::renew))
         .post(SPACE + "/leases/{lease}/release", inSpace(TupleVerbs::release))
-        .post(TUPLES + "/watch", TEMPLATE, matching(TupleVerbs::watch))
+        .post(TUPLES + "/watch", TEMPLATE, inSpace(TupleVerbs::watch))
         .get(SPACE + "/watches/{cursor}", WAIT, inSpace(TupleVerbs::poll))
         .delete(SPACE + "/watches/{cursor}", inSpace(TupleVerbs::unwatch))
         .post(SPACE + "/await", WAIT, inSpace(TupleVerbs::await))
@@ -186,17 +183,6 @@ public final class NodeHttp implements AutoCloseable {
   }
 
   private Routes.Handler inSpace(Function<SpaceCall, CompletableFuture<Response>> verb) {
-    return serving((_, _) -> false, verb);
-  }
-
-  /** No partition can tell that an older constructor has changed a value in a template. */
-  private Routes.Handler matching(Function<SpaceCall, CompletableFuture<Response>> verb) {
-    return serving(SpaceCall::templateHoldsRecord, verb);
-  }
-
-  private Routes.Handler serving(
-      BiPredicate<Call, TupleJson> mayMisread,
-      Function<SpaceCall, CompletableFuture<Response>> verb) {
     return call ->
         rationing.serve(
             call,
@@ -204,7 +190,6 @@ public final class NodeHttp implements AutoCloseable {
                 spaces.use(
                     call.path("space"),
                     call.executor(),
-                    open -> mayMisread.test(call, open.json()),
                     open ->
                         verb.apply(
                             new SpaceCall(

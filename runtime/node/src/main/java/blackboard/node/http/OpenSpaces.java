@@ -17,7 +17,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -54,18 +53,7 @@ final class OpenSpaces {
    */
   <T> CompletableFuture<T> use(
       String name, Executor thread, Function<Open, CompletableFuture<T>> request) {
-    return use(name, thread, _ -> false, request);
-  }
-
-  /** The same, but asks the cluster first if an older program could misread the request. */
-  <T> CompletableFuture<T> use(
-      String name,
-      Executor thread,
-      Predicate<Open> mayMisread,
-      Function<Open, CompletableFuture<T>> request) {
     return open(name, thread)
-        .thenCompose(
-            open -> mayMisread.test(open) ? confirmed(open, thread) : completedFuture(open))
         .thenCompose(open ->
             completedFuture(open)
                 .thenCompose(request)
@@ -84,12 +72,6 @@ final class OpenSpaces {
       return completedFuture(false);
     }
     return hasChanged(open, String.valueOf(refused.getMessage()));
-  }
-
-  private CompletableFuture<Open> confirmed(Open open, Executor thread) {
-    return hasChanged(open, "only the present program can read this request")
-        .thenComposeAsync(
-            changed -> changed ? load(open.spec().name(), thread) : completedFuture(open), thread);
   }
 
   private CompletableFuture<Boolean> hasChanged(Open open, String whyAsked) {

@@ -36,14 +36,7 @@ record SpaceCall(Call call, AsyncSpace space, TupleJson json, Executor workers) 
 
   /** The template in the query: every parameter but the named ones is a field. */
   Match<Record> match(String... options) {
-    return json.match(call.path("type"), fields(options), call.query(KEY));
-  }
-
-  /** The same for a call that goes through {@link #once}. */
-  Match<Record> matchOnce(String... options) {
-    return call.idempotencyKey().isPresent()
-        ? TupleJson.repeatableMatch(call.path("type"), fields(options), call.query(KEY))
-        : match(options);
+    return TupleJson.match(call.path("type"), fields(options), call.query(KEY));
   }
 
   private Map<String, String> fields(String... options) {
@@ -60,13 +53,6 @@ record SpaceCall(Call call, AsyncSpace space, TupleJson json, Executor workers) 
 
   private static String fieldOf(String parameter) {
     return parameter.startsWith(FIELD) ? parameter.substring(FIELD.length()) : parameter;
-  }
-
-  static boolean templateHoldsRecord(Call call, TupleJson json) {
-    for (String name : call.parameters().keySet()) {
-      if (json.holdsRecord(call.path("type"), fieldOf(name))) return true;
-    }
-    return false;
   }
 
   Duration waiting(long defaultMillis) {

@@ -74,19 +74,19 @@ final class TupleVerbs {
   static CompletableFuture<Response> remove(SpaceCall to) {
     long row = to.call().number("at_row", Long.MIN_VALUE, Long.MAX_VALUE).orElse(0);
     return to.once()
-        .remove(to.matchOnce("at_row"), row)
+        .remove(to.match("at_row"), row)
         .thenApply(version -> to.reply(object("version", version)));
   }
 
   static CompletableFuture<Response> take(SpaceCall to) {
     to.call().probeClient();
-    return take(to, to.matchOnce("wait_ms", "max_tuples"), Optional.empty(), _ -> Map.of());
+    return take(to, to.match("wait_ms", "max_tuples"), Optional.empty(), _ -> Map.of());
   }
 
   static CompletableFuture<Response> lease(SpaceCall to) {
     return take(
         to,
-        to.matchOnce("wait_ms", "lease_ms", "max_tuples"),
+        to.match("wait_ms", "lease_ms", "max_tuples"),
         Optional.of(leaseTime(to)),
         leased -> {
           if (leased.isEmpty()) return Map.of();
@@ -178,7 +178,8 @@ final class TupleVerbs {
   static CompletableFuture<Response> query(SpaceCall to, Executor mayBlock) {
     return to.withBody(body ->
             to.space()
-                .query(to.json().question(to.call().path("query"), body), Object.class, mayBlock))
+                .queryFrom(
+                    to.json().question(to.call().path("query"), body), Object.class, mayBlock))
         .thenApplyAsync(
             answer -> to.reply(object("answer", new TupleJson.Answer(answer))), to.workers());
   }

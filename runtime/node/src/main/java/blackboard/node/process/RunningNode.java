@@ -183,7 +183,8 @@ public final class RunningNode implements AutoCloseable {
   public Optional<Duration> untilNextTimer(int space) {
     return CompletableFuture.supplyAsync(
             () -> Optional.ofNullable(node).flatMap(it -> it.millisToNextTimer(space)), network)
-        .applyToEither(ended.thenApply(_ -> Optional.<Long>empty()), it -> it.map(Duration::ofMillis))
+        .applyToEither(
+            ended.thenApply(_ -> Optional.<Long>empty()), it -> it.map(Duration::ofMillis))
         .join();
   }
 

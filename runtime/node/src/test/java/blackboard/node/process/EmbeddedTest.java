@@ -1,11 +1,9 @@
 package blackboard.node.process;
 
-import java.util.function.LongUnaryOperator;
-import java.util.regex.Pattern;
-import blackboard.api.Bag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import blackboard.api.Bag;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Deployment;
@@ -20,6 +18,8 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -163,7 +163,10 @@ class EmbeddedTest {
       var spaces = List.of(embedded.deploy(new Ringing()), embedded.deploy(new RingingInRuns()));
       for (Space space : spaces) {
         space.write(
-            new Alarm(0, 7000, 0), new Alarm(1, 2000, 9), new Alarm(2, 5000, 0), new Alarm(3, 1000, 0));
+            new Alarm(0, 7000, 0),
+            new Alarm(1, 2000, 9),
+            new Alarm(2, 5000, 0),
+            new Alarm(3, 1000, 0));
       }
       embedded.advance(Duration.ofMinutes(150));
       for (Space space : spaces) {
@@ -172,7 +175,10 @@ class EmbeddedTest {
     }
   }
 
-  @SuppressWarnings({"UnusedVariable", "UnnecessaryLambda"}) // Only their comparison reads its fields.
+  @SuppressWarnings({
+    "UnusedVariable",
+    "UnnecessaryLambda"
+  }) // Only their comparison reads its fields.
   static final class Priced implements Program {
     private final Pattern shops;
     private final List<long[]> cents;

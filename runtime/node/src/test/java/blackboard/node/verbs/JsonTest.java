@@ -149,12 +149,15 @@ class JsonTest extends OnCluster {
 
   @Test
   void aQuestionIsDecodedAsATupleIs() {
-    var json = new TupleJson(deploy(new Echoing()).async());
+    var space = deploy(new Echoing()).async();
+    var json = new TupleJson(space);
     String question = "{\"text\":\"M\u00fcller\"}";
-    assertThatThrownBy(() -> json.question("Echo", question.getBytes(ISO_8859_1)))
+    assertThatThrownBy(
+            () -> json.question("Echo", question.getBytes(ISO_8859_1)).apply(space.schema()))
         .hasMessageContaining("UTF-8");
     for (byte[] saved : List.of(question.getBytes(UTF_16), ("\uFEFF" + question).getBytes(UTF_8))) {
-      assertThat(json.question("Echo", saved)).hasToString("Echo[text=M\u00fcller]");
+      assertThat(json.question("Echo", saved).apply(space.schema()))
+          .hasToString("Echo[text=M\u00fcller]");
     }
   }
 

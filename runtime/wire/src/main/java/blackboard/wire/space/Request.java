@@ -1,5 +1,6 @@
 package blackboard.wire.space;
 
+import blackboard.wire.codec.Since;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -38,6 +39,15 @@ public sealed interface Request {
    */
   record Remove(RequestId id, int type, Position position, int keyField) implements Change {
     public static final int NO_FIELD = -1;
+  }
+
+  /** A removal whose key a constructor of some revision has made. */
+  @Since(5)
+  record RemoveUpTo(Remove removal, int lastRevision) implements Change {
+    @Override
+    public RequestId id() {
+      return removal.id();
+    }
   }
 
   /**
@@ -362,7 +372,8 @@ public sealed interface Request {
 
   /**
    * To partition 0's leader: unless the space runs this program already, it must enter no revision
-   * up to this one. Gets {@link Reply.Running}.
+   * up to this one. Gets {@link Reply.Running}. With revision 0 it only asks, and any partition
+   * answers.
    */
   record Forgo(int revision, String program) implements Request {}
 

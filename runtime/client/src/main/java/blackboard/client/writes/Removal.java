@@ -1,0 +1,78 @@
+package blackboard.client.writes;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.client.AsyncSpace;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.Match;
+import blackboard.client.OpenSpace;
+import blackboard.client.typing.TableKey;
+import blackboard.client.typing.Types;
+import blackboard.wire.FormatLevel;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * A removal without an idempotency key. If a constructor of the program has made its key, it counts
+ * only at that revision, and a later one makes the key again before the next write may go.
+ */
+public record Removal(AsyncSpace space, Match<?> template, long row, TableKey key, int revision) {
+  /** Runs the program's code. */
+  public static Removal of(AsyncSpace space, Types types, Match<?> template, long row) {
+    return new Removal(space, template, row, TableKey.of(types, template), types.spec.revision());
+  }
+
+  int partition() {
+    return key.search().first();
+  }
+
+  /** On the loop thread, in its turn at its partition. */
+  CompletableFuture<Reply.Saved> send(long timeoutMillis) {
+    if (!key.search().isConstructed()) return send(key.removal(row)::apply, timeoutMillis);
+    int last = space.lastFor(revision);
+    return space
+        .readAgainIfPassed(last, sendUpTo(last, timeoutMillis), this::sendAgain)
+        .whenCompleteAsync((_, _) -> {}, space.open.client.network);
+  }
+
+  private CompletableFuture<Reply.Saved> sendAgain(AsyncSpace rest) {
+    Removal again = of(rest, rest.types(), template, row);
+    if (again.partition() != partition()) throw outdated();
+    return space.open.client.onLoop(() -> again.send(rest.timeoutMillis));
+  }
+
+  /** At level 4 no removal can name a revision, so the leader is asked for its own just before. */
+  private CompletableFuture<Reply.Saved> sendUpTo(int last, long timeoutMillis) {
+    OpenSpace open = space.open;
+    if (open.client.level().isAtLeast(FormatLevel.V5)) {
+      return send(id -> new Request.RemoveUpTo(key.removal(row).apply(id), last), timeoutMillis);
+    }
+    long endMillis = open.partitions.millis() + timeoutMillis;
+    return (last == Request.Write.UNFENCED
+            ? completedFuture(0)
+            : open.reads.glance(partition(), key.search(), 1, false, 0, timeoutMillis))
+        .thenCompose(_ -> {
+          long leftMillis = endMillis - open.partitions.millis();
+          if (open.partitions.hasPassed(last)) throw outdated();
+          if (leftMillis <= 0) throw Writes.heldUp();
+          return send(key.removal(row)::apply, leftMillis);
+        });
+  }
+
+  private CompletableFuture<Reply.Saved> send(
+      Function<RequestId, Request.Change> change, long timeoutMillis) {
+    return space.open.partitions.changeInOrder(
+        partition(), space.whileWanted(change), timeoutMillis);
+  }
+
+  private Refused outdated() {
+    return new Refused(
+        Reason.INVALID,
+        "a deploy has changed how the key of %s is made; nothing was removed, so call again"
+            .formatted(template.typeName));
+  }
+}
