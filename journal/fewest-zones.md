@@ -67,6 +67,9 @@ nodes in zones of 20, placed at random and so also on its main cuts.
 An earlier round by the wall clock gave routes of 4.1 and 4.4 µs on Monaco, and 6.2 and 5.6 on Utrecht. The guess had been that repairs would be several times slower once the upper cells
 were in longs. At these sizes the fewer copies nearly pay for it. **A country is not measured.** Its top cells would lose the dense and the incremental repair, which matter most there.
 
+**Large sets pay most.** In 15 s of `meridian bench` on Utrecht, on real processes, a lookup from the set of 2,000 took 8.5 ms at the median beside 1.9 ms for the other lookups.
+With 0.4.0 it took what they did. All 1,828 checked answers were right.
+
 Of 50,000 random pairs of nodes, none got another time on Andorra or Monaco, and 35 on Utrecht. None of the 35 has both ends on one network, and none gained or lost its
 route. 23 are slower, by up to 28%. On Monaco 50 routes cross a zone, and on Utrecht 186.
 
