@@ -78,6 +78,10 @@ route. 23 are slower, by up to 28%. On Monaco 50 routes cross a zone, and on Utr
 No record changed, but 0.4.0 would take the reserved weight for a closed edge. So a map with zones loads only at level 5, and has its own mark in the catalog. Keeping the old
 builder for level 4 would have kept 700 lines and their wrong answers. Other graphs have the same rows at either level.
 
+A release of such a map deploys this build's rules before it writes a cell. At first they came after the switch, as for any release, so 0.4.0's rules applied
+the traffic and origins that were carried over, and closed the crossings of the cells that they repaired. An outside test of the upgrade found 84 of 1,200 routes wrong.
+The first test of a reload had missed it, because its one carried row repaired no crossing that a route needed.
+
 An old map's labels do not say which roads are destination-only, so it cannot be mended in place. It rejects an added segment at a node that has copies, in a cell with any
 zone's label. That also rejects a few harmless ones. `Entries` still decodes the old phases, so that a reset finds the edges that 0.4.0 added.
 

@@ -159,6 +159,33 @@ class ReleasedSpaceTest {
     }
   }
 
+  /**
+   * The rules of 0.4.0 take a crossing for a closed edge, so they must not be the ones that repair
+   * the new map under the traffic that is carried over. The second release meets this build's.
+   */
+  @Test
+  void trafficThatIsCarriedIntoAMapWithZonesClosesNoCrossing() throws Exception {
+    Path zip = Path.of(getClass().getResource("/zoned-space-4.zip").toURI());
+    String table = "GET /v1/table?from=1,2,3,4,5,10,20,21&to=1,2,3,4,5,10,20,21";
+    try (FileSystem fixture = FileSystems.newFileSystem(zip);
+        Embedded node = Embedded.start()) {
+      Restore.from(fixture.getPath("backup"), node.client(), Optional.empty(), OptionalInt.empty());
+      String joined =
+          Files.readString(fixture.getPath("map.osm"))
+              .replace("<nd ref='10'/><nd ref='4'/>", "<nd ref='10'/><nd ref='20'/>");
+      Graph map = OpenStreetMap.read(Files.writeString(folder.resolve("m.osm"), joined));
+      var loader = new Loader(node.client(), SPACE, Deployment.DEFAULT, _ -> {});
+      try (Service service = serve(node)) {
+        answer(service, "POST /v1/traffic 1,2,1 2,1,2 2,3,3 3,2,4 2,10,5 10,2,6 20,21,7 21,20,8");
+        loader.load(map, List.of(), true);
+        String first = answer(service, table);
+        assertThat(first).doesNotContain("null");
+        loader.load(map, List.of(), true);
+        assertThat(answer(service, table)).isEqualTo(first);
+      }
+    }
+  }
+
   /** Lists come in the order of the cells, which is the loader's to choose. */
   private static List<String> sorted(String answer, String request) {
     return request.startsWith("GET /v1/traffic") || request.startsWith("GET /v1/reach")

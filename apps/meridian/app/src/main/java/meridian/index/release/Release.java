@@ -196,6 +196,10 @@ public final class Release {
       SplitMap split = whole == null ? null : whole.split();
       headroom.requireRoomFor(
           split == null ? plan.overview().edgeCount() : split.graph().edgeCount());
+      if (split != null && split.hasZones()) {
+        // The rules of 0.4.0 would close the zones' crossings as they applied the carried traffic.
+        settings.deployRules(this::own);
+      }
       listOldMap(succession);
       Catalog catalog = upload(next);
       long warmNanos = System.nanoTime() + warmingNanos();
