@@ -57,6 +57,10 @@ Three nodes and two services on 7 shared cores of a busy machine, with 1 million
 
 The first roll from 0.4.0 therefore still costs an election for each node. The new command could ask the old node to hand over, but 0.4.0 gives a lead only to the node that its map prefers.
 
+Nine more rolls, on a machine that was busier still, had updates up to 3.3 s stale. The worst came when `cluster roll` stopped a node while the one before was
+still judged slow: it waited for leads to return, and a slow node is owed none. It now waits for that verdict to end too. The other peaks, of 1 to 2.3 s, came as a cold process took its leads back, and remain.
+One earlier roll from 0.4.0 had a stall of 5.6 s, whose logs were not kept; fourteen more rolls did not repeat it. None of this has been run at 40,000 updates a second.
+
 ## What else it found
 
 The new row moved the simulator's stories, and `OutgrownNodeTest` failed: a small node passed its budget by 8 KB. That was no fault of the row. At level 4 the same script failed in 4 of 16 seeds,

@@ -369,11 +369,7 @@ public final class LocalCluster implements AutoCloseable {
       throw new CommandException(
           "the members changed meanwhile, and are now %d; run this command again".formatted(size));
     }
-    awaitRest();
-  }
-
-  /** Leadership follows the replicas within seconds, unless a node is down. */
-  void awaitRest() {
+    // Leadership follows the replicas within seconds, unless a node is down.
     Deadline deadline = Deadline.inSeconds(10);
     while (!probe.requireHealth().isAtRest() && !deadline.hasPassed()) {
       Deadline.sleep(200);

@@ -22,6 +22,7 @@ import picocli.CommandLine.Option;
         "Restarts a local cluster's nodes on this release, one at a time, while it serves.")
 final class RollCommand implements Callable<Integer> {
   private static final Duration CATCHING_UP = Duration.ofMinutes(10);
+  private static final Duration WARMING_UP = Duration.ofMinutes(1);
   private static final int FEWEST_NODES = 3;
 
   @Mixin private final ClusterCommand.Where where = new ClusterCommand.Where();
@@ -49,8 +50,9 @@ final class RollCommand implements Callable<Integer> {
         cluster.stop(node);
         start(cluster, node);
         cluster.await(health -> isBack(cluster, node, health), CATCHING_UP, true);
-        // Until it has its own leads back, it is too cold to be handed the next node's.
-        cluster.awaitRest();
+        // Until it keeps pace and has its own leads back, it is too cold to stand in for the next.
+        cluster.await(
+            health -> health.isAtRest() && health.slowNodes().isEmpty(), WARMING_UP, false);
       }
       boolean isFinal = cluster.probe().currentMap().level().isAtLeast(FormatLevel.NEWEST);
       where.result(
