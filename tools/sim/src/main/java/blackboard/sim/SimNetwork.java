@@ -49,6 +49,7 @@ final class SimNetwork {
   private final Map<Direction, Cut> cuts = new HashMap<>();
   private final List<Direction> narrowed = new ArrayList<>();
   private final Map<String, Long> delayNanos = new HashMap<>();
+  private final Map<String, Long> nanosPerByte = new HashMap<>();
   private final Set<End> open = new LinkedHashSet<>();
   private final List<End> stalled = new ArrayList<>();
   private final Map<String, List<Span>> cutOffs = new HashMap<>();
@@ -136,6 +137,11 @@ final class SimNetwork {
       narrowed.remove(direction);
       retryStalled();
     };
+  }
+
+  /** From now on, each connection from an address carries only so many bytes a second. */
+  void throttle(String from, long bytesPerSecond) {
+    nanosPerByte.put(from, SECONDS / bytesPerSecond);
   }
 
   /** A list that from now on gains each cut of an address as it ends, and each long delay. */
@@ -308,6 +314,10 @@ final class SimNetwork {
         noteCutOff(
             Stream.of(process.address(), remote), timeline.nanos(), timeline.nanos() + nanos);
       }
+      Long pace = nanosPerByte.get(process.address());
+      if (pace != null && !outgoing.isEmpty()) {
+        nanos += pace * length(outgoing.element());
+      }
       timeline.after(nanos, this::transmit);
     }
 
@@ -339,6 +349,11 @@ final class SimNetwork {
         to.incoming.add(frame);
         to.incomingBytes += frame.length;
         outgoingBytes -= frame.length;
+        if (!outgoing.isEmpty() && nanosPerByte.containsKey(process.address())) {
+          to.process.execute(to::read);
+          transmitSoon();
+          return;
+        }
       }
       if (!outgoing.isEmpty()) {
         transmitting = true;

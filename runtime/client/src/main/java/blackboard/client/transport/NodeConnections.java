@@ -226,6 +226,14 @@ public final class NodeConnections {
     return link != null && link.proven && link.silentTicks <= pingTicks;
   }
 
+  /** What waits in this process for a node's connection; nothing once the node is given up. */
+  long unsentBytes(String address) {
+    Link link = links.get(address);
+    return link == null || link.failure != null || link.connection == null
+        ? 0
+        : link.connection.queuedBytes();
+  }
+
   /** Whether a node is worth calling. Asking about one that is not starts to probe it. */
   public boolean isLively(String address) {
     Link link = links.get(address);

@@ -100,6 +100,7 @@ public final class Router {
   private final Map<Group, Integer> leaders = new HashMap<>();
   private final Map<Group, LeaderClock> clocks = new HashMap<>();
   private final OpenChanges openChanges;
+  private final Backlogs backlogs;
   private final Outages outages = new Outages();
   private boolean closed;
 
@@ -116,6 +117,7 @@ public final class Router {
     this.confirmations = confirmations;
     this.random = random;
     openChanges = new OpenChanges(network);
+    backlogs = new Backlogs(network, links);
   }
 
   public <R> CompletableFuture<R> send(Errand<R> errand, long timeoutMillis) {
@@ -261,9 +263,37 @@ public final class Router {
       }
       if (stalled.contains(node)) {
         heard(node, new NodeConnections.Lost(true, NodeConnections.SILENT));
+      } else if (expiry != null && backlogs.existsFor(member.get().address())) {
+        sendInTurn(node, member.get().address());
       } else {
         send(node, member.get().address(), now);
       }
+    }
+
+    private void sendInTurn(int node, String address) {
+      int triesSoFar = pursuit.tries();
+      lastLoss = "this client has more for node " + node + " than its connection has carried";
+      backlogs.add(
+          address,
+          new Backlogs.Waiter() {
+            @Override
+            public void send() {
+              if (review()) Trip.this.send(node, address, network.nanos());
+            }
+
+            @Override
+            public boolean review() {
+              if (closed || isFailing || result.isDone() || pursuit.tries() != triesSoFar) {
+                return false;
+              }
+              if (network.nanos() - deadlineNanos >= 0) {
+                attempt();
+                return false;
+              }
+              if (!links.isLively(address)) awaitSuccessor(node);
+              return true;
+            }
+          });
     }
 
     private void send(int node, String address, long now) {
@@ -314,7 +344,7 @@ public final class Router {
     @Override
     public void renewIfDue() {
       if (closed || isFailing || asked == 0 || result.isDone()) return;
-      if (expiry != null && expiry.needsRenewal() && links.isResponsive(askedAddress)) {
+      if (expiry != null && expiry.needsRenewal() && links.isResponsive(askedAddress) && !backlogs.existsFor(askedAddress)) {
         expiry.renew();
         latest.isRenewed = true;
         openRenewed++;
