@@ -78,6 +78,10 @@ At level 4, a client that gets a timely copy back sends one without an end.
 A lease's script showed the delay. Now a client sends a successor shortly *before* a copy ends, if the node has answered a ping just then, so one is always waiting. Each lasts three times as long as the wait so far,
 which keeps them to about three. A node that is cut off answers no ping, so there the first half second stands. A take's arrival is timed when its node reads it, and not when its leader gets to it.
 
+**A copy's life ran out in its own client.** All the pieces of a bulk write were dated at once, and shared one connection. Over 10 Mbit/s, 15 MB to 48 partitions ended as `Unknown` after 30 s, with 37 MB on the wire,
+since each successor queued behind them all. The client of 0.4.0 took 15.7 s and 19 MB. Giving a copy more life for the bytes ahead of it would have stretched the half second of every small write on a busy node.
+So a change now waits undated while its connection has over 256 KiB to send (`Backlogs`), and gets no successor meanwhile. The same write takes 12.7 s and 15 MB.
+
 **The control group's messages have no date at all.** `Dated` and `GetClock` are new at level 5. Each change asks for the clock first, since changes are rare and a jar should not travel twice.
 At level 4 the leader could have timed a change from a `GetReceipt` on the same connection. That would be a second protocol, with state for each connection, for the days of one upgrade, so it was not built.
 

@@ -344,7 +344,10 @@ public final class Router {
     @Override
     public void renewIfDue() {
       if (closed || isFailing || asked == 0 || result.isDone()) return;
-      if (expiry != null && expiry.needsRenewal() && links.isResponsive(askedAddress) && !backlogs.existsFor(askedAddress)) {
+      if (expiry != null
+          && expiry.needsRenewal()
+          && links.isResponsive(askedAddress)
+          && !backlogs.existsFor(askedAddress)) {
         expiry.renew();
         latest.isRenewed = true;
         openRenewed++;
