@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # flake8: noqa: E501
-# Three services each take as many far edges as the node has room for, all for one run, which a paused
+# Nine services each take as many far edges as the node has room for, all for one run, which a paused
 # rule keeps open. That run must finish. CONTROL=1 sends only the first service's edges.
 
 import os
@@ -10,7 +10,7 @@ import subprocess
 from harness.cluster import CONTROL, Cluster, Harness, main
 
 SIDE = 220
-SERVICES = [1] if CONTROL else [1, 2, 3]
+SERVICES = [1] if CONTROL else range(1, 10)
 DICE = random.Random(1)
 
 
@@ -30,7 +30,7 @@ def far_edges(count):
 
 def test(folder):
     with Cluster(folder, nodes=1, heap="256m") as c:
-        meridian, env = os.path.join(os.path.abspath(folder), "meridian"), c.env("600m")
+        meridian, env = os.path.join(os.path.abspath(folder), "meridian"), c.env("400m")
         write_grid(f"{c.work}/grid.gr")
         load = ["load", "--cluster", c.seeds, "--partitions", "4", f"{c.work}/grid.gr"]
         subprocess.run([meridian, *load], env=env, check=True)

@@ -2,6 +2,8 @@ package meridian.index;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.Comparator;
+import blackboard.wire.memory.Account;
 import blackboard.client.Client;
 import blackboard.client.SpaceInfo;
 import blackboard.wire.control.Member;
@@ -27,7 +29,16 @@ public final class NodeRooms {
   /** A task may hold a sixth of the heap, of which the account is three quarters. */
   private static final double TASK_SHARE_OF_ACCOUNT = 4.0 / 3 / 6;
 
-  private record Room(int node, int[] partitions, long bytes, long taskBytes) {}
+  /**
+   * Why a run might not finish.
+   *
+   * @param reason in words for a user
+   * @param isOfDisk whether only a disk lacks room, which is a fault of its node and may soon pass
+   */
+  public record Shortage(String reason, boolean isOfDisk) {}
+
+  /** {@code bytes} is what both the disk and the memory have room for. */
+  private record Room(int node, int[] partitions, long bytes, long memoryBytes, long taskBytes) {}
 
   private final Client client;
   private final int space;
@@ -71,7 +82,8 @@ public final class NodeRooms {
         });
   }
 
-  private boolean note(NodeStatus node) {
+  /** Takes a node's word, and says whether it holds the space. */
+  boolean note(NodeStatus node) {
     int[] partitions =
         node.replicas().stream()
             .filter(replica -> replica.group().space() == space)
@@ -82,7 +94,10 @@ public final class NodeRooms {
       return false;
     }
     long taskBytes = (long) (node.memory().limitBytes() * TASK_SHARE_OF_ACCOUNT);
-    rooms.put(node.node(), new Room(node.node(), partitions, node.roomBytes(space), taskBytes));
+    long bytes = node.roomBytes(space);
+    long quotaBytes = Account.quotaOf(Account.forTuples(node.memory().limitBytes()));
+    long memoryBytes = bytes + Math.max(0, quotaBytes - node.load().holdings().capacityBytes());
+    rooms.put(node.node(), new Room(node.node(), partitions, bytes, memoryBytes, taskBytes));
     return true;
   }
 
@@ -91,29 +106,39 @@ public final class NodeRooms {
     return rooms.values().stream().mapToLong(Room::bytes).min();
   }
 
-  /** Why the run that makes some growth might not finish, in words for a user. */
-  public Optional<String> shortage(IndexGrowth growth) {
+  /** Why the run that makes some growth might not finish. A lasting reason comes first. */
+  public Optional<Shortage> shortage(IndexGrowth growth) {
     if (growth.overgrowsACell()) {
-      return Optional.of("a cell of the index would be too large for one task");
+      return Optional.of(new Shortage("a cell of the index would be too large for one task", false));
     }
     long[] bytes = growth.bytes(table.partitions(), this::partitionOf);
     long[] taskBytes = growth.taskBytes(table.partitions(), this::partitionOf);
-    for (Room room : rooms.values()) {
-      long needed = Arrays.stream(room.partitions()).mapToLong(one -> bytes[one]).sum();
-      long task = Arrays.stream(room.partitions()).mapToLong(one -> taskBytes[one]).max().orElse(0);
-      if (needed > Math.max(0, room.bytes())) {
-        return Optional.of(
-            "the index may grow by %,d KiB on node %d, which has room for %,d"
-                .formatted(
-                    Math.ceilDiv(needed, 1024), room.node(), Math.max(0, room.bytes()) >> 10));
-      }
-      if (task > room.taskBytes()) {
-        return Optional.of(
-            "rebuilding a cell may take %,d MiB on node %d, which allows a task %,d"
-                .formatted(Math.ceilDiv(task, 1 << 20), room.node(), room.taskBytes() >> 20));
-      }
+    return rooms.values().stream()
+        .flatMap(room -> shortage(room, bytes, taskBytes).stream())
+        .min(Comparator.comparing(Shortage::isOfDisk));
+  }
+
+  private static Optional<Shortage> shortage(Room room, long[] bytes, long[] taskBytes) {
+    long needed = Arrays.stream(room.partitions()).mapToLong(one -> bytes[one]).sum();
+    long task = Arrays.stream(room.partitions()).mapToLong(one -> taskBytes[one]).max().orElse(0);
+    if (needed > Math.max(0, room.memoryBytes())) {
+      return Optional.of(new Shortage(growth(needed, room, "which", room.memoryBytes()), false));
     }
-    return Optional.empty();
+    if (task > room.taskBytes()) {
+      String reason =
+          "rebuilding a cell may take %,d MiB on node %d, which allows a task %,d"
+              .formatted(Math.ceilDiv(task, 1 << 20), room.node(), room.taskBytes() >> 20);
+      return Optional.of(new Shortage(reason, false));
+    }
+    return needed > Math.max(0, room.bytes())
+        ? Optional.of(new Shortage(growth(needed, room, "whose disk", room.bytes()), true))
+        : Optional.empty();
+  }
+
+  private static String growth(long neededBytes, Room room, String holder, long roomBytes) {
+    return "the index may grow by %,d KiB on node %d, %s has room for %,d"
+        .formatted(
+            Math.ceilDiv(neededBytes, 1024), room.node(), holder, Math.max(0, roomBytes) >> 10);
   }
 
   private int partitionOf(long cell) {

@@ -99,12 +99,9 @@ final class GrowthBudget {
   }
 
   private synchronized Verdict judge(IndexGrowth growth, long run) {
-    Optional<String> shortage = nodes.shortage(growth);
+    Optional<NodeRooms.Shortage> shortage = nodes.shortage(growth);
     if (shortage.isPresent()) {
-      return new Refused(
-          HttpError.tooLarge(
-              "there is no room for these new edges or origins: %s. Reset or delete others, add nodes or memory, or put the edges in the graph's file and run 'meridian load --replace'"
-                  .formatted(shortage.get())));
+      return new Refused(refusal(shortage.get()));
     }
     List<IndexGrowth> unseen =
         taken.stream().filter(one -> one.run > run).map(one -> one.growth).toList();
@@ -112,6 +109,15 @@ final class GrowthBudget {
       return new Crowded();
     }
     return add(growth, run);
+  }
+
+  private static HttpError refusal(NodeRooms.Shortage shortage) {
+    String why = "there is no room for these new edges or origins: " + shortage.reason();
+    return shortage.isOfDisk()
+        ? HttpError.unavailable(why + ". Send them again once that disk has room")
+        : HttpError.tooLarge(
+            why
+                + ". Reset or delete others, add nodes or memory, or put the edges in the graph's file and run 'meridian load --replace'");
   }
 
   /** Counts growth that has been let in already. */

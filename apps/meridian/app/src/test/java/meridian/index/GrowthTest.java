@@ -26,18 +26,36 @@ class GrowthTest {
   private long peakBytes;
   private long reshapedBytes;
 
+  /** What the running task has been seen to hold, and the most that any has. */
+  private long taskBytes;
+
+  private long mostTaskBytes;
+  private long mostScratchBytes;
+
   private final Interpreter space =
       new Interpreter() {
         @Override
         synchronized void stored(long key, byte[] before, byte[] after) {
           storedBytes += after.length - (before == null ? 0 : before.length);
           peakBytes = Math.max(peakBytes, storedBytes);
+          // A rebuild has the new row both decoded and encoded.
+          taskBytes += 2L * after.length;
+        }
+
+        @Override
+        void fired(Object trigger, long nanos) {
+          long scratchBytes = (long) Integer.BYTES * longestScratch;
+          mostScratchBytes = Math.max(mostScratchBytes, scratchBytes);
+          mostTaskBytes = Math.max(mostTaskBytes, taskBytes + scratchBytes);
+          taskBytes = 0;
+          longestScratch = 0;
         }
 
         @Override
         void sent(Object tuple, int bytes) {
           if (tuple instanceof Change change && change.edit() instanceof Edit.Reshaped) {
             reshapedBytes += bytes;
+            taskBytes += bytes;
           }
         }
       };
@@ -71,6 +89,8 @@ class GrowthTest {
   private void run(TrafficBatch batch) {
     storedBytes = 0;
     peakBytes = 0;
+    taskBytes = 0;
+    mostTaskBytes = 0;
     batch.tuples().forEach(space::write);
     space.runInStages();
   }
@@ -106,6 +126,17 @@ class GrowthTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, 100", "100, 700", "150, 1000"})
+  void aRebuildHoldsNoMoreThanWasForeseen(int side, int count) {
+    Graph graph = Graphs.grid(side);
+    RoadIndex index = load(graph);
+    TrafficBatch batch = edges(index, graph, count);
+    long foreseen = index.growth(batch).taskBytes(1, _ -> 0)[0];
+    run(batch);
+    assertThat(foreseen).isBetween(mostTaskBytes, 5 * mostTaskBytes);
+  }
+
   @Test
   void aCellWithThousandsOfSetsIsRebuiltInLittleMoreThanItsOwnSize() {
     Graph graph = Graphs.grid(100);
@@ -114,7 +145,7 @@ class GrowthTest {
     long foreseen = index.growth(batch).taskBytes(1, _ -> 0)[0];
     run(batch);
     assertThat(space.shape(index.catalog().root()).open()).isFalse();
-    assertThat(4L * space.longestScratch).isLessThan(Math.min(foreseen, 4 << 20));
+    assertThat(mostScratchBytes).isLessThan(Math.min(foreseen, 4 << 20));
 
     var reference = new Reference(graph);
     long[] members = RoadIndex.origin(((Define) batch.tuples().get(7)).origin()).vertices();

@@ -65,6 +65,9 @@ public record CellSize(
   private static final int DRAFT_PAIR_BYTES = 256;
   private static final int DRAFT_REASON_BYTES = 192;
 
+  /** A rebuild has a child's new clique as it came, and again as the row that it stores. */
+  public static final int CHILD_COPIES = 2;
+
   /** A tuple on its way and its task, as a node counts them. */
   public static final int CHANGE_BYTES = 192;
 
@@ -115,10 +118,15 @@ public record CellSize(
         Math.min(after.own + after.boundary, Math.max(own + boundary, MOST_JOINED_VERTICES));
     long side = Math.min(real + after.sources, Order.MAX_VERTICES);
     long matrices = after.places == 0 ? 0 : Math.min(side * side, Dense.mostElements(real, times));
+    // Its times are in the worksheet, in the matrices' results and in the rows that it stores. Its
+    // clique is sent too, and the old weights and the old shape stay decoded beside the new.
+    long heldTimes = 3 * times + after.cliqueEntries() + 2 * arcs;
+    long arcBytes = Integer.BYTES * (arcs + 2 * after.arcs);
     return DRAFT_VERTEX_BYTES * after.vertices()
         + DRAFT_PAIR_BYTES * after.pairs
         + DRAFT_REASON_BYTES * after.reasons
-        + timeBytes * (times + matrices + childEntries);
+        + arcBytes
+ + timeBytes * (heldTimes + matrices + CHILD_COPIES * childEntries);
   }
 
   /** Whether its shape would be too large for a tuple, or its rebuild too long for a task. */

@@ -174,7 +174,7 @@ public record IndexGrowth(Map<Long, IndexGrowth.OfCell> cells, long looseBytes) 
     cells.forEach((cell, one) -> {
       int partition = partitionOfCell.applyAsInt(cell);
       bytes[partition] =
-          Math.max(bytes[partition], one.size.taskBytes(one.more) + ofChildren.get(cell));
+          Math.max(bytes[partition], one.size.taskBytes(one.more) + CellSize.CHILD_COPIES * ofChildren.get(cell));
     });
     return bytes;
   }
