@@ -46,6 +46,17 @@ found to differ little takes its drop back within the same list.
 `HeldStatesTest` and the simulator demand that the count equals a walk to the byte. Three things are still miscounted. One array that is stored under two keys counts twice, as it does in a live store.
 Links that a deposed leader or a warm-up added to a row count only once that row is dropped. And a reader that is in the middle of one request keeps a closed state for that long.
 
+**Cost.** Builds with and without the count ran alternately, three times each, on seven cores that other work shared. Differences are within that noise.
+
+| Processor time of three nodes | Without | With |
+|---|---|---|
+| `bench relay --tokens 1000000 --hops 40`, s | 77.5, 74.0, 78.9 | 74.9, 76.5, 74.5 |
+| `bench bank` for 10 s with its set-up, s | 61.1, 50.8, 51.9 | 58.4, 53.4, 57.7 |
+| The transfers that it made, thousands | 805, 917, 860 | 880, 1,031, 948 |
+| Meridian, 1.5 million edges and 10,000 updates a second, cores | 2.7, 2.7, 2.7 | 2.0, 2.8, 2.5 |
+
+Meridian's runs fill the time that they get, so its cores say little. Its freshness p99 was 132, 89 and 155 ms without, and 246, 67 and 113 with; a build ran beside the slowest.
+
 ## With a journal of patches
 
 The plan for cheaper updates replaces `RowVersion`'s chains by one journal for all rows, which a frozen state keeps from its position on. The count needs no new idea for that.

@@ -14,6 +14,8 @@ since the log leads through the states that did not. Tasks are not counted, so a
 A node whose rows would fill over three quarters of its heap might have lived before, and now stays behind.
 The partitions that do fit may fill it, and it then [stops writes](full-follower-stops-writes.md) until it is stopped or has more room, where its death let them go on.
 
-**Still open,** by reading: a log that grew and shrank again while the node was away is replayed through its peak, and a checkpoint that is still loading counts only once it is loaded or its leader has spoken.
+**Still open,** by reading: a checkpoint that is still loading counts only once it is loaded or its leader has spoken.
+
+A log that grew and shrank again while the node was away was [another way to the same end](replay-through-a-peak.md).
 
 **Test.** `OutgrownNodeTest.itStaysBehindAndSaysSoUntilTheTuplesFit` failed without the fix.

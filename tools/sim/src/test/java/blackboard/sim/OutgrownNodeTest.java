@@ -56,6 +56,21 @@ class OutgrownNodeTest {
     assertThat(small.memory().heldBytes(Use.TUPLES)).isGreaterThan(BOXES * 50_000L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void itDoesNotReplayALogThatGrewAndShrankAgain(int partitions) {
+    Script script = Script.withLog(partitions, STORE, HEAP_BYTES, HEAP_BYTES);
+    SimNode small = growWithout(script);
+    for (int left = BOXES; left > 20; ) {
+      left -= script.await(script.space.take(Match.of(Box.class), 5, Duration.ZERO)).size();
+    }
+    small.setHeapBytes(8 << 20);
+    small.start();
+    script.rest();
+    assertThat(problemsOf(script, small)).isEmpty();
+    script.cluster.checkReplicasAgree();
+  }
+
   private static SimNode growWithout(Script script) {
     SimNode small = script.cluster.node(3);
     small.kill();

@@ -117,6 +117,21 @@ final class Script {
     this(1, 3, 2, program, Limits.forHeap(1L << 30), tamper, 1L << 30, Tuning.DEFAULT, firstLevel);
   }
 
+  /** Its nodes keep this much of their logs. */
+  static Script withLog(int partitions, Program program, long heapBytes, long logBytes) {
+    return new Script(
+        1,
+        3,
+        partitions,
+        program,
+        Limits.forHeap(heapBytes),
+        (_, it) -> it,
+        heapBytes,
+        Tuning.DEFAULT,
+        FormatLevel.NEWEST,
+        logBytes);
+  }
+
   /** It has a real node's timings, and a log small enough to be trimmed. */
   private Script(
       long seed,
@@ -128,8 +143,23 @@ final class Script {
       long heapBytes,
       Tuning tuning,
       FormatLevel firstLevel) {
+    this(
+        seed, nodes, partitions, program, limits, tamper, heapBytes, tuning, firstLevel, 512 << 10);
+  }
+
+  private Script(
+      long seed,
+      int nodes,
+      int partitions,
+      Program program,
+      Limits limits,
+      BiFunction<World, Machine, Machine> tamper,
+      long heapBytes,
+      Tuning tuning,
+      FormatLevel firstLevel,
+      long logBytes) {
     world = World.of(seed, _ -> {});
-    var storage = new Storage.Options(64 << 10, 512 << 10, 1 << 20, 64 << 20);
+    var storage = new Storage.Options(64 << 10, logBytes, 1 << 20, 64 << 20);
     Sizes sizes =
         new Sizes(
             storage,

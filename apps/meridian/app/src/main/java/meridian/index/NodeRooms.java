@@ -2,16 +2,16 @@ package meridian.index;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.Comparator;
-import blackboard.wire.memory.Account;
 import blackboard.client.Client;
 import blackboard.client.SpaceInfo;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
+import blackboard.wire.memory.Account;
 import blackboard.wire.space.PartitionTable;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -109,7 +109,8 @@ public final class NodeRooms {
   /** Why the run that makes some growth might not finish. A lasting reason comes first. */
   public Optional<Shortage> shortage(IndexGrowth growth) {
     if (growth.overgrowsACell()) {
-      return Optional.of(new Shortage("a cell of the index would be too large for one task", false));
+      return Optional.of(
+          new Shortage("a cell of the index would be too large for one task", false));
     }
     long[] bytes = growth.bytes(table.partitions(), this::partitionOf);
     long[] taskBytes = growth.taskBytes(table.partitions(), this::partitionOf);

@@ -38,7 +38,8 @@ class NodeRoomsTest {
   private static NodeStatus withFullDisk(NodeStatus status) {
     NodeLoad load = status.load();
     var holdings =
-        new NodeLoad.Holdings(0, true, false, false, load.holdings().replicas(), NodeLoad.Spare.NONE);
+        new NodeLoad.Holdings(
+            0, true, false, false, load.holdings().replicas(), NodeLoad.Spare.NONE);
     return new NodeStatus(
         status.cluster(),
         status.self(),

@@ -126,7 +126,7 @@ public record CellSize(
         + DRAFT_PAIR_BYTES * after.pairs
         + DRAFT_REASON_BYTES * after.reasons
         + arcBytes
- + timeBytes * (heldTimes + matrices + CHILD_COPIES * childEntries);
+        + timeBytes * (heldTimes + matrices + CHILD_COPIES * childEntries);
   }
 
   /** Whether its shape would be too large for a tuple, or its rebuild too long for a task. */

@@ -32,6 +32,7 @@ final class Feed {
   private final Machine machine;
   private final Actor actor;
   private long index;
+  private long restoredIndex;
   private long portionBytes;
   private int portionsInMailbox;
   private int restoresUnderWay;
@@ -48,6 +49,11 @@ final class Feed {
   /** The machine's committed state will be as of this entry, once it has emptied its mailbox. */
   long index() {
     return index;
+  }
+
+  /** The entry of the last checkpoint that the machine started from, or 0. */
+  long restoredIndex() {
+    return restoredIndex;
   }
 
   boolean isRestoring() {
@@ -117,6 +123,7 @@ final class Feed {
 
   private void restore() {
     index = log.checkpointIndex();
+    restoredIndex = index;
     restoresUnderWay++;
     actor.add(new Restoring(machine, log.log().readCheckpoint()));
     actor.then(() -> {

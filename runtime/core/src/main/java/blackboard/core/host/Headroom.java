@@ -51,8 +51,10 @@ final class Headroom {
     } else if (state == State.OUTGROWN || distrustsLog) {
       state = State.WANTS_IMAGE;
     }
+    // A leader names the peak of its log and then its present size, and a replay passes both.
+    long peakBytes = state == State.FITS && index == comingIndex ? comingBytes : 0;
     comingIndex = index;
-    comingBytes = isOutgrown() ? 0 : sizeBytes;
+    comingBytes = isOutgrown() ? 0 : Math.max(sizeBytes, peakBytes);
   }
 
   /** A new leader may need it to learn what is committed, and can tell no size until then. */

@@ -49,6 +49,7 @@ final class Replica implements Environment {
   private final Retention retention;
   final Allowances allowances = new Allowances();
   final Headroom headroom = new Headroom();
+  private final PeakSizes peaks = new PeakSizes();
   private final Runnable entriesRead = this::flushSoon;
   private final Map<Integer, ImageSender> senders = new TreeMap<>();
 
@@ -208,6 +209,7 @@ final class Replica implements Environment {
       follow();
     }
     retention.update(Math.min(feed.index(), raft.lowestUnsentIndex() - 1), raft.commitIndex());
+    peaks.note(feed.index(), owner.storedBytes(group));
     gate.review();
     actor.flush();
     report();
@@ -338,22 +340,43 @@ final class Replica implements Environment {
   public void send(int node, Message message) {
     if (!closed && node != self) {
       // All catching up begins with one of these.
-      if (message instanceof ImageOffer || (message instanceof Message.Append it && it.probe())) {
-        tellSize(node);
+      if (message instanceof ImageOffer) {
+        tellSize(node, 0);
+      } else if (message instanceof Message.Append append && append.probe()) {
+        tellSize(node, peakBytesAfter(append.previousIndex()));
       }
       links.send(node, new ForReplica(group, message));
     }
   }
 
-  /** One that has stopped answering may be waiting to hear that the state is small again. */
-  private void tellSize(int node) {
+  /** The entries before its last image were never applied here, and may all have added rows. */
+  private long peakBytesAfter(long index) {
+    long bytes = peaks.bytesAfter(index);
+    for (long each = Math.max(index + 1, log.firstIndex()); each <= feed.restoredIndex(); each++) {
+      bytes += log.log().size(each);
+    }
+    return bytes;
+  }
+
+  /**
+   * One that has stopped answering may be waiting to hear that the state is small again. If the log
+   * leads through a larger state, it hears of that first, and asks for an image unless it fits.
+   */
+  private void tellSize(int node, long peakBytes) {
     long sizeBytes = owner.storedBytes(group);
+    boolean hasShrunk = peakBytes > sizeBytes + Headroom.LITTLE_BYTES;
     boolean isWanted =
         raft.peers().stream()
             .filter(peer -> peer.node() == node && peer.matchIndex() < raft.commitIndex())
-            .anyMatch(
-                peer -> sizeBytes > Headroom.LITTLE_BYTES || peer.returning() || !peer.answering());
+            .anyMatch(peer ->
+                hasShrunk
+                    || sizeBytes > Headroom.LITTLE_BYTES
+                    || peer.returning()
+                    || !peer.answering());
     if (tenure != null && isWanted) {
+      if (hasShrunk) {
+        links.send(node, new PeerMessage.Holds(group, raft.commitIndex(), peakBytes));
+      }
       links.send(node, new PeerMessage.Holds(group, raft.commitIndex(), sizeBytes));
     }
   }

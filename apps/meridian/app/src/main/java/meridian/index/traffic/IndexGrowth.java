@@ -174,7 +174,9 @@ public record IndexGrowth(Map<Long, IndexGrowth.OfCell> cells, long looseBytes) 
     cells.forEach((cell, one) -> {
       int partition = partitionOfCell.applyAsInt(cell);
       bytes[partition] =
-          Math.max(bytes[partition], one.size.taskBytes(one.more) + CellSize.CHILD_COPIES * ofChildren.get(cell));
+          Math.max(
+              bytes[partition],
+              one.size.taskBytes(one.more) + CellSize.CHILD_COPIES * ofChildren.get(cell));
     });
     return bytes;
   }
