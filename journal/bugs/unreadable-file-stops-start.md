@@ -20,4 +20,16 @@ If the peers need this node for a majority, as after a power cut of all, an oper
 - A node that had been removed with `--accept-data-loss` came back, found that the others had majorities, and deleted the only copy of 29 rows. It never asked whether it was still a member.
 - A member that was restarted without `--join` deleted its only segment, and with it its identity.
 
-A node that does not start loses nothing, and an operator can empty its folder. The bug is open. Another try should move the file aside, not delete it, and only after enrolment. `git show 6ac2c92b` has the code.
+A node that does not start loses nothing, and an operator can empty its folder. `git show 6ac2c92b` has that code.
+
+**The second fix** keeps that design, and mends both faults.
+
+- The node reads the folder as if each file ended at its error. What is left says which node, and which stay in the cluster, the folder belongs to. It goes on only if the
+  others' map has that stay as a member that is not being removed.
+- It deletes nothing. It renames the file, and puts the readable start in its place. So a segment keeps its first record, which holds the identity, and the usual repair sees ordinary damage.
+
+Setting the whole folder aside would have been simpler, but it copies every replica again for one bad sector, and needs the room twice.
+
+**Still refused,** with the reason: a folder whose identity cannot be read, and a file that cannot even be opened. While the node waits it does not listen, so status shows it as down, and only its log says why.
+
+**Tests.** `DamageTest.unreadableCheckpointsAreKeptAndRepaired`, on real processes, and `UnreadableFilesTest`.

@@ -1,5 +1,6 @@
 package blackboard.core.agent;
 
+import blackboard.core.log.Recovery;
 import blackboard.core.log.Storage;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
@@ -27,7 +28,14 @@ record SavedIncarnation(Incarnation self, boolean ended) {
 
   /** A folder of 0.2.0 has only the id. */
   static SavedIncarnation read(Storage storage, int node) {
-    byte[] state = storage.group(PLACE).state();
+    return decode(storage.group(PLACE).state(), node);
+  }
+
+  static SavedIncarnation read(Recovery folder, int node) {
+    return decode(folder.state(PLACE), node);
+  }
+
+  private static SavedIncarnation decode(byte[] state, int node) {
     return state.length == 0
         ? new SavedIncarnation(new Incarnation(node, 0, "", List.of(), 0), false)
         : Codec.of(SavedIncarnation.class).decode(state);

@@ -9,6 +9,7 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Placement;
+import blackboard.wire.control.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +25,16 @@ public final class SavedMap {
 
   static Optional<ClusterMap> read(Storage storage) {
     return storage.readBlob(NAME).map(SavedMap::decode);
+  }
+
+  /** The map in a folder that no node has opened yet. */
+  public static Optional<ClusterMap> read(Recovery folder) {
+    return folder.readBlob(NAME).map(SavedMap::decode);
+  }
+
+  /** What the cluster's present map makes of such a folder. */
+  public static Standing standingOf(Recovery folder, int node, ClusterMap map) {
+    return SavedIncarnation.read(folder, node).self().standingIn(map);
   }
 
   private static ClusterMap decode(byte[] bytes) {
@@ -54,9 +65,7 @@ public final class SavedMap {
   public static boolean showsLoneNode(Recovery folder, boolean hasSeeds) {
     int self = folder.identity().map(Identity::node).orElse(0);
     return folder.readBlob(LONE).isPresent()
-        || folder
-            .readBlob(NAME)
-            .map(SavedMap::decode)
+        || read(folder)
             .map(map -> map.members().size() == 1 || placesAlone(map, self))
             .orElse(self != 0 && !hasSeeds);
   }

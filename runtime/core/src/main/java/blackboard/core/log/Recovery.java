@@ -110,6 +110,16 @@ public final class Recovery {
     return names.contains(Blobs.fileName(name)) ? Blobs.read(disk, name) : Optional.empty();
   }
 
+  public List<String> blobNames() {
+    return Blobs.namesAmong(names);
+  }
+
+  /** A group's saved state, which has no bytes if the folder lacks the group. */
+  public byte[] state(Group group) {
+    Found found = groups.get(group);
+    return found == null ? Frames.NO_BYTES : found.replica.state();
+  }
+
   /** Changes each group's saved state, in the write that gives up what the folder has lost. */
   public void changeStates(UnaryOperator<byte[]> change) {
     for (Found found : groups.tailMap(Group.CONTROL, true).values()) {

@@ -5,6 +5,7 @@ import blackboard.core.agent.NodeConfig;
 import blackboard.core.agent.NodeEvents;
 import blackboard.core.agent.NodeParts;
 import blackboard.core.agent.SavedMap;
+import blackboard.core.health.Health;
 import blackboard.core.limits.Limits;
 import blackboard.core.limits.Tuning;
 import blackboard.core.log.Recovery;
@@ -83,6 +84,7 @@ public final class RunningNode implements AutoCloseable {
   private static final int CORES_TO_POLL = 4;
 
   private static final long CHECK_MILLIS = 1000;
+  private static final Duration REREAD_PAUSE = Duration.ofSeconds(1);
   private static final long MOST_PREPARING_SECONDS = 4;
 
   /** Below either of these, a node keeps a short log in small segments. */
@@ -284,7 +286,7 @@ public final class RunningNode implements AutoCloseable {
 
   /** With peers, a damaged folder is repaired. With none, going on would hide the loss. */
   private Recovery recover() {
-    Recovery found = new Recovery(disk);
+    Recovery found = UnreadableFiles.recover(disk, this::askOthers, REREAD_PAUSE, log);
     Address own = settings.advertise().orElse(settings.listen());
     boolean hasSeeds = !settings.join().stream().allMatch(own::equals);
     Optional<String> loss = SavedMap.noteFinalLoss(found, hasSeeds);
@@ -301,6 +303,12 @@ public final class RunningNode implements AutoCloseable {
       found.identity().ifPresent(disk::voidOthers);
     }
     return found;
+  }
+
+  private Optional<Health> askOthers(long cluster, List<String> known) {
+    Stream<String> seeds = settings.join().stream().map(Address::toString);
+    return OtherNodes.ask(
+        cluster, Stream.concat(seeds, known.stream()).distinct().toList(), settings.credentials());
   }
 
   private Listener bind() {

@@ -113,6 +113,15 @@ class DamageTest {
   }
 
   @Test
+  void unreadableCheckpointsAreKeptAndRepaired() throws IOException {
+    assertThat(restartAfter(toCheckpoints(UnreadableFilesTest::spoil)))
+        .contains("cannot read", "kept as unreadable-checkpoint-", UNSURE);
+    for (Path kept : files(cluster.data(victim), "unreadable-")) {
+      Files.delete(kept);
+    }
+  }
+
+  @Test
   void anOldCopyOfTheFolder() throws IOException {
     Map<Path, byte[]> old = new HashMap<>();
     restartAfter(data -> {

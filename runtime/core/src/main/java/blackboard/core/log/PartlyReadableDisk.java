@@ -1,0 +1,141 @@
+package blackboard.core.log;
+
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Shows a folder as if each file ended where the disk fails to read it. It changes nothing, unless
+ * it is told to make that true.
+ */
+public final class PartlyReadableDisk implements Disk {
+  private static final String ASIDE_PREFIX = "unreadable-";
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final Disk disk;
+  private final Map<String, String> failures = new TreeMap<>();
+
+  public PartlyReadableDisk(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** Why each file that has failed so far could not be read, in words for a user. */
+  public List<String> failures() {
+    return List.copyOf(failures.values());
+  }
+
+  /**
+   * Puts the readable start of each such file in its place, so that it counts as damaged. The file
+   * itself is kept under another name, and those names are returned.
+   */
+  public List<String> setAside() {
+    return List.copyOf(failures.keySet()).stream().map(this::setAside).toList();
+  }
+
+  private String setAside(String name) {
+    // A part of a checkpoint is of no use, and may be large.
+    boolean keepsStart = !CheckpointReader.isName(name);
+    if (keepsStart) {
+      copyStart(name);
+    }
+    String aside = ASIDE_PREFIX + name;
+    while (disk.list().contains(aside)) {
+      aside += "-again";
+    }
+    disk.rename(name, aside);
+    if (keepsStart) {
+      disk.rename(Blobs.UNFINISHED, name);
+    }
+    disk.syncNames();
+    return aside;
+  }
+
+  private void copyStart(String name) {
+    disk.delete(Blobs.UNFINISHED);
+    try (File source = open(name);
+        File copy = disk.open(Blobs.UNFINISHED)) {
+      ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES);
+      do {
+        source.read(copy.size(), buffer.clear());
+        copy.write(copy.size(), buffer.flip());
+      } while (buffer.limit() == BUFFER_BYTES);
+      copy.sync();
+    }
+  }
+
+  @Override
+  public List<String> list() {
+    return disk.list();
+  }
+
+  @Override
+  public File open(String name) {
+    File file = disk.open(name);
+    return new File() {
+      @Override
+      public long size() {
+        return file.size();
+      }
+
+      @Override
+      public void read(long position, ByteBuffer into) {
+        try {
+          file.read(position, into);
+        } catch (UncheckedIOException failure) {
+          failures.put(name, String.valueOf(failure.getCause().getMessage()));
+        }
+      }
+
+      @Override
+      public void write(long position, ByteBuffer from) {
+        throw readOnly();
+      }
+
+      @Override
+      public void sync() {
+        throw readOnly();
+      }
+
+      @Override
+      public void close() {
+        file.close();
+      }
+    };
+  }
+
+  @Override
+  public long freeBytes() {
+    return disk.freeBytes();
+  }
+
+  @Override
+  public byte[] readWitness() {
+    return disk.readWitness();
+  }
+
+  @Override
+  public void rename(String from, String to) {
+    throw readOnly();
+  }
+
+  @Override
+  public void delete(String name) {
+    throw readOnly();
+  }
+
+  @Override
+  public void syncNames() {
+    throw readOnly();
+  }
+
+  @Override
+  public void writeWitness(byte[] witness) {
+    throw readOnly();
+  }
+
+  private static UnsupportedOperationException readOnly() {
+    return new UnsupportedOperationException("a node cannot run on a folder that it cannot read");
+  }
+}
