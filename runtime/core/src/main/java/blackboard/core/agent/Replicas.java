@@ -493,7 +493,7 @@ final class Replicas {
 
   private void stopWaiting(NodeRequest.BestLog best, NodeRequest.Abandon word) {
     if (word.risky().contains(best.group())) {
-      host.beginEraAfter(best.group(), best.lastTerm());
+      host.acceptLossOf(best.group(), word.nodes(), best.lastTerm());
     }
     for (int node : word.nodes()) {
       host.forceRemove(best.group(), node, best.lastTerm(), best.lastIndex());

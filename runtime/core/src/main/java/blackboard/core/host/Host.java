@@ -258,9 +258,9 @@ public final class Host implements Network.Receiver {
     withReplica(group, replica -> replica.raft.declareGone(goneNode, bestTerm, bestIndex));
   }
 
-  /** See {@link Raft#beginEraAfter}. */
-  public void beginEraAfter(Group group, long term) {
-    withReplica(group, replica -> replica.raft.beginEraAfter(term));
+  /** See {@link Raft#acceptLossOf}. */
+  public void acceptLossOf(Group group, List<Integer> nodes, long term) {
+    withReplica(group, replica -> replica.raft.acceptLossOf(nodes, term));
   }
 
   public Optional<GroupStatus> status(Group group) {

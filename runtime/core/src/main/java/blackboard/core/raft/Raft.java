@@ -67,6 +67,9 @@ public final class Raft {
   private boolean reviewDue = true;
   private boolean steering;
 
+  /** The nodes for whose loss this process last began an era. */
+  private List<Integer> acceptedLosses = List.of();
+
   /**
    * Recovers a replica from its log.
    *
@@ -291,6 +294,23 @@ public final class Raft {
         || (Eras.of(append.term()) > followedEra
             && append.term() >= term()
             && !members().voters().contains(self));
+  }
+
+  /**
+   * Begins an era, on an operator's word that commits may have gone with these nodes. That word is
+   * repeated until the group serves. A repeat must not depose the leader that it has brought about,
+   * or a follower that needs longer to catch up would start again each time.
+   */
+  public void acceptLossOf(List<Integer> nodes, long term) {
+    boolean isUnderWay =
+        leader() != 0
+            && nodes.equals(acceptedLosses)
+            && !gone().isEmpty()
+            && nodes.stream().filter(members()::contains).allMatch(gone()::contains);
+    if (!isUnderWay) {
+      acceptedLosses = List.copyOf(nodes);
+      beginEraAfter(term);
+    }
   }
 
   /** Makes sure that every later leader knows that commits may have been lost; see {@link Eras}. */
