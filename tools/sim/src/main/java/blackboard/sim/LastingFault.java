@@ -65,6 +65,14 @@ enum LastingFault {
             };
           });
     }
+  },
+  /** Large frames stall in one direction, while beats pass. */
+  NARROW_LINK {
+    @Override
+    Injury at(World world, SimNode node, SimNode other) {
+      return Injury.ofLink(
+          node, other, () -> world.network().narrow(node.address(), other.address()));
+    }
   };
 
   /** Prepares the fault at a node, or at its link to the other. It changes nothing yet. */

@@ -36,7 +36,8 @@ final class PartnerSurvey {
   private final Tuning tuning;
   private final Supplier<ClusterMap> maps;
   private final Supplier<NodeStatus> ownStatus;
-  private boolean resting;
+  private boolean asking;
+  private long endedNanos;
   private boolean closed;
 
   PartnerSurvey(
@@ -52,6 +53,7 @@ final class PartnerSurvey {
     this.tuning = tuning;
     this.maps = maps;
     this.ownStatus = ownStatus;
+    endedNanos = network.nanos() - LARGE_GAP_MILLIS * 1_000_000L;
   }
 
   /** The other nodes that hold one of a node's groups. */
@@ -67,11 +69,13 @@ final class PartnerSurvey {
    * node's own groups, and comes with this node's own status.
    */
   void askIfDue(BiConsumer<Health, NodeStatus> then) {
-    if (resting) {
+    ClusterMap map = maps.get();
+    boolean isCostly = tuning.isLarge(map) && host.withdrawal().isPresent();
+    long gapMillis = isCostly ? LARGE_GAP_MILLIS : GAP_MILLIS;
+    if (asking || network.nanos() - endedNanos < gapMillis * 1_000_000) {
       return;
     }
-    resting = true;
-    ClusterMap map = maps.get();
+    asking = true;
     Set<Integer> awaited = partnersOf(self, map);
     List<NodeStatus> answers = new ArrayList<>();
     if (awaited.isEmpty()) {
@@ -121,8 +125,8 @@ final class PartnerSurvey {
   private void finish(
       ClusterMap map, List<NodeStatus> answers, BiConsumer<Health, NodeStatus> then) {
     if (!closed) {
-      boolean isCostly = tuning.isLarge(map) && host.withdrawal().isPresent();
-      network.schedule(isCostly ? LARGE_GAP_MILLIS : GAP_MILLIS, () -> resting = false);
+      asking = false;
+      endedNanos = network.nanos();
       NodeStatus own = ownStatus.get();
       answers.add(own);
       then.accept(Health.of(map, answers), own);

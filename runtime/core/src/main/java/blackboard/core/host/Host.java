@@ -308,6 +308,8 @@ public final class Host implements Network.Receiver {
 
   /** Cuts this node off from the others, which take it for dead. Clients can still reach it. */
   public void withdraw(String why) {
+    // A leader without followers would refuse, for lack of room, what its successor can take.
+    replicas.forEach(replica -> replica.raft.resign());
     links.withdraw(why);
   }
 

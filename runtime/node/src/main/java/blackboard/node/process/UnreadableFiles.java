@@ -42,8 +42,7 @@ final class UnreadableFiles {
       }
       var partly = new PartlyReadableDisk(disk);
       Recovery readable = read(partly);
-      String fault =
-          partly.failures().stream().findFirst().orElse(failure.getCause().getMessage());
+      String fault = partly.failures().stream().findFirst().orElse(failure.getCause().getMessage());
       Optional<String> objection =
           tries < LEAST_TRIES || partly.failures().isEmpty()
               ? Optional.of("the error may pass")

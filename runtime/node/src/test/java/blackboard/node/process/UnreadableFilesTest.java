@@ -33,7 +33,8 @@ class UnreadableFilesTest {
   void aFileIsSetAsideOnlyByAMemberThatTheOthersCanSpare(@TempDir Path folder) throws IOException {
     Health health;
     Path data;
-    try (LocalCluster cluster = LocalCluster.create(folder, LocalCluster.Options.small(3), _ -> {})) {
+    try (LocalCluster cluster =
+        LocalCluster.create(folder, LocalCluster.Options.small(3), _ -> {})) {
       try {
         cluster.up();
         cluster.awaitHealthy(Duration.ofMinutes(1));
