@@ -94,7 +94,7 @@ final class Endurance {
       LastingFault fault = dice.pick(List.of(LastingFault.values()));
       Injury injury = fault.at(world, nodes.get(0), nodes.get(1));
       injuries.add(injury);
-      if (isPromised(fault) && leavesMajorities()) {
+      if (isPromised(fault, injury) && leavesMajorities()) {
         String name = fault.name().toLowerCase(Locale.ROOT).replace('_', ' ');
         story.add(name + " at " + nodes.subList(0, injury.spoilt().size()));
         world.note("LASTING FAULT " + story.getLast());
@@ -106,9 +106,12 @@ final class Endurance {
     }
   }
 
-  /** The small nodes of a large cluster are never judged to be slow. */
-  private boolean isPromised(LastingFault fault) {
-    return fault != LastingFault.SLOW_DISK
+  /**
+   * In a large cluster, small nodes are never judged to be slow, and a way round a cut link may
+   * take 20 s to find.
+   */
+  private boolean isPromised(LastingFault fault, Injury injury) {
+    return (fault != LastingFault.SLOW_DISK && injury.spoilt().size() == 1)
         || !cluster.sizes().tuning().isLarge(cluster.map().orElseThrow());
   }
 

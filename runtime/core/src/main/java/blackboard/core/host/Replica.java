@@ -260,7 +260,8 @@ final class Replica implements Environment {
     if (voter == self) {
       return owner.full().isPresent() ? 0 : owner.allowance(group).quotaBytes();
     }
-    boolean hasRoom = links.reachable(voter) && links.full(voter).isEmpty();
+    // One that only this leader cannot reach would follow its successor.
+    boolean hasRoom = (links.reachable(voter) || owner.isUp(voter)) && links.full(voter).isEmpty();
     return hasRoom ? allowances.of(voter).quotaBytes() : 0;
   }
 
