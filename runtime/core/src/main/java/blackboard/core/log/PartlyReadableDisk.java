@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -84,7 +85,8 @@ public final class PartlyReadableDisk implements Disk {
         try {
           file.read(position, into);
         } catch (UncheckedIOException failure) {
-          failures.put(name, String.valueOf(failure.getCause().getMessage()));
+          failures.put(
+              name, String.valueOf(Objects.requireNonNull(failure.getCause()).getMessage()));
         }
       }
 

@@ -12,6 +12,7 @@ import blackboard.wire.control.Standing;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -42,7 +43,10 @@ final class UnreadableFiles {
       }
       var partly = new PartlyReadableDisk(disk);
       Recovery readable = read(partly);
-      String fault = partly.failures().stream().findFirst().orElse(failure.getCause().getMessage());
+      String fault =
+          partly.failures().stream()
+              .findFirst()
+              .orElse(String.valueOf(Objects.requireNonNull(failure.getCause()).getMessage()));
       Optional<String> objection =
           tries < LEAST_TRIES || partly.failures().isEmpty()
               ? Optional.of("the error may pass")
