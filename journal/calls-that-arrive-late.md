@@ -57,7 +57,7 @@ A process that is killed, a cancelled future and an HTTP client with a timeout o
 whole time. With it, an HTTP client that left a cut-off node after 2 s could be overwritten for 6 s more, and a killed worker could take jobs for 30 s. So:
 
 - A copy of a write, a removal or an operator's change lasts half a second. A caller that is still there gets it back, and sends another.
-- That would starve calls at a slow leader, so a copy lasts at least three times as long as recent answers took, and a second more for each 100 kB.
+- That would starve calls at a slow leader, so a copy lasts at least three times as long as recent answers took, and a second more for each 100 kB that the client has under way.
 - No copy is sent for a caller that has gone. Writes share requests, so a later copy leaves out the tuples of such a caller, under the same id.
 - An interrupt and `close()` wait until the copies on their way have been answered or have ended, so their `Unknown` is final too.
 - An HTTP client may send and close on purpose. One that hangs up within 0.1 s is taken to have done so.
@@ -75,12 +75,16 @@ Raising the request's age instead would have made such a use count as a repeat, 
 At level 4, a client that gets a timely copy back sends one without an end.
 
 **Half a second is shorter than a task may be.** Behind tasks of 3 s, a copy waited for one batch, came back, and its successor waited for another, which could use up an HTTP call's 8 s.
-A lease's script showed the delay. Now a client sends a successor shortly *before* a copy ends, if the node has answered a ping just then, so one is always waiting. Each lasts three times as long as the wait so far,
+A lease's script showed the delay. Now a client sends a successor shortly *before* a copy ends, once the node has answered a ping that followed the copy, so one is always waiting. Each lasts three times as long as the wait so far,
 which keeps them to about three. A node that is cut off answers no ping, so there the first half second stands. A take's arrival is timed when its node reads it, and not when its leader gets to it.
 
 **A copy's life ran out in its own client.** All the pieces of a bulk write were dated at once, and shared one connection. Over 10 Mbit/s, 15 MB to 48 partitions ended as `Unknown` after 30 s, with 37 MB on the wire,
-since each successor queued behind them all. The client of 0.4.0 took 15.7 s and 19 MB. Giving a copy more life for the bytes ahead of it would have stretched the half second of every small write on a busy node.
+since each successor queued behind them all. The client of 0.4.0 took 15.7 s and 19 MB. Only giving a copy more life for the bytes ahead of it also saved the write, in 15.7 s, but then a small write beside it lasts for 30 s.
 So a change now waits undated while its connection has over 256 KiB to send (`Backlogs`), and gets no successor meanwhile. The same write takes 12.7 s and 15 MB.
+The client cannot see the queues in its kernel or in a proxy, so a copy does get time for the bytes that have been sent and not answered.
+
+**Counting silence is no proof that a node is there.** At first a successor went out whenever its link had lately moved. With that rule, a write whose HTTP client hung up after 2 s behind a proxy applied late, in 2 of 3 runs on a busy machine.
+I suspect a successor, since a starved client counts too little silence, but did not trace it. With the ping that must follow the copy, 6 of 6 runs held.
 
 **The control group's messages have no date at all.** `Dated` and `GetClock` are new at level 5. Each change asks for the clock first, since changes are rare and a jar should not travel twice.
 At level 4 the leader could have timed a change from a `GetReceipt` on the same connection. That would be a second protocol, with state for each connection, for the days of one upgrade, so it was not built.

@@ -321,9 +321,26 @@ class LateCallsTest {
     assertThat(script.await(quitters.take(JOBS, 10, Duration.ZERO))).hasSize(2);
   }
 
+  /** All pieces share one connection, so the last may take as long as all of them together. */
+  @Test
+  void thePiecesOfALargeWriteAreSentOnceThoughTheyQueueForSeconds() {
+    List<Long> calls = startNotingCalls(20);
+    List<Job> jobs = LongStream.range(0, 30_000).mapToObj(id -> new Job(id % 100, id)).toList();
+    script.await(quitters.write(jobs.subList(0, 100)));
+    calls.clear();
+    Runnable mend =
+        script.world.network().hold(quitter.process.address(), script.cluster.node(1).address());
+    var write = quitters.write(jobs);
+    script.runFor(SECONDS);
+    mend.run();
+    script.await(write);
+
+    assertThat(calls).hasSizeLessThan(40);
+  }
+
   @Test
   void anOrdinaryWriteIsOneRequestAlsoAfterMinutesOfRest() {
-    List<Long> calls = startNotingCalls();
+    List<Long> calls = startNotingCalls(1);
     for (long seconds : new long[] {0, 1, 20, 200}) {
       script.runFor(seconds * SECONDS);
       calls.clear();
@@ -337,7 +354,7 @@ class LateCallsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCallThatWaitsForALongBatchIsServedStraightAfterIt(boolean takes) {
-    List<Long> calls = startNotingCalls();
+    List<Long> calls = startNotingCalls(1);
     SimNode leader = script.leader(script.partition(0));
     double workNanos =
         LongStream.generate(script.world.weather()::workNanos).limit(100).average().orElseThrow();
@@ -356,12 +373,12 @@ class LateCallsTest {
   }
 
   /** Gives a list that gains the time at which each write or take is handed to the leader. */
-  private List<Long> startNotingCalls() {
+  private List<Long> startNotingCalls(int partitions) {
     List<Long> calls = new ArrayList<>();
     start(
         new Script(
             1,
-            1,
+            partitions,
             new Office(false),
             Limits.forHeap(1L << 30),
             (world, machine) ->

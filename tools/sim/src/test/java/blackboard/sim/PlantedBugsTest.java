@@ -91,11 +91,23 @@ class PlantedBugsTest {
                 }));
   }
 
+  /** With one node no detour leads round a held connection, so many writes end as unknown. */
   @Test
   void ignoringTheEndsOfRequestsLetsAnUnknownWriteApplyLate() {
     assertCaught(
         Promise.ORDER,
-        Fault.HOLD_CONNECTIONS,
+        world -> {
+          world.weather().keepClocksTrue();
+          return new Simulation.Plan(
+              1,
+              7,
+              new Relay(1, 2, true),
+              List.of(Fault.HOLD_CONNECTIONS),
+              300 * MILLIS,
+              8000 * MILLIS,
+              30,
+              false);
+        },
         (_, machine) ->
             replace(
                 Machine.class,

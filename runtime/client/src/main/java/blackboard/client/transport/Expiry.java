@@ -34,6 +34,7 @@ final class Expiry {
   /** When the latest copy was sent, or the first of those that it renews. */
   private long sentMillis;
 
+  private long bytes;
   private boolean isBrief;
   private boolean isRenewing;
   private long renewalMillis = Long.MAX_VALUE;
@@ -70,11 +71,14 @@ final class Expiry {
 
   /**
    * The end of a copy that must apply soon after it is sent. Its caller may leave without waiting
-   * for the outcome, and one that is still there loses only a round trip.
+   * for the outcome, and one that is still there loses only a round trip. The copy may have to
+   * queue behind all that this client has under way.
    */
-  Moment briefEnd(long bytes) {
+  Moment briefEnd(long sizeBytes) {
+    long queuedBytes = open.addBytes(sizeBytes - bytes);
+    bytes = sizeBytes;
     long lifeMillis = Math.max(travelMillis(), ROUND_TRIPS * clock.roundTripMillis());
-    lifeMillis = Math.min(lifeMillis + bytes / BYTES_PER_MILLI, Timings.COPY_MILLIS);
+    lifeMillis = Math.min(lifeMillis + queuedBytes / BYTES_PER_MILLI, Timings.COPY_MILLIS);
     Moment end = endAfter(lifeMillis);
     isBrief = true;
     if (term != Moment.UNKNOWN.term()) {
@@ -103,10 +107,13 @@ final class Expiry {
 
   /**
    * Whether the latest copy is about to end. If it only waits for a long batch of its leader's, it
-   * would come back after that, and the next would have to wait for another.
+   * would come back after that, and the next would have to wait for another. This is true once for
+   * a copy.
    */
-  boolean needsRenewal() {
-    return millis() >= renewalMillis;
+  boolean claimRenewal() {
+    boolean isDue = millis() >= renewalMillis;
+    if (isDue) renewalMillis = Long.MAX_VALUE;
+    return isDue;
   }
 
   /** The next copy is sent while the latest is still unanswered. */
@@ -114,7 +121,11 @@ final class Expiry {
     lost();
     slowestMillis = Math.max(slowestMillis, millis() - sentMillis);
     isRenewing = true;
-    renewalMillis = Long.MAX_VALUE;
+  }
+
+  /** The size of its latest brief copy. */
+  long bytes() {
+    return bytes;
   }
 
   void answered() {

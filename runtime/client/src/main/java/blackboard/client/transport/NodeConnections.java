@@ -220,12 +220,6 @@ public final class NodeConnections {
     listeners.compute(listener, (_, _) -> heard);
   }
 
-  /** Whether a node has been heard just now, or has had no time to answer a ping. */
-  boolean isResponsive(String address) {
-    Link link = links.get(address);
-    return link != null && link.proven && link.silentTicks <= pingTicks;
-  }
-
   /** What waits in this process for a node's connection; nothing once the node is given up. */
   long unsentBytes(String address) {
     Link link = links.get(address);

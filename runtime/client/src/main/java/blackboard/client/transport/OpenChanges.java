@@ -12,6 +12,8 @@ final class OpenChanges {
   interface Change {
     /** Sends another copy if the latest is about to end at a leader that is only slow. */
     void renewIfDue();
+
+    long bytes();
   }
 
   /** One timer serves all, since a timer for each would outlive nearly every change. */
@@ -21,6 +23,7 @@ final class OpenChanges {
   private final Set<Change> open = new LinkedHashSet<>();
   private long overMillis = Long.MIN_VALUE;
   private CompletableFuture<Boolean> none = new CompletableFuture<>();
+  private long bytes;
   private boolean isTicking;
 
   OpenChanges(Network network) {
@@ -34,11 +37,18 @@ final class OpenChanges {
 
   private void remove(Change change) {
     open.remove(change);
+    bytes -= change.bytes();
     if (open.isEmpty() && none.getNumberOfDependents() > 0) {
       CompletableFuture<Boolean> awaited = none;
       none = new CompletableFuture<>();
       awaited.complete(true);
     }
+  }
+
+  /** Gives the size of all their brief copies. */
+  long addBytes(long more) {
+    bytes += more;
+    return bytes;
   }
 
   private void tickLater() {

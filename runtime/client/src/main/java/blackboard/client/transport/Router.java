@@ -151,12 +151,16 @@ public final class Router {
     directory
         .known()
         .flatMap(map -> map.member(leader))
-        .ifPresent(member ->
-            links.call(
-                member.address(),
-                call -> new Envelope.ToNode(call, links.cluster(), NodeConnections.NOTHING_NEWER),
-                network.nanos() + timeoutMillis * 1_000_000,
-                _ -> {}));
+        .ifPresent(
+            member -> ping(member.address(), network.nanos() + timeoutMillis * 1_000_000, _ -> {}));
+  }
+
+  private void ping(String address, long deadlineNanos, Consumer<NodeConnections.Outcome> then) {
+    links.call(
+        address,
+        call -> new Envelope.ToNode(call, links.cluster(), NodeConnections.NOTHING_NEWER),
+        deadlineNanos,
+        then);
   }
 
   void listen(long listener, @Nullable Consumer<byte[]> heard) {
@@ -342,17 +346,35 @@ public final class Router {
     }
 
     @Override
+    public long bytes() {
+      return expiry == null ? 0 : expiry.bytes();
+    }
+
+    /**
+     * A ping follows the copy on its connection, so its answer shows that the copy has arrived. A
+     * successor would be of no use behind a slow link, and would last too long behind a cut.
+     */
+    @Override
     public void renewIfDue() {
-      if (closed || isFailing || asked == 0 || result.isDone()) return;
-      if (expiry != null
-          && expiry.needsRenewal()
-          && links.isResponsive(askedAddress)
-          && !backlogs.existsFor(askedAddress)) {
-        expiry.renew();
-        latest.isRenewed = true;
-        openRenewed++;
-        send(asked, askedAddress, network.nanos());
-      }
+      Copy copy = latest;
+      if (!awaits(copy) || expiry == null || !expiry.claimRenewal()) return;
+      ping(
+          askedAddress,
+          deadlineNanos,
+          outcome -> {
+            if (outcome instanceof NodeConnections.Answered
+                && awaits(copy)
+                && !backlogs.existsFor(askedAddress)) {
+              expiry.renew();
+              copy.isRenewed = true;
+              openRenewed++;
+              send(asked, askedAddress, network.nanos());
+            }
+          });
+    }
+
+    private boolean awaits(Copy copy) {
+      return !closed && !isFailing && !result.isDone() && asked != 0 && copy.equals(latest);
     }
 
     /** Its successor deals with anything but success. */
