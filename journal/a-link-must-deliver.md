@@ -12,7 +12,8 @@ end by the flag that silence already used. Elections and detours do the rest, un
 | Choice | Why |
 |---|---|
 | Count only the time in which the peer was beating | The first draft counted this node's ticks since a frame was sent. A peer that wakes from a pause beats before it reads, so every long pause would have looked like a stall. |
-| Bytes count as progress, but not the proof's | A long frame on a slow link must not cut it. A proof that trickles in has proved the opposite. |
+| Bytes count as progress, but all of a proof must pass in time | A long frame on a slow link must not cut it. A proof that trickles in suggests a lossy link. |
+| That time includes a round trip, and doubles after each proof that was still arriving | At first it was a flat 0.7 s, but TCP's slow start needs three round trips for 64 KiB. Three nodes that were 320 ms apart never came back from a stall of 2 s, and at 240 ms one stayed cut off. The round trip alone would have left links of under 750 kbit/s cut. |
 | A new connection for the proof | On the old one, TCP's waits have doubled many times. In 0.4.0 the stall outlasted the fault by up to 27 s. |
 | The proof is a handshake frame | No group or machine has to know of it. |
 | A link that fails again within a minute rests, from 0.7 s up to 30 s | Otherwise a lossy link would cost a stall at each return. |

@@ -15,11 +15,19 @@ final class Delivery {
   /** This is several packets at any MTU, so that a link which loses many seldom passes. */
   static final int PROOF_BYTES = 64 << 10;
 
+  private static final int MOST_DOUBLINGS = 6;
+
   private long sentFrames;
   private long readFrames;
   private long readBytes;
   private int stalledMillis;
+  private int provingMillis;
   private boolean hasFailed;
+
+  /**
+   * A proof gets twice as long for each earlier one that was still arriving when its time ended.
+   */
+  private int doublings;
 
   /** For how long a failed link is left alone, if the node can do without it. */
   private int restMillis;
@@ -45,6 +53,7 @@ final class Delivery {
     readFrames = 0;
     readBytes = 0;
     stalledMillis = 0;
+    provingMillis = 0;
   }
 
   void frameSent() {
@@ -59,19 +68,24 @@ final class Delivery {
    * Notes what the peer has read, and returns whether the connection must be given up.
    *
    * @param awakeMillis for how long the peer is known to have run since its last receipt
+   * @param roundTripMillis the least time that any receipt for a frame can take
    */
-  boolean stalls(Receipt receipt, int awakeMillis, int patienceMillis) {
-    // The bytes of a proof do not count, since all of it must pass in time.
-    boolean moves = receipt.frames() > readFrames || (!hasFailed && receipt.bytes() > readBytes);
+  boolean stalls(Receipt receipt, int awakeMillis, long roundTripMillis, int patienceMillis) {
+    boolean moves = receipt.frames() > readFrames || receipt.bytes() > readBytes;
     readFrames = receipt.frames();
     readBytes = receipt.bytes();
-    boolean isStuck = readFrames < sentFrames && !moves && !receipt.pushesBack();
-    stalledMillis = isStuck ? stalledMillis + awakeMillis : 0;
+    boolean isAwaited = readFrames < sentFrames && !receipt.pushesBack();
+    stalledMillis = isAwaited && !moves ? stalledMillis + awakeMillis : 0;
+    provingMillis = isAwaited && hasFailed ? provingMillis + awakeMillis : 0;
     if (readFrames > 0) {
       recover();
     }
-    if (stalledMillis <= Math.max(HostTimings.STALLED_LINK_MILLIS, patienceMillis)) {
-      return false;
+    long mostMillis = Math.max(HostTimings.STALLED_LINK_MILLIS + roundTripMillis, patienceMillis);
+    if (stalledMillis <= mostMillis) {
+      if (!hasFailed || provingMillis <= mostMillis << doublings) {
+        return false;
+      }
+      doublings = Math.min(doublings + 1, MOST_DOUBLINGS);
     }
     if (!hasFailed) {
       hasFailed = true;
@@ -90,6 +104,7 @@ final class Delivery {
   void recover() {
     if (hasFailed) {
       hasFailed = false;
+      doublings = 0;
       sinceChangeMillis = 0;
     }
   }

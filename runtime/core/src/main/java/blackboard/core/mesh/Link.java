@@ -389,7 +389,9 @@ final class Link implements Network.Receiver {
   private void heard(Connection on, Receipt receipt) {
     boolean hadFailed = delivery.hasFailed();
     int awakeMillis = Math.min(silentMillis, 2 * heardPromiseMillis);
-    if (delivery.stalls(receipt, awakeMillis, patienceMillis())) {
+    long echoNanos = receipt.beat().echoNanos();
+    long roundTripMillis = echoNanos == 0 ? 0 : Math.max(0, links.nanos() - echoNanos) / 1_000_000;
+    if (delivery.stalls(receipt, awakeMillis, roundTripMillis, patienceMillis())) {
       // A new connection also escapes the long waits that TCP has learnt on this one.
       on.discardOnClose();
       fail("it beats, but what is sent to it does not arrive");
