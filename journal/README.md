@@ -17,6 +17,10 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Work follows the change, not the crowd](following-the-change.md)
 - [Judging a changed key on the stored tuples](judging-keys-on-stored-tuples.md)
 - [A program computes alike on every node](alike-on-every-node.md)
+- [Timers that are due together fire in the order of their times](timers-that-are-due-together.md)
+- [A made-up tuple that is refused proves nothing](what-a-probe-proves.md)
+- [A layout's types are compared as trees, and a program settles what a text cannot](kinds-in-layouts.md)
+- [No record outlives the program that made it](records-made-from-text.md)
 
 ## Partitions
 
@@ -59,6 +63,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A link is up only while it delivers](a-link-must-deliver.md)
 - [A new life for a space whose partition has gone back](a-new-life.md)
 - [A leap past the lost map](a-leap-past-the-lost-map.md)
+- [What a start may trust after a failed sync](after-a-failed-sync.md)
+- [An unfit node is a dead node](an-unfit-node-is-dead.md)
 
 ## Memory and overload
 
@@ -75,6 +81,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Three ways in which a node wrongly stayed full](a-full-heap-that-was-not.md)
 - [Flat memory and disk, and a node that comes back](flat-memory-and-disk.md)
 - [Which JVM a node gets](jvm-flags.md)
+- [Counting what old states hold](counting-old-states.md)
 
 ## Clusters
 
@@ -89,6 +96,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Meridian on 4, 16 and 64 machines: twice a step, not three times](meridian-on-many-machines.md)
 - [Fewer packets for small machines](small-machines.md)
 - [Doors that take all traffic](doors.md)
+- [Rolling upgrades from a release that knows nothing of them](rolling-upgrades.md)
 
 ## Clients
 
@@ -102,6 +110,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Reading large rows in nanoseconds, at one version](mirroring-tables.md)
 - [Pushing changes to mirrors](pushing-changes.md)
 - [Why a command takes a third of a second](starting-a-command.md)
+- [Calls that arrive late](calls-that-arrive-late.md)
+- [Storing a keyed write's plan](storing-a-writes-plan.md)
 
 ## Meridian's index and maps
 
@@ -119,6 +129,9 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Two billion edges](two-billion-edges.md)
 - [The chain of top cells](the-chain-of-top-cells.md)
 - [Services that hold one region](regional-services.md)
+- [Positions that stay put](positions-that-stay-put.md)
+- [A map's identity](a-maps-identity.md)
+- [The fewest zones](fewest-zones.md)
 
 ## Meridian's speed
 
