@@ -7,29 +7,19 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 
 | Script | Cause, and an idea |
 |---|---|
-| `added-detour-opens-zone` | [A car's phase is kept only within its area](phases-by-area.md). One attempt failed. No fix is exact and fast for any number of joined islands, but a search at lookup time is not ruled out. |
-| `added-segment-opens-one-way-zone` | What [the fix of one-way forks](bugs/one-way-fork-opens-zone.md) left: labels do not hold the junctions that a car remembers, so `Entries` drops them. |
-| `rewriting-run-ends-nodes` | [Mended in part](bugs/rewriting-run-ends-nodes.md). A leader's checkpoint is never weighed. |
-| `hung-leader-beside-cut`, `services-share-room`, `drain-loses-partition-zero`, `watches-share-48-mib`, `full-follower-stops-writes` | Each has a file of its name in [bugs](bugs), with designs or an unfinished attempt. |
-| `lost-deploy-reuses-types` | A lost deploy's type ids are given out again. [A guard worked, but refused removals that must go ahead](bugs/lost-deploy-reuses-types.md). |
-| `unreadable-file-stops-start` | [A fix was undone](bugs/unreadable-file-stops-start.md), since it could delete a last copy. |
+| `services-share-room`, `drain-loses-partition-zero`, `watches-share-48-mib` | Each has a file of its name in [bugs](bugs), with designs or an unfinished attempt. |
 | `lagging-region-refuses-stale` | [The services hold no run in common](bugs/lagging-region-refuses-stale.md). No design is small. |
 | `overflow-breaks-class` | [Mended in part](bugs/overflow-breaks-class.md). A probe of the stack works, but is too slow. |
 | `page-expires-in-restart` | [A fix was undone](bugs/page-expires-in-restart.md), since it filled disks. |
-| `zero-write-taken-for-repeat`, `zero-rows-too-large`, `deep-pipeline-hides-hang-up`, `second-one-way-source-opens-zone`, `hung-disk-stops-other-repairs` | Each has a file of its name in [bugs](bugs). No fix was tried. |
-| `repeat-of-long-write-refused` | [The keys of later parts name the rollback's program](bugs/rollback-cuts-long-write.md), which cannot read the text. No fix was tried. |
-| `neighbour-costs-last-version` | It came with the fix of rewriting runs, and is [mended in part](bugs/small-space-loses-last-version.md). Versions are charged by estimates that count rows that came and went. |
-| `mass-release-stalls-partition`, `small-returner-stops-all-writes`, `replacement-waits-for-hung-disk` | Each came with the fix of a worse bug, and has a file of its name in [bugs](bugs). |
+| `deep-pipeline-hides-hang-up` | It has a file of its name in [bugs](bugs). No fix was tried. |
+| `mass-release-stalls-partition` | It came with the fix of a worse bug, and has a file of its name in [bugs](bugs). |
 
 ## Without one
 
 | Bug | Cause, and an idea |
 |---|---|
-| A keyed call of 0.3.0 applies twice | [If 0.3.0 both skipped the key's home and made the moving deploy](bugs/repeat-twice-across-release.md). Its takes are found only through their homes, and a partly saved write may fit two programs. |
 | Keyed calls need the control group | [For 16 minutes after a deploy that holds the space](bugs/jar-from-one-node.md), if the key's home is lost too. |
-| A late completion gives up early | [A jar is fetched with the default timeout](bugs/patient-completion-gives-up.md). A simulated seed shows it. |
-| A removal does not end | [Not diagnosed](bugs/removal-beside-doubted-follower.md). A simulated seed shows it. |
-| An origin gets 413 on a full node | [Seen by the outside check](last-check-of-0.4.md). Meridian judges by present room, and cannot tell a passing shortage. |
+| Two halves that one link joins finish no run | [A detour has only one node in the middle](a-link-must-deliver.md#left). |
 | A regrouping lacks room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
 | `repair cell` is parked for its memory | Seen on changed builds only. `CellSize.taskBytes` seems to leave out the old weights and second copies of the children's cliques. |
 
@@ -41,7 +31,7 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 - A rollback from tiers parks backward tasks of a run that has not ended after 30 s.
 - A slow keyless HTTP take is broken off if its tuple is changed meanwhile.
 - A deploy that moves a table's keys is refused for up to an hour after a taker died in mid-take.
-- A node that seems full may drop the last version during a run, and a mirror's misses then expire.
+- A node that is full may drop the last version during a run, and a mirror's misses then expire.
 - In runs, a keyed call waits for its key's home.
 - Above 80 nodes, a detour takes up to 20 s.
 - Meridian refuses origins and added edges by an estimate of up to five times their size.
@@ -54,12 +44,10 @@ In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earl
 |---|---|
 | Members | A lone node that goes back twice may reuse its life's number. An old copy of a lone node without `--join` may lead if its peers' dials hang. A repair from a dead source may overfill its target by stale sizes. |
 | Cuts | [The outside check](last-check-of-0.4.md) saw no scan of a space in runs succeed during one partial cut. |
-| Memory | Room for leaders' large answers is shared by all spaces. A log that grew and shrank while a small node was away is replayed through its peak. Very many tiny spaces. Long JDK calls such as `modPow` cannot be stopped. |
+| Memory | Room for leaders' large answers is shared by all spaces. Very many tiny spaces. Long JDK calls such as `modPow` cannot be stopped. |
 | Engine | "Retry all" lasts as long as a feed outruns its pages. Throughput falls sharply once a remote key passes 256 rows. A large key's `View` cannot be read after its query returns. |
-| Programs | A node that missed a deploy may build a query's question with the old constructor. A layout may take a sealed interface for an enum. An enum's own `hashCode` behind `Object` escapes `deploy`. A merge that tests for null may keep a loser's added field in a tie. A command cannot name text that holds U+FFFD. |
-| Meridian | Pages of traffic and of reach sets may repeat rows across a release. A loader that is frozen inside its own deploy may add tiers late. `stale=ok` waits for rows whose version no live replica has. Origins files with notes of two lines can be refused. |
+| Meridian | `stale=ok` waits for rows whose version no live replica has. Origins files with notes of two lines can be refused. |
 | Takes | `Sifting` ignores earmarks. A backup may revive a late return that waits behind a removal. |
-| Repeats | After a drop, a 503 advises a repeat under the same key, but a restored space has no keys. A stalled leader refuses a saved write's repeat. A past program that fails to load on one machine, but not for memory, is passed over. No program that `deploy` accepts is known to fail so. |
 
 ## Tests
 
