@@ -1,5 +1,6 @@
 package blackboard.client;
 
+import blackboard.wire.control.ClusterMap;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.backup.BackupFile;
 import blackboard.client.backup.Export;
@@ -114,18 +115,18 @@ public final class Backup {
                                 LostLayouts.addTo(client, spec),
                                 (jar, whole) -> new BackupFile.Head(whole, version, jar))
                             .thenComposeAsync(
-                                head -> write(head, map.replicasOf(spec.id())), client.background)))
+                                head -> write(head, map), client.background)))
         .exceptionallyCompose(failure ->
             !begun && Futures.isRefusal(failure, Reason.EXPIRED)
                 ? save(client, spec.name(), out)
                 : CompletableFuture.failedFuture(failure));
   }
 
-  private CompletableFuture<Summary> write(BackupFile.Head head, int replicas) {
+  private CompletableFuture<Summary> write(BackupFile.Head head, ClusterMap map) {
     begun = true;
-    var file = new BackupFile.Writer(out);
+    var file = new BackupFile.Writer(out, map.level());
     file.add(head);
-    file.add(new BackupFile.Replicas(replicas));
+    file.add(new BackupFile.Replicas(map.replicasOf(spec.id())));
     List<Integer> types =
         Layout.decode(spec.layout()).types().stream().map(Layout.Type::id).toList();
     return Export.ofSnapshot(

@@ -150,6 +150,7 @@ public final class Restore {
           return client
               .currentMap()
               .thenCompose(map -> {
+                requireLevel(map, file);
                 int partitions = partitions(head.spec(), wishes);
                 return startOn(
                     map,
@@ -167,6 +168,16 @@ public final class Restore {
                               .exceptionallyCompose(failure -> abandon(client, spec, failure))
                               .thenCompose(all -> finish(client, spec).thenApply(_ -> all))));
         });
+  }
+
+  /** The clients of 0.4.0, which such a cluster still admits, could misread the tuples. */
+  private static void requireLevel(ClusterMap map, BackupFile.Reader file) {
+    if (!map.level().isAtLeast(file.level())) {
+      throw new Refused(
+          Reason.INVALID,
+          "this backup is from a cluster at %s, and this one is at %s; run 'blackboard cluster finalize' first, or use an earlier backup"
+              .formatted(file.level(), map.level()));
+    }
   }
 
   private static int partitions(SpaceSpec old, Wishes wishes) {

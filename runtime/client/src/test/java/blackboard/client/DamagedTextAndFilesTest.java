@@ -9,6 +9,7 @@ import blackboard.client.reads.Tokens;
 import blackboard.client.transport.MapCache;
 import blackboard.client.transport.Partitions;
 import blackboard.client.transport.RouterTest;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.Key;
@@ -97,7 +98,7 @@ class DamagedTextAndFilesTest {
   @Test
   void everyChangedByteAndEveryCutOfABackupIsNoticed() {
     var bytes = new ByteArrayOutputStream();
-    var writer = new BackupFile.Writer(bytes);
+    var writer = new BackupFile.Writer(bytes, FormatLevel.NEWEST);
     writer.add(new BackupFile.Head(SPEC, 3, new byte[20]));
     writer.add(new BackupFile.Replicas(5));
     writer.add(

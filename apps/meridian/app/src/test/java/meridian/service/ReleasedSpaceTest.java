@@ -186,6 +186,34 @@ class ReleasedSpaceTest {
     }
   }
 
+  /** A service of 0.4.0 would give a crossing's cost as a time, and it may run at level 4. */
+  @Test
+  void aMapWithZonesGetsIntoNoClusterAtLevel4ByABackup() throws Exception {
+    Path zip = Path.of(getClass().getResource("/zoned-space-4.zip").toURI());
+    Path early = folder.resolve("early");
+    Path late = folder.resolve("late");
+    try (FileSystem fixture = FileSystems.newFileSystem(zip);
+        Embedded from = Embedded.start(folder.resolve("from"), 4);
+        Embedded to = Embedded.start(folder.resolve("to"), 4)) {
+      Restore.from(fixture.getPath("backup"), from.client(), Optional.empty(), OptionalInt.empty());
+      Backup.save(from.client(), SPACE, early);
+      from.finalizeUpgrade();
+      Graph map =
+          OpenStreetMap.read(Files.copy(fixture.getPath("map.osm"), folder.resolve("m.osm")));
+      new Loader(from.client(), SPACE, Deployment.DEFAULT, _ -> {}).load(map, List.of(), true);
+      Backup.save(from.client(), SPACE, late);
+
+      assertThat(Files.readAllBytes(early)).startsWith("blackboard backup\n\0\0\0\3".getBytes(UTF_8));
+      assertThatThrownBy(() -> Restore.from(late, to.client(), Optional.empty(), OptionalInt.empty()))
+          .hasMessageContaining("cluster finalize");
+      assertThat(to.client().find(SPACE)).isEmpty();
+      Restore.from(early, to.client(), Optional.of("early"), OptionalInt.empty());
+      to.finalizeUpgrade();
+      Restore.from(late, to.client(), Optional.empty(), OptionalInt.empty());
+      assertThat(to.client().find(SPACE)).isPresent();
+    }
+  }
+
   /** Lists come in the order of the cells, which is the loader's to choose. */
   private static List<String> sorted(String answer, String request) {
     return request.startsWith("GET /v1/traffic") || request.startsWith("GET /v1/reach")

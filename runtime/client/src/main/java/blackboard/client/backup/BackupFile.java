@@ -2,6 +2,7 @@ package blackboard.client.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.Position;
@@ -27,7 +28,11 @@ import java.util.zip.CRC32C;
  */
 public final class BackupFile {
   private static final byte[] MARK = "blackboard backup\n".getBytes(UTF_8);
-  private static final int FORMAT = 3;
+
+  /** It has the parts of format 3, but its tuples and its program may rely on level 5. */
+  private static final int FORMAT = 4;
+
+  private static final int FORMAT_OF_LEVEL_4 = 3;
   private static final int FIRST_WITH_REPLICAS = 3;
   private static final int OLDEST_FORMAT = 1;
   private static final int MAX_PART_BYTES = 128 << 20;
@@ -54,12 +59,20 @@ public final class BackupFile {
 
   private BackupFile() {}
 
+  /** Formats 3 and 4 differ in nothing else, so damage could turn one into the other. */
+  private static void addFormat(CRC32C checksum, int format) {
+    if (format > FORMAT_OF_LEVEL_4) checksum.update(format);
+  }
+
   /** Any thread may add parts. A failure of the stream is an {@link UncheckedIOException}. */
   public static final class Writer {
     private final DataOutputStream out;
     private final CRC32C checksum = new CRC32C();
+    private final int format;
 
-    public Writer(OutputStream to) {
+    public Writer(OutputStream to, FormatLevel level) {
+      format = level.isAtLeast(FormatLevel.V5) ? FORMAT : FORMAT_OF_LEVEL_4;
+      addFormat(checksum, format);
       out = new DataOutputStream(new BufferedOutputStream(to, BUFFER_BYTES));
     }
 
@@ -75,7 +88,7 @@ public final class BackupFile {
     private synchronized void write(Part part, byte[] bytes) throws IOException {
       if (part instanceof Head) {
         out.write(MARK);
-        out.writeInt(FORMAT);
+        out.writeInt(format);
       }
       checksum.update(bytes);
       out.writeInt(bytes.length);
@@ -101,6 +114,11 @@ public final class BackupFile {
     public Head head() {
       if (next() instanceof Head head) return head;
       throw new UncheckedIOException(new IOException(name + " is not a backup"));
+    }
+
+    /** The least level of a cluster that may hold its space. It is known after the head. */
+    public FormatLevel level() {
+      return format > FORMAT_OF_LEVEL_4 ? FormatLevel.V5 : FormatLevel.V4;
     }
 
     /** Comes after the head. Empty if the file is too old to say. */
@@ -131,6 +149,7 @@ public final class BackupFile {
             "%s has backup format %d, and this release reads %d to %d"
                 .formatted(name, format, OLDEST_FORMAT, FORMAT));
       }
+      addFormat(checksum, format);
       offset = (long) MARK.length + Integer.BYTES;
     }
 
