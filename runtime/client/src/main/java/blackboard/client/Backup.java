@@ -1,6 +1,5 @@
 package blackboard.client;
 
-import blackboard.wire.control.ClusterMap;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.backup.BackupFile;
 import blackboard.client.backup.Export;
@@ -8,6 +7,7 @@ import blackboard.client.deploy.LostLayouts;
 import blackboard.client.transport.Futures;
 import blackboard.net.UsersFiles;
 import blackboard.program.Layout;
+import blackboard.wire.control.ClusterMap;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.SpaceSpec;
 import java.io.IOException;
@@ -114,8 +114,7 @@ public final class Backup {
                             .thenCombine(
                                 LostLayouts.addTo(client, spec),
                                 (jar, whole) -> new BackupFile.Head(whole, version, jar))
-                            .thenComposeAsync(
-                                head -> write(head, map), client.background)))
+                            .thenComposeAsync(head -> write(head, map), client.background)))
         .exceptionallyCompose(failure ->
             !begun && Futures.isRefusal(failure, Reason.EXPIRED)
                 ? save(client, spec.name(), out)

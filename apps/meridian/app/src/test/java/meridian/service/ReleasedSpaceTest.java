@@ -203,8 +203,10 @@ class ReleasedSpaceTest {
       new Loader(from.client(), SPACE, Deployment.DEFAULT, _ -> {}).load(map, List.of(), true);
       Backup.save(from.client(), SPACE, late);
 
-      assertThat(Files.readAllBytes(early)).startsWith("blackboard backup\n\0\0\0\3".getBytes(UTF_8));
-      assertThatThrownBy(() -> Restore.from(late, to.client(), Optional.empty(), OptionalInt.empty()))
+      assertThat(Files.readAllBytes(early))
+          .startsWith("blackboard backup\n\0\0\0\3".getBytes(UTF_8));
+      assertThatThrownBy(
+              () -> Restore.from(late, to.client(), Optional.empty(), OptionalInt.empty()))
           .hasMessageContaining("cluster finalize");
       assertThat(to.client().find(SPACE)).isEmpty();
       Restore.from(early, to.client(), Optional.of("early"), OptionalInt.empty());
