@@ -22,6 +22,23 @@ and the handing over of leads that went with it.
 | Judge by the wait alone | Shared storage, or a load on one disk, would take every node out at once, and reads would stop too. So a node compares itself with its partners. |
 | Withdraw only while every group has a majority without it | That keeps a hung node up beside a dead one, which is the very case that stopped repairs. |
 
+## Measured
+
+Six nodes of 512 MB in three zones ran Meridian on a million edges, at 1,500 updates a second. Their disks were in memory, and they shared seven cores with builds and
+simulations. Each fault ran once, so trust seconds and not tenths. The figures are the longest stall of freshness in seconds, and the rows that failed. No checked answer was wrong.
+
+| Fault | 0.4.0 | Now |
+|---|--:|--:|
+| A leader's syncs hang | 0.3, 0 | 0.4, 0 |
+| A follower's disk hangs | 0.2, 0 | 0.2, 0 |
+| A leader's syncs hang beside a cut link | 16.4, 0 | 2.2, 0 |
+| Syncs hang, and a partner dies 50 s later | 21.2, 1,050 | 1.0, 0 |
+| A leader's disk is full | 2.0, 2,340 | 0.4, 0 |
+| A follower's disk is full | 10.6, 9,000 | 0.7, 0 |
+| A leader's or a follower's disk has 20 MB free | not repeated; an earlier run had 2.7, 2,580 | 0.6, 0 |
+
+No node withdrew under 30 times the load.
+
 ## Details that matter
 
 - The wait is counted in ticks, so a paused process does not blame its disk. It ends with each sync, so a long backlog is no hang.
@@ -52,14 +69,17 @@ A node that returns to groups which had outgrown it asks for images, since the l
 
 ## What lasting faults found
 
-`Endurance` leaves two faults in place and demands a run within 5 s. In its first 700 seeds it found these.
+`Endurance` leaves two faults in place and demands a run within 5 s. In its first few thousand seeds it found these.
 
 | Beside | What went wrong | Now |
 |---|---|---|
 | A cut, a full disk | The full node could not ask the partner behind the cut, and did not find it current. | It asks by a detour, and counts a partner that only it cannot reach. |
 | A cut, a slow disk | With one partner left, the node was not judged. Its handover then waited for its own disk. | One partner is enough to judge a disk, and a successor with the whole log waits only 0.4 s for the commit. |
 | A hung disk, among many small nodes | We had given those 10 s, and had deleted the leader's own watch. | They get 3 s. |
+| A cut, a full leader | The leader counted the follower behind the cut as one without room, and refused at once. | It counts any that the map has as up. |
 | A long absence, after an accepted loss | The forgotten node judged itself by the map of its start, and never joined anew. That bug is older. | It goes by the last map in which it was a member. |
+
+The rule leaves out slow disks and bad links in clusters that count as large. It fails there, as the manual says it may: small nodes are not judged slow, and a detour can take 20 s to find.
 
 ## A wrong guess
 

@@ -44,8 +44,8 @@ class FullNodeTest {
         .contains("its disk");
 
     full.disk.makeRoom();
-    script.runFor(3 * SECONDS);
-    assertThat(script.health().problems()).isEmpty();
+    script.cluster.await(
+        "health", 3 * SECONDS, () -> script.health().problems().stream().findFirst());
   }
 
   @Test
