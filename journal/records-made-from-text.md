@@ -17,16 +17,20 @@ Every template and question from HTTP or a command now stays text, and each atte
 | Read, count, explain, query | The reply names its revision, and the call is made again, as it was before for keys. |
 | Watch | A peek after its start does the same. |
 | Take, lease | The request names its revision, and a later partition sends it back. It used to be sent again with the same bytes. Now it is withdrawn, and the template is read again. |
-| Removal under an idempotency key | The first use of the key names the revision, as a write's does. |
+| Removal under an idempotency key | The first use of the key names the revision, as a write's does, and so does `RemoveUpTo`. At level 4 a request for the stored reply goes just before, and names it. |
 | Other removals | `RemoveUpTo` names the revision. At level 4 a peek goes just before, in the removal's turn. |
 
 Templates of plain values pay nothing, and the round trip to the control group is gone.
 
 A removal is made again within its turn, so that no later write of the client overtakes it. If the new key lies on another partition, that order cannot be kept, and it is refused; HTTP then repeats it by itself.
 
+A keyed removal at first named the revision only in its key's use. In the simulator, one that was held back during a deploy then removed a row that had been written after it. So did the repeat of one that had never applied,
+since a repeat keeps the row key of its first attempt; that gap lasted ten minutes, and not a moment. Such a removal now goes on if the new program makes the same row key, and is refused otherwise.
+Moving it to the new row key lost: every repeat would have to ask each partition that any revision since had chosen. Keyed takes had no such gap, since each of their steps reads the template anew.
+
 ## What is left
 
-At level 4, and for a keyed removal, the check and the removal are two requests. If a whole deploy that changes the key's constructor falls between them, the removal uses the old key, as it would have a moment earlier.
+At level 4 the check and the removal are two requests. If a whole deploy that changes the key's constructor falls between them, the removal uses the old key, as it would have a moment earlier.
 It then also removes what was written at that key in that moment.
 
 ## Options that lost
@@ -37,4 +41,4 @@ It then also removes what was written at that key in that moment.
 
 ## Tests
 
-`MissedDeployTest` tries each verb, and removals at both levels.
+`MissedDeployTest` tries each verb, and removals at both levels. `RemovalsAcrossDeploysTest` puts a whole deploy inside a keyed call.

@@ -1,18 +1,24 @@
 package blackboard.client.idempotency;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
 import blackboard.client.transport.Futures;
 import blackboard.client.typing.TableKey;
 import blackboard.client.typing.Types;
 import blackboard.client.typing.Typing;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
+import blackboard.wire.space.RequestId;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * A removal under an idempotency key. After a deploy, its template may name another key or none.
@@ -27,10 +33,7 @@ public record IdempotentRemoval(IdempotentCall call, Match<?> key, long row) {
 
   /** A key that an older constructor has made must not become that of the call's first use. */
   private CompletableFuture<Long> make(Types types, TableKey place, Typing typing) {
-    int last =
-        place.search().isConstructed()
-            ? call.space().lastFor(types.spec.revision())
-            : Request.Write.UNFENCED;
+    int last = place.lastRevision(call.space());
     return call.space()
         .readAgainIfPassed(
             last, call.upTo(last).run(types, place, forms(), this::send), _ -> make(typing));
@@ -45,15 +48,58 @@ public record IdempotentRemoval(IdempotentCall call, Match<?> key, long row) {
         List.of(program -> TableKey.of(program, key)));
   }
 
+  /**
+   * The call keeps the key of its first attempt. If a constructor has made that, the removal counts
+   * only at a revision that makes the same one.
+   */
   private CompletableFuture<Long> send(Replay replay, TableKey place) {
+    int last = place.lastRevision(call.space());
+    if (last == Request.Write.UNFENCED) return request(replay, place, place.removal(row)::apply);
+    CompletableFuture<Long> removed =
+        call.space().open.client.level().isAtLeast(FormatLevel.V5)
+            ? request(replay, place, place.removalUpTo(row, last))
+            : checkRevision(replay, place, last)
+                .thenCompose(_ -> request(replay, place, place.removal(row)::apply));
+    return removed.exceptionallyCompose(
+        failure -> failedFuture(isPassed(failure, last) ? outdated() : failure));
+  }
+
+  /**
+   * At level 4 no removal can name a revision, but a request for its stored reply can. So that goes
+   * just before, and fails if the removal has not been made and its revision is over.
+   */
+  private CompletableFuture<Boolean> checkRevision(Replay replay, TableKey place, int last) {
+    Function<RequestId, Request.Change> ask =
+        id ->
+            new Request.Remember(
+                id, new byte[0], Request.Remember.NOBODY, Request.Write.UNFENCED, last);
+    return request(replay, place, ask)
+        .thenApply(_ -> true)
+        .exceptionallyCompose(failure ->
+            Futures.isRefusal(failure, Reason.INVALID) && !isPassed(failure, last)
+                ? completedFuture(false)
+                : failedFuture(failure));
+  }
+
+  private CompletableFuture<Long> request(
+      Replay replay, TableKey place, Function<RequestId, Request.Change> change) {
     long millis = replay.left(call.space().timeoutMillis);
     return replay
         .change(
-            1,
-            place.search().first(),
-            call.space().whileWanted(place.removal(row)::apply),
-            Reply.Saved.class,
-            millis)
+            1, place.search().first(), call.space().whileWanted(change), Reply.Saved.class, millis)
         .thenApply(Reply.Saved::version);
+  }
+
+  private boolean isPassed(Throwable failure, int last) {
+    return Futures.isRefusal(failure, Reason.INVALID)
+        && call.space().open.partitions.hasPassed(last);
+  }
+
+  private Refused outdated() {
+    return new Refused(
+        Reason.INVALID,
+        ("a deploy has changed how the key of %s is made since the idempotency key '%s' was first"
+                + " used; nothing was removed, so call again under a new one")
+            .formatted(key.typeName, call.key()));
   }
 }

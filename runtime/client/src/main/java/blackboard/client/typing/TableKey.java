@@ -1,5 +1,6 @@
 package blackboard.client.typing;
 
+import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
@@ -9,8 +10,12 @@ import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import java.util.function.Function;
 
-/** A template that names a table and its key alone. */
-public record TableKey(ResolvedMatch search) {
+/**
+ * A template that names a table and its key alone.
+ *
+ * @param revision of the program that has read the template
+ */
+public record TableKey(ResolvedMatch search, int revision) {
   public static TableKey of(Types types, Match<?> template) {
     ResolvedMatch search = types.search(template);
     Match<?> key = template.under(types.schema);
@@ -21,7 +26,17 @@ public record TableKey(ResolvedMatch search) {
           Reason.INVALID,
           "name a table and its key alone; to remove by other fields, or from a bag, take");
     }
-    return new TableKey(search);
+    return new TableKey(search, types.spec.revision());
+  }
+
+  /** The last revision at which this is sure to be the template's key, if there is a last. */
+  public int lastRevision(AsyncSpace space) {
+    return search.isConstructed() ? space.lastFor(revision) : Request.Write.UNFENCED;
+  }
+
+  /** Only for level 5. */
+  public Function<RequestId, Request.Change> removalUpTo(long row, int lastRevision) {
+    return removal(row).andThen(it -> new Request.RemoveUpTo(it, lastRevision));
   }
 
   public Function<RequestId, Request.Remove> removal(long row) {

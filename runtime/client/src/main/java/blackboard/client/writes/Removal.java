@@ -1,7 +1,5 @@
 package blackboard.client.writes;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -20,10 +18,10 @@ import java.util.function.Function;
  * A removal without an idempotency key. If a constructor of the program has made its key, it counts
  * only at that revision, and a later one makes the key again before the next write may go.
  */
-public record Removal(AsyncSpace space, Match<?> template, long row, TableKey key, int revision) {
+public record Removal(AsyncSpace space, Match<?> template, long row, TableKey key) {
   /** Runs the program's code. */
   public static Removal of(AsyncSpace space, Types types, Match<?> template, long row) {
-    return new Removal(space, template, row, TableKey.of(types, template), types.spec.revision());
+    return new Removal(space, template, row, TableKey.of(types, template));
   }
 
   int partition() {
@@ -32,8 +30,8 @@ public record Removal(AsyncSpace space, Match<?> template, long row, TableKey ke
 
   /** On the loop thread, in its turn at its partition. */
   CompletableFuture<Reply.Saved> send(long timeoutMillis) {
-    if (!key.search().isConstructed()) return send(key.removal(row)::apply, timeoutMillis);
-    int last = space.lastFor(revision);
+    int last = key.lastRevision(space);
+    if (last == Request.Write.UNFENCED) return send(key.removal(row)::apply, timeoutMillis);
     return space
         .readAgainIfPassed(last, sendUpTo(last, timeoutMillis), this::sendAgain)
         .whenCompleteAsync((_, _) -> {}, space.open.client.network);
@@ -49,12 +47,11 @@ public record Removal(AsyncSpace space, Match<?> template, long row, TableKey ke
   private CompletableFuture<Reply.Saved> sendUpTo(int last, long timeoutMillis) {
     OpenSpace open = space.open;
     if (open.client.level().isAtLeast(FormatLevel.V5)) {
-      return send(id -> new Request.RemoveUpTo(key.removal(row).apply(id), last), timeoutMillis);
+      return send(key.removalUpTo(row, last), timeoutMillis);
     }
     long endMillis = open.partitions.millis() + timeoutMillis;
-    return (last == Request.Write.UNFENCED
-            ? completedFuture(0)
-            : open.reads.glance(partition(), key.search(), 1, false, 0, timeoutMillis))
+    return open.reads
+        .glance(partition(), key.search(), 1, false, 0, timeoutMillis)
         .thenCompose(_ -> {
           long leftMillis = endMillis - open.partitions.millis();
           if (open.partitions.hasPassed(last)) throw outdated();
