@@ -86,6 +86,10 @@ The client cannot see the queues in its kernel or in a proxy, so a copy does get
 **Counting silence is no proof that a node is there.** At first a successor went out whenever its link had lately moved. With that rule, a write whose HTTP client hung up after 2 s behind a proxy applied late, in 2 of 3 runs on a busy machine.
 I suspect a successor, since a starved client counts too little silence, but did not trace it. With the ping that must follow the copy, 6 of 6 runs held.
 
+**A paused server wakes in any order.** A node was stopped for 3 s with HTTP writes under way, whose callers hung up and wrote anew elsewhere. Its client's thread woke first, and made fresh copies
+before the hang-ups had been read, which undid 38 of 320 later writes. Now the first copy after a pause waits until its HTTP connection has been read. If that cannot be done at once, the change ends with 503.
+Ending every such change would have been simpler, but would have failed callers that still wait.
+
 **The control group's messages have no date at all.** `Dated` and `GetClock` are new at level 5. Each change asks for the clock first, since changes are rare and a jar should not travel twice.
 At level 4 the leader could have timed a change from a `GetReceipt` on the same connection. That would be a second protocol, with state for each connection, for the days of one upgrade, so it was not built.
 

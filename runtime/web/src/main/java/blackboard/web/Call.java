@@ -31,6 +31,9 @@ public final class Call {
   /** No longer than a node goes on trying a change for its caller. */
   private static final Duration MAX_PAUSE = Duration.ofSeconds(8);
 
+  /** A connection's thread that takes longer to look leaves it open whether the client waits. */
+  private static final long LOOK_MILLIS = 200;
+
   /** A client that hangs up sooner than this has sent its request without meaning to wait. */
   private static final long NO_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -68,6 +71,9 @@ public final class Call {
   private final byte[] body;
   private final Caller caller;
 
+  /** What {@link Caller#pausedNanos} gave when the client was last known to be waiting. */
+  private volatile long pausedAtLookNanos;
+
   Call(
       HttpRequest request,
       QueryStringDecoder target,
@@ -79,6 +85,7 @@ public final class Call {
     this.pathValues = pathValues;
     this.body = body;
     this.caller = caller;
+    pausedAtLookNanos = caller.pausedNanos().getAsLong();
   }
 
   /** The scheme and host by which the client reached this server, or nothing if it named none. */
@@ -166,10 +173,28 @@ public final class Call {
 
   /**
    * Whether the client has waited for the reply and then hung up. It may have gone on elsewhere, so
-   * its change must not be sent any more. Any thread may ask.
+   * its change must not be sent any more. Any thread may ask, and after a pause may have to wait.
    */
   public boolean isGivenUp() {
+    long pausedNanos = caller.pausedNanos().getAsLong();
+    if (pausedNanos > pausedAtLookNanos && !caller.abandoned().isDone()) {
+      if (!isSeenToWait()) return true;
+      pausedAtLookNanos = pausedNanos;
+    }
     return caller.abandoned().getNow(caller.arrivedNanos()) - caller.arrivedNanos() > NO_WAIT_NANOS;
+  }
+
+  /**
+   * After a pause any thread may be the first to wake, while a hang-up still lies unread. The
+   * connection's own thread cannot look, since it may be in the middle of a read.
+   */
+  private boolean isSeenToWait() {
+    Channel channel = caller.channel();
+    return !channel.eventLoop().inEventLoop()
+        && CompletableFuture.supplyAsync(
+                () -> Sockets.readNow(channel) && channel.isActive(), caller.thread())
+            .completeOnTimeout(false, LOOK_MILLIS, TimeUnit.MILLISECONDS)
+            .join();
   }
 
   public byte[] body() {

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,28 @@ class PausesTest {
     }
 
     assertThat(hungUp.join()).isTrue();
+  }
+
+  @Test
+  void aHangUpDuringAPauseCountsBeforeItsConnectionIsRead() throws IOException {
+    try (var gone = send("POST /hold")) {
+      Call call = held.join();
+      gone.shutdownOutput();
+      nanos.addAndGet(Duration.ofSeconds(3).toNanos());
+
+      assertThat(call.isGivenUp()).isTrue();
+    }
+  }
+
+  @Test
+  void aClientThatWaitsThroughAPauseHasNotGivenUp() throws IOException {
+    try (var _ = send("POST /wait")) {
+      Call call = held.join();
+      nanos.addAndGet(Duration.ofSeconds(3).toNanos());
+
+      // A look that takes too long counts against the client, so a busy machine may need several.
+      assertThat(Stream.generate(call::isGivenUp).limit(100)).contains(false);
+    }
   }
 
   @Test
