@@ -17,6 +17,7 @@ class RefusedProbesTest {
       record Hours(String shop, Day day, java.time.Month month, List<Day> days, int[] sizes) {
         Hours { if (!shop.matches("[a-z]+")) throw new IllegalArgumentException(); } }
       static final List<Object> ALL = List.of(Day.MON);
+      static final java.util.regex.Pattern DASH = java.util.regex.Pattern.compile("-");
       static int hashAll(Object... all) { int h = 0; for (Object each : all) h += each.hashCode(); return h; }
       static int listed(Object... all) { return List.of(all).hashCode(); }
       static <T> T same(T any) { return any; }
@@ -66,7 +67,7 @@ class RefusedProbesTest {
   void aHashBehindAnUnknownTypeIsRefused(String body) {
     byte[] jar = keyedBy("Long.parseLong(h.shop(), 36); " + body);
     assertThatThrownBy(() -> Programs.loadToDeploy(jar, null))
-        .hasMessageMatching("(?s)P.java:\\d: Hours's key or row would differ between processes.*");
+        .hasMessageMatching("(?s)P.java:\\d+: Hours's key or row would differ between processes.*");
     assertThat(Programs.load(jar, null).types()).hasSize(1);
   }
 
@@ -89,6 +90,8 @@ class RefusedProbesTest {
         "return Objects.hash(h.shop(), EnumSet.of(h.day()).toString(), 1L);",
         "return new Pair<>(h.shop(), List.of(EnumSet.of(h.day()).toString())).hashCode();",
         "return listed(h.shop(), h.day().name());",
+        "return hashAll(h.shop().toLowerCase(Locale.ROOT), h.day().name());",
+        "return hashAll(DASH.matcher(h.shop()).replaceAll(\"\"));",
         "return EnumSet.copyOf(h.days()).toString().hashCode();"
       })
   void aHashThatNoEnumCanReachIsAccepted(String body) {

@@ -49,6 +49,16 @@ final class HiddenHashes {
           | java/(time|math)/\\w+ | java/util/(UUID|Optional(Int|Long|Double))
           """,
           Pattern.COMMENTS);
+
+  /** Constants of these types say how to treat a text, and hold none of a program's values. */
+  private static final Pattern JDK_SETTING =
+      Pattern.compile(
+          """
+          Ljava/(util/(Locale|HexFormat|regex/Pattern) | nio/charset/Charset
+          | time/format/DateTimeFormatter);
+          """,
+          Pattern.COMMENTS);
+
   private static final Pattern JDK_HOLDER = Pattern.compile("java/util/(List|Set|Map|Optional)");
   private static final Pattern HOLDS_ARGUMENTS =
       Pattern.compile("java/util/((List|Set|Map|Optional)\\.of|Map\\.entry)");
@@ -154,7 +164,8 @@ final class HiddenHashes {
   private boolean letsEscape(Body body, Step step) {
     if (step.element() instanceof FieldInstruction field && field.opcode() == Opcode.GETSTATIC) {
       // An initializer may have put anything there.
-      return hidesTypes(types.resultType(field), new HashSet<>());
+      String type = types.resultType(field);
+      return !JDK_SETTING.matcher(type).matches() && hidesTypes(type, new HashSet<>());
     }
     if (step.unsteady().isEmpty()) return false;
     if (step.element() instanceof InvokeInstruction call) {
