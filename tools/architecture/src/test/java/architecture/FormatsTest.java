@@ -13,6 +13,7 @@ import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.domain.ReferencedClassObject;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.nio.file.Files;
@@ -26,6 +27,8 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Records are encoded by the order of their fields and cases, so an innocent edit can change what
@@ -41,6 +44,20 @@ class FormatsTest {
   void theListOfLevel4IsNeverEdited() throws IOException {
     assertThat(LEVEL_4)
         .hasDigest("SHA-256", "4934358fd4dc6ce4c75306248febdb1f647b3b68c1fc552612cadd24a9909ad5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "core.log.Frames, VERSION, 1",
+    "net.FrameDecoder, VERSION, 3",
+    "core.mesh.Handshake, VERSION, 4",
+    "client.backup.BackupFile, FORMAT_OF_LEVEL_4, 3"
+  })
+  void level4KeepsItsVersions(String owner, String name, int version)
+      throws ReflectiveOperationException {
+    Field field = Class.forName("blackboard." + owner).getDeclaredField(name);
+    field.setAccessible(true);
+    assertThat(field.getInt(null)).isEqualTo(version);
   }
 
   @Test

@@ -3,6 +3,8 @@ package blackboard.sim;
 /** The large faults that {@link Nemesis} injects. {@link Weather} has the small ones. */
 enum Fault {
   KILL,
+  /** A node hands over what it leads, ends, and is started again. */
+  PLANNED_STOP,
   POWER_CUT,
   CRASH_MID_STEP,
   KILL_ALL,

@@ -134,13 +134,8 @@ final class Nemesis {
     world.note("FAULT " + name + " (" + node + ")");
     world.coverage().count("fault: " + name);
     switch (fault) {
-      case KILL -> {
-        switch (dice.nextInt(3)) {
-          case 0 -> crash(node, SimNode::kill);
-          case 1 -> crash(node, SimNode::dropCache);
-          default -> restartAsPlanned(node);
-        }
-      }
+      case KILL -> crash(node, dice.nextBoolean() ? SimNode::kill : SimNode::dropCache);
+      case PLANNED_STOP -> restartAsPlanned(node);
       case POWER_CUT -> crash(node, SimNode::cutPower);
       case CRASH_MID_STEP -> crashMidStep(node);
       case KILL_ALL -> crashAll(dice.nextBoolean() ? SimNode::kill : SimNode::dropCache);

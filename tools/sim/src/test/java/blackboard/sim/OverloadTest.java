@@ -169,10 +169,8 @@ class OverloadTest {
     }
   }
 
-  @Test
-  void aSlowFollowerWithASmallHeapIsNotOverrun() {
-    Script script = new Script(3, 1, new Rendering(false), 32 * HEAP_BYTES);
-    SimNode leader = script.leader(script.partition(0));
+  /** Makes one follower small, and returns it once it has caught up. */
+  private static SimNode shrinkAFollower(Script script, SimNode leader) {
     SimNode small =
         script.cluster.nodes().stream().filter(node -> node != leader).findFirst().orElseThrow();
     small.kill();
@@ -180,6 +178,26 @@ class OverloadTest {
     small.start();
     script.rest();
     script.runFor(SECONDS);
+    return small;
+  }
+
+  @Test
+  void aSlowFollowerWithASmallHeapWithdrawsIfItCanBeSpared() {
+    Script script = new Script(3, 1, new Rendering(false), 32 * HEAP_BYTES);
+    SimNode small = shrinkAFollower(script, script.leader(script.partition(0)));
+    small.slowDownWorkers(1000);
+    script.await(script.space.write(jobs(2000)));
+    script.runFor(40 * SECONDS);
+
+    assertThat(small.isRunning()).isTrue();
+    assertThat(script.world.coverage().of("node: withdrew")).isPositive();
+  }
+
+  @Test
+  void aSlowFollowerWithASmallHeapIsNotOverrun() {
+    Script script = new Script(3, 1, new Rendering(false), 32 * HEAP_BYTES);
+    SimNode leader = script.leader(script.partition(0));
+    SimNode small = shrinkAFollower(script, leader);
     // Otherwise the small node would withdraw once it is full.
     script.cluster.node(6 - leader.id() - small.id()).kill();
     small.slowDownWorkers(1000);

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 
 /** Versions of a large row share one array, which must never show. */
 class PatchedRowsTest {
-  private static final int PAGE_BYTES = 600;
   private static final int ROW_BYTES = 4003;
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -110,10 +109,11 @@ class PatchedRowsTest {
     for (int i = 0; i < 2000; i++) {
       state = changed(state);
     }
+    long pageBytes = Census.bytesBeyond(new Store(), List.of(State.first().follower)) - ROW_BYTES;
     assertThat(Census.bytesBeyond(state.follower, List.of(old.follower)))
         .isBetween(
             (long) RowVersion.ROWS_PER_CHAIN * ROW_BYTES,
-            (RowVersion.ROWS_PER_CHAIN + 1L) * ROW_BYTES + PAGE_BYTES);
+            (RowVersion.ROWS_PER_CHAIN + 1L) * ROW_BYTES + pageBytes + 100);
     old.check();
   }
 
