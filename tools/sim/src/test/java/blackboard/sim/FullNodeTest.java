@@ -8,6 +8,7 @@ import blackboard.api.Program;
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.Match;
+import blackboard.wire.memory.Use;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -110,6 +111,23 @@ class FullNodeTest {
     }
     script.runFor(20 * SECONDS);
     assertThat(script.health().problems()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 100})
+  void aSmallNodeThatReturnsForAnElectionTakesOnlyWhatFits(int partitions) {
+    Script script = new Script(3, partitions, STORE, HEAP_BYTES);
+    SimNode small = shrink(script);
+    write(script, 0, BOXES);
+    script.cluster.node(2).kill();
+    script.runFor(20 * SECONDS);
+    assertThat(small.isUnfit()).isFalse();
+    assertThat(small.memory().heldBytes(Use.TUPLES)).isLessThan(small.memory().limitBytes());
+
+    script.cluster.node(2).start();
+    script.runFor(10 * SECONDS);
+    write(script, BOXES, BOXES + 20);
+    assertThat(script.readAll(Box.class)).hasSize(BOXES + 20);
   }
 
   @Test

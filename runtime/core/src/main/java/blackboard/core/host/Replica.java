@@ -374,12 +374,30 @@ final class Replica implements Environment {
                     || sizeBytes > Headroom.LITTLE_BYTES
                     || peer.returning()
                     || !peer.answering());
-    if (tenure != null && isWanted) {
+    if (isWanted && knowsSize()) {
       if (hasShrunk) {
         links.send(node, new PeerMessage.Holds(group, raft.commitIndex(), peakBytes));
       }
       links.send(node, new PeerMessage.Holds(group, raft.commitIndex(), sizeBytes));
     }
+  }
+
+  /**
+   * A leader that needs the member for its first commit has no tenure until that has caught up. It
+   * knows the size all the same, unless much of its log is yet to be applied, as after a restart.
+   */
+  private boolean knowsSize() {
+    if (tenure != null) {
+      return true;
+    }
+    if (feed.isRestoring() || feed.index() < log.checkpointIndex()) {
+      return false;
+    }
+    long leftBytes = limits.windowBytes();
+    for (long each = feed.index() + 1; each <= log.lastIndex() && leftBytes >= 0; each++) {
+      leftBytes -= log.log().size(each);
+    }
+    return leftBytes >= 0;
   }
 
   @Override
