@@ -150,8 +150,10 @@ class FullHeapTest {
     }
   }
 
-  @Test
-  void aFollowerWithLessRoomMakesItsLeaderRefuse(@TempDir Path folder) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFollowerWithLessRoomWithdrawsIfItIsSpareAndElseMakesItsLeaderRefuse(
+      boolean spare, @TempDir Path folder) throws Exception {
     var options = new LocalCluster.Options(3, 0, 1000L << 20, 1);
     try (LocalCluster cluster = LocalCluster.create(folder, options, _ -> {})) {
       try {
@@ -164,8 +166,19 @@ class FullHeapTest {
           shrink(cluster, small, options);
           OptionalLong pid = cluster.pid(small);
 
-          assertThat(fillAndEmpty(client.space("shelf", new Shelf())))
-              .contains("node " + small + " holds a replica");
+          Space shelf = client.space("shelf", new Shelf());
+          if (spare) {
+            // These take more than its whole heap.
+            for (; written * Shelf.BOX_BYTES < 100 << 20; written += 25) {
+              shelf.write(Shelf.boxes(written, written + 25));
+            }
+            assertThat(shelf.count(Match.of(Box.class))).isEqualTo(written);
+            assertThat(cluster.health().orElseThrow().problems().getFirst())
+                .startsWith("node " + small + ": it is unfit");
+          } else {
+            cluster.kill(small % 3 + 1);
+            assertThat(fillAndEmpty(shelf)).contains("node " + small + " holds a replica");
+          }
           assertThat(cluster.pid(small)).isEqualTo(pid);
         }
       } finally {
