@@ -20,6 +20,8 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 |---|---|
 | Keyed calls need the control group | [For 16 minutes after a deploy that holds the space](bugs/jar-from-one-node.md), if the key's home is lost too. |
 | Two halves that one link joins finish no run | [A detour has only one node in the middle](a-link-must-deliver.md#left). |
+| A lost deploy's key function leaves two rows for one key | [The return to the older program tries no keys](bugs/lost-deploy-reuses-types.md). `LostLayoutsTest` shows it. |
+| A cancelled take returns late with no cut | Seed 90000814 at d29b5dad. The leader's node answered nothing on the client's connection for 10 s, while no fault touched it, so the handover lapsed. It was probably pushing back, which also holds up the call that ends a handover. Not traced further. |
 | A regrouping lacks room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
 | `repair cell` is parked for its memory | Seen on changed builds only. `CellSize.taskBytes` seems to leave out the old weights and second copies of the children's cliques. |
 
@@ -47,6 +49,9 @@ In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earl
 | Memory | Room for leaders' large answers is shared by all spaces. Very many tiny spaces. Long JDK calls such as `modPow` cannot be stopped. |
 | Engine | "Retry all" lasts as long as a feed outruns its pages. Throughput falls sharply once a remote key passes 256 rows. A large key's `View` cannot be read after its query returns. |
 | Meridian | `stale=ok` waits for rows whose version no live replica has. Origins files with notes of two lines can be refused. |
+| Late calls | A node that is paused for under a second may resend an HTTP write before it has read the caller's hang-up. Operators' commands, discards and paused Java clients have met late delivery only in the simulator. |
+| Leases | `lease-born-expired` failed twice at a load of 70 to 90, and passed on each rerun. A completion that is sent back to be dated again may be the cause. |
+| Upgrades | A new control leader ignores a hung 0.4.0 node's report, so during a roll moves to that node wait. One stall of 5.6 s in a roll was not explained. |
 | Takes | `Sifting` ignores earmarks. A backup may revive a late return that waits behind a removal. |
 
 ## Tests

@@ -71,3 +71,16 @@ By the medians, the p99 is 23 ms worse, on half a core more.
 
 Relay's median is 3% lower, and its worst pair 11%; the ranges overlap. The four rows together took 4% more processor time, which is outside 0.3.0's range.
 A lone hop's median is a quarter longer. It is mostly one sync, and this disk's varied so much that 0.3.0 took up to twice its usual time, so the runs do not settle that.
+
+## Dated calls, counted old states and receipts
+
+The main job on 10 million edges for 30 s at 40,000 updates a second, on a 32-core machine that ran nothing else. 0.4.0 and 10851f9d ran in turn. All six runs passed, each with 2,232 answers checked and none wrong.
+
+| | 0.4.0 | 10851f9d |
+|---|--:|--:|
+| Freshness p99, ms | 179, 110, 100 | 140, 111, 87 |
+| Acknowledgements p99, ms | 53, 34, 31 | 34, 34, 25 |
+| Pair lookups p99, ms | 9.3, 5.6, 6.0 | 6.7, 7.5, 4.8 |
+| Servers' cores | 10.2, 10.6, 9.9 | 10.0, 10.1, 9.4 |
+
+No cost shows above the noise. The host took the most time from the first run of 0.4.0.

@@ -47,6 +47,8 @@ class FullNodeTest {
     full.disk.makeRoom();
     script.cluster.await(
         "health", 3 * SECONDS, () -> script.health().problems().stream().findFirst());
+    script.runFor(15 * SECONDS);
+    assertThat(script.health().problems()).isEmpty();
   }
 
   @Test

@@ -19,7 +19,6 @@ import blackboard.wire.space.SpaceSpec;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** No node that runs has heard of a deploy when its loss is accepted, but its tuples survive. */
@@ -64,12 +63,23 @@ class LostLayoutsTest {
     }
   }
 
+  record OtherKey() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.table(
+          First.Row.class, rules.hashed(Long.class), row -> row.id() == 4711 ? 4712 : row.id());
+    }
+  }
+
   private final Script script = AcceptedLossTest.unaudited(9, 1, new First());
   private String name;
   private List<SimNode> others;
 
-  @BeforeEach
-  void loseADeploy() {
+  private void loseADeploy() {
+    loseADeploy(new Lost(), new Lost.Row(1, 42), new Lost.Salary(7));
+  }
+
+  private void loseADeploy(Program lost, Record... written) {
     List<Integer> voters = script.placement(Group.CONTROL).replicas();
     List<Integer> replicas = voters;
     for (int i = 0; replicas.stream().anyMatch(voters::contains); i++) {
@@ -87,8 +97,8 @@ class LostLayoutsTest {
     others = script.cluster.nodes().stream().filter(it -> !voters.contains(it.id())).toList();
     SimNode behind = script.cluster.node(voters.getLast());
     behind.kill();
-    deploy(new Lost());
-    script.await(space().write(new Lost.Row(1, 42), new Lost.Salary(7)));
+    deploy(lost);
+    script.await(space().write(written));
 
     others.forEach(SimNode::kill);
     List<Integer> gone = voters.subList(0, voters.size() - 1);
@@ -104,8 +114,20 @@ class LostLayoutsTest {
     script.runFor(10 * SECONDS);
   }
 
+  /** This shows a known issue. Once that is mended, the table must have one row. */
+  @Test
+  void aLostKeyFunctionIsExpectedToLeaveTwoRowsForOneKey() {
+    var row = new First.Row(4711);
+    loseADeploy(new OtherKey(), row);
+    startOthers();
+    script.await(space().write(row));
+
+    assertThat(script.await(space().readAll(Match.of(First.Row.class)))).containsExactly(row, row);
+  }
+
   @Test
   void noLaterTypeOrFieldShowsItsTuples() {
+    loseADeploy();
     assertThatThrownBy(() -> deploy(new OtherType())).hasMessageContaining("every partition");
     startOthers();
     // What a partition keeps must outlast its leaders and further revisions.
@@ -127,6 +149,7 @@ class LostLayoutsTest {
 
   @Test
   void aBackupNamesTheFieldsThatItsTuplesHave() {
+    loseADeploy();
     startOthers();
     var file = new ByteArrayOutputStream();
     script.await(Backup.save(script.clients.operator(), name, file));
