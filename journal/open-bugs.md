@@ -8,6 +8,7 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | Script | Cause, and an idea |
 |---|---|
 | `services-share-room`, `drain-loses-partition-zero`, `watches-share-48-mib` | Each has a file of its name in [bugs](bugs), with designs or an unfinished attempt. |
+| `reboot-beside-withdrawn-node` | It came with the withdrawal of full nodes. [An unsure voter needs a commit that the outgrown node cannot take](bugs/reboot-beside-withdrawn-node.md). |
 | `lagging-region-refuses-stale` | [The services hold no run in common](bugs/lagging-region-refuses-stale.md). No design is small. |
 | `overflow-breaks-class` | [Mended in part](bugs/overflow-breaks-class.md). A probe of the stack works, but is too slow. |
 | `page-expires-in-restart` | [A fix was undone](bugs/page-expires-in-restart.md), since it filled disks. |
@@ -22,6 +23,8 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | Two halves that one link joins finish no run | [A detour has only one node in the middle](a-link-must-deliver.md#left). |
 | A lost deploy's key function leaves two rows for one key | [The return to the older program tries no keys](bugs/lost-deploy-reuses-types.md). `LostLayoutsTest` shows it. |
 | A cancelled take returns late with no cut | Seed 90000814 at d29b5dad. The leader's node answered nothing on the client's connection for 10 s, while no fault touched it, so the handover lapsed. It was probably pushing back, which also holds up the call that ends a handover. Not traced further. |
+| A slow copy pauses its leader | [The wait for a copy has no bound](bugs/slow-copy-pauses-leader.md). 0.4.0 lost a node under the same load. |
+| A write is refused beside one full disk | Seed 91007226 at 2919651a, a storm with lasting faults. Not traced. |
 | A regrouping lacks room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
 | `repair cell` is parked for its memory | Seen on changed builds only. `CellSize.taskBytes` seems to leave out the old weights and second copies of the children's cliques. |
 
@@ -51,6 +54,7 @@ In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earl
 | Meridian | `stale=ok` waits for rows whose version no live replica has. Origins files with notes of two lines can be refused. |
 | Late calls | A node that is paused for under a second may resend an HTTP write before it has read the caller's hang-up. Operators' commands, discards and paused Java clients have met late delivery only in the simulator. |
 | Leases | `lease-born-expired` failed twice at a load of 70 to 90, and passed on each rerun. A completion that is sent back to be dated again may be the cause. |
+| Lasting faults | The rule that a run ends within 5 s leaves out slow disks, and bad links in large clusters, since it failed there. Ten minutes of overload have not been tried for false verdicts; 400 s gave none. |
 | Upgrades | A new control leader ignores a hung 0.4.0 node's report, so during a roll moves to that node wait. One stall of 5.6 s in a roll was not explained. |
 | Takes | `Sifting` ignores earmarks. A backup may revive a late return that waits behind a removal. |
 
