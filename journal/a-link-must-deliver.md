@@ -51,5 +51,6 @@ It was not made unfit, as a node with a hung disk is. A lossy follower delays no
 ## Left
 
 - A loss of 5% is below the quartile, and still costs acknowledgements their limit.
+- A client still cannot tell a dead connection from a node that pushes back, and waits 6 s for it.
 - Status names a slow node, but not a cut link. Only the two nodes' logs do.
 - A detour has one node in the middle, so two halves that a single link joins still finish no run.
