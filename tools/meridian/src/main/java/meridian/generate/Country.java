@@ -93,16 +93,30 @@ public final class Country {
   /** The plan must not be for a grid. */
   public static CountryParts parts(Plan plan) {
     var country = new Country(plan);
-    country.placeCities();
-    country.drawTiles();
-    country.drawMotorways(4, false);
-    country.drawMotorways(1.4, true);
+    country.drawRoads();
     country.drawRailways();
     for (int hub = 0; hub < plan.hubs(); hub++) {
       country.drawHub(country.cities.get(hub % country.cities.size()));
     }
-    return new CountryParts(
-        plan, country.width, country.tiles, country.overlay, country.motorways.toArray());
+    return country.toParts();
+  }
+
+  /** A country without railways and hubs. */
+  static CountryParts roads(long edges, long seed) {
+    var country = new Country(new Plan(edges, seed, 0, 0, false, false, false));
+    country.drawRoads();
+    return country.toParts();
+  }
+
+  private void drawRoads() {
+    placeCities();
+    drawTiles();
+    drawMotorways(4, false);
+    drawMotorways(1.4, true);
+  }
+
+  private CountryParts toParts() {
+    return new CountryParts(plan, width, tiles, overlay, motorways.toArray());
   }
 
   private Graph grid() {

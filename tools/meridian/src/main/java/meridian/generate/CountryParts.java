@@ -21,13 +21,13 @@ public final class CountryParts implements GraphParts {
   /** The vertex with the most edges outside the streets. */
   final int hub;
 
-  private final List<Tile> tiles;
+  final List<Tile> tiles;
   private final int[] starts;
   private final @Nullable Shuffle shuffle;
-  private final Graph overlay;
+  final Graph overlay;
 
   /** Each overlay vertex's number in the country. */
-  private final int[] numbers;
+  final int[] numbers;
 
   /** The overlay's vertices by tile, and where each tile's begin. */
   private final int[] byTile;
@@ -73,8 +73,7 @@ public final class CountryParts implements GraphParts {
     int[] x = Arrays.copyOf(sketch.longitudes.buffer, size);
     int[] y = Arrays.copyOf(sketch.latitudes.buffer, size);
     Graph.Coordinates at = Objects.requireNonNull(overlay.coordinates());
-    for (int i = firstOfTile[index]; i < firstOfTile[index + 1]; i++) {
-      int vertex = byTile[i];
+    for (int vertex : overlayVertices(index)) {
       x[numbers[vertex] - first] = at.longitudes()[vertex];
       y[numbers[vertex] - first] = at.latitudes()[vertex];
       for (int e = overlay.firstEdge()[vertex]; e < overlay.firstEdge()[vertex + 1]; e++) {
@@ -98,6 +97,10 @@ public final class CountryParts implements GraphParts {
     long[] ids = new long[size];
     Arrays.setAll(ids, i -> idOf(first + i));
     return new Block(first, ids, x, y, firstEdge, heads, weights);
+  }
+
+  int[] overlayVertices(int tile) {
+    return Arrays.copyOfRange(byTile, firstOfTile[tile], firstOfTile[tile + 1]);
   }
 
   @Override

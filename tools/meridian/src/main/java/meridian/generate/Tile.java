@@ -14,9 +14,9 @@ final class Tile {
   /** Measured, and used to plan a graph of a given size. */
   static final double EDGES_PER_VERTEX = 2.88;
 
-  private static final double STREET_KMH = 33;
-  private static final double MAIN_STREET_KMH = 45;
-  private static final double COUNTRY_ROAD_KMH = 62;
+  static final double STREET_KMH = 33;
+  static final double MAIN_STREET_KMH = 45;
+  static final double COUNTRY_ROAD_KMH = 62;
   private static final int MIN_BARRIER_SPAN = 11;
 
   final int index;

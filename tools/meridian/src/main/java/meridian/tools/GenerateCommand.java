@@ -10,6 +10,7 @@ import meridian.command.Flags;
 import meridian.command.GraphOptions;
 import meridian.command.StepPrinter;
 import meridian.generate.Country;
+import meridian.generate.CountryMap;
 import meridian.generate.CountryParts;
 import meridian.generate.LookupStream;
 import meridian.generate.TrafficStream;
@@ -17,13 +18,17 @@ import meridian.generate.Workload;
 import meridian.graph.BadInputException;
 import meridian.graph.DimacsWriter;
 import meridian.graph.Graph;
+import meridian.graph.Numbers;
 import meridian.graph.Origin;
 import meridian.graph.OriginsCsv;
 import meridian.graph.TrafficCsv;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The same flags always give the same files. */
 @Command(
@@ -77,8 +82,20 @@ public final class GenerateCommand implements Callable<Integer> {
   @Option(names = "--shuffle", description = "Number the vertices at random.")
   private boolean shuffle;
 
+  @Option(
+      names = "--map",
+      description =
+          "Write only map.osm.pbf: an OpenStreetMap map with names, restrictions and zones.")
+  private boolean map;
+
+  @Spec private CommandSpec command = CommandSpec.create();
+
   @Override
   public Integer call() throws IOException {
+    if (map) {
+      writeMap();
+      return 0;
+    }
     Flags.within("--updates", updates, 0, Integer.MAX_VALUE);
     Flags.within("--lookups", lookups, 0, Integer.MAX_VALUE);
     var progress = new StepPrinter();
@@ -100,6 +117,21 @@ public final class GenerateCommand implements Callable<Integer> {
     writeLookups(workload.lookups(origins, seed));
     System.out.printf("Wrote files for %s to %s%n", size, out);
     return 0;
+  }
+
+  private void writeMap() throws IOException {
+    for (OptionSpec option : command.commandLine().getParseResult().matchedOptions()) {
+      if (!List.of("--map", "--out", "--edges", "--seed").contains(option.longestName())) {
+        throw new BadInputException(
+            "leave out %s: --map takes only --edges and --seed, and --graph then makes traffic and lookups for the map"
+                .formatted(option.longestName()));
+      }
+    }
+    long size = Numbers.whole("" + edges, "--edges", Country.MIN_EDGES, Country.MAX_EDGES);
+    Path file = Files.createDirectories(out).resolve("map.osm.pbf");
+    new StepPrinter().accept("Drawing a map of about %,d edges".formatted(size));
+    CountryMap.write(file, size, seed);
+    System.out.printf("Wrote %s%n", file);
   }
 
   private Graph draw(StepPrinter progress) throws IOException {
