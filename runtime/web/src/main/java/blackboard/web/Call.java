@@ -1,5 +1,7 @@
 package blackboard.web;
 
+import blackboard.wire.access.Grant;
+import blackboard.wire.access.Need;
 import blackboard.wire.memory.Charge;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -40,6 +42,7 @@ public final class Call {
   /**
    * The connection that a request came on, and the request's charge.
    *
+   * @param grant null if it has no token, which only some routes allow
    * @param arrivedNanos when its last byte was read
    * @param abandoned gives the time at which its client hung up
    * @param pausedNanos for how long the process may have stood still since the request arrived
@@ -48,6 +51,7 @@ public final class Call {
    */
   record Caller(
       boolean secure,
+      @Nullable Grant grant,
       Channel channel,
       Executor thread,
       long arrivedNanos,
@@ -91,6 +95,28 @@ public final class Call {
   /** The scheme and host by which the client reached this server, or nothing if it named none. */
   public String origin() {
     return header("host").map(host -> (caller.secure() ? "https://" : "http://") + host).orElse("");
+  }
+
+  /** Who calls. It is empty only for a route that needs no token. */
+  public Optional<Grant> grant() {
+    return Optional.ofNullable(caller.grant());
+  }
+
+  /** The token that it came with, for a handler that acts in its caller's name. */
+  public String token() {
+    return Guard.token(header("authorization").orElse(""));
+  }
+
+  /** Who calls and from where, for a log. */
+  public String who() {
+    return grant().map(Grant::holder).orElse("anyone") + " at " + caller.channel().remoteAddress();
+  }
+
+  void require(Need need, String space) {
+    Grant grant = caller.grant();
+    if (grant == null ? need != Need.NO_TOKEN : !grant.allows(need, space)) {
+      throw HttpError.forbidden(grant == null ? "this needs a token" : grant.refusal(need, space));
+    }
   }
 
   /** The thread that serves this request's connection. */

@@ -194,7 +194,8 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       return;
     }
     HttpRules.splitWholeUrl(head);
-    HttpError refusal = guard.refusal(head.headers());
+    HttpError refusal =
+        guard.refusal(head, routes, context.channel(), exchanges.isEmpty() && unsent == 0);
     if (refusal == null && HttpUtil.getContentLength(head, 0L) > maxBodyBytes) refusal = tooLarge();
     boolean asksFirst = HttpUtil.is100ContinueExpected(head);
     if (refusal != null) {
@@ -250,6 +251,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private Call.Caller caller(ChannelHandlerContext context) {
     return new Call.Caller(
         secure,
+        guard.grant(),
         context.channel(),
         context.executor(),
         System.nanoTime(),

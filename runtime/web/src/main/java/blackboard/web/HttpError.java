@@ -20,6 +20,10 @@ public final class HttpError extends RuntimeException {
     return new HttpError(400, "bad_request", message);
   }
 
+  public static HttpError forbidden(String message) {
+    return new HttpError(403, "forbidden", message);
+  }
+
   public static HttpError notFound(String message) {
     return new HttpError(404, "not_found", message);
   }

@@ -1,7 +1,9 @@
 package blackboard.web;
 
+import blackboard.wire.access.Need;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
@@ -9,9 +11,11 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -22,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which handler answers which method and path. A segment written {@code {name}} matches any. A
- * route accepts only the parameters and the body that its {@link RouteInput} names.
+ * route accepts only the parameters and the body that its {@link RouteInput} names, and only
+ * callers who have what its {@link Need} names.
  */
 public final class Routes {
   /** Answers a call. It runs on a thread that serves many connections, so it must not block. */
@@ -46,38 +51,40 @@ public final class Routes {
 
   private final List<Route> routes = new ArrayList<>();
   private final Map<String, Handler> plainGets = new HashMap<>();
+  private final Set<String> openPaths = new HashSet<>();
+  private String space = "all spaces";
   private Function<Throwable, @Nullable HttpError> translation = _ -> null;
 
-  public Routes get(String pattern, Handler handler) {
-    return get(pattern, RouteInput.NOTHING, handler);
+  public Routes get(String pattern, Need need, Handler handler) {
+    return get(pattern, need, RouteInput.NOTHING, handler);
   }
 
-  public Routes get(String pattern, RouteInput takes, Handler handler) {
-    return add(HttpMethod.GET, pattern, takes, handler);
+  public Routes get(String pattern, Need need, RouteInput takes, Handler handler) {
+    return add(HttpMethod.GET, pattern, need, takes, handler);
   }
 
-  public Routes post(String pattern, Handler handler) {
-    return post(pattern, RouteInput.NOTHING, handler);
+  public Routes post(String pattern, Need need, Handler handler) {
+    return post(pattern, need, RouteInput.NOTHING, handler);
   }
 
-  public Routes post(String pattern, RouteInput takes, Handler handler) {
-    return add(HttpMethod.POST, pattern, takes, handler);
+  public Routes post(String pattern, Need need, RouteInput takes, Handler handler) {
+    return add(HttpMethod.POST, pattern, need, takes, handler);
   }
 
-  public Routes put(String pattern, Handler handler) {
-    return put(pattern, RouteInput.NOTHING, handler);
+  public Routes put(String pattern, Need need, Handler handler) {
+    return put(pattern, need, RouteInput.NOTHING, handler);
   }
 
-  public Routes put(String pattern, RouteInput takes, Handler handler) {
-    return add(HttpMethod.PUT, pattern, takes, handler);
+  public Routes put(String pattern, Need need, RouteInput takes, Handler handler) {
+    return add(HttpMethod.PUT, pattern, need, takes, handler);
   }
 
-  public Routes delete(String pattern, Handler handler) {
-    return delete(pattern, RouteInput.NOTHING, handler);
+  public Routes delete(String pattern, Need need, Handler handler) {
+    return delete(pattern, need, RouteInput.NOTHING, handler);
   }
 
-  public Routes delete(String pattern, RouteInput takes, Handler handler) {
-    return add(HttpMethod.DELETE, pattern, takes, handler);
+  public Routes delete(String pattern, Need need, RouteInput takes, Handler handler) {
+    return add(HttpMethod.DELETE, pattern, need, takes, handler);
   }
 
   /**
@@ -88,9 +95,26 @@ public final class Routes {
     return this;
   }
 
-  private Routes add(HttpMethod method, String pattern, RouteInput takes, Handler handler) {
+  /** Names the space that routes concern, unless their paths have a {@code {space}}. */
+  public Routes inSpace(String name) {
+    space = name;
+    return this;
+  }
+
+  /** A stranger may send no body, which would take the room of those who have tokens. */
+  boolean needsNoToken(HttpRequest head) {
+    return openPaths.contains(TARGETS.build(head.uri()).rawPath())
+        && HttpUtil.getContentLength(head, 0L) == 0
+        && !HttpUtil.isTransferEncodingChunked(head);
+  }
+
+  private Routes add(
+      HttpMethod method, String pattern, Need need, RouteInput takes, Handler handler) {
+    boolean namesSpace = pattern.contains("{space}");
+    if (need == Need.NO_TOKEN) openPaths.add(pattern);
     Handler checked =
         call -> {
+          call.require(need, namesSpace ? call.path("space") : space);
           takes.check(call);
           if (!method.equals(HttpMethod.GET)) call.requireTimely();
           return handler.handle(call);

@@ -28,7 +28,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 
 /** A running HTTP/1.1 server. */
@@ -39,10 +38,16 @@ public final class WebServer implements AutoCloseable {
   /** How many bodies of the largest size may be held at once; past that a request gets 429. */
   private static final int BODIES_HELD = 8;
 
-  /** The server's identity, and the token that every request must carry. */
-  public record Security(SSLContext tls, String token) {
+  /** The server's identity, and the tokens that it accepts. */
+  public record Security(Credentials credentials, Keyring keyring) {
+    /** For a server whose keyring is kept up to date with a cluster's named tokens. */
+    public static Security ofCluster(Credentials credentials) {
+      return new Security(credentials, Keyring.ofCluster(credentials));
+    }
+
+    /** For a server that only the holders of these very credentials call. */
     public static Security of(Credentials credentials) {
-      return new Security(credentials.sslContext(), credentials.token());
+      return new Security(credentials, Keyring.of(credentials.token()));
     }
   }
 
@@ -199,7 +204,7 @@ public final class WebServer implements AutoCloseable {
       @Override
       protected void initChannel(SocketChannel channel) {
         if (options.security().isPresent()) {
-          SSLEngine engine = options.security().get().tls().createSSLEngine();
+          SSLEngine engine = options.security().get().credentials().sslContext().createSSLEngine();
           engine.setUseClientMode(false);
           var tls = new SslHandler(engine);
           channel.pipeline().addLast(tls, new ConnectionMover(threads.workers, serve));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.net.Authority;
 import blackboard.net.Credentials;
+import blackboard.wire.access.Need;
 import blackboard.wire.memory.Account;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -35,15 +36,17 @@ class CapacityTest {
   private final Semaphore arrived = new Semaphore(0);
   private final Routes routes =
       new Routes()
-          .get("/quick", _ -> Response.json(Thread.currentThread().getName()).now())
+          .get("/quick", Need.ANY_TOKEN, _ -> Response.json(Thread.currentThread().getName()).now())
           .get(
               "/slow",
+              Need.ANY_TOKEN,
               _ -> {
                 arrived.release();
                 return slow;
               })
           .get(
               "/large",
+              Need.ANY_TOKEN,
               RouteInput.parameters("wait_ms"),
               call ->
                   call.reserve(

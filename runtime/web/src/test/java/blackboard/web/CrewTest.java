@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.net.Authority;
 import blackboard.net.Credentials;
+import blackboard.wire.access.Need;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -65,6 +66,7 @@ class CrewTest {
         new Routes()
             .get(
                 "/",
+                Need.ANY_TOKEN,
                 RouteInput.parameters("n"),
                 call -> {
                   int n = (int) call.number("n", 0, Integer.MAX_VALUE).orElseThrow();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.net.Authority;
 import blackboard.net.Credentials;
+import blackboard.wire.access.Need;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -37,6 +38,7 @@ class DeliveryTest {
         new Routes()
             .post(
                 "/take",
+                Need.ANY_TOKEN,
                 call -> {
                   asked.complete(null);
                   if (isUnread) mayAnswer.join();
@@ -79,6 +81,7 @@ class DeliveryTest {
         new Routes()
             .post(
                 "/take",
+                Need.ANY_TOKEN,
                 call -> {
                   // This stalls the connection's thread, so it cannot read meanwhile.
                   mayAnswer.join();
@@ -107,6 +110,7 @@ class DeliveryTest {
         new Routes()
             .post(
                 "/take",
+                Need.ANY_TOKEN,
                 call -> {
                   begun.complete(null);
                   return match.thenCompose(
@@ -135,6 +139,7 @@ class DeliveryTest {
         new Routes()
             .post(
                 "/take",
+                Need.ANY_TOKEN,
                 call -> {
                   var reply = call.deliver(Response.json("the tuple"), wasSent::complete);
                   call.executor()
@@ -167,9 +172,10 @@ class DeliveryTest {
     var wasSent = new CompletableFuture<Boolean>();
     Routes routes =
         new Routes()
-            .get("/next", _ -> Response.json("next").now())
+            .get("/next", Need.ANY_TOKEN, _ -> Response.json("next").now())
             .post(
                 "/take",
+                Need.ANY_TOKEN,
                 call -> {
                   call.askBeforeEnd(() -> {
                     asked.complete(true);
@@ -202,7 +208,10 @@ class DeliveryTest {
     var answer = new CompletableFuture<Boolean>();
     Routes routes =
         takeWithLastWord(asked, answer, new CompletableFuture<>())
-            .get("/next", _ -> Response.json(answer.isDone() ? "after" : "before").now());
+            .get(
+                "/next",
+                Need.ANY_TOKEN,
+                _ -> Response.json(answer.isDone() ? "after" : "before").now());
     var options = new WebServer.Options("127.0.0.1", 0, 1, 1000, Optional.empty());
     try (var server = WebServer.start(options, routes);
         var client = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
@@ -250,6 +259,7 @@ class DeliveryTest {
     return new Routes()
         .post(
             "/take",
+            Need.ANY_TOKEN,
             call -> {
               call.hangUpIfStalledFor(Duration.ofMillis(200));
               call.askBeforeEnd(() -> {
@@ -268,6 +278,7 @@ class DeliveryTest {
         new Routes()
             .post(
                 "/take",
+                Need.ANY_TOKEN,
                 call -> {
                   call.hangUpIfStalledFor(Duration.ofSeconds(3));
                   return call.deliver(Response.json("x".repeat(16 << 20)), wasSent::complete);

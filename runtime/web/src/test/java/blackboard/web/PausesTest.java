@@ -3,6 +3,7 @@ package blackboard.web;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.wire.access.Need;
 import io.netty.util.concurrent.SingleThreadEventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -35,9 +36,10 @@ class PausesTest {
   void start() throws IOException {
     Routes routes =
         new Routes()
-            .get("/read", _ -> Response.json("read").now())
+            .get("/read", Need.ANY_TOKEN, _ -> Response.json("read").now())
             .post(
                 "/hold",
+                Need.ANY_TOKEN,
                 call -> {
                   held.complete(call);
                   resumed.join();
@@ -46,12 +48,14 @@ class PausesTest {
                 })
             .post(
                 "/wait",
+                Need.ANY_TOKEN,
                 call -> {
                   held.complete(call);
                   return new CompletableFuture<>();
                 })
             .post(
                 "/write/{name}",
+                Need.ANY_TOKEN,
                 call -> {
                   applied.add(call.path("name"));
                   return Response.json("applied").now();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import blackboard.wire.access.Need;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -31,6 +32,7 @@ class ProbingTest {
         new Routes()
             .get(
                 "/wait",
+                Need.ANY_TOKEN,
                 call -> {
                   call.probeClient();
                   waiting.complete(null);
@@ -57,6 +59,7 @@ class ProbingTest {
         new Routes()
             .get(
                 "/wait",
+                Need.ANY_TOKEN,
                 call -> {
                   call.onAbandoned(() -> abandoned.complete(call));
                   arrived.complete(null);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.net.Authority;
 import blackboard.net.Credentials;
+import blackboard.wire.access.Need;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -49,9 +50,10 @@ class WebServerTest {
   private final Semaphore slowWrites = new Semaphore(0);
   private final Routes routes =
       new Routes()
-          .get("/slow", _ -> slow)
+          .get("/slow", Need.ANY_TOKEN, _ -> slow)
           .post(
               "/slow",
+              Need.ANY_TOKEN,
               RouteInput.BODY,
               _ -> {
                 slowWrites.release();
@@ -59,17 +61,30 @@ class WebServerTest {
               })
           .post(
               "/later",
+              Need.ANY_TOKEN,
               call ->
                   CompletableFuture.supplyAsync(
                       () -> Response.json("wrote " + writes.incrementAndGet()), call.executor()))
-          .get("/visit", _ -> Response.json(visited.complete(true)).now())
-          .get("/writes", _ -> Response.json("saw " + writes.get()).now())
-          .get("/echo/{word}", call -> Response.json(call.path("word")).now())
-          .get("/query", RouteInput.ANY_PARAMETERS, call -> Response.json(call.parameters()).now())
-          .post("/size", RouteInput.BODY, call -> Response.json(call.body().length).now())
-          .get("/release", _ -> Response.json(slow.complete(Response.json("first"))).now())
+          .get("/visit", Need.ANY_TOKEN, _ -> Response.json(visited.complete(true)).now())
+          .get("/writes", Need.ANY_TOKEN, _ -> Response.json("saw " + writes.get()).now())
+          .get("/echo/{word}", Need.ANY_TOKEN, call -> Response.json(call.path("word")).now())
+          .get(
+              "/query",
+              Need.ANY_TOKEN,
+              RouteInput.ANY_PARAMETERS,
+              call -> Response.json(call.parameters()).now())
+          .post(
+              "/size",
+              Need.ANY_TOKEN,
+              RouteInput.BODY,
+              call -> Response.json(call.body().length).now())
+          .get(
+              "/release",
+              Need.ANY_TOKEN,
+              _ -> Response.json(slow.complete(Response.json("first"))).now())
           .post(
               "/write",
+              Need.ANY_TOKEN,
               RouteInput.parameters("a"),
               _ -> Response.json(writes.incrementAndGet()).now());
   private WebServer server;
@@ -375,8 +390,7 @@ class WebServerTest {
   void withCredentialsOnlyTheTokenGetsIn(@TempDir Path folder) throws Exception {
     Authority.issue(folder, List.of("127.0.0.1"));
     Credentials credentials = Credentials.load(folder);
-    var security =
-        Optional.of(new WebServer.Security(credentials.sslContext(), credentials.token()));
+    var security = Optional.of(WebServer.Security.of(credentials));
     String login =
         "Basic "
             + Base64.getEncoder().encodeToString(("any:" + credentials.token()).getBytes(UTF_8));

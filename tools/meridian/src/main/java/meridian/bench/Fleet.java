@@ -8,6 +8,7 @@ import blackboard.web.Response;
 import blackboard.web.RouteInput;
 import blackboard.web.Routes;
 import blackboard.web.WebServer;
+import blackboard.wire.access.Need;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -67,8 +68,8 @@ public final class Fleet implements AutoCloseable {
                 MAX_RESULT_BYTES,
                 credentials.map(WebServer.Security::of)),
             new Routes()
-                .get("/v1/order", driver, call -> order(call).now())
-                .post("/v1/result", driver.andBody(), call -> take(call).now()));
+                .get("/v1/order", Need.ANY_TOKEN, driver, call -> order(call).now())
+                .post("/v1/result", Need.ANY_TOKEN, driver.andBody(), call -> take(call).now()));
   }
 
   public String url() {

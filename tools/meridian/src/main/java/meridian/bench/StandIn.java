@@ -7,6 +7,7 @@ import blackboard.web.Response;
 import blackboard.web.RouteInput;
 import blackboard.web.Routes;
 import blackboard.web.WebServer;
+import blackboard.wire.access.Need;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +27,17 @@ final class StandIn {
     return WebServer.start(
         new WebServer.Options("127.0.0.1", 0, THREADS, 8 << 20, Optional.empty()),
         new Routes()
-            .get("/v1/route", RouteInput.ANY_PARAMETERS, _ -> Response.encodedJson(ROUTE).now())
+            .get(
+                "/v1/route",
+                Need.ANY_TOKEN,
+                RouteInput.ANY_PARAMETERS,
+                _ -> Response.encodedJson(ROUTE).now())
             .post(
                 "/v1/routes",
+                Need.ANY_TOKEN,
                 RouteInput.ANY_PARAMETERS.andBody(),
                 _ -> Response.encodedJson(NO_ROUTES).now())
-            .post("/v1/traffic", RouteInput.BODY, call -> receipt(call).now()));
+            .post("/v1/traffic", Need.ANY_TOKEN, RouteInput.BODY, call -> receipt(call).now()));
   }
 
   private static Response receipt(Call call) {

@@ -5,6 +5,7 @@ import blackboard.web.HttpError;
 import blackboard.web.Response;
 import blackboard.web.RouteInput;
 import blackboard.web.Routes;
+import blackboard.wire.access.Need;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,12 +23,13 @@ final class MapPage {
     serve(routes, "/", "map.html");
     serve(routes, "/map.css", "map.css");
     serve(routes, "/map.js", "map.js");
-    routes.get("/v1/roads", Service.AT_A_RUN.and("box", "most"), call -> roads(call, link));
+    routes.get(
+        "/v1/roads", Need.READ, Service.AT_A_RUN.and("box", "most"), call -> roads(call, link));
   }
 
   private static void serve(Routes routes, String path, String file) {
     Response response = Response.page(MapPage.class, file);
-    routes.get(path, RouteInput.ANY_PARAMETERS, _ -> response.now());
+    routes.get(path, Need.ANY_TOKEN, RouteInput.ANY_PARAMETERS, _ -> response.now());
   }
 
   private static CompletableFuture<Response> roads(Call call, SpaceLink link) {

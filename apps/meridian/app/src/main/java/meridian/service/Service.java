@@ -11,6 +11,7 @@ import blackboard.web.Response;
 import blackboard.web.RouteInput;
 import blackboard.web.Routes;
 import blackboard.web.WebServer;
+import blackboard.wire.access.Need;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -168,34 +169,41 @@ public final class Service implements AutoCloseable {
     return new Routes()
         .get(
             "/v1/route",
+            Need.READ,
             AT_A_RUN.and("origin", "from", "to", "radius", "path", "geometry"),
             lookups::route)
         .post(
             "/v1/routes",
+            Need.READ,
             AT_A_RUN.and("radius").andBody(),
             new Batches(link, lookups.count)::routes)
-        .post("/v1/traffic", RouteInput.BODY.and("add"), traffic::postWeights)
-        .get("/v1/status", _ -> link.latest().compute(this::status))
+        .post("/v1/traffic", Need.WRITE, RouteInput.BODY.and("add"), traffic::postWeights)
+        .get("/v1/status", Need.MONITOR, _ -> link.latest().compute(this::status))
         .translating(Service::translate);
   }
 
   private Routes routes() {
     Routes routes =
         routes(lookups, traffic)
-            .post("/v1/speeds", RouteInput.BODY, traffic::postSpeeds)
-            .get("/v1/traffic", AT_A_RUN.and("start", Cursors.MAP), traffic::changes)
-            .get("/v1/table", AT_A_RUN.and("from", "to", "radius"), lookups::table)
+            .post("/v1/speeds", Need.WRITE, RouteInput.BODY, traffic::postSpeeds)
+            .get("/v1/traffic", Need.READ, AT_A_RUN.and("start", Cursors.MAP), traffic::changes)
+            .get("/v1/table", Need.READ, AT_A_RUN.and("from", "to", "radius"), lookups::table)
             .get(
                 "/v1/reach",
+                Need.READ,
                 AT_A_RUN.and("origin", "page_size", "start", "run", "place", Cursors.MAP),
                 origins::reach)
-            .get("/v1/regions", RouteInput.parameters("at"), call -> RegionList.get(call, link))
-            .get("/v1/origins", origins::list)
-            .post("/v1/origins", RouteInput.BODY, origins::define)
-            .delete("/v1/origins/{name}", origins::remove)
-            .get("/health", _ -> Response.json(Map.of("healthy", true)).now())
-            .get("/ready", _ -> ready())
-            .get("/metrics", _ -> metrics().now());
+            .get(
+                "/v1/regions",
+                Need.MONITOR,
+                RouteInput.parameters("at"),
+                call -> RegionList.get(call, link))
+            .get("/v1/origins", Need.READ, origins::list)
+            .post("/v1/origins", Need.WRITE, RouteInput.BODY, origins::define)
+            .delete("/v1/origins/{name}", Need.WRITE, origins::remove)
+            .get("/health", Need.NO_TOKEN, _ -> Response.json(Map.of("healthy", true)).now())
+            .get("/ready", Need.NO_TOKEN, _ -> ready())
+            .get("/metrics", Need.MONITOR, _ -> metrics().now());
     MapPage.addTo(routes, link);
     return routes;
   }

@@ -10,6 +10,7 @@ import blackboard.web.Response;
 import blackboard.web.RouteInput;
 import blackboard.web.Routes;
 import blackboard.web.WebServer;
+import blackboard.wire.access.Need;
 import blackboard.wire.memory.Account;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -40,6 +41,7 @@ class AdmissionTest {
         new Routes()
             .get(
                 "/missing",
+                Need.ANY_TOKEN,
                 Service.AT_A_RUN,
                 call -> {
                   CompletableFuture<Response> reply =
@@ -52,7 +54,11 @@ class AdmissionTest {
                   waiting.release();
                   return reply;
                 })
-            .get("/cached", Service.AT_A_RUN, call -> admission.admit(call, Response.json(1)::now));
+            .get(
+                "/cached",
+                Need.ANY_TOKEN,
+                Service.AT_A_RUN,
+                call -> admission.admit(call, Response.json(1)::now));
     var options = new WebServer.Options("127.0.0.1", 0, 1, 1 << 20, Optional.empty());
     try (var server = WebServer.start(options, routes);
         var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
@@ -114,13 +120,18 @@ class AdmissionTest {
         new Routes()
             .post(
                 "/",
+                Need.ANY_TOKEN,
                 RouteInput.BODY,
                 call -> {
                   CompletableFuture<Response> reply = admission.admit(call, () -> healed);
                   waiting.release();
                   return reply;
                 })
-            .get("/", Service.AT_A_RUN, call -> admission.admit(call, Response.json(1)::now));
+            .get(
+                "/",
+                Need.ANY_TOKEN,
+                Service.AT_A_RUN,
+                call -> admission.admit(call, Response.json(1)::now));
     var options = new WebServer.Options("127.0.0.1", 0, 1, 1 << 20, Optional.empty());
     try (var server = WebServer.start(options, routes);
         var http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {

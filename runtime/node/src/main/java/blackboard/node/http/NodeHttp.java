@@ -15,6 +15,7 @@ import blackboard.web.Response;
 import blackboard.web.RouteInput;
 import blackboard.web.Routes;
 import blackboard.web.WebServer;
+import blackboard.wire.access.Need;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.memory.Account;
@@ -112,59 +113,86 @@ public final class NodeHttp implements AutoCloseable {
     var admin = new SpaceAdmin(cluster, mayBlock);
     return new Routes()
         .translating(NodeHttp::translate)
-        .post(TUPLES, RouteInput.BODY, inSpace(TupleVerbs::write))
-        .get(TUPLES, TEMPLATE, inSpace(TupleVerbs::read))
-        .delete(TUPLES, TEMPLATE, inSpace(TupleVerbs::remove))
-        .post(TUPLES + "/take", TEMPLATE, inSpace(TupleVerbs::take))
-        .get(TUPLES + "/count", TEMPLATE, inSpace(TupleVerbs::count))
-        .get(TUPLES + "/explain", TEMPLATE, inSpace(TupleVerbs::explain))
-        .post(TUPLES + "/lease", TEMPLATE, inSpace(TupleVerbs::lease))
-        .post(SPACE + "/leases/complete", RouteInput.BODY, inSpace(TupleVerbs::completeMany))
+        .post(TUPLES, Need.WRITE, RouteInput.BODY, inSpace(TupleVerbs::write))
+        .get(TUPLES, Need.READ, TEMPLATE, inSpace(TupleVerbs::read))
+        .delete(TUPLES, Need.WRITE, TEMPLATE, inSpace(TupleVerbs::remove))
+        .post(TUPLES + "/take", Need.WRITE, TEMPLATE, inSpace(TupleVerbs::take))
+        .get(TUPLES + "/count", Need.READ, TEMPLATE, inSpace(TupleVerbs::count))
+        .get(TUPLES + "/explain", Need.READ, TEMPLATE, inSpace(TupleVerbs::explain))
+        .post(TUPLES + "/lease", Need.WRITE, TEMPLATE, inSpace(TupleVerbs::lease))
+        .post(
+            SPACE + "/leases/complete",
+            Need.WRITE,
+            RouteInput.BODY,
+            inSpace(TupleVerbs::completeMany))
         .post(
             SPACE + "/leases/renew",
+            Need.WRITE,
             RouteInput.BODY.and("lease_ms"),
             inSpace(TupleVerbs::renewMany))
-        .post(SPACE + "/leases/release", RouteInput.BODY, inSpace(TupleVerbs::releaseMany))
-        .post(SPACE + "/leases/{lease}/complete", RouteInput.BODY, inSpace(TupleVerbs::complete))
+        .post(
+            SPACE + "/leases/release",
+            Need.WRITE,
+            RouteInput.BODY,
+            inSpace(TupleVerbs::releaseMany))
+        .post(
+            SPACE + "/leases/{lease}/complete",
+            Need.WRITE,
+            RouteInput.BODY,
+            inSpace(TupleVerbs::complete))
         .post(
             SPACE + "/leases/{lease}/renew",
+            Need.WRITE,
             RouteInput.parameters("lease_ms"),
             inSpace(TupleVerbs::renew))
-        .post(SPACE + "/leases/{lease}/release", inSpace(TupleVerbs::release))
-        .post(TUPLES + "/watch", TEMPLATE, inSpace(TupleVerbs::watch))
-        .get(SPACE + "/watches/{cursor}", WAIT, inSpace(TupleVerbs::poll))
-        .delete(SPACE + "/watches/{cursor}", inSpace(TupleVerbs::unwatch))
-        .post(SPACE + "/await", WAIT, inSpace(TupleVerbs::await))
+        .post(SPACE + "/leases/{lease}/release", Need.WRITE, inSpace(TupleVerbs::release))
+        .post(TUPLES + "/watch", Need.READ, TEMPLATE, inSpace(TupleVerbs::watch))
+        .get(SPACE + "/watches/{cursor}", Need.READ, WAIT, inSpace(TupleVerbs::poll))
+        .delete(SPACE + "/watches/{cursor}", Need.READ, inSpace(TupleVerbs::unwatch))
+        .post(SPACE + "/await", Need.READ, WAIT, inSpace(TupleVerbs::await))
         .post(
             SPACE + "/queries/{query}",
+            Need.READ,
             RouteInput.BODY,
             inSpace(to -> TupleVerbs.query(to, mayBlock)))
-        .get(SPACE + "/parked", RouteInput.parameters("max_tasks"), inSpace(TupleVerbs::parked))
-        .post(SPACE + "/parked/{task}/retry", inSpace(to -> TupleVerbs.unpark(to, false)))
-        .post(SPACE + "/parked/{task}/discard", inSpace(to -> TupleVerbs.unpark(to, true)))
-        .get("/v1/spaces", admin::list)
-        .get(SPACE, inSpace(to -> to.reply(Documents.program(to.space())).now()))
+        .get(
+            SPACE + "/parked",
+            Need.READ,
+            RouteInput.parameters("max_tasks"),
+            inSpace(TupleVerbs::parked))
+        .post(
+            SPACE + "/parked/{task}/retry", Need.WRITE, inSpace(to -> TupleVerbs.unpark(to, false)))
+        .post(
+            SPACE + "/parked/{task}/discard",
+            Need.WRITE,
+            inSpace(to -> TupleVerbs.unpark(to, true)))
+        .get("/v1/spaces", Need.ANY_TOKEN, admin::list)
+        .get(SPACE, Need.MONITOR, inSpace(to -> to.reply(Documents.program(to.space())).now()))
         .put(
             SPACE,
+            Need.ADMIN,
             RouteInput.parameters("partitions", "replicas", "traced", "source").andBody(),
             admin::deploy)
-        .delete(SPACE, admin::drop)
-        .post(SPACE + "/rollback", RouteInput.parameters("revision"), admin::rollback)
-        .post(SPACE + "/rules/{rule}/pause", call -> admin.pause(call, true))
-        .post(SPACE + "/rules/{rule}/resume", call -> admin.pause(call, false))
-        .get(SPACE + "/stats", inSpace(Monitoring::stats))
-        .get("/v1/cluster", survey::cluster)
-        .get("/v1/cluster/map", survey::map)
-        .get("/health", monitoring::health)
-        .get("/ready", monitoring::readiness)
-        .get("/metrics", call -> monitoring.metrics(call).thenApply(this::withProcessMetrics))
-        .get("/", RouteInput.ANY_PARAMETERS, asset("dashboard.html"))
-        .get("/dashboard.css", asset("dashboard.css"))
-        .get("/dashboard.js", asset("dashboard.js"))
-        .get("/graph.js", asset("graph.js"))
-        .get("/parked.js", asset("parked.js"))
-        .get("/tuples.js", asset("tuples.js"))
-        .get("/page.js", asset("page.js"));
+        .delete(SPACE, Need.ADMIN, admin::drop)
+        .post(SPACE + "/rollback", Need.ADMIN, RouteInput.parameters("revision"), admin::rollback)
+        .post(SPACE + "/rules/{rule}/pause", Need.ADMIN, call -> admin.pause(call, true))
+        .post(SPACE + "/rules/{rule}/resume", Need.ADMIN, call -> admin.pause(call, false))
+        .get(SPACE + "/stats", Need.MONITOR, inSpace(Monitoring::stats))
+        .get("/v1/cluster", Need.ANY_TOKEN, survey::cluster)
+        .get("/v1/cluster/map", Need.ANY_TOKEN, survey::map)
+        .get("/health", Need.NO_TOKEN, monitoring::health)
+        .get("/ready", Need.NO_TOKEN, monitoring::readiness)
+        .get(
+            "/metrics",
+            Need.ANY_TOKEN,
+            call -> monitoring.metrics(call).thenApply(this::withProcessMetrics))
+        .get("/", Need.ANY_TOKEN, RouteInput.ANY_PARAMETERS, asset("dashboard.html"))
+        .get("/dashboard.css", Need.ANY_TOKEN, asset("dashboard.css"))
+        .get("/dashboard.js", Need.ANY_TOKEN, asset("dashboard.js"))
+        .get("/graph.js", Need.ANY_TOKEN, asset("graph.js"))
+        .get("/parked.js", Need.ANY_TOKEN, asset("parked.js"))
+        .get("/tuples.js", Need.ANY_TOKEN, asset("tuples.js"))
+        .get("/page.js", Need.ANY_TOKEN, asset("page.js"));
   }
 
   private Response withProcessMetrics(Response others) {
