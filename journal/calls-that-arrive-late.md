@@ -72,7 +72,7 @@ The half second cannot be zero: a copy that left just before its caller did look
 
 **An earlier moment also says that the copy may be minutes old.** If its key was last used 11 to 16 minutes ago, a leader then cannot tell a new use from a delayed repeat, and sends it back for ever.
 Raising the request's age instead would have made such a use count as a repeat, which loses it. At level 5 no client lets a copy last for over 30 s, and the leader relies on that.
-At level 4, a client that gets a timely copy back sends one without an end.
+At level 4 it relies on that for clients of this release. A client that gets a timely copy back from a leader of 0.4.0 sends one without an end.
 
 **Half a second is shorter than a task may be.** Behind tasks of 3 s, a copy waited for one batch, came back, and its successor waited for another, which could use up an HTTP call's 8 s.
 A lease's script showed the delay. Now a client sends a successor shortly *before* a copy ends, once the node has answered a ping that followed the copy, so one is always waiting. Each lasts three times as long as the wait so far,
@@ -91,7 +91,9 @@ before the hang-ups had been read, which undid 38 of 320 later writes. Now the f
 Ending every such change would have been simpler, but would have failed callers that still wait.
 
 **The control group's messages have no date at all.** `Dated` and `GetClock` are new at level 5. Each change asks for the clock first, since changes are rare and a jar should not travel twice.
-At level 4 the leader could have timed a change from a `GetReceipt` on the same connection. That would be a second protocol, with state for each connection, for the days of one upgrade, so it was not built.
+At level 4 the leader times a change from a `GetReceipt` for its token on the same connection, and takes it for two seconds. That is a second protocol for the days of one upgrade, so it was first left out,
+but then a known wrong answer stayed for as long as an operator put off `finalize`. It took 50 lines. The token alone would not do: a late announcement on another connection could open the time again for a late change.
+A map version in the token would need no clock, but would order the change only against other operators' changes.
 
 **A call with a timeout of a millisecond used to succeed,** since the client looked at its time only every 50 ms. Ends therefore lie 50 ms past the timeout.
 
@@ -108,6 +110,6 @@ Both clients ran against one node of 0.4.0 on a busy machine, three times in tur
 
 ## What is left
 
-- Before `finalize`, operators' changes have only the reset of their connections, and so has a keyed call in the window above. Clients of 0.4.0 have nothing.
+- At a leader of 0.4.0, operators' changes have only the reset of their connections, and so has a keyed call in the window above. Clients of 0.4.0 have nothing.
 - HTTP carries no date. A request that reaches its server late, from a proxy or from its client's kernel, begins then.
 - Between two partitions, a snapshot or a run can have the later change without the unknown one. The first partition had left that version, and had kept its answer for that reason.

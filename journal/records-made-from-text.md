@@ -30,7 +30,8 @@ Moving it to the new row key lost: every repeat would have to ask each partition
 
 ## What is left
 
-At level 4 the check and the removal are two requests. If a whole deploy that changes the key's constructor falls between them, the removal uses the old key, as it would have a moment earlier.
+At level 4 a removal names its last revision in its id, and a leader of this release heeds that for clients of this release. A removal that needs no fence is sent again with the leader's revision.
+A leader of 0.4.0 has only the check, and the check and the removal are two requests. If a whole deploy that changes the key's constructor falls between them, the removal uses the old key, as it would have a moment earlier.
 It then also removes what was written at that key in that moment.
 
 ## Options that lost

@@ -154,9 +154,10 @@ class LateCallsTest {
     }
   }
 
-  @Test
-  void aPauseThatEndedAsUnknownDoesNotUndoALaterResume() {
-    start(false);
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void aPauseThatEndedAsUnknownDoesNotUndoALaterResume(int level) {
+    start(new Script(3, 1, new Office(false), new FormatLevel(level)));
     for (long millis = 0; ; millis += 2) {
       var pause = quitter.operator().control(pause(2 * millis, true), Duration.ofSeconds(1));
       script.runFor(millis * MILLIS);

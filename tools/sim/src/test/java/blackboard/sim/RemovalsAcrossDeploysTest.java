@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -105,9 +104,10 @@ class RemovalsAcrossDeploysTest {
         .hasMessageContaining("nothing was removed");
   }
 
-  @Test
-  void aKeyedRemovalWhoseKeyHasChangedIsRefused() {
-    start(FormatLevel.V5);
+  @ParameterizedTest
+  @MethodSource("levels")
+  void aKeyedRemovalWhoseKeyHasChangedIsRefused(FormatLevel level) {
+    start(level);
     holdsBack = true;
     var removal = behind.once("k").remove(named("Ann"), 0);
     deployMeanwhile();
@@ -117,15 +117,29 @@ class RemovalsAcrossDeploysTest {
     assertThat(users()).containsExactly(LOWER);
   }
 
-  @Test
-  void oneWhoseKeyIsStillTheSameGoesOn() {
-    start(FormatLevel.V5);
+  @ParameterizedTest
+  @MethodSource("levels")
+  void oneWhoseKeyIsStillTheSameGoesOn(FormatLevel level) {
+    start(level);
     holdsBack = true;
     var removal = behind.once("k").remove(named("ann"), 0);
     deployMeanwhile();
 
     script.await(removal);
     assertThat(users()).containsExactly(UPPER);
+  }
+
+  @ParameterizedTest
+  @MethodSource("levels")
+  void oneWithoutAnIdempotencyKeyMakesItsKeyAgain(FormatLevel level) {
+    start(level);
+    holdsBack = true;
+    var removal = behind.remove(named("Ann"), 0);
+    deployMeanwhile();
+
+    boolean isRefused = script.await(removal.handle((_, failure) -> failure != null));
+    if (isRefused) assertRefusedWhole(removal);
+    else assertThat(users()).containsExactly(LOWER);
   }
 
   @ParameterizedTest

@@ -55,18 +55,20 @@ public record IdempotentRemoval(IdempotentCall call, Match<?> key, long row) {
   private CompletableFuture<Long> send(Replay replay, TableKey place) {
     int last = place.lastRevision(call.space());
     if (last == Request.Write.UNFENCED) return request(replay, place, place.removal(row)::apply);
+    FormatLevel level = call.space().open.client.level();
+    Function<RequestId, Request.Change> removal = place.removalUpTo(row, last, level);
     CompletableFuture<Long> removed =
-        call.space().open.client.level().isAtLeast(FormatLevel.V5)
-            ? request(replay, place, place.removalUpTo(row, last))
-            : checkRevision(replay, place, last)
-                .thenCompose(_ -> request(replay, place, place.removal(row)::apply));
+        level.isAtLeast(FormatLevel.V5)
+            ? request(replay, place, removal)
+            : checkRevision(replay, place, last).thenCompose(_ -> request(replay, place, removal));
     return removed.exceptionallyCompose(
         failure -> failedFuture(isPassed(failure, last) ? outdated() : failure));
   }
 
   /**
-   * At level 4 no removal can name a revision, but a request for its stored reply can. So that goes
-   * just before, and fails if the removal has not been made and its revision is over.
+   * A leader of 0.4.0 heeds the revision of a request for a stored reply, but not a removal's. So
+   * at level 4 that goes just before, and fails if the removal has not been made and its revision
+   * is over.
    */
   private CompletableFuture<Boolean> checkRevision(Replay replay, TableKey place, int last) {
     Function<RequestId, Request.Change> ask =

@@ -7,6 +7,7 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.space.RequestId.Moment;
+import blackboard.wire.space.Timings;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -60,7 +61,7 @@ public final class ControlCalls {
         new Router.Leader(),
         _ -> copies.next(),
         REPLIES,
-        ControlCalls::judge,
+        reply -> copies.isAnnounced ? Optional.of(Router.Setback.REDATE) : judge(reply),
         Optional.of(copies),
         0);
   }
@@ -72,6 +73,8 @@ public final class ControlCalls {
     private final Expiry expiry;
     private final BooleanSupplier isGivenUp;
     private boolean knowsClock;
+    private boolean isAnnouncing;
+    private boolean isAnnounced;
 
     Copies(ControlRequest.Change change, Expiry expiry, BooleanSupplier isGivenUp) {
       this.change = change;
@@ -82,11 +85,22 @@ public final class ControlCalls {
 
     byte[] next() {
       if (isGivenUp.getAsBoolean()) throw new GivenUp();
-      if (!maps.known().orElseThrow().level().isAtLeast(FormatLevel.V5)) return undated;
+      if (!maps.known().orElseThrow().level().isAtLeast(FormatLevel.V5)) return nextUndated();
+      isAnnouncing = false;
+      isAnnounced = false;
       return REQUESTS.encode(
           knowsClock
               ? new ControlRequest.Dated(expiry.briefEnd(undated.length), change)
               : new ControlRequest.GetClock());
+    }
+
+    /** Level 4 has no dates, so the leader times each copy from a request for its receipt. */
+    private byte[] nextUndated() {
+      isAnnouncing = !isAnnounced;
+      isAnnounced = false;
+      if (isAnnouncing) return REQUESTS.encode(new ControlRequest.GetReceipt(change.token()));
+      expiry.endWithin(Timings.announcedChangeMillis(undated.length));
+      return undated;
     }
 
     @Override
@@ -96,6 +110,10 @@ public final class ControlCalls {
 
     @Override
     public void heard(ControlReply reply) {
+      isAnnounced =
+          isAnnouncing
+              && reply instanceof ControlReply.Refused(var why, _)
+              && why == ControlReply.Why.NOT_FOUND;
       if (reply instanceof ControlReply.Redate(Moment now)) {
         knowsClock = true;
         expiry.sentBack(now);

@@ -5,6 +5,7 @@ import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.RequestId.Moment;
 import blackboard.wire.space.Timings;
+import java.util.OptionalLong;
 import java.util.function.Function;
 
 /** Makes the copies of one change to a partition, each with the end that suits its kind. */
@@ -19,11 +20,17 @@ final class DatedChange implements Router.Copies<Reply> {
   private int lastRevision;
 
   /**
-   * At level 4 a leader takes an end for a sign that the copy may be minutes old. If the key was
-   * last used 11 to 16 minutes ago, it then cannot tell a new use from a repeat, and sends back
-   * every copy that has one.
+   * A leader of 0.4.0 takes an end for a sign that the copy may be minutes old. If the key was last
+   * used 11 to 16 minutes ago, it then cannot tell a new use from a repeat, and sends back every
+   * copy that has one. This is the term of the leader that has done so.
    */
-  private boolean leaderRefusesEnds;
+  private OptionalLong termWithoutEnds = OptionalLong.empty();
+
+  /** The newest revision that a leader has passed a removal for. */
+  private int leadersRevision;
+
+  /** Whether the latest copy is a removal that a leader passes only if this client is behind. */
+  private boolean followsRevision;
 
   DatedChange(Expiry expiry, Function<RequestId, Request.Change> change) {
     this.expiry = expiry;
@@ -31,11 +38,13 @@ final class DatedChange implements Router.Copies<Reply> {
   }
 
   Request.Change nextCopy(RequestId undated) {
-    RequestId id = undated.after(expiry.reading());
+    RequestId id =
+        undated.after(expiry.reading()).atRevision(Math.max(undated.revision(), leadersRevision));
     Request.Change plain = change.apply(id);
     lastRevision = Request.Taker.ANY_REVISION;
     arrivalEnd = Moment.UNKNOWN;
-    if (leaderRefusesEnds) return plain;
+    followsRevision = plain instanceof Request.Remove && plain.id().revision() == id.revision();
+    if (termWithoutEnds.equals(OptionalLong.of(expiry.reading().term()))) return plain;
     return switch (plain) {
       // These give back what their caller did not get, which is better late than never.
       case Request.EndHandover _ -> plain;
@@ -94,13 +103,20 @@ final class DatedChange implements Router.Copies<Reply> {
   @Override
   public void heard(Reply reply) {
     if (reply instanceof Reply.Redate(Moment now, int revision)) {
-      leaderRefusesEnds =
+      boolean wasInTime =
           now.term() == arrivalEnd.term()
               && now.millis() <= arrivalEnd.millis()
               && revision <= lastRevision;
+      termWithoutEnds = wasInTime ? OptionalLong.of(now.term()) : OptionalLong.empty();
       expiry.sentBack(now);
     } else if (!(reply instanceof Reply.Refused)) {
       expiry.answered();
     }
+    if (reply instanceof Reply.Passed) leadersRevision = reply.revision();
+  }
+
+  /** Whether the next copy may apply, now that it can name the leader's revision. */
+  boolean mayGoOnAfter(Reply reply) {
+    return followsRevision && reply instanceof Reply.Passed;
   }
 }

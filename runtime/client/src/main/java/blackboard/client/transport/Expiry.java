@@ -23,6 +23,8 @@ final class Expiry {
   /** A brief copy that is still unanswered gets a successor this long before its end. */
   private static final long RENEWAL_MILLIS = 150;
 
+  private static final long ANY_TERM = Long.MAX_VALUE;
+
   private final LeaderClock clock;
   private final OpenChanges open;
   private final Network network;
@@ -103,6 +105,13 @@ final class Expiry {
     term = clock.reading().term();
     overMillis = Math.min(deadlineMillis, clock.whenPassed(endMillis));
     return new Moment(term, endMillis);
+  }
+
+  /** For a copy without a date, whose leader has already begun to count this time. */
+  void endWithin(long lifeMillis) {
+    term = ANY_TERM;
+    overMillis = millis() + lifeMillis + lifeMillis / Timings.MILLIS_PER_DRIFT_MILLI + GRACE_MILLIS;
+    open.noteBriefCopy(overMillis);
   }
 
   /**

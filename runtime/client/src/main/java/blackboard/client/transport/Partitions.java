@@ -350,7 +350,10 @@ public final class Partitions {
             target,
             age -> REQUESTS.encode(copies.nextCopy(id.apply(age))),
             REPLIES,
-            this::judgeChange,
+            reply ->
+                copies.mayGoOnAfter(reply)
+                    ? Optional.of(Router.Setback.REDATE)
+                    : judgeChange(reply),
             Optional.of(copies),
             0),
         patience(timeoutMillis));

@@ -4,6 +4,7 @@ import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Request;
@@ -34,9 +35,12 @@ public record TableKey(ResolvedMatch search, int revision) {
     return search.isConstructed() ? space.lastFor(revision) : Request.Write.UNFENCED;
   }
 
-  /** Only for level 5. */
-  public Function<RequestId, Request.Change> removalUpTo(long row, int lastRevision) {
-    return removal(row).andThen(it -> new Request.RemoveUpTo(it, lastRevision));
+  /** At level 4 the id names the last revision, which a leader of 0.4.0 does not heed. */
+  public Function<RequestId, Request.Change> removalUpTo(
+      long row, int lastRevision, FormatLevel level) {
+    return level.isAtLeast(FormatLevel.V5)
+        ? removal(row).andThen(it -> new Request.RemoveUpTo(it, lastRevision))
+        : id -> removal(row).apply(id.atRevision(Math.min(id.revision(), lastRevision)));
   }
 
   public Function<RequestId, Request.Remove> removal(long row) {

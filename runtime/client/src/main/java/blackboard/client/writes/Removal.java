@@ -43,11 +43,16 @@ public record Removal(AsyncSpace space, Match<?> template, long row, TableKey ke
     return space.open.client.onLoop(() -> again.send(rest.timeoutMillis));
   }
 
-  /** At level 4 no removal can name a revision, so the leader is asked for its own just before. */
+  /**
+   * A leader of 0.4.0 ignores a removal's revision, so at level 4 the leader is asked for its own
+   * just before.
+   */
   private CompletableFuture<Reply.Saved> sendUpTo(int last, long timeoutMillis) {
     OpenSpace open = space.open;
-    if (open.client.level().isAtLeast(FormatLevel.V5)) {
-      return send(key.removalUpTo(row, last), timeoutMillis);
+    FormatLevel level = open.client.level();
+    Function<RequestId, Request.Change> removal = key.removalUpTo(row, last, level);
+    if (level.isAtLeast(FormatLevel.V5)) {
+      return send(removal, timeoutMillis);
     }
     long endMillis = open.partitions.millis() + timeoutMillis;
     return open.reads
@@ -56,7 +61,7 @@ public record Removal(AsyncSpace space, Match<?> template, long row, TableKey ke
           long leftMillis = endMillis - open.partitions.millis();
           if (open.partitions.hasPassed(last)) throw outdated();
           if (leftMillis <= 0) throw Writes.heldUp();
-          return send(key.removal(row)::apply, leftMillis);
+          return send(removal, leftMillis);
         });
   }
 

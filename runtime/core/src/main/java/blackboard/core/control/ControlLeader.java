@@ -49,6 +49,7 @@ final class ControlLeader {
   private final Membership membership;
   private final Loads loads;
   private final Unattended unattended = new Unattended();
+  private final AnnouncedChanges announced = new AnnouncedChanges();
   private final Lingering lingering = new Lingering();
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
   private final List<Follower> followers = new ArrayList<>();
@@ -137,7 +138,7 @@ final class ControlLeader {
 
   void call(Caller caller, byte[] body) {
     try {
-      handle(caller, REQUESTS.decodeAtMost(Envelope.MAX_ITEMS, body));
+      handle(caller, REQUESTS.decodeAtMost(Envelope.MAX_ITEMS, body), body.length);
     } catch (MalformedException malformed) {
       answer(
           caller,
@@ -147,12 +148,17 @@ final class ControlLeader {
     }
   }
 
-  private void handle(Caller caller, ControlRequest request) throws ControlRefusal {
+  private void handle(Caller caller, ControlRequest request, int bytes) throws ControlRefusal {
     if (request.isReport() && caller.isClient()) {
       throw new ControlRefusal(Why.INVALID, "only a node may report that");
     }
     switch (request) {
-      case ControlRequest.Change change -> change(caller, change);
+      case ControlRequest.Change change -> {
+        if (announced.comesLate(caller, change.token(), bytes, millis())) {
+          throw new ControlRefusal(Why.NOT_YET, "the change was too long on its way");
+        }
+        change(caller, change);
+      }
       case ControlRequest.Dated(Moment end, var change)
           when end.term() == leadership.term() && millis() <= end.millis() ->
           change(caller, change);
@@ -163,12 +169,14 @@ final class ControlLeader {
         OperatorChanges.spec(latest.map(), space);
         confirm(caller, new ControlReply.History(latest.historyOf(space)));
       }
-      case ControlRequest.GetReceipt(long token) ->
-          confirm(
-              caller,
-              latest
-                  .replyTo(token)
-                  .orElseThrow(() -> new ControlRefusal(Why.NOT_FOUND, "no such change")));
+      case ControlRequest.GetReceipt(long token) -> {
+        announced.announce(caller, token, millis());
+        confirm(
+            caller,
+            latest
+                .replyTo(token)
+                .orElseThrow(() -> new ControlRefusal(Why.NOT_FOUND, "no such change")));
+      }
       case ControlRequest.GetJar(String program) -> {
         Jar jar = latest.jar(program).orElseThrow(() -> noJar(program));
         answer(caller, new ControlReply.Jar(jar.bytes()));

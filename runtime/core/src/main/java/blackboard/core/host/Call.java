@@ -20,6 +20,10 @@ final class Call implements Caller {
 
     boolean isClient();
 
+    default boolean isUpgradedClient() {
+      return false;
+    }
+
     /** Any thread may ask. */
     default boolean isGone() {
       return false;
@@ -63,6 +67,7 @@ final class Call implements Caller {
   private final Loop loop;
   private final long readNanos;
   private final Origin origin;
+  private final boolean isUpgradedClient;
   private final long id;
   private @Nullable Set<Call> unanswered;
   private boolean replied;
@@ -74,6 +79,7 @@ final class Call implements Caller {
     this.loop = loop;
     readNanos = loop.nanos();
     this.origin = origin;
+    isUpgradedClient = origin.isUpgradedClient();
     this.id = id;
   }
 
@@ -118,6 +124,16 @@ final class Call implements Caller {
   @Override
   public boolean isClient() {
     return origin.isClient();
+  }
+
+  @Override
+  public boolean isUpgradedClient() {
+    return isUpgradedClient;
+  }
+
+  @Override
+  public Object connection() {
+    return origin;
   }
 
   @Override

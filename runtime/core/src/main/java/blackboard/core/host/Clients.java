@@ -266,6 +266,11 @@ final class Clients {
     }
 
     @Override
+    public boolean isUpgradedClient() {
+      return reads.isAtLeast(FormatLevel.V5);
+    }
+
+    @Override
     public boolean isGone() {
       return !open;
     }

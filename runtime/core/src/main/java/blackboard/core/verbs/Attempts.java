@@ -91,7 +91,8 @@ final class Attempts {
         && ledger.phase().revision() > take.taker().revision()) {
       return redate(call);
     }
-    return switch (sessions.earlier(change.id(), dating.mostDelayMillis(change.id()))) {
+    return switch (sessions.earlier(
+        change.id(), dating.mostDelayMillis(change.id(), call.caller))) {
       case Sessions.Earlier.Replied(byte[] reply) when !sessions.givesWay(reply, change) ->
           replay(call, change, reply, turn);
       case Sessions.Earlier.Replied _, Sessions.Earlier.None _ -> firstCopy(call, change, turn);
@@ -135,9 +136,10 @@ final class Attempts {
       return redate(call);
     }
     int revision = ledger.phase().revision();
-    if (change.lastRevision() != Request.Write.UNFENCED && revision > change.lastRevision()) {
+    int last = lastRevision(change, call);
+    if (last != Request.Write.UNFENCED && revision > last) {
       leases.spare(change, call.earliestMillis);
-      return new Outcome.Ready(new Reply.Passed(change.lastRevision(), revision));
+      return new Outcome.Ready(new Reply.Passed(last, revision));
     }
     if (change instanceof Request.Take && !mayStillTake(call)) {
       answerOnce(call, change.id(), new Reply.Untaken());
@@ -154,6 +156,13 @@ final class Attempts {
     answerOnce(call, change.id(), reply);
     chargeSince(before);
     return ANSWERED;
+  }
+
+  /** Level 4's removal has no fence, so it counts only up to the revision that its id names. */
+  private static int lastRevision(Request.Change change, Call call) {
+    return change instanceof Request.Remove && call.caller.isUpgradedClient()
+        ? change.id().revision()
+        : change.lastRevision();
   }
 
   /**

@@ -51,9 +51,9 @@ final class Dating {
    * The longest that a copy which has not ended can have been on its way. Only a client of 0.4.0
    * lets one last for minutes.
    */
-  long mostDelayMillis(RequestId id) {
+  long mostDelayMillis(RequestId id, Caller caller) {
     long millis = id.sentAfter().map(sent -> nowMillis() - sent.millis()).orElse(0L);
-    return context.level().isAtLeast(FormatLevel.V5)
+    return caller.isUpgradedClient() || context.level().isAtLeast(FormatLevel.V5)
         ? Math.min(millis, Timings.COPY_MILLIS)
         : millis;
   }

@@ -59,6 +59,11 @@ public record RequestId(
     return new RequestId(session, sequence, doneBelow, ageMillis, Optional.of(moment), revision);
   }
 
+  /** The same id for a copy that names this revision. */
+  public RequestId atRevision(int other) {
+    return new RequestId(session, sequence, doneBelow, ageMillis, sentAfter, other);
+  }
+
   public RequestId(Key session, long sequence, long doneBelow, long ageMillis) {
     this(session, sequence, doneBelow, ageMillis, Optional.empty(), 0);
   }
