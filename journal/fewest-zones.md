@@ -93,7 +93,7 @@ accepts either answer where restrictions join two places both ways but by no rou
 
 ## What stays open
 
-- An old map keeps its wrong routes that need no new segment, such as `second-one-way-source-opens-zone`, until it is reloaded.
+- An old map [refuses](bugs/old-map-opens-zone.md) the trips that it would send through a zone, until it is reloaded.
 - Where a segment takes 0 ms both ways, a tied path may drive it there and back, and so turn round in the middle of a road. Its time is right. `-Dmeridian.seed=1000675 -Dmeridian.towns=1`
   shows it. Unpacking drops a loop only if it returns to the same copy.
 - A segment that is added inside a zone is an open road, so a trip that would have to go on in the zone before and after it now avoids it.

@@ -70,7 +70,7 @@ public record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
   }
 
   /** A node's copies, or else its own vertex. */
-  private long[] copies(long vertex) {
+  long[] copies(long vertex) {
     long[] labels = tables.places(Names.home(vertex)).ids();
     int own = Names.index(vertex);
     return Copy.places(labels, own).mapToLong(place -> vertex - own + place).toArray();

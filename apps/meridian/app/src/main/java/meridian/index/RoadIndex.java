@@ -247,12 +247,22 @@ public final class RoadIndex {
       return route(Snap.node(from), Snap.node(to), path);
     }
     refuseIfDamaged();
+    OldZones.of(nodes).ifPresent(old -> old.checkTrip(Snap.node(from), Snap.node(to), this::path));
     return new Search(tables, far(), Times.NEVER, mostWork)
         .between(nodes.start(from), nodes.end(to), path);
   }
 
   public Route route(Snap from, Snap to, boolean path) {
     refuseIfDamaged();
+    OldZones.of(nodes).ifPresent(old -> old.checkTrip(from, to, this::path));
+    return best(from, to, path);
+  }
+
+  private long[] path(Snap from, Snap to) {
+    return best(from, to, true).path();
+  }
+
+  private Route best(Snap from, Snap to, boolean path) {
     Route cheapest =
         new Trips(tables, nodes)
             .between(
@@ -264,7 +274,7 @@ public final class RoadIndex {
   }
 
   public Route route(String origin, long to, boolean path) {
-    if (zones.exist()) {
+    if (isMap()) {
       return route(origin, Snap.node(to), path);
     }
     refuseIfDamaged();
@@ -273,6 +283,16 @@ public final class RoadIndex {
 
   public Route route(String origin, Snap to, boolean path) {
     refuseIfDamaged();
+    Optional<OldZones> old = OldZones.of(nodes);
+    if (old.isEmpty()) {
+      return best(origin, to, path);
+    }
+    Route best = best(origin, to, true);
+    old.get().checkPath(best.path(), true, to.isNode());
+    return path ? best : new Route(best.time(), new long[0]);
+  }
+
+  private Route best(String origin, Snap to, boolean path) {
     KeptClimbs.Kept kept = tables.climbs().of(origin, this::standing);
     long[] others = zones.separateMembers(kept.origin());
     if (others.length > FEW_MEMBERS && mostWork < Long.MAX_VALUE) {
@@ -306,6 +326,7 @@ public final class RoadIndex {
 
   public long[][] table(List<Snap> from, List<Snap> to) {
     refuseIfDamaged();
+    OldZones.of(nodes).ifPresent(old -> old.checkTrips(from, to, this::path));
     return zones.answer(new Trips(tables, nodes).table(from, to), from, to);
   }
 
@@ -317,8 +338,14 @@ public final class RoadIndex {
   public ReachPage reach(String origin, OptionalLong start, int most) {
     refuseIfDamaged();
     Standing standing = standing(origin);
-    return Reach.page(
-        nodes, standing, bound(standing), start.stream().map(nodes::end).findFirst(), most);
+    ReachPage page =
+        Reach.page(
+            nodes, standing, bound(standing), start.stream().map(nodes::end).findFirst(), most);
+    OldZones.of(nodes)
+        .ifPresent(old ->
+            old.checkReach(
+                standing.ids(), page.vertices(), to -> best(origin, Snap.node(to), true).path()));
+    return page;
   }
 
   public TrafficBatch traffic(List<TrafficRow> rows) {

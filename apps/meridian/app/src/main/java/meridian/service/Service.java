@@ -32,6 +32,7 @@ import java.util.function.LongSupplier;
 import meridian.graph.BadInputException;
 import meridian.index.NotFoundException;
 import meridian.index.NotLoadedException;
+import meridian.index.OldMapException;
 import meridian.index.RoadIndex;
 import meridian.index.position.Box;
 import org.jspecify.annotations.Nullable;
@@ -299,6 +300,7 @@ public final class Service implements AutoCloseable {
       case CompletionException e when e.getCause() != null -> translate(e.getCause());
       case BadInputException _ -> HttpError.badRequest(message);
       case NotFoundException e -> new HttpError(404, e.code(), message);
+      case OldMapException _ -> new HttpError(409, "reload_map", message);
       case NotLoadedException _ -> new HttpError(503, "not_loaded", message);
       case BlackboardException.Refused e ->
           switch (e.reason()) {

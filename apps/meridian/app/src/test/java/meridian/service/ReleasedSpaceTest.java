@@ -160,6 +160,50 @@ class ReleasedSpaceTest {
   }
 
   /**
+   * Each of the fixture's islands has an open road from its node 1 to its node 5, and a shorter
+   * zone by its node 10. 0.4.0 takes that on island 1000 after two added segments, on 2000 after
+   * one, and on 3000 for a second one-way road. Island 4000 has a driveway 11-12 behind its zone.
+   */
+  @Test
+  void aMapWithZonesRefusesJustTheTripsThatItWouldSendThroughOne() throws Exception {
+    Path zip = Path.of(getClass().getResource("/opened-zones-4.zip").toURI());
+    try (FileSystem fixture = FileSystems.newFileSystem(zip);
+        Embedded node = Embedded.start(folder.resolve("node"), 4)) {
+      Restore.from(fixture.getPath("backup"), node.client(), Optional.empty(), OptionalInt.empty());
+      try (Service service = serve(node)) {
+        for (int island = 1000; island <= 4000; island += 1000) {
+          answer(service, "POST /v1/origins depot,%d,".formatted(island + 1));
+          double north = island / 10_000.0;
+          for (String lookup :
+              List.of(
+                  "route?from=%d&to=%d".formatted(island + 1, island + 5),
+                  "route?from=0.0,%s&to=0.0055,%s".formatted(north, north),
+                  "route?origin=depot&to=%d".formatted(island + 5),
+                  "table?from=100,%d&to=%d,119".formatted(island + 1, island + 5),
+                  "reach?origin=depot")) {
+            assertThat(send(service, "GET /v1/" + lookup).body())
+                .as(lookup)
+                .contains(island == 4000 ? "time" : "reload_map");
+          }
+          assertThat(
+                  answer(
+                      service,
+                      "GET /v1/table?from=%d&to=%d,%d"
+                          .formatted(island + 1, island + 3, island + 10)))
+              .doesNotContain("null");
+          assertThat(
+                  answer(service, "GET /v1/route?from=%d&to=%d".formatted(island + 10, island + 5)))
+              .doesNotContain("null");
+        }
+        assertThat(answer(service, "GET /v1/table?from=4001,4012&to=4012,4005"))
+            .doesNotContain("null");
+        answer(service, "POST /v1/traffic?add=true 1021,1010,reset");
+        assertThat(answer(service, "GET /v1/route?from=1001&to=1005&path=true")).contains("1003");
+      }
+    }
+  }
+
+  /**
    * The rules of 0.4.0 take a crossing for a closed edge, so they must not be the ones that repair
    * the new map under the traffic that is carried over. The second release meets this build's.
    */
@@ -232,18 +276,22 @@ class ReleasedSpaceTest {
    * are warnings, snaps and lengths, which 0.1.0 did not give.
    */
   private String answer(Service service, String request) throws IOException, InterruptedException {
-    String[] parts = (request + " ").split(" ", 3);
-    var body = HttpRequest.BodyPublishers.ofString(parts[2].replace(' ', '\n'));
-    var response =
-        http.send(
-            HttpRequest.newBuilder(service.url().resolve(parts[1])).method(parts[0], body).build(),
-            HttpResponse.BodyHandlers.ofString());
+    var response = send(service, request);
     assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
     return response
         .body()
         .replaceAll("\"run\":\\d+,?|\"runs\":\\[[^]]*],|,\"warnings\":\\[[^]]*]", "")
         .replaceAll(",\"(from|to)_snap\":\\{[^}]*}|,\"length\":[\\d.]+", "")
         .strip();
+  }
+
+  private HttpResponse<String> send(Service service, String request)
+      throws IOException, InterruptedException {
+    String[] parts = (request + " ").split(" ", 3);
+    var body = HttpRequest.BodyPublishers.ofString(parts[2].replace(' ', '\n'));
+    return http.send(
+        HttpRequest.newBuilder(service.url().resolve(parts[1])).method(parts[0], body).build(),
+        HttpResponse.BodyHandlers.ofString());
   }
 
   @Test

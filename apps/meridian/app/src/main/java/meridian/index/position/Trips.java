@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.graph.Copy;
+import meridian.index.Adjacency;
 import meridian.index.Nodes;
 import meridian.index.Route;
 import meridian.index.Tables;
@@ -213,7 +214,7 @@ public record Trips(Tables tables, Nodes nodes) {
 
   private int nominalWeight(long tail, long head) {
     long cell = Names.entry(tail, head);
-    return Scrap.hasEdge(tables.shape(cell), tables.weights(cell), tail, head)
+    return Adjacency.hasEdge(tables.shape(cell), tables.weights(cell), tail, head)
         ? NOMINAL_WEIGHT
         : -1;
   }

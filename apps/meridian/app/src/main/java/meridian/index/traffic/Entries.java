@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import meridian.graph.Copy;
+import meridian.graph.OldPhases;
 
 /**
  * To which copy of its second node an added segment brings each car: the {@link Copy#ENTRY}, or
@@ -16,11 +17,6 @@ import meridian.graph.Copy;
  * must name the same edges as they did then, so that they close or reset what that release added.
  */
 final class Entries {
-  private static final int LEVELS = 5;
-
-  /** The phases that a label without any stands for: on the main network, and in no other. */
-  private static final int PLAIN_PHASES = 2 << (2 * (LEVELS - 1));
-
   private final long[] to;
   private final BitSet sharedLevels = new BitSet();
 
@@ -31,7 +27,7 @@ final class Entries {
     Arrays.stream(from)
         .filter(
             label -> Copy.has(label, Copy.AREA) && Arrays.stream(to).anyMatch(it -> it == label))
-        .forEach(area -> sharedLevels.set((int) (Copy.number(area) % LEVELS)));
+        .forEach(area -> sharedLevels.set((int) (Copy.number(area) % OldPhases.LEVELS)));
   }
 
   /** Empty if the car with this label may not take the segment. The first copy always may. */
@@ -41,9 +37,9 @@ final class Entries {
       return OptionalInt.empty();
     }
     return entries()
-        .filter(entry -> isNoFreer(phases(to[entry]), phases(car)))
+        .filter(entry -> isNoFreer(OldPhases.of(to[entry]), OldPhases.of(car)))
         .boxed()
-        .min(Comparator.comparingInt(entry -> phases(to[entry])))
+        .min(Comparator.comparingInt(entry -> OldPhases.of(to[entry])))
         .map(OptionalInt::of)
         .orElse(OptionalInt.empty());
   }
@@ -56,15 +52,8 @@ final class Entries {
 
   private boolean isNoFreer(int entry, int car) {
     return sharedLevels.stream()
-        .allMatch(level -> phase(entry, level) == 0 || phase(entry, level) >= phase(car, level));
-  }
-
-  private static int phases(long label) {
-    return Copy.has(label, Copy.PHASED) ? (int) Copy.number(label) : PLAIN_PHASES;
-  }
-
-  /** A car is in no network's area at 0. It is leaving at 1, through at 2 and arriving at 3. */
-  private static int phase(int phases, int level) {
-    return (phases >> (2 * (LEVELS - 1 - level))) & 3;
+        .allMatch(level ->
+            OldPhases.at(entry, level) == 0
+                || OldPhases.at(entry, level) >= OldPhases.at(car, level));
   }
 }
