@@ -129,6 +129,17 @@ public final class Call {
     return target.rawPath();
   }
 
+  /** The path and the query, as they were sent. */
+  public String rawTarget() {
+    return target.uri();
+  }
+
+  /** The same call with another query, for an API whose paths may hold a question mark. */
+  public Call withQuery(String query) {
+    return new Call(
+        request, Routes.TARGETS.build(rawPath() + "?" + query), pathValues, body, caller);
+  }
+
   /** The segment that matched {@code {name}} in the route. */
   public String path(String name) {
     String value = pathValues.get(name);

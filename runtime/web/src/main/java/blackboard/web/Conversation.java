@@ -407,7 +407,8 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private void write(ChannelHandlerContext context, Exchange exchange) {
     repliedNanos = System.nanoTime();
     settle(exchange);
-    var response = HttpRules.reply(exchange.request, exchange.response(), exchange.keepAlive);
+    Response reply = routes.origins().label(exchange.request, exchange.response());
+    var response = HttpRules.reply(exchange.request, reply, exchange.keepAlive);
     Charge charge = exchange.caller.charge();
     CompletableFuture<Boolean> sent = exchange.caller.sent();
     if (exchange.keepAlive && charge.bytes() == 0 && sent.getNumberOfDependents() == 0) {

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides who may call, for one connection. With credentials, whoever has a token. Without, any
- * program on this machine, but no web page other than the server's own: a browser names the page in
- * {@code Origin}, and a page that has pointed its own name at this machine shows in {@code Host}.
+ * program on this machine, but no web page other than the server's own and the {@link
+ * AllowedOrigins}: a browser names the page in {@code Origin}, and a page that has pointed its own
+ * name at this machine shows in {@code Host}.
  */
 final class Guard {
   private static final Pattern LOOPBACK =
@@ -59,7 +60,9 @@ final class Guard {
     String host = headers.get(HttpHeaderNames.HOST, "localhost");
     String origin = headers.get(HttpHeaderNames.ORIGIN);
     String scheme = security.isPresent() ? "https://" : "http://";
-    if (origin != null && !origin.equalsIgnoreCase(scheme + host)) {
+    if (origin != null
+        && !origin.equalsIgnoreCase(scheme + host)
+        && !routes.origins().has(origin)) {
       return new HttpError(403, "forbidden", "a page from " + origin + " may not call this server");
     }
     if (security.isPresent()) {

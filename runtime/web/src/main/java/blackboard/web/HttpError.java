@@ -7,13 +7,24 @@ import java.util.TreeMap;
 public final class HttpError extends RuntimeException {
   private final int status;
   private final String code;
-  private final String advice;
+  private final TreeMap<String, String> fields;
 
   public HttpError(int status, String code, String message) {
-    super(message, null, false, false);
+    this(status, code, Map.of("error", code, "message", message));
+  }
+
+  private HttpError(int status, String code, Map<String, String> fields) {
+    super(fields.get("message"), null, false, false);
     this.status = status;
     this.code = code;
-    this.advice = message;
+    this.fields = new TreeMap<>(fields);
+  }
+
+  /** The same error with one more field in its JSON, unless it has that field already. */
+  public HttpError with(String field, String value) {
+    var fuller = new HttpError(status, code, fields);
+    fuller.fields.putIfAbsent(field, value);
+    return fuller;
   }
 
   public static HttpError badRequest(String message) {
@@ -51,8 +62,7 @@ public final class HttpError extends RuntimeException {
   }
 
   Response response() {
-    Response response =
-        Response.json(status, new TreeMap<>(Map.of("error", code, "message", advice)));
+    Response response = Response.json(status, fields);
     return switch (status) {
       case 401 -> response.with("www-authenticate", "Basic realm=\"blackboard\"");
       case 429, 503 -> response.with("retry-after", "1");

@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 
 /** What RFC 9110 and RFC 9112 ask of one request or reply, and Netty's codec leaves to us. */
 final class HttpRules {
-  /** For the request line, and again for the headers, which hold all of localhost's cookies. */
+  /** A URL may list some thousands of positions. */
+  static final int MAX_URL_BYTES = 128 << 10;
+
+  /** The headers hold all of localhost's cookies. */
   static final int MAX_HEAD_BYTES = 64 << 10;
 
   private static final Pattern WHOLE_URL = Pattern.compile("(?i)https?://([^/?]*)/?(.*)");
@@ -52,8 +55,8 @@ final class HttpRules {
   static @Nullable HttpError fault(HttpRequest head) {
     if (head.decoderResult().isFailure()) {
       return switch (head.decoderResult().cause()) {
-        case TooLongHttpLineException _ -> tooLong(414, "a URL has");
-        case TooLongHttpHeaderException _ -> tooLong(431, "the headers have");
+        case TooLongHttpLineException _ -> tooLong(414, "a URL has", MAX_URL_BYTES);
+        case TooLongHttpHeaderException _ -> tooLong(431, "the headers have", MAX_HEAD_BYTES);
         case Throwable cause -> malformed(cause);
       };
     }
@@ -119,8 +122,8 @@ final class HttpRules {
         && !headers.getAll(name).stream().allMatch(value::equalsIgnoreCase);
   }
 
-  private static HttpError tooLong(int status, String subject) {
-    return new HttpError(status, "too_large", subject + " at most " + MAX_HEAD_BYTES + " bytes");
+  private static HttpError tooLong(int status, String subject, int limit) {
+    return new HttpError(status, "too_large", subject + " at most " + limit + " bytes");
   }
 
   private static AsciiString date() {

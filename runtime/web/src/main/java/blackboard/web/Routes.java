@@ -43,7 +43,7 @@ public final class Routes {
   /**
    * By default a semicolon would end a value, and parameters after the 1,024th would be dropped.
    */
-  private static final QueryStringDecoder.Builder TARGETS =
+  static final QueryStringDecoder.Builder TARGETS =
       QueryStringDecoder.builder().semicolonIsNormalChar(true).maxParams(Integer.MAX_VALUE);
 
   private static final Pattern UNESCAPED = Pattern.compile("[\\x80-\\xff]");
@@ -52,6 +52,7 @@ public final class Routes {
   private final List<Route> routes = new ArrayList<>();
   private final Map<String, Handler> plainGets = new HashMap<>();
   private final Set<String> openPaths = new HashSet<>();
+  private AllowedOrigins origins = AllowedOrigins.NONE;
   private String space = "all spaces";
   private Function<Throwable, @Nullable HttpError> translation = _ -> null;
 
@@ -101,9 +102,19 @@ public final class Routes {
     return this;
   }
 
+  /** Lets pages from other sites call the routes that only read. */
+  public Routes allowing(AllowedOrigins sites) {
+    origins = sites;
+    return this;
+  }
+
+  AllowedOrigins origins() {
+    return origins;
+  }
+
   /** A stranger may send no body, which would take the room of those who have tokens. */
   boolean needsNoToken(HttpRequest head) {
-    return openPaths.contains(TARGETS.build(head.uri()).rawPath())
+    return (origins.isPreflight(head) || openPaths.contains(TARGETS.build(head.uri()).rawPath()))
         && HttpUtil.getContentLength(head, 0L) == 0
         && !HttpUtil.isTransferEncodingChunked(head);
   }
@@ -115,6 +126,7 @@ public final class Routes {
     Handler checked =
         call -> {
           call.require(need, namesSpace ? call.path("space") : space);
+          AllowedOrigins.requireOwnPageToChange(call, need);
           takes.check(call);
           if (!method.equals(HttpMethod.GET)) call.requireTimely();
           return handler.handle(call);
@@ -140,6 +152,7 @@ public final class Routes {
         request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
     Handler plain = method.equals(HttpMethod.GET) ? plainGets.get(path) : null;
     if (plain != null) return plain.handle(new Call(request, target, Map.of(), body, caller));
+    if (origins.isPreflight(request)) return AllowedOrigins.PERMISSION.now();
 
     String[] segments = path.split("/", -1);
     List<String> allowed = new ArrayList<>();

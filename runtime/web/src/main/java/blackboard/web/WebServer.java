@@ -183,7 +183,7 @@ public final class WebServer implements AutoCloseable {
     var room = new AtomicLong((long) BODIES_HELD * options.maxBodyBytes());
     var decoding =
         new HttpDecoderConfig()
-            .setMaxInitialLineLength(HttpRules.MAX_HEAD_BYTES)
+            .setMaxInitialLineLength(HttpRules.MAX_URL_BYTES)
             .setMaxHeaderSize(HttpRules.MAX_HEAD_BYTES)
             .setMaxChunkSize(1 << 20);
     Consumer<Channel> serve =

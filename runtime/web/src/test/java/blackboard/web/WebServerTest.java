@@ -247,7 +247,7 @@ class WebServerTest {
   @Test
   void aRequestThatCouldBeMisreadIsRefusedWithItsOwnStatus() throws IOException {
     String post = "POST /write HTTP/1.1\r\nHost: localhost\r\n";
-    String tooLong = "x".repeat(HttpRules.MAX_HEAD_BYTES);
+    String tooLong = "x".repeat(HttpRules.MAX_URL_BYTES);
     var statuses =
         Map.of(
             "POST /write HTTP/1.1\r\n\r\n",
@@ -262,7 +262,7 @@ class WebServerTest {
             415,
             request("POST /write?" + tooLong, ""),
             414,
-            request("POST /write", "", "Cookie: " + tooLong),
+            request("POST /write", "", "Cookie: " + "x".repeat(HttpRules.MAX_HEAD_BYTES)),
             431);
     for (var each : statuses.entrySet()) {
       assertThat(exchange(each.getKey(), request("POST /write", "")))
