@@ -67,7 +67,7 @@ class Upgrade:
         self.step("Forward, under old services", (old, old), lambda: self.cluster(new, "roll"))
         self.expect_refusal("clients or Meridian services of the earlier release")
         if not self.options.plain:
-            self.step("The new release deploys and loads", (old, new), lambda: self.deploy(new))
+            self.step("The new release deploys", (old, new), lambda: self.deploy(new))
         self.step("Back, under mixed services", (old, new), self.go_back)
         if not self.options.plain:
             self.step("The old release deploys and loads", (old, new), lambda: self.deploy(old))
@@ -75,6 +75,7 @@ class Upgrade:
         self.bank.stop_teller(old)
         self.step("Finalizing", (new, new), self.finalize)
         if not self.options.plain:
+            self.step("The new release deploys and loads", (new, new), lambda: self.deploy(new))
             self.step("An old node returns", (new, new), self.meet_old_node)
         self.bank.stop_teller(new)
         say(f"The bank: {self.bank.audit()}")
@@ -95,7 +96,9 @@ class Upgrade:
 
     def deploy(self, release: Release) -> None:
         self.bank.deploy(release)
-        if self.roads:
+        if self.roads and release == self.new and self.status()["level"] == 4:
+            self.roads.expect_refused_load(release)
+        elif self.roads:
             self.roads.load(release, "--replace")
 
     def go_back(self) -> None:

@@ -3,7 +3,6 @@ package architecture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.api.Program;
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.log.Entry;
 import blackboard.core.mesh.Handshake;
@@ -13,7 +12,6 @@ import blackboard.core.raft.Message;
 import blackboard.core.store.Delta;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
-import blackboard.program.Schema;
 import blackboard.wire.Digests;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
@@ -40,11 +38,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import meridian.rules.Meridian;
-import meridian.rules.MeridianInPlace;
-import meridian.rules.MeridianWithDoors;
-import meridian.rules.TallMeridian;
-import meridian.rules.TieredMeridian;
 import org.junit.jupiter.api.Test;
 
 /** The forms that no codec describes are written, at level 4, to the byte as 0.4.0 wrote them. */
@@ -146,8 +139,7 @@ class SampleBytesTest {
   }
 
   /**
-   * A node of 0.4.0 must load whatever is deployed at level 4, and Meridian's services of both
-   * releases must fit the rules of either. A change here needs a refusal at that level.
+   * A node of 0.4.0 must load whatever is deployed at level 4, so a change here needs a refusal.
    */
   private void programs() {
     noteDigest(
@@ -161,17 +153,6 @@ class SampleBytesTest {
             .toList()
             .toString()
             .getBytes(UTF_8));
-    for (Program rules :
-        List.of(
-            new Meridian(),
-            new MeridianInPlace(),
-            new MeridianWithDoors(),
-            new TallMeridian(),
-            new TieredMeridian())) {
-      noteDigest(
-          "layout of " + rules.getClass().getSimpleName(),
-          Schema.of(rules, null).layout().encode());
-    }
   }
 
   private void noteDigest(String form, byte[] bytes) {

@@ -27,6 +27,7 @@ import blackboard.client.writes.CallOrder;
 import blackboard.client.writes.Removal;
 import blackboard.client.writes.WriteBatch;
 import blackboard.client.writes.Writes;
+import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.space.Found;
@@ -123,6 +124,21 @@ public final class AsyncSpace {
   @Internal
   public TupleType type(String name) {
     return types().named(name);
+  }
+
+  /** Whether a deploy has added a type of this record's name, as far as this client has heard. */
+  public boolean hasType(Class<? extends Record> type) {
+    return deployedId(type) >= 0;
+  }
+
+  /** It goes by the newest known layout, even while the program for that is still being made. */
+  int deployedId(Class<?> type) {
+    Types loaded = types();
+    return client
+        .knownSpec(partitions.space)
+        .filter(known -> known.revision() > loaded.spec.revision())
+        .map(known -> Types.idIn(Layout.decode(known.layout()), type))
+        .orElseGet(() -> loaded.deployedId(type));
   }
 
   public AsyncSpace once(String idempotencyKey) {

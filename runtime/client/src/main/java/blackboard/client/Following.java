@@ -52,13 +52,29 @@ final class Following {
     this.mirror = mirror;
     this.open = mirror.space.open;
     this.subscriber = open.client.random.nextLong();
-    int[] types = Arrays.stream(mirror.tables).mapToInt(t -> t.binding.type().id()).toArray();
+    int[] types = typeIds();
     var room = new AtomicLong(Math.max(LEAST_ROOM_BYTES, mirror.maxBytes / 8));
     for (int partition = 0; partition < open.partitions.count; partition++) {
       var inflow = new Inflow(shown, open.client.background, this::prepare, room);
       inflows.add(inflow);
       subscriptions.add(new Subscription(open, partition, subscriber, types, inflow::heard));
     }
+  }
+
+  private int[] typeIds() {
+    return Arrays.stream(mirror.tables).mapToInt(table -> table.typeId).toArray();
+  }
+
+  /** Begins to follow the tables that a deploy has added. On the loop thread. */
+  void adoptDeployedTables() {
+    boolean added = false;
+    for (MirrorTable table : mirror.tables) {
+      if (table.typeId < 0) {
+        table.typeId = mirror.space.deployedId(table.recordClass);
+        added |= table.typeId >= 0;
+      }
+    }
+    if (added) subscriptions.forEach(subscription -> subscription.widenTo(typeIds()));
   }
 
   /** On the loop thread. */
@@ -161,7 +177,7 @@ final class Following {
       var _ = open.partitions.read(partition, pin, Reply.class, STEP_MILLIS);
       return Futures.all(
               Arrays.stream(mirror.tables)
-                  .map(table -> table.binding.type().id())
+                  .map(table -> table.typeId)
                   .map(type ->
                       changed(partition, new Request.Changes(to.version(), end(path), type)))
                   .toList())
@@ -176,6 +192,7 @@ final class Following {
 
     private CompletableFuture<Optional<Reply.Changed>> changed(
         int partition, Request.Changes request) {
+      if (request.type() < 0) return completedFuture(Optional.empty());
       return open.partitions
           .read(partition, request, Reply.Changed.class, STEP_MILLIS)
           .thenApply(Optional::of)

@@ -13,6 +13,7 @@ import blackboard.wire.space.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -104,7 +105,12 @@ public final class Mirror implements AutoCloseable {
       AsyncSpace space, long maxBytes, List<Class<? extends Record>> tables, Executor waking) {
     List<Class<? extends Record>> distinct = tables.stream().distinct().toList();
     return space.typing.typed(types -> {
-      List<Types.Binding> bindings = distinct.stream().map(types::bind).toList();
+      // A subscription names the tables in order, up to the first that the space lacks.
+      List<Types.Binding> bindings =
+          distinct.stream()
+              .sorted(Comparator.comparing(table -> types.deployedId(table) < 0))
+              .map(types::bindAhead)
+              .toList();
       return space.open.client.onLoop(() -> new Mirror(space, maxBytes, bindings, waking).begin());
     });
   }
@@ -342,6 +348,7 @@ public final class Mirror implements AutoCloseable {
       });
     }
     second = now;
+    following().adoptDeployedTables();
     Futures.when(
         Futures.guarded(() -> after(announced.version())),
         newest -> {

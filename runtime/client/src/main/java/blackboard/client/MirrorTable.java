@@ -79,6 +79,10 @@ final class MirrorTable {
 
   final Types.Binding binding;
   final Class<?> recordClass;
+
+  /** Negative until this client hears of a deploy that adds the table. Until then it is empty. */
+  volatile int typeId;
+
   private final boolean hasIntegerKeys;
   private final int index;
   private final Mirror mirror;
@@ -97,6 +101,7 @@ final class MirrorTable {
     this.open = open;
     this.binding = binding;
     this.recordClass = binding.recordClass();
+    this.typeId = mirror.space.deployedId(recordClass);
     Class<?> keys = binding.type().keyClass();
     this.hasIntegerKeys = keys == Long.class || keys == Integer.class;
     int partitions = open.partitions.count;
@@ -184,7 +189,7 @@ final class MirrorTable {
 
   private List<Stride.Part> parts(List<Stride> path) {
     List<Stride.Part> parts = new ArrayList<>(path.size());
-    for (Stride stride : path) parts.add(stride.tables.get(index));
+    for (Stride stride : path) parts.add(stride.table(index));
     return parts;
   }
 
@@ -290,8 +295,7 @@ final class MirrorTable {
     List<Key> keys = wanted.stream().limit(KEYS_PER_FETCH).map(Wanted::key).toList();
     long sameFrom = lateChanges.get(partition).sameFrom(epoch.version, keys);
     var request =
-        new Request.Fetch(
-            epoch.version, sameFrom, since, binding.type().id(), keys, fromRow, Integer.MAX_VALUE);
+        new Request.Fetch(epoch.version, sameFrom, since, typeId, keys, fromRow, Integer.MAX_VALUE);
     var _ =
         open.client
             .onLoop(

@@ -276,7 +276,7 @@ public final class MirrorView {
   private static boolean canExist(MirrorTable table, Key key) {
     try {
       table.partitionOf(key);
-      return true;
+      return table.typeId >= 0;
     } catch (IllegalArgumentException _) {
       return false;
     }

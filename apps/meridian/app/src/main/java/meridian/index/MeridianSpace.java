@@ -8,7 +8,9 @@ import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
 import blackboard.program.Layout;
 import blackboard.program.ProgramJar;
+import blackboard.program.Schema;
 import blackboard.wire.Digests;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.space.PartitionTable;
 import java.util.HexFormat;
 import java.util.function.Consumer;
@@ -33,7 +35,8 @@ public final class MeridianSpace {
   private MeridianSpace() {}
 
   /**
-   * First upgrades the rules if they are from 0.3.0 or before. Their tuples stay as they are.
+   * First upgrades the rules if they are from 0.3.0 or before, whose records lack some fields. The
+   * rules of 0.4.0 lack only whole types, so this release can work on them.
    *
    * @throws BadInputException if the space runs another program
    */
@@ -48,6 +51,40 @@ public final class MeridianSpace {
       deploy(cluster, spec, MeridianSpace::rules);
     }
     return cluster.space(spec.name(), rules(spec));
+  }
+
+  /**
+   * Whether the space's rules are from an earlier release, which lacks some of this one's types.
+   */
+  public static boolean lacksTypes(SpaceInfo spec) {
+    Layout deployed = Layout.decode(spec.layout());
+    return Schema.of(rules(spec), deployed).layout().types().size() > deployed.types().size();
+  }
+
+  /** Whether the space's rules have this type, as far as this client has heard. It never waits. */
+  public static boolean has(Space space, Class<? extends Record> type) {
+    return space.async().hasType(type);
+  }
+
+  /**
+   * Refuses a request that needs a type which the space's rules lack.
+   *
+   * @param feature what was asked for, as the subject of a sentence
+   */
+  public static void require(Space space, Class<? extends Record> type, String feature) {
+    if (!has(space, type)) {
+      throw new BadInputException(
+          feature
+              + " needs this release's rules, and the space still runs those of 0.4.0; they are replaced a few seconds after 'blackboard cluster finalize'");
+    }
+  }
+
+  /** A node of 0.4.0 could not load this release's rules, and its services would misread them. */
+  public static void requireFinalized(Blackboard cluster) {
+    if (!cluster.client().currentMap().join().level().isAtLeast(FormatLevel.V5)) {
+      throw new BadInputException(
+          "this would deploy rules that 0.4.0 cannot run, and the cluster can still go back to that; run 'blackboard cluster finalize' first, or do it with the meridian of 0.4.0");
+    }
   }
 
   /** Whether its traffic must be written as deliveries. That never changes for a space. */
@@ -80,6 +117,7 @@ public final class MeridianSpace {
    */
   public static void deploy(
       Blackboard cluster, SpaceInfo spec, Function<SpaceInfo, Program> choice) {
+    requireFinalized(cluster);
     change(
         cluster,
         () -> now(cluster, spec),

@@ -86,6 +86,7 @@ final class SpaceLink implements AutoCloseable {
   private final Searchers searchers;
   private final @Nullable Regions regions;
   private final CacheFit cacheFit;
+  private final RulesUpgrade rulesUpgrade;
   private volatile Optional<String> cacheWarning = Optional.empty();
   private volatile @Nullable Open open;
   private volatile String trouble = "the graph is being loaded";
@@ -111,6 +112,7 @@ final class SpaceLink implements AutoCloseable {
     this.options = options;
     this.log = log;
     this.memory = memory;
+    rulesUpgrade = new RulesUpgrade(cluster, log);
     cache = memory.open(Use.TUPLES);
     admission = new Admission(memory);
     this.preparation = preparation;
@@ -168,6 +170,8 @@ final class SpaceLink implements AutoCloseable {
                 MeridianSpace.hasDoors(space.spec()),
                 cursors,
                 Currency.of(space, mirror));
+      } else {
+        rulesUpgrade.consider(spec.get());
       }
     } catch (BlackboardException | BadInputException | CompletionException e) {
       report(String.valueOf(e.getMessage()));

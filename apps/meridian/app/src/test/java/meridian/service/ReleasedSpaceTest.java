@@ -135,7 +135,6 @@ class ReleasedSpaceTest {
       Restore.from(fixture.getPath("backup"), node.client(), Optional.empty(), OptionalInt.empty());
       Graph map =
           OpenStreetMap.read(Files.copy(fixture.getPath("map.osm"), folder.resolve("m.osm")));
-      var loader = new Loader(node.client(), SPACE, Deployment.DEFAULT, _ -> {});
       try (Service service = serve(node)) {
         assertThat(answer(service, detour))
             .contains("\"row\":1", "\"row\":2", "reload the map")
@@ -146,9 +145,10 @@ class ReleasedSpaceTest {
         answer(service, "POST /v1/traffic?add=true 2,20,reset 10,21,closed");
         assertThat(answer(service, "GET /v1/route?from=1&to=21")).contains("\"time\":null");
 
-        assertThatThrownBy(() -> loader.load(map, List.of(), true))
+        assertThatThrownBy(() -> new Loader(node.client(), SPACE, Deployment.DEFAULT, _ -> {}))
             .hasMessageContaining("cluster finalize");
         node.finalizeUpgrade();
+        var loader = new Loader(node.client(), SPACE, Deployment.DEFAULT, _ -> {});
         answer(service, "POST /v1/traffic 10,4,7");
         loader.load(map, List.of(), true);
         assertThat(answer(service, detour)).contains("\"rejected\":[]");

@@ -81,7 +81,7 @@ public final class Stride {
   public final long version;
   public final long parked;
   final long sizeBytes;
-  public final List<Part> tables = new ArrayList<>();
+  private final List<Part> tables = new ArrayList<>();
 
   /** Whether its rows were made as it arrived. */
   public volatile boolean prepared;
@@ -91,6 +91,15 @@ public final class Stride {
     this.parked = push.parked();
     this.sizeBytes = sizeBytes;
     push.tables().forEach(changes -> tables.add(Part.of(version, changes)));
+  }
+
+  /** A push says nothing of a table that the space gained after the subscription was made. */
+  public Part table(int index) {
+    return index < tables.size() ? tables.get(index) : unknown();
+  }
+
+  private Part unknown() {
+    return new Part(version, Names.UNKNOWN, List.of());
   }
 
   /** A gap, with each table's changed keys if they are known. */
@@ -103,7 +112,7 @@ public final class Stride {
           table
               .map(some -> some.keys().stream().map(key -> new Push.Change(key, null)).toList())
               .map(changes -> Part.of(version, changes))
-              .orElseGet(() -> new Part(version, Names.UNKNOWN, List.of())));
+              .orElseGet(this::unknown));
     }
   }
 }

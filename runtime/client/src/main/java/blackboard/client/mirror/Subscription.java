@@ -29,8 +29,10 @@ public final class Subscription {
   private final OpenSpace open;
   private final int partition;
   private final long subscriber;
-  private final int[] types;
   private final LongSupplier since;
+
+  /** Each table's number, which is negative while the space lacks it. On the loop thread. */
+  private int[] types;
 
   /** On the loop thread. */
   private final KeyRanges[] held;
@@ -53,16 +55,32 @@ public final class Subscription {
 
   /** On the loop thread. */
   public void renew() {
-    if (closed || types.length == 0 || open.client.isClosed()) return;
+    if (closed || namedCount() == 0 || open.client.isClosed()) return;
     Futures.when(
         open.partitions.subscribe(partition, this::request, LEASE_MILLIS, PATIENCE_MILLIS),
         _ -> renew(),
         _ -> open.client.network.schedule(RETRY_MILLIS, this::renew));
   }
 
+  /** Ends the open call, so that the next names these tables. On the loop thread. */
+  public void widenTo(int[] more) {
+    boolean wasOpen = namedCount() > 0;
+    types = more;
+    if (wasOpen) {
+      endCall();
+    } else {
+      renew();
+    }
+  }
+
+  private int namedCount() {
+    return (int) Arrays.stream(types).takeWhile(id -> id >= 0).count();
+  }
+
   private Request request(long ageMillis) {
     List<Request.Keys> tables = new ArrayList<>();
-    for (int i = 0; i < types.length; i++) tables.add(new Request.Keys(types[i], held[i].encode()));
+    for (int i = 0, count = namedCount(); i < count; i++)
+      tables.add(new Request.Keys(types[i], held[i].encode()));
     long leaseMillis = closed ? 0 : Math.max(1, LEASE_MILLIS - ageMillis);
     return new Request.Subscribe(subscriber, since.getAsLong(), tables, leaseMillis);
   }
@@ -94,6 +112,10 @@ public final class Subscription {
   /** On the loop thread. */
   public void close() {
     closed = true;
+    endCall();
+  }
+
+  private void endCall() {
     tell(new Request.Subscribe(subscriber, 0, List.of(), 0));
   }
 

@@ -77,6 +77,23 @@ public final class Types {
     return known != null ? known : bindings.computeIfAbsent(recordClass, this::check);
   }
 
+  /** The number of the type with this record's name, or -1 if no deploy has added it. */
+  public int deployedId(Class<?> recordClass) {
+    return idIn(deployed, recordClass);
+  }
+
+  public static int idIn(Layout layout, Class<?> recordClass) {
+    return layout.type(recordClass.getSimpleName()).map(Layout.Type::id).orElse(-1);
+  }
+
+  /** Also binds a type that only the caller's own copy of the program has so far. */
+  public Binding bindAhead(Class<?> recordClass) {
+    TupleType own = schema.type(recordClass);
+    return own != null && deployedId(recordClass) < 0
+        ? new Binding(own, recordClass, own.codec())
+        : bind(recordClass);
+  }
+
   public Binding bind(Match<?> match) {
     return bind(
         match.resultType == Record.class ? named(match.typeName).recordClass() : match.resultType);

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.Deployment;
+import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
@@ -35,6 +37,13 @@ class MirrorKeysTest {
     }
   }
 
+  record Zones() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.table(Zone.class, rules.hashed(Short.class), Zone::code);
+    }
+  }
+
   interface Stored {
     enum Kind {
       CAR,
@@ -56,6 +65,26 @@ class MirrorKeysTest {
   }
 
   record Car(long id, Kind kind) {}
+
+  @Test
+  void aTableThatTheSpaceLacksIsEmptyUntilADeployAddsItAndIsThenFollowed() {
+    Duration wait = Duration.ofSeconds(30);
+    try (Embedded node = Embedded.start()) {
+      String name = node.deploy(new Zones()).spec().name();
+      Space space = node.client().space(name, new Tables());
+      try (Mirror mirror = space.mirror(1 << 20, List.of(Lane.class, Zone.class))) {
+        space.write(new Zone((short) 1));
+        assertThat(mirror.fresh(wait).join().get(Zone.class, 1)).isNotNull();
+        assertThat(mirror.latest().get(Lane.class, 2)).isNull();
+
+        node.client().deploy(name, Tables.class, Deployment.DEFAULT);
+        space.write(new Lane((byte) 2));
+        assertThat(mirror.fresh(wait).join().get(Lane.class, 2)).isNotNull();
+        space.remove(Match.of(Lane.class).at((byte) 2));
+        assertThat(mirror.fresh(wait).join().get(Lane.class, 2)).isNull();
+      }
+    }
+  }
 
   @Test
   void aRowThatItsRecordRefusesFailsNoOtherKeyOfAPrefetch() {

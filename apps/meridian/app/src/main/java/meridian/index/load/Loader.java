@@ -7,7 +7,6 @@ import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
-import blackboard.wire.FormatLevel;
 import java.io.File;
 import java.io.IOException;
 import java.net.URISyntaxException;
@@ -110,6 +109,7 @@ public final class Loader {
     this.name = space;
     this.deployment = deployment;
     this.progress = progress;
+    MeridianSpace.requireFinalized(cluster);
   }
 
   /** Fixes the next load's place among rival releases, before its graph takes minutes to read. */
@@ -150,7 +150,6 @@ public final class Loader {
     if (job.replace() && job.share().count() > 1) {
       throw new BadInputException("one loader makes a release; leave out --part or --replace");
     }
-    requireLevelFor(job.graph().map());
     Turn turn = taken != null || !job.replace() ? taken : turnNow();
     taken = null;
     loadedSpace(job.replace()).ifPresent(space -> settings(space, job));
@@ -175,16 +174,6 @@ public final class Loader {
       Release.run(cluster, space, settings, plan, job, turn.run(), progress);
     }
     return overview.edgeCount();
-  }
-
-  /** The rules and services of 0.4.0 would take a zone's crossings for closed edges. */
-  private void requireLevelFor(@Nullable Graph map) {
-    if (map != null
-        && Objects.requireNonNull(map.split()).hasZones()
-        && !cluster.client().currentMap().join().level().isAtLeast(FormatLevel.V5)) {
-      throw new BadInputException(
-          "this map has destination-only roads, which are stored in a form that 0.4.0 cannot serve; run 'blackboard cluster finalize' first, or load it with 0.4.0");
-    }
   }
 
   /**

@@ -139,10 +139,8 @@ public final class Release {
       }
       var numbers = MapNumbers.at(before.run(), before.releases(), space.spec().firstVersion());
       int end = numbers.firstCell(plan.cellCount(), keptMaps(before)) + plan.cellCount();
-      if (numbers.skipped() > 0) {
-        // The rules of 0.4.0 and before accept only the very next number.
-        settings.deployRules(() -> {});
-      }
+      // An earlier release's rules would misread the new map, or could not store it.
+      settings.deployRules();
       space.write(new Steer(new Steer.Begin(numbers.map(), loader, end), turn));
       after = state();
       if (after.releases().lastMap() < numbers.map()
@@ -188,7 +186,8 @@ public final class Release {
     try {
       shutOutEarlierLoaders();
       Settlement.makeUp(space, mirror, leftovers, progress);
-      retryFailures();
+      // What a failed task holds can be carried over only if it is applied first.
+      space.retryAll();
       VertexMatching succession = match();
       origins = new OriginCarrier(space, old.map(), succession, job.origins());
       var next = new Register(job.graph(), origins.wanted(Leftovers.IGNORED), map, job.columns());
@@ -196,10 +195,6 @@ public final class Release {
       SplitMap split = whole == null ? null : whole.split();
       headroom.requireRoomFor(
           split == null ? plan.overview().edgeCount() : split.graph().edgeCount());
-      if (split != null && split.hasZones()) {
-        // The rules of 0.4.0 would close the zones' crossings as they applied the carried traffic.
-        settings.deployRules(this::own);
-      }
       listOldMap(succession);
       Catalog catalog = upload(next);
       long warmNanos = System.nanoTime() + warmingNanos();
@@ -243,17 +238,6 @@ public final class Release {
     own();
   }
 
-  /**
-   * What a failed task holds can be carried over only if it is applied first. That may take this
-   * build's rules, and until then the space answers no lookup.
-   */
-  private void retryFailures() {
-    if (!space.parked(1).tasks().isEmpty()) {
-      settings.deployRules(this::own);
-    }
-    space.retryAll();
-  }
-
   private void applySettings() {
     try {
       settings.apply(
@@ -266,7 +250,7 @@ public final class Release {
           progress);
     } catch (BlackboardException e) {
       throw new BadInputException(
-          "the new map is served, but the rules, tiers or replicas may be as they were: "
+          "the new map is served, but the tiers or replicas may be as they were: "
               + e.getMessage());
     }
   }

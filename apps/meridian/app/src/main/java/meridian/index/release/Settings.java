@@ -14,8 +14,9 @@ import meridian.rules.Names;
 import meridian.rules.TieredMeridian;
 
 /**
- * What a release changes beside the map: the rules, the tiers and the replicas. They are judged
- * first and changed only after the switch, so a release that does not get there leaves them alone.
+ * What a release changes beside the map. The rules come first. The tiers and the replicas are
+ * judged first and changed only after the switch, so a release that does not get there leaves them
+ * alone.
  */
 public final class Settings {
   private final Blackboard cluster;
@@ -61,14 +62,8 @@ public final class Settings {
     return new ReleaseRoom(cluster.client(), spec, replicas);
   }
 
-  void deployRules(Runnable check) {
-    MeridianSpace.deploy(
-        cluster,
-        spec,
-        now -> {
-          check.run();
-          return MeridianSpace.rules(now);
-        });
+  void deployRules() {
+    MeridianSpace.deploy(cluster, spec, MeridianSpace::rules);
   }
 
   /**
@@ -78,18 +73,14 @@ public final class Settings {
   void apply(Runnable check, Consumer<String> progress) {
     if (addsTiers) {
       progress.accept("dividing the partitions into tiers");
-    }
-    MeridianSpace.deploy(
-        cluster,
-        spec,
-        now -> {
-          if (addsTiers) {
+      MeridianSpace.deploy(
+          cluster,
+          spec,
+          now -> {
             check.run();
-          }
-          return addsTiers && !MeridianSpace.hasTiers(now)
-              ? new MeridianInPlace()
-              : MeridianSpace.rules(now);
-        });
+            return MeridianSpace.hasTiers(now) ? MeridianSpace.rules(now) : new MeridianInPlace();
+          });
+    }
     replicas.ifPresent(count -> MeridianSpace.replicate(cluster, spec, count, check));
   }
 }
