@@ -19,7 +19,6 @@ The row and the request are 0.4.0's, so this works at level 4. A leader or a dep
 
 **Cost.** In a cluster that has ever accepted a loss of its control group, such a deploy is refused while a partition cannot answer. Otherwise it would have been saved, and have waited for that partition.
 
-**What is left.** The return to the older program does not try its key functions on the stored tuples, as a rollback does. In the simulator, a lost deploy that gave one value another key left a row that no lookup found,
-and a later write made a second one. Lost deploys that added or removed a merge, or added tiers, gave the right tuples.
+Key functions had [a like fault](lost-deploy-changed-key.md).
 
 **Test.** `LostLayoutsTest`.

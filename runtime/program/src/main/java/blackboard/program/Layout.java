@@ -70,6 +70,12 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
       return IntStream.range(0, own.size()).allMatch(i -> own.get(i).isSame(fields.get(i)));
     }
 
+    /** Whether some enum here has a constant that a record with these fields lacks. */
+    boolean hasConstantsBeyond(List<Field> own) {
+      return IntStream.range(0, Math.min(own.size(), fields.size()))
+          .anyMatch(i -> fields.get(i).join(own.get(i)).filter(own.get(i)::isSame).isEmpty());
+    }
+
     /** This type joined with what a new program declares, if no stored tuple would be misread. */
     Type evolve(Type next) {
       boolean gainsOrLosesMerge =

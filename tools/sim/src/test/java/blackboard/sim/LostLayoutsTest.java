@@ -14,12 +14,16 @@ import blackboard.client.deploy.Dropping;
 import blackboard.client.deploy.Upgrade;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
+import blackboard.program.TupleType;
 import blackboard.wire.Group;
 import blackboard.wire.space.SpaceSpec;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No node that runs has heard of a deploy when its loss is accepted, but its tuples survive. */
 class LostLayoutsTest {
@@ -81,19 +85,7 @@ class LostLayoutsTest {
 
   private void loseADeploy(Program lost, Record... written) {
     List<Integer> voters = script.placement(Group.CONTROL).replicas();
-    List<Integer> replicas = voters;
-    for (int i = 0; replicas.stream().anyMatch(voters::contains); i++) {
-      assertThat(i).as("spaces until one lies apart from the control group").isLessThan(30);
-      name = "s" + i;
-      SpaceSpec spec = script.await(script.clients.create(name, new First(), 1, false));
-      script.runFor(2 * SECONDS);
-      replicas = script.placement(new Group(spec.id(), 0)).replicas();
-    }
-    for (SpaceSpec spec : script.await(script.clients.operator().currentMap()).specs()) {
-      if (!spec.name().equals(name)) {
-        script.await(Dropping.of(script.clients.operator(), spec.name(), false));
-      }
-    }
+    placeApart(1, 0);
     others = script.cluster.nodes().stream().filter(it -> !voters.contains(it.id())).toList();
     SimNode behind = script.cluster.node(voters.getLast());
     behind.kill();
@@ -101,12 +93,42 @@ class LostLayoutsTest {
     script.await(space().write(written));
 
     others.forEach(SimNode::kill);
-    List<Integer> gone = voters.subList(0, voters.size() - 1);
+    loseAllBut(behind, voters);
+    assertThat(Layout.decode(spec().layout()).types()).hasSize(1);
+  }
+
+  private void loseAllBut(SimNode behind, List<Integer> replicas) {
+    List<Integer> gone = replicas.subList(0, replicas.size() - 1);
     gone.forEach(id -> script.cluster.node(id).destroy());
     behind.start();
     script.runFor(5 * SECONDS);
     AcceptedLossTest.remove(script, gone);
-    assertThat(Layout.decode(spec().layout()).types()).hasSize(1);
+  }
+
+  /** Makes the only space, and gives the nodes of a partition that shares none with any group. */
+  private List<Integer> placeApart(int partitions, int apart) {
+    for (int i = 0; i < 200; i++) {
+      name = "s" + i;
+      SpaceSpec spec = script.await(script.clients.create(name, new First(), partitions, false));
+      script.runFor(2 * SECONDS);
+      List<Integer> replicas = script.placement(new Group(spec.id(), apart)).replicas();
+      if (IntStream.range(0, partitions)
+          .mapToObj(other -> other == apart ? Group.CONTROL : new Group(spec.id(), other))
+          .flatMap(group -> script.placement(group).replicas().stream())
+          .noneMatch(replicas::contains)) {
+        dropOtherSpaces();
+        return replicas;
+      }
+    }
+    throw new AssertionError("no space lies apart from the control group");
+  }
+
+  private void dropOtherSpaces() {
+    for (SpaceSpec spec : script.await(script.clients.operator().currentMap()).specs()) {
+      if (!spec.name().equals(name)) {
+        script.await(Dropping.of(script.clients.operator(), spec.name(), false));
+      }
+    }
   }
 
   private void startOthers() {
@@ -114,15 +136,60 @@ class LostLayoutsTest {
     script.runFor(10 * SECONDS);
   }
 
-  /** This shows a known issue. Once that is mended, the table must have one row. */
   @Test
-  void aLostKeyFunctionIsExpectedToLeaveTwoRowsForOneKey() {
+  void aLostKeyFunctionStopsTheSpaceUntilADeployHasCheckedItsTuples() {
     var row = new First.Row(4711);
     loseADeploy(new OtherKey(), row);
     startOthers();
-    script.await(space().write(row));
+    assertThatThrownBy(() -> script.await(space().write(row)))
+        .hasMessageContaining("needs a deploy");
+    assertThatThrownBy(this::rows).hasMessageContaining("needs a deploy");
+    assertThat(others.stream().flatMap(it -> it.status().orElseThrow().problems().stream()))
+        .anyMatch(it -> it.contains("needs a deploy"));
 
-    assertThat(script.await(space().readAll(Match.of(First.Row.class)))).containsExactly(row, row);
+    assertThatThrownBy(() -> deploy(new First())).hasMessageContaining("would get another key");
+    script.await(space().write(row));
+    assertThat(rows()).containsExactly(row);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void eitherProgramFreesASpaceWhoseTuplesFitIt(boolean deploysTheLostOne) {
+    var row = new First.Row(1);
+    loseADeploy(new OtherKey(), row);
+    startOthers();
+    deploy(deploysTheLostOne ? new OtherKey() : new First());
+    script.await(space().write(row));
+    assertThat(rows()).containsExactly(row);
+  }
+
+  /** The control group keeps the deploy, and a partition gets back a row that was in its way. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aPartitionThatGoesBackToBeforeADeployKeepsOneRowForAKey(int partitions) {
+    var row = new First.Row(4711);
+    TupleType type = Schema.of(new First(), null).types().getFirst();
+    int home = type.partitionOf(type.keyOf(row), partitions);
+    List<Integer> replicas = placeApart(partitions, home);
+    script.await(space().write(row));
+    script.runFor(2 * SECONDS);
+    SimNode behind = script.cluster.node(replicas.getLast());
+    behind.kill();
+    script.await(space().take(Match.of(First.Row.class)));
+    deploy(new OtherKey());
+    loseAllBut(behind, replicas);
+    script.runFor(10 * SECONDS);
+
+    if (partitions == 1) {
+      assertThatThrownBy(this::rows).hasMessageContaining("needs a deploy");
+      assertThatThrownBy(() -> deploy(new OtherKey())).hasMessageContaining("another key");
+    }
+    script.await(space().write(row));
+    assertThat(rows()).containsExactly(row);
+  }
+
+  private List<First.Row> rows() {
+    return script.await(space().readAll(Match.of(First.Row.class)));
   }
 
   @Test

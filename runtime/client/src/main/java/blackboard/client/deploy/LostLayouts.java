@@ -73,7 +73,7 @@ public final class LostLayouts {
                 : client.jar(present).thenCompose(jar -> save(client, whole, jar)));
   }
 
-  private static CompletableFuture<SpaceSpec> save(Client client, SpaceSpec whole, byte[] jar) {
+  static CompletableFuture<SpaceSpec> save(Client client, SpaceSpec whole, byte[] jar) {
     return client
         .change(token ->
             new ControlRequest.UpgradeSpace(

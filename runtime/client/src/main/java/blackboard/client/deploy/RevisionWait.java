@@ -32,6 +32,9 @@ public final class RevisionWait {
   /** Enough for an election. Partition 0 never answers if no program loads there. */
   private static final long RUNNING_MILLIS = 3000;
 
+  /** Partition 0 never answers if the program that it runs does not load. */
+  private static final long FORGO_MILLIS = 8000;
+
   private static final int USUALLY_TRYING = 8;
 
   /** More nodes are asked at once while their copies of the jar take no more than this. */
@@ -63,6 +66,14 @@ public final class RevisionWait {
   static CompletableFuture<SpaceSpec> running(Partitions partitions, int partition, long millis) {
     return partitions
         .ask(partition, new Request.Forgo(0, ""), Reply.Running.class, 0, millis)
+        .thenApply(Reply.Running::spec);
+  }
+
+  /** Has a space pass over a revision whose program it does not run, and gives what it runs. */
+  static CompletableFuture<SpaceSpec> forgo(Partitions partitions, SpaceSpec spec) {
+    var forgo = new Request.Forgo(spec.revision(), spec.program());
+    return partitions
+        .ask(0, forgo, Reply.Running.class, 0, FORGO_MILLIS)
         .thenApply(Reply.Running::spec);
   }
 

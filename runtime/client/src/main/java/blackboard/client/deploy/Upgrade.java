@@ -12,6 +12,7 @@ import blackboard.client.backup.Export;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.KeepAlive;
 import blackboard.program.Layout;
+import blackboard.program.ProgramChange;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.Digests;
@@ -58,9 +59,6 @@ public final class Upgrade {
   /** Well within the time after which a partition lets a hold lapse. */
   private static final long KEEP_MILLIS = 3000;
 
-  /** Partition 0 never answers if the program that it runs does not load. */
-  private static final long FORGO_MILLIS = 8000;
-
   private static final int TUPLE_OVERHEAD_BYTES = 24;
 
   private final Client client;
@@ -69,7 +67,7 @@ public final class Upgrade {
   private final Schema next;
   private final OptionalLong givenToken;
   private final @Nullable Schema present;
-  private final List<Layout.Type> stored;
+  private final ProgramChange change;
   private final List<Integer> doubted;
   private final Map<Integer, Long> regroupedBytes = new ConcurrentHashMap<>();
   private final MergeRoom mergeRoom = new MergeRoom();
@@ -96,18 +94,8 @@ public final class Upgrade {
     this.jar = jar;
     this.next = next;
     this.present = present;
-    stored = Layout.decode(old.layout()).types();
-    boolean sameJar = nameOf(jar).equals(old.program());
-    doubted =
-        next.types().stream()
-            .filter(type -> !sameJar && type.id() < stored.size())
-            .filter(type ->
-                !type.surelyPlacesLike(presentType(type.id()))
-                    || lacksConstants(type)
-                    || regroups(type.id())
-                    || becomesSeenWhole(type))
-            .map(TupleType::id)
-            .toList();
+    change = new ProgramChange(Layout.decode(old.layout()), present, next);
+    doubted = nameOf(jar).equals(old.program()) ? List.of() : change.doubtedTypes();
   }
 
   /**
@@ -123,18 +111,26 @@ public final class Upgrade {
   /** With a token under which the control group remembers the change. */
   public static CompletableFuture<SpaceSpec> to(
       Client client, SpaceSpec old, byte[] jar, Schema next, OptionalLong token) {
+    return LostDeploy.restore(client, old, jar)
+        .thenCompose(running ->
+            definedOn(running, client, old, jar, next)
+                .thenCompose(schema -> withLostLayouts(client, running, jar, schema, token)));
+  }
+
+  private static CompletableFuture<SpaceSpec> withLostLayouts(
+      Client client, SpaceSpec old, byte[] jar, Schema next, OptionalLong token) {
     Layout known = Layout.decode(old.layout());
     if (known.including(next.layout()).equals(known)) return begin(client, old, jar, next, token);
     return LostLayouts.restore(client, old)
         .thenCompose(whole ->
-            (whole.revision() == old.revision()
-                    ? completedFuture(next)
-                    : redefine(client, whole, jar))
+            definedOn(whole, client, old, jar, next)
                 .thenCompose(schema -> begin(client, whole, jar, schema, token)));
   }
 
   /** A program that does not fit is the caller's mistake, and no fault of this process. */
-  private static CompletableFuture<Schema> redefine(Client client, SpaceSpec whole, byte[] jar) {
+  private static CompletableFuture<Schema> definedOn(
+      SpaceSpec whole, Client client, SpaceSpec old, byte[] jar, Schema next) {
+    if (whole.revision() == old.revision()) return completedFuture(next);
     return client
         .define(whole, jar)
         .exceptionally(failure -> {
@@ -197,36 +193,12 @@ public final class Upgrade {
         Reason.UNAVAILABLE, "someone else has changed " + space + " meanwhile; try again");
   }
 
-  private @Nullable TupleType presentType(int id) {
-    return present == null ? null : present.type(id);
-  }
-
-  private boolean lacksConstants(TupleType type) {
-    return !next.layout().types().get(type.id()).startsWith(Layout.fieldsOf(type.recordClass()));
-  }
-
-  /** In runs, a lease's outputs set out as their run begins, too late for a rule that reads all. */
-  private boolean becomesSeenWhole(TupleType type) {
-    TupleType before = presentType(type.id());
-    return next.inRuns() && type.isBag() && type.guarded() && (before == null || !before.guarded());
-  }
-
-  /** Whether a bag gains or loses its merge. */
-  private boolean regroups(int type) {
-    return stored.get(type).kind() != next.layout().types().get(type).kind();
-  }
-
-  /** Partitions can regroup only from a hold, in which nothing is sent between them. */
-  private boolean gainsTiers() {
-    return !next.layout().sharesInPlace().equals(Layout.decode(old.layout()).sharesInPlace());
-  }
-
   private List<Integer> doubted(boolean regrouped) {
-    return doubted.stream().filter(type -> regroups(type) == regrouped).toList();
+    return doubted.stream().filter(type -> change.regroups(type) == regrouped).toList();
   }
 
   private CompletableFuture<SpaceSpec> run() {
-    if (doubted.isEmpty() && !gainsTiers()) {
+    if (doubted.isEmpty() && !change.gainsTiers()) {
       return nameOf(jar).equals(old.program())
           ? commit(old)
           : tryOnNodes().thenCompose(_ -> joinRuns()).thenCompose(_ -> commit(old));
@@ -239,18 +211,16 @@ public final class Upgrade {
 
   /** If the space has never run the present program, it first goes back to the one that it runs. */
   private CompletableFuture<SpaceSpec> replaceUnloadable(boolean loadsNowhere) {
-    var forgo = new Request.Forgo(old.revision(), old.program());
     return client
-        .onLoop(
-            () -> client.open(old).partitions.ask(0, forgo, Reply.Running.class, 0, FORGO_MILLIS))
-        .handle((running, _) -> Optional.ofNullable(running).map(Reply.Running::spec))
+        .onLoop(() -> RevisionWait.forgo(client.open(old).partitions, old))
+        .handle((running, _) -> Optional.ofNullable(running))
         .thenCompose(running -> {
           if (running.isPresent() && !running.get().program().equals(old.program())) {
             return goBackTo(running.get());
           }
           // No partition can be held or read, yet the program must be replaced.
           boolean mayGoUnjudged =
-              loadsNowhere && present == null && doubted(true).isEmpty() && !gainsTiers();
+              loadsNowhere && present == null && doubted(true).isEmpty() && !change.gainsTiers();
           return mayGoUnjudged ? commit(old) : judgeAll();
         });
   }
@@ -271,7 +241,7 @@ public final class Upgrade {
         });
   }
 
-  private static String nameOf(byte[] jar) {
+  static String nameOf(byte[] jar) {
     return HexFormat.of().formatHex(Digests.sha256().digest(jar));
   }
 
@@ -318,9 +288,7 @@ public final class Upgrade {
   }
 
   private CompletableFuture<Boolean> joinRuns() {
-    return next.leavesTiersOut() && present != null && !present.joiners().isEmpty()
-        ? JointRuns.await(client, old)
-        : completedFuture(true);
+    return change.needsJointRuns() ? JointRuns.await(client, old) : completedFuture(true);
   }
 
   private CompletableFuture<SpaceSpec> judgeHeld(OpenSpace open, long since) {
@@ -392,11 +360,13 @@ public final class Upgrade {
     for (Content content : contents) {
       if (content instanceof Content.WaitingRemoval) continue;
       TupleType type = Objects.requireNonNull(next.type(content.type()));
-      if (regroups(type.id())) judgeRegrouping(content, type);
-      if (regroups(type.id()) && type.merge() != null && content instanceof Content.Stored tuple) {
+      if (change.regroups(type.id())) judgeRegrouping(content, type);
+      if (change.regroups(type.id())
+          && type.merge() != null
+          && content instanceof Content.Stored tuple) {
         mergeRoom.add(partition, next, type, tuple);
       }
-      if (becomesSeenWhole(type)
+      if (change.becomesSeenWhole(type)
           && type.partitionOf(content.position().key(), old.partitions()) != partition) {
         throw new Refused(
             Reason.BUSY,
@@ -407,7 +377,7 @@ public final class Upgrade {
       Optional<Position> place = type.placeOf(content.bytes());
       if (place.isPresent() && liesAt(content, type, place.get())) continue;
       // What the present program gets just as wrong is not this change's doing.
-      TupleType before = presentType(type.id());
+      TupleType before = change.presentType(type.id());
       if (before != null && before.placeOf(content.bytes()).equals(place)) continue;
       String remedy =
           content instanceof Content.WaitingReturn && !type.isBag()
@@ -443,7 +413,7 @@ public final class Upgrade {
             && content instanceof Content.Stored tuple
             && tuple.parked().isPresent()
             && content.position().row() < Long.MIN_VALUE / 4;
-    boolean rowCounts = type.hasRows() && !mayLieAside && !regroups(type.id());
+    boolean rowCounts = type.hasRows() && !mayLieAside && !change.regroups(type.id());
     return place.key().equals(content.position().key())
         && (!rowCounts || place.row() == content.position().row());
   }

@@ -14,7 +14,6 @@ import java.util.List;
 final class Leap {
   private static final int NODES = 1000;
   private static final int SPACES = 1000;
-  private static final int REVISIONS = 1000;
 
   /** How often one name may have been dropped and used again. */
   private static final long DROPS = 10;
@@ -47,7 +46,7 @@ final class Leap {
 
   /** How many revisions of each space the leaps between two maps have left unused. */
   static long skippedRevisions(ClusterMap older, ClusterMap newer) {
-    return (newer.version() / ClusterMap.LEAP - older.version() / ClusterMap.LEAP) * REVISIONS;
+    return (newer.version() / ClusterMap.LEAP - older.version() / ClusterMap.LEAP) * SpaceSpec.LEAP;
   }
 
   private static SpaceSpec revised(SpaceSpec spec, int leaps) {
@@ -57,7 +56,7 @@ final class Leap {
         spec.partitions(),
         spec.traced(),
         spec.firstVersion(),
-        spec.revision() + leaps * REVISIONS,
+        spec.revision() + leaps * SpaceSpec.LEAP,
         spec.program(),
         spec.layout(),
         spec.pausedRules());

@@ -8,6 +8,7 @@ import blackboard.core.verbs.Refusal;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.WritePlan;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /** Hands each call that reaches a leader to the part that answers it. */
@@ -65,6 +66,11 @@ final class CallDispatcher {
   private void refuseAtOnce(Request request, int sizeBytes) {
     if (parts.regrouper.stall().isPresent()) {
       throw new Refusal(Reply.Why.NOT_YET, parts.regrouper.stall().get());
+    }
+    Optional<String> objection = parts.revisions.objection();
+    if (objection.isPresent()
+        && !(request instanceof Request.GetStats || request instanceof Request.Forgo)) {
+      throw new Refusal(Reply.Why.NOT_YET, objection.get());
     }
     int mostBytes =
         switch (request) {

@@ -51,7 +51,9 @@ final class OwnReport {
         ledger.parkedBefore(),
         context.table.tiers() == 1 ? TierCrossing.NONE : crossing(current),
         parts.cutting.report(current != null && parts.receivers.isOverfed(current)),
-        parts.blockers.readyRevision(loaded.map(it -> it.spec().revision()).orElse(0)),
+        parts.revisions.objection().isPresent()
+            ? ledger.phase().revision()
+            : parts.blockers.readyRevision(loaded.map(it -> it.spec().revision()).orElse(0)),
         waitsFor);
   }
 
@@ -73,7 +75,7 @@ final class OwnReport {
 
   LeaderInspection inspection() {
     Engine current = parts.requireEngine();
-    String waitsFor = waitsFor();
+    String waitsFor = parts.revisions.objection().orElseGet(this::waitsFor);
     if (waitsFor.isEmpty() && ledger.phase().paused()) {
       waitsFor =
           ("partition %d starts no task until partition 0 ends a deploy's pause; every partition"
@@ -83,12 +85,16 @@ final class OwnReport {
     return new LeaderInspection(context, current, ledger.phase(), waitsFor);
   }
 
-  /** Which rule can make no progress for lack of room, and why. */
+  /** Why the space needs its operator, or which rule can make no progress for lack of room. */
   Optional<String> stall() {
     if (parts.regrouper.isUnderWay()) {
       return parts.regrouper.stall();
     }
-    return Optional.ofNullable(parts.lastEngine()).filter(Engine::isStalled).map(this::shortage);
+    return parts
+        .revisions
+        .objection()
+        .or(() ->
+            Optional.ofNullable(parts.lastEngine()).filter(Engine::isStalled).map(this::shortage));
   }
 
   /** What keeps this partition from being quiet, or nothing. */

@@ -55,6 +55,7 @@ final class Revisions {
   private final Context context;
   private final Ledger ledger;
   private final Surroundings surroundings;
+  private final UncheckedRevision unchecked;
 
   /** Releases up to 0.3.0 ran a revision without storing it. */
   private final boolean inherits;
@@ -63,7 +64,7 @@ final class Revisions {
   private @Nullable SpaceSpec stored;
 
   /** The revision of the leader's engine. */
-  private @Nullable SpaceSpec chosen;
+  private @Nullable Code chosen;
 
   private long attendedMillis;
 
@@ -71,6 +72,7 @@ final class Revisions {
     this.context = context;
     this.ledger = ledger;
     this.surroundings = surroundings;
+    unchecked = new UncheckedRevision(ledger.life().number() > 0);
     stored = running(context.store).orElse(null);
     inherits = stored == null && ledger.phase().revision() > 0;
     byte[] bytes = context.store.get(Trees.META, Trees.META_PLEDGES, 0, 0);
@@ -88,7 +90,7 @@ final class Revisions {
    */
   Optional<Code> choose(Loaded loaded) {
     int named = ledger.phase().revision();
-    if (chosen != null && chosen.revision() >= named) {
+    if (chosen != null && chosen.spec().revision() >= named) {
       return Optional.empty();
     }
     int least = Math.max(named, Regrouping.leastRevision(context.store));
@@ -104,14 +106,25 @@ final class Revisions {
       }
       code = new Code(loaded.spec(), loaded.schema());
     }
-    chosen = code.spec();
+    chosen = code;
     attendedMillis = context.clockMillis;
     return Optional.of(code);
   }
 
   /** The present revision, if the engine is of that. */
   private @Nullable SpaceSpec present() {
-    return chosen != null && chosen.revision() == ledger.phase().revision() ? chosen : null;
+    return chosen != null && chosen.spec().revision() == ledger.phase().revision()
+        ? chosen.spec()
+        : null;
+  }
+
+  /** Why the partition will not enter the newest revision, nor serve those who have its program. */
+  Optional<String> objection() {
+    SpaceSpec spec = present();
+    Loaded newest = surroundings.program().orElse(null);
+    return chosen == null || spec == null || newest == null
+        ? Optional.empty()
+        : unchecked.objection(chosen, pledges.sealed == spec.revision(), newest);
   }
 
   /** Brings the store in line with the phase of a batch, and returns when to do so again. */

@@ -12,13 +12,16 @@ import blackboard.core.limits.SkippedVersions;
 import blackboard.core.machine.Leadership;
 import blackboard.core.progress.Phase;
 import blackboard.core.room.Surroundings;
+import blackboard.core.room.Surroundings.Loaded;
 import blackboard.core.store.Store;
+import blackboard.core.verbs.Misplaced;
 import blackboard.core.verbs.Refusal;
 import blackboard.program.Schema;
 import blackboard.wire.Group;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
@@ -131,7 +134,7 @@ final class Revival {
     if (life.step() == Step.NUMBERING) {
       takeNumber();
     } else if (surroundings.program().isPresent()) {
-      begin(surroundings.program().orElseThrow().schema());
+      begin(surroundings.program().orElseThrow());
     } else {
       return Long.MAX_VALUE;
     }
@@ -165,16 +168,28 @@ final class Revival {
     enter(new Life(number, life.era(), Step.COMPARING, life.start()), state);
   }
 
-  private void begin(Schema schema) {
+  private void begin(Loaded newest) {
+    Schema schema = newest.schema();
     Phase start =
         answers.values().stream().map(Message.Mail::phase).reduce(life.start(), Phase::orLater);
     Store store = log.newest().fork();
     answers.values().forEach(mail -> stand(mail).tiers().ifPresent(it -> Tiering.adopt(store, it)));
     State state = open(store);
+    if (state.ledger.phase().revision() < start.revision()) {
+      // Without a leap, a revision after that one is a hold or places all tuples alike.
+      newest
+          .schemaOf(start.revision())
+          .or(() -> Optional.of(schema).filter(_ -> follows(newest.spec(), start)))
+          .ifPresent(deployed -> Misplaced.remove(log.newest(), store, deployed));
+    }
     state.ledger.restart(start);
     answers.forEach(
         (other, mail) -> Splice.join(store, state.ledger, schema, other, stand(mail).ends()));
     enter(new Life(life.number(), life.era(), Step.BEGUN, start), state);
+  }
+
+  private static boolean follows(SpaceSpec newest, Phase start) {
+    return newest.revision() > start.revision() && !newest.hasLeaptSince(start.revision());
   }
 
   private static Message.Stand stand(Message.Mail answer) {

@@ -24,6 +24,17 @@ public record SpaceSpec(
   /** Ends the name of a space that is not whole yet. No user can choose such a name. */
   public static final String RESTORING = " (being restored)";
 
+  /** How many revisions a control group skips when it may have lost some. */
+  public static final int LEAP = 1000;
+
+  /** How a partition's report begins if it will not enter the newest revision after a loss. */
+  public static final String UNCHECKED = "after an accepted loss, the space needs a deploy";
+
+  /** Whether a loss of the control group was accepted after an earlier revision was made. */
+  public boolean hasLeaptSince(int earlier) {
+    return revision - earlier > LEAP / 2;
+  }
+
   public boolean isRestoring() {
     return name.endsWith(RESTORING);
   }

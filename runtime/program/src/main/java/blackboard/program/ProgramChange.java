@@ -1,0 +1,59 @@
+package blackboard.program;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What must be checked before a space goes from one program to another.
+ *
+ * @param stored the layout under which the tuples were written
+ * @param present none if it does not load
+ */
+public record ProgramChange(Layout stored, @Nullable Schema present, Schema next) {
+  /** Whether the change is safe only after checks during which the space is held. */
+  public boolean needsHold() {
+    return !doubtedTypes().isEmpty() || gainsTiers();
+  }
+
+  /** The ids of the types whose stored tuples the next program must be tried on. */
+  public List<Integer> doubtedTypes() {
+    return next.types().stream()
+        .filter(type -> type.id() < stored.types().size())
+        .filter(type ->
+            !type.surelyPlacesLike(presentType(type.id()))
+                || lacksConstants(type)
+                || regroups(type.id())
+                || becomesSeenWhole(type))
+        .map(TupleType::id)
+        .toList();
+  }
+
+  public @Nullable TupleType presentType(int id) {
+    return present == null ? null : present.type(id);
+  }
+
+  private boolean lacksConstants(TupleType type) {
+    return stored.types().get(type.id()).hasConstantsBeyond(Layout.fieldsOf(type.recordClass()));
+  }
+
+  /** In runs, a lease's outputs set out as their run begins, too late for a rule that reads all. */
+  public boolean becomesSeenWhole(TupleType type) {
+    TupleType before = presentType(type.id());
+    return next.inRuns() && type.isBag() && type.guarded() && (before == null || !before.guarded());
+  }
+
+  /** Whether a bag gains or loses its merge. */
+  public boolean regroups(int type) {
+    return stored.types().get(type).kind() != next.layout().types().get(type).kind();
+  }
+
+  /** Partitions can regroup only from a hold, in which nothing is sent between them. */
+  public boolean gainsTiers() {
+    return !next.layout().sharesInPlace().equals(stored.sharesInPlace());
+  }
+
+  /** Whether the runs that began in separate tiers must end first. */
+  public boolean needsJointRuns() {
+    return present != null && !present.joiners().isEmpty() && next.joiners().isEmpty();
+  }
+}
