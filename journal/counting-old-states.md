@@ -76,7 +76,7 @@ It chooses by space and not by partition, or a large space could keep everything
 | Question | Choice | What the others would do |
 |---|---|---|
 | A leader's checkpoint has no room | The leader pauses, and the checkpoint is hurried. | Giving it up lets a busy leader fill its disk. A replica that has just been elected does give it up, since its group has no leader meanwhile. |
-| A follower's copy has no room | The first is given up. The second is hurried and waited for, while the follower writes something every 2 s. | Always giving up never repairs a busy group. Always waiting lets a slow follower stop writes that a calmer moment would have spared. |
+| A follower's copy has no room | The first is given up, and the second is sent from a checkpoint. | Always giving up never repairs a busy group. At first the second was waited for, and [a slow link then stopped the leader](bugs/slow-copy-pauses-leader.md). |
 | Does the last version wait for checkpoints? | Only in that they pause earlier, at half of the reserve. | If it ignored what they hold, one partition's paused checkpoint and another's version could each fill the room. |
 | Do pins share the threshold of the others? | No. They keep their shares of the readers' room, which the other old states shrink. | A passing crowd of replies would end a long backup. |
 

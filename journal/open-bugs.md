@@ -23,7 +23,6 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | Two halves that one link joins finish no run | [A detour has only one node in the middle](a-link-must-deliver.md#left). |
 | A lost deploy's key function leaves two rows for one key | [The return to the older program tries no keys](bugs/lost-deploy-reuses-types.md). `LostLayoutsTest` shows it. |
 | A cancelled take returns late with no cut | Seeds 90000814 at d29b5dad and 91016078 at ce60343c. In both, a node had closed the client's connection, and the network held back the news for many seconds. The client's scout was answered on a new connection, so it took the silence for push-back, kept the dead one, and its handover lapsed. The first guess, real push-back, was wrong. A node that says when it pushes back, as it does to other nodes, would end this. |
-| A slow copy pauses its leader | [The wait for a copy has no bound](bugs/slow-copy-pauses-leader.md). 0.4.0 lost a node under the same load. |
 | A write is refused beside one full disk | Seed 91007226 at ce60343c, a storm with lasting faults. Not traced. |
 | A regrouping lacks room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
 | `repair cell` is parked for its memory | Seen on changed builds only. `CellSize.taskBytes` seems to leave out the old weights and second copies of the children's cliques. |

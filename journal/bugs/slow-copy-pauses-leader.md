@@ -1,12 +1,26 @@
-# A follower behind a slow link stops a sound majority for the whole of its copy
+# A follower behind a slow link stopped a sound majority for the whole of its copy
 
-**Found** by a model that had not written the code. It is open. **Kind:** unavailability; no loss. **Promise:** a minority cannot stop a partition. **Takes:** runs that rewrite a half-full space, and one follower that needs a copy over a slow link.
+**Found** by a model that had not written the code. It came with [counting old states](../counting-old-states.md); 0.4.0 lost a node under the same load.
 
-**Steps.** Three heaps of 200 MB, 84 MB rewritten by each run (2 to 4 s). Node 3 returns behind 8 Mbit/s.
-**Expected:** runs go on. **Got:** a run stands for over 30 s, and a write of one tuple gets 503 "node 1: it does not answer". Status says only "catching up on node 3".
-At 16 Mbit/s runs took up to 39 s, again and again, and the follower had not caught up after 2 minutes. 0.4.0 ends a node under this load even before the follower returns.
+**It showed** on three heaps of 200 MB, with 84 MB rewritten by each run, when node 3 returned behind 8 Mbit/s. In two tries of three a run stood for over 30 s, and a write
+of one tuple got 503. In the third, pauses reached 24.5 s.
 
-**Cause.** `ImageSender.giveWay` waits for a second attempt as long as the follower writes a piece every 2 s, so the pause is the state's size over the link's rate, with no bound.
-`Actor.step` runs nothing meanwhile. journal/counting-old-states.md chose this wait; it needs a bound on the total, or a row among the known issues.
+**Cause.** A copy holds a frozen state in memory. When the room for that ran out, the leader gave up the first copy and waited for the second, so that a busy group would be repaired
+at all. The pause was the state's size over the link's rate.
 
-**How often:** 2 of 3 stood for over 30 s; in the third, pauses reached 24.5 s. The control's longest run took 4 s. Pauses recur.
+| Option | Why not, or why |
+|---|---|
+| Bound the wait | A follower whose copy takes longer than the bound never gets one, and each attempt still pauses the leader. |
+| Always give the copy up | A busy group stays at two replicas for good. |
+| Send the checkpoint that is already on disk | It may be larger than the size that a small follower has agreed to take. |
+| **Write a fresh checkpoint, and send its file** | The file holds no memory. The leader waits at most for its own disk, as it does for any checkpoint. The follower gets the same messages as before. |
+
+A first copy still comes from memory, since that costs no disk and nearly always has room. An open file keeps its blocks after a later checkpoint has replaced it,
+so such a copy is given up if the disk fills.
+
+**Result.** Under the same load and link, the slowest of about a hundred runs took 4.4 s, on a busy machine. That was the first, before the follower returned.
+A follower whose link is slower than the writes cannot catch up until they ease; only pausing the leader had ever let it.
+
+**A wrong guess.** In the simulator a write still waited 0.7 s, on a fast link too. The guess was that a hurried checkpoint first sleeps out its pace. Waking it changed no figure, so that was left out.
+
+**Test.** `SlowCheckpointTest.aLeaderDoesNotWaitForACopyOverASlowLink`. Without the fix, its writes are refused.

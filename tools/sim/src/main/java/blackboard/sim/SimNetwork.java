@@ -49,7 +49,7 @@ final class SimNetwork {
   private final Map<Direction, Cut> cuts = new HashMap<>();
   private final List<Direction> narrowed = new ArrayList<>();
   private final Map<String, Long> delayNanos = new HashMap<>();
-  private final Map<String, Long> nanosPerByte = new HashMap<>();
+  private final Map<Direction, Long> nanosPerByte = new HashMap<>();
   private final Set<End> open = new LinkedHashSet<>();
   private final List<End> stalled = new ArrayList<>();
   private final Map<String, List<Span>> cutOffs = new HashMap<>();
@@ -139,9 +139,9 @@ final class SimNetwork {
     };
   }
 
-  /** From now on, each connection from an address carries only so many bytes a second. */
-  void throttle(String from, long bytesPerSecond) {
-    nanosPerByte.put(from, SECONDS / bytesPerSecond);
+  /** From now on, each connection carries only so many bytes a second in one direction. */
+  void throttle(String from, String to, long bytesPerSecond) {
+    nanosPerByte.put(new Direction(from, to), SECONDS / bytesPerSecond);
   }
 
   /** A list that from now on gains each cut of an address as it ends, and each long delay. */
@@ -314,7 +314,7 @@ final class SimNetwork {
         noteCutOff(
             Stream.of(process.address(), remote), timeline.nanos(), timeline.nanos() + nanos);
       }
-      Long pace = nanosPerByte.get(process.address());
+      Long pace = nanosPerByte.get(new Direction(process.address(), remote));
       if (pace != null && !outgoing.isEmpty()) {
         nanos += pace * length(outgoing.element());
       }
@@ -343,13 +343,14 @@ final class SimNetwork {
         }
         return;
       }
-      boolean isNarrow = narrowed.contains(new Direction(process.address(), remote));
+      var direction = new Direction(process.address(), remote);
+      boolean isNarrow = narrowed.contains(direction);
       while (!outgoing.isEmpty() && !(isNarrow && length(outgoing.element()) > PACKET_BYTES)) {
         byte[] frame = join(outgoing.remove());
         to.incoming.add(frame);
         to.incomingBytes += frame.length;
         outgoingBytes -= frame.length;
-        if (!outgoing.isEmpty() && nanosPerByte.containsKey(process.address())) {
+        if (!outgoing.isEmpty() && nanosPerByte.containsKey(direction)) {
           to.process.execute(to::read);
           transmitSoon();
           return;

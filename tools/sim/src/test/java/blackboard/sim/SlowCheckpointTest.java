@@ -25,6 +25,7 @@ class SlowCheckpointTest {
   private List<SimNode> crowded = List.of();
   private boolean isSlow;
   private long mostReplacedBytes;
+  private long slowestWriteNanos;
 
   private final Script script =
       new Script(3, 1, new TreeSum(false), 64 << 20, (_, it) -> watched(it));
@@ -69,11 +70,28 @@ class SlowCheckpointTest {
   /** A copy takes longer than it takes the writes to replace all that there is room for. */
   @Test
   void aFollowerGetsItsCopyFromABusyLeaderThatHasNoRoomBesideIt() {
+    rewriteUntilCopied(missWrites());
+  }
+
+  /** The copy takes several seconds, and the other two are a sound majority meanwhile. */
+  @Test
+  void aLeaderDoesNotWaitForACopyOverASlowLink() {
+    SimNode returning = missWrites();
+    script.world.network().throttle(leader.address(), returning.address(), 1_500_000);
+    rewriteUntilCopied(returning);
+    assertThat(slowestWriteNanos).isLessThan(SECONDS);
+  }
+
+  /** Stops a follower until it needs a copy, from a leader that has little room. */
+  private SimNode missWrites() {
     SimNode returning = followers.getFirst();
     returning.kill();
     script.await(write(9).thenCompose(_ -> write(10)).thenCompose(_ -> write(11)));
     fillAndCrowd(List.of(leader));
+    return returning;
+  }
 
+  private void rewriteUntilCopied(SimNode returning) {
     returning.start();
     for (int round = 2; !hasRows(returning); round++) {
       assertThat(round).as("rounds of writes").isLessThan(40);
@@ -121,9 +139,18 @@ class SlowCheckpointTest {
     CompletableFuture<?> written = CompletableFuture.completedFuture(null);
     for (int key = fromKey; key < toKey; key++) {
       var note = new Note(key, words);
-      written = written.thenCompose(_ -> script.space.write(note));
+      written = written.thenCompose(_ -> timedWrite(note));
     }
     return written;
+  }
+
+  private CompletableFuture<?> timedWrite(Note note) {
+    Timeline clock = script.world.timeline();
+    long beganNanos = clock.nanos();
+    return script
+        .space
+        .write(note)
+        .thenRun(() -> slowestWriteNanos = Math.max(slowestWriteNanos, clock.nanos() - beganNanos));
   }
 
   private Machine watched(Machine machine) {

@@ -36,7 +36,9 @@ class SlowUplinkTest {
   /** The client first hears every leader's clock. */
   private AsyncSpace slowSpace() {
     script.await(script.space.write(book));
-    script.world.network().throttle(script.clients.process.address(), 1_000_000);
+    for (SimNode node : script.cluster.nodes()) {
+      script.world.network().throttle(script.clients.process.address(), node.address(), 1_000_000);
+    }
     return script.space.within(Duration.ofSeconds(30));
   }
 

@@ -1,6 +1,8 @@
 package blackboard.core.host;
 
 import blackboard.core.limits.Limits;
+import blackboard.core.log.Checkpoint;
+import blackboard.core.log.Storage;
 import blackboard.core.machine.Image;
 import blackboard.core.mesh.Loop;
 import blackboard.core.raft.Message.ImageOffer;
@@ -11,14 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Streams a frozen image of the leader's state to one follower. Pieces are cut in the background,
- * and only a window ahead of what the follower has written.
+ * and only a window ahead of what the follower has written. The image is taken from memory, unless
+ * the last one found no room there. Then it is read from a fresh checkpoint, so that the machine
+ * waits at most for its own disk, and never for a follower or its link.
  */
 final class ImageSender {
   private static final int MAX_BYTES_AHEAD = 4 << 20;
   private static final int PATIENCE_MILLIS = 30_000;
-
-  /** A machine that waits for this image waits no longer than this for the follower's next word. */
-  private static final long AWAITED_PATIENCE_NANOS = 2_000_000_000L;
+  private static final int CHECKPOINT_RECHECK_MILLIS = 20;
 
   /** A copy at full speed would fill the disk's queue, and every commit would wait behind it. */
   private static final int BYTES_PER_MILLI = 40 << 10;
@@ -26,10 +28,12 @@ final class ImageSender {
   private final Loop loop;
   private final Threads threads;
   private final Limits limits;
+  private final Storage storage;
+  private final StoredLog log;
   private final Replica replica;
   private final Feed feed;
   final int node;
-  private final boolean isRetry;
+  private final boolean isFromDisk;
   final long stream;
   private long index;
   private @Nullable Image image;
@@ -38,14 +42,14 @@ final class ImageSender {
   private long unwrittenBytes;
   private int sentCount;
   private int writtenCount;
-  private long progressNanos;
-  private boolean hurried;
   private boolean cutting;
   private boolean stopped;
 
-  /** {@code isRetry} says that the follower's last image gave way for lack of room. */
-  ImageSender(Facilities shared, Replica replica, Feed feed, int node, boolean isRetry) {
-    this.isRetry = isRetry;
+  ImageSender(
+      Facilities shared, Replica replica, Feed feed, StoredLog log, int node, boolean isFromDisk) {
+    this.isFromDisk = isFromDisk;
+    this.log = log;
+    storage = shared.storage();
     this.feed = feed;
     loop = shared.loop();
     threads = shared.threads();
@@ -61,26 +65,56 @@ final class ImageSender {
   }
 
   void start() {
-    feed.freeze(frozen -> {
-      if (stopped) {
-        frozen.image().close();
-      } else {
-        image = frozen.image();
-        progressNanos = loop.nanos();
-        long term = replica.raft.term();
-        replica.send(node, new ImageOffer(term, stream, index, frozen.term(), frozen.members()));
-        pieces = frozen.image().pieces();
-        cutNext();
-        watch();
-      }
-    });
+    if (isFromDisk) {
+      // Consensus is calling, and must not be called back before it returns.
+      loop.execute(this::awaitCheckpoint);
+    } else {
+      feed.freeze(this::offer);
+    }
     index = feed.index();
+  }
+
+  /** An older checkpoint might be larger than the size that the follower has agreed to take. */
+  private void awaitCheckpoint() {
+    if (stopped) {
+      return;
+    }
+    Checkpoint saved = log.log().checkpoint().filter(it -> it.index() >= index).orElse(null);
+    if (saved != null) {
+      index = saved.index();
+      var file = new SavedImage(log.log().readCheckpoint(), saved.sizeBytes(), this::inBackground);
+      offer(new Feed.Frozen(index, saved.term(), Replica.membersOf(saved), file));
+    } else if (storage.full().isPresent()) {
+      end(false);
+    } else {
+      replica.checkpoint();
+      loop.schedule(CHECKPOINT_RECHECK_MILLIS, this::awaitCheckpoint);
+    }
+  }
+
+  private void offer(Feed.Frozen frozen) {
+    if (stopped) {
+      frozen.image().close();
+      return;
+    }
+    image = frozen.image();
+    long term = replica.raft.term();
+    replica.send(node, new ImageOffer(term, stream, index, frozen.term(), frozen.members()));
+    pieces = frozen.image().pieces();
+    cutNext();
+    watch();
   }
 
   void written(int count) {
     for (; writtenCount < Math.min(count, sentCount); writtenCount++) {
       unwrittenBytes -= unwrittenSizes.removeFirst();
-      progressNanos = loop.nanos();
+    }
+    // A replaced checkpoint keeps its blocks while it is open, and writes must not wait for those.
+    if (isFromDisk
+        && image != null
+        && log.checkpointIndex() > index
+        && storage.full().isPresent()) {
+      end(false);
     }
     cutNext();
   }
@@ -96,19 +130,13 @@ final class ImageSender {
     closeImage();
   }
 
-  /**
-   * The machine has no room to go on beside its images. A first attempt is given up, and then this
-   * is true. A second is hurried instead, or a busy group's follower might never get its copy.
-   */
+  /** Ends the copy if it holds memory, which the machine needs, and says whether it did. */
   boolean giveWay() {
-    if (image == null) {
+    if (image == null || isFromDisk) {
       return false;
     }
-    hurried = true;
-    if (!isRetry || loop.nanos() - progressNanos > AWAITED_PATIENCE_NANOS) {
-      end(false);
-    }
-    return !isRetry;
+    end(false);
+    return true;
   }
 
   private void closeImage() {
@@ -132,7 +160,11 @@ final class ImageSender {
           byte[] bytes = last ? new byte[0] : source.next();
           loop.execute(() -> send(last, bytes));
         };
-    threads.background().execute(loop.stopOnFailure(cut));
+    inBackground(cut);
+  }
+
+  private void inBackground(Runnable job) {
+    threads.background().execute(loop.stopOnFailure(job));
   }
 
   private void send(boolean last, byte[] bytes) {
@@ -144,7 +176,7 @@ final class ImageSender {
         closeImage();
       }
       loop.schedule(
-          hurried ? 0 : bytes.length / BYTES_PER_MILLI,
+          bytes.length / BYTES_PER_MILLI,
           () -> {
             cutting = false;
             cutNext();

@@ -1,6 +1,7 @@
 package blackboard.core.host;
 
 import blackboard.core.limits.Limits;
+import blackboard.core.log.Checkpoint;
 import blackboard.core.log.GroupLog;
 import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Machine;
@@ -53,7 +54,7 @@ final class Replica implements Environment {
   private final Runnable entriesRead = this::flushSoon;
   private final Map<Integer, ImageSender> senders = new TreeMap<>();
 
-  /** The followers whose last image was given up for lack of room, and whose next is waited for. */
+  /** The followers whose last image was given up for lack of room, and whose next is from disk. */
   private final Set<Integer> gaveWay = new HashSet<>();
 
   private @Nullable ImageReceiver receiver;
@@ -74,12 +75,16 @@ final class Replica implements Environment {
     owner = shared.owner();
     group = stored.group();
     log = new StoredLog(shared.storage(), stored);
-    Members base = stored.checkpoint().map(each -> MEMBERS.decode(each.meta())).orElse(founders);
+    Members base = stored.checkpoint().map(Replica::membersOf).orElse(founders);
     raft = new Raft(self, log, base, limits.windowBytes(), this);
     actor = new Actor(shared, group.space(), machine, this::endImages);
     gate = new ReplicaGate(shared, this, machine, actor);
     feed = new Feed(shared, this, log, machine, actor);
     retention = new Retention(shared.retained(), stored);
+  }
+
+  static Members membersOf(Checkpoint checkpoint) {
+    return MEMBERS.decode(checkpoint.meta());
   }
 
   void start() {
@@ -471,7 +476,7 @@ final class Replica implements Environment {
 
   @Override
   public void startImage(int node) {
-    ImageSender sender = new ImageSender(shared, this, feed, node, gaveWay.remove(node));
+    ImageSender sender = new ImageSender(shared, this, feed, log, node, gaveWay.remove(node));
     senders.put(node, sender);
     shared.images().add(sender);
   }
