@@ -21,6 +21,22 @@ public final class Earth {
         at.longitudes()[one], at.latitudes()[one], at.longitudes()[other], at.latitudes()[other]);
   }
 
+  /** How long a degree of longitude is at a latitude, beside one of latitude. */
+  public static double eastScale(double latitude) {
+    return Math.cos(Math.toRadians(latitude / 1e6));
+  }
+
+  /** Millionths of a degree eastward, the short way round the Earth. */
+  public static double shortWay(double east) {
+    return Math.abs(east) <= 180e6 ? east : east - Math.copySign(360e6, east);
+  }
+
+  /** The direction from the first position to the second, in degrees clockwise from north. */
+  public static double bearing(int longitude1, int latitude1, int longitude2, int latitude2) {
+    double east = shortWay(longitude2 - longitude1) * eastScale((latitude1 + latitude2) / 2.0);
+    return (Math.toDegrees(Math.atan2(east, latitude2 - latitude1)) + 360) % 360;
+  }
+
   /** The weight of a segment of this length at this speed. */
   public static int millis(double metres, double kilometresPerHour) {
     return (int) Math.min(Integer.MAX_VALUE, Math.round(metres * 3600 / kilometresPerHour));

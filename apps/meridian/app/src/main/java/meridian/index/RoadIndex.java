@@ -18,7 +18,6 @@ import java.util.UUID;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import meridian.graph.BadInputException;
@@ -27,8 +26,11 @@ import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
 import meridian.index.position.Atlas;
 import meridian.index.position.Box;
+import meridian.index.position.Line;
 import meridian.index.position.Located;
+import meridian.index.position.RoadFilter;
 import meridian.index.position.Snap;
+import meridian.index.position.SnapQuery;
 import meridian.index.position.TripEnd;
 import meridian.index.position.Trips;
 import meridian.index.region.Errand;
@@ -289,7 +291,7 @@ public final class RoadIndex {
     }
     Route best = best(origin, to, true);
     old.get().checkPath(best.path(), true, to.isNode());
-    return path ? best : new Route(best.time(), new long[0]);
+    return path ? best : new Route(best.time());
   }
 
   private Route best(String origin, Snap to, boolean path) {
@@ -442,21 +444,63 @@ public final class RoadIndex {
    * so there it is the nearest vertex, as it is on a map that has only ferries.
    */
   public Optional<Snap> snap(int longitude, int latitude, Snap.End end) {
-    return atlas()
-        .filter(_ -> isMap())
-        .flatMap(atlas -> atlas.snap(longitude, latitude, end, false, Double.POSITIVE_INFINITY))
-        .or(() ->
-            nearest(longitude, latitude)
-                .map(at ->
-                    new Snap(at, at.metresTo(longitude, latitude), at.id(), at.id(), 0, true)));
+    return tripEnd(longitude, latitude, end, 0).map(TripEnd::nearest);
   }
 
-  /** A position as one end of trips. It moves off a scrap of road only within the radius. */
+  /**
+   * The nearest point of each of up to {@code most} segments within a radius, the nearest first. A
+   * graph that is no map gives only its nearest vertex.
+   */
+  public List<Snap> nearest(
+      int longitude, int latitude, int most, double radius, RoadFilter filter) {
+    return snaps(SnapQuery.forSegments(longitude, latitude, most, radius, filter));
+  }
+
+  /**
+   * A position as one end of trips, however far it is from any road. It moves off a scrap of road
+   * only within the radius.
+   */
   public Optional<TripEnd> tripEnd(int longitude, int latitude, Snap.End end, double radius) {
-    Supplier<Optional<Snap>> toNetwork =
-        () -> atlas().flatMap(atlas -> atlas.snap(longitude, latitude, end, true, radius));
-    return snap(longitude, latitude, end)
-        .map(nearest -> TripEnd.of(new Trips(tables, nodes), nearest, end, toNetwork));
+    var query =
+        SnapQuery.forTrips(longitude, latitude, end, Double.POSITIVE_INFINITY, RoadFilter.ANY);
+    return first(query)
+        .or(() -> nearestVertex(longitude, latitude))
+        .map(nearest -> tripEnd(nearest, query.onNetwork(radius)));
+  }
+
+  /** The same among the roads that a filter admits. It is empty if none is within the radius. */
+  public Optional<TripEnd> tripEnd(
+      int longitude, int latitude, Snap.End end, double radius, RoadFilter filter) {
+    var query = SnapQuery.forTrips(longitude, latitude, end, radius, filter);
+    return first(query).map(nearest -> tripEnd(nearest, query.onNetwork(radius)));
+  }
+
+  private TripEnd tripEnd(Snap nearest, SnapQuery onNetwork) {
+    return TripEnd.of(new Trips(tables, nodes), nearest, onNetwork.end(), () -> first(onNetwork));
+  }
+
+  private Optional<Snap> first(SnapQuery query) {
+    List<Snap> snaps = snaps(query);
+    return snaps.isEmpty() ? Optional.empty() : Optional.of(snaps.getFirst());
+  }
+
+  private List<Snap> snaps(SnapQuery query) {
+    return isMap()
+        ? new Atlas(tables, catalog.root()).snap(query)
+        : nearestVertex(query.longitude(), query.latitude())
+            .filter(snap -> snap.metres() <= query.radius())
+            .stream()
+            .toList();
+  }
+
+  private Optional<Snap> nearestVertex(int longitude, int latitude) {
+    return nearest(longitude, latitude)
+        .map(at -> new Snap(at, at.metresTo(longitude, latitude), at.id(), at.id(), 0, true));
+  }
+
+  /** The positions along a route that has its path, between two points or from an origin. */
+  public Optional<Line> line(Route route, @Nullable Snap from, Snap to) {
+    return atlas().map(_ -> Line.of(tables, route, from, to));
   }
 
   /** A vertex as one end of trips. It never moves. */

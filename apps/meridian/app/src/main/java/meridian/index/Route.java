@@ -5,15 +5,19 @@ package meridian.index;
  *
  * @param time the travel time, or {@link #UNREACHABLE}
  * @param path the vertices' ids from start to end; empty if unreachable or not asked for
+ * @param vertices for each of those, the name of its vertex or of one of its copies
  * @param zoneCrossings how many destination-only zones it crosses
  */
-public record Route(long time, long[] path, int zoneCrossings) {
+public record Route(long time, long[] path, long[] vertices, int zoneCrossings) {
   public static final long UNREACHABLE = -1;
 
-  public static final Route NONE = new Route(UNREACHABLE, new long[0]);
+  private static final long[] NO_PATH = {};
 
-  public Route(long time, long[] path) {
-    this(time, path, 0);
+  public static final Route NONE = new Route(UNREACHABLE);
+
+  /** Without its path. */
+  public Route(long time) {
+    this(time, NO_PATH, NO_PATH, 0);
   }
 
   public boolean reachable() {

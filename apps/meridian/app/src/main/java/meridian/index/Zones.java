@@ -48,7 +48,8 @@ public record Zones(Nodes nodes) {
     }
     return bans(cost, from, () -> networks(to))
         ? Route.NONE
-        : new Route(time(cost), cheapest.path(), (int) (cost / Times.CROSSING));
+        : new Route(
+            time(cost), cheapest.path(), cheapest.vertices(), (int) (cost / Times.CROSSING));
   }
 
   /** Replaces a table's costs with the times that {@link #answer} gives. */

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import meridian.index.RoadIndex;
 import meridian.index.Route;
-import meridian.index.position.Located;
 import meridian.index.position.Snap;
 import meridian.index.position.TripEnd;
 import org.jspecify.annotations.Nullable;
@@ -97,22 +96,9 @@ final class Lookups {
       reply.end("to", trip.to(), to);
     }
     if (route.reachable()) {
-      reply.line(line(index, route.path(), from, to), trip.geometry());
+      reply.line(index.line(route, from, to).orElseThrow(Place::noCoordinates), trip.geometry());
     }
     return reply.response();
-  }
-
-  /** A path's positions, with its ends moved to where they lie along their segments. */
-  private static List<Located> line(RoadIndex index, long[] path, @Nullable Snap from, Snap to) {
-    Located[] line = new Located[path.length];
-    Arrays.setAll(line, i -> index.spot(path[i]).orElseThrow(Place::noCoordinates));
-    if (from != null && !from.isNode()) {
-      line[0] = from.at();
-    }
-    if (!to.isNode()) {
-      line[line.length - 1] = to.at();
-    }
-    return List.of(line);
   }
 
   CompletableFuture<Response> table(Call call) {

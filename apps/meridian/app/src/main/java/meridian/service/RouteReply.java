@@ -3,9 +3,8 @@ package meridian.service;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import blackboard.web.Response;
-import java.util.List;
 import meridian.index.Route;
-import meridian.index.position.Located;
+import meridian.index.position.Line;
 import meridian.index.position.Snap;
 import org.jspecify.annotations.Nullable;
 
@@ -45,32 +44,28 @@ final class RouteReply {
     json.append(",\"").append(name).append("\":").append(snap.at().id());
     if (asked instanceof Place.Position) {
       json.append(",\"").append(name).append("_snap\":{\"position\":");
-      position(snap.at());
+      position(snap.at().longitude(), snap.at().latitude());
       json.append(",\"distance\":").append(rounded(snap.metres()));
       json.append(",\"connected\":").append(snap.connected());
       json.append(snap.closed() ? ",\"closed\":true}" : "}");
     }
   }
 
-  void line(List<Located> line, boolean geometry) {
-    double metres = 0;
-    for (int i = 1; i < line.size(); i++) {
-      metres += line.get(i - 1).metresTo(line.get(i).longitude(), line.get(i).latitude());
-    }
-    json.append(",\"length\":").append(rounded(metres));
+  void line(Line line, boolean geometry) {
+    json.append(",\"length\":").append(rounded(line.metres()));
     if (geometry) {
       json.append(",\"geometry\":[");
-      for (Located spot : line) {
-        position(spot);
+      for (int i = 0; i < line.size(); i++) {
+        position(line.longitudes()[i], line.latitudes()[i]);
         json.append(',');
       }
       json.setCharAt(json.length() - 1, ']');
     }
   }
 
-  private void position(Located spot) {
-    json.append('[').append(spot.longitude() / 1e6).append(',');
-    json.append(spot.latitude() / 1e6).append(']');
+  private void position(int longitude, int latitude) {
+    json.append('[').append(longitude / 1e6).append(',');
+    json.append(latitude / 1e6).append(']');
   }
 
   Response response() {

@@ -88,12 +88,11 @@ public final class Atlas {
     return finder.nearest;
   }
 
-  /** The nearest point of a map's loaded roads, or of those in a connected network. */
-  public Optional<Snap> snap(
-      int longitude, int latitude, Snap.End end, boolean onlyConnected, double withinMetres) {
-    var snapper = new Snapper(tables, this, longitude, latitude, end, onlyConnected, withinMetres);
-    outwardFrom(longitude, latitude, snapper::search);
-    return Optional.ofNullable(snapper.best());
+  /** Points of a map's loaded roads, the nearest first. */
+  public List<Snap> snap(SnapQuery query) {
+    var snapper = new Snapper(tables, this, query);
+    outwardFrom(query.longitude(), query.latitude(), snapper::search);
+    return snapper.best();
   }
 
   /** Shows the cells, nearest first, until the rest are farther than the search last returned. */

@@ -10,6 +10,7 @@ package meridian.index.position;
  * @param share how far along the segment it is, from 0 to 1
  * @param connected false on a scrap of road that is cut off from the network
  * @param closed whether traffic has closed every road by which a trip could start or finish here
+ * @param direction in which a trip may start or finish along the segment
  */
 public record Snap(
     Located at,
@@ -18,15 +19,23 @@ public record Snap(
     long to,
     double share,
     boolean connected,
-    boolean closed) {
+    boolean closed,
+    Direction direction) {
   public Snap(Located at, double metres, long from, long to, double share, boolean connected) {
-    this(at, metres, from, to, share, connected, false);
+    this(at, metres, from, to, share, connected, false, Direction.EITHER);
   }
 
   /** Which end of a trip it is for. A one-way road off the map's edge is good for only one. */
   public enum End {
     START,
     FINISH
+  }
+
+  /** Forward is from {@link #from} to {@link #to}. */
+  public enum Direction {
+    EITHER,
+    FORWARD,
+    BACKWARD
   }
 
   /** A node that is named by its id, and whose position nobody has looked up. */
@@ -38,11 +47,27 @@ public record Snap(
     return from == to;
   }
 
+  /** The same point, for a car that faces one of its segment's two nodes. */
+  public Snap toward(long node) {
+    Direction facing = node == to ? Direction.FORWARD : Direction.BACKWARD;
+    return isNode() ? this : new Snap(at, metres, from, to, share, connected, closed, facing);
+  }
+
+  /** Whether a car here may face one of the segment's two nodes. */
+  boolean mayFace(long node) {
+    return direction == Direction.EITHER || node == (direction == Direction.FORWARD ? to : from);
+  }
+
+  /** The node, if it lies at an end of its segment. */
+  Snap orItsNode() {
+    return share == 0 || share == 1 ? new Snap(at, metres, at.id(), at.id(), 0, connected) : this;
+  }
+
   boolean isAt(Snap other) {
     return from == other.from && to == other.to && share == other.share;
   }
 
   Snap with(boolean isConnected, boolean isClosed) {
-    return new Snap(at, metres, from, to, share, isConnected, isClosed);
+    return new Snap(at, metres, from, to, share, isConnected, isClosed, direction);
   }
 }

@@ -1,66 +1,70 @@
 package meridian.index.position;
 
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import meridian.graph.Copy;
-import meridian.graph.Earth;
 import meridian.index.EdgeVisitor;
 import meridian.index.Tables;
 import meridian.rules.Shape;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the nearest point of a map's loaded roads, among the cells that it is shown. Closed roads
+ * Finds the nearest points of a map's loaded roads, among the cells that it is shown. Closed roads
  * count too, since a position that moved off one could end up with a shorter trip.
  */
 final class Snapper {
-  /** Positions are kept to about a tenth of a metre, so a point this near a node is that node. */
-  private static final double AT_NODE_METRES = 0.2;
-
   /** Ties go by ids, so that a position has one nearest point for both ends and at every run. */
   private static final Comparator<Snap> BEST_FIRST =
       Comparator.comparingDouble(Snap::metres)
           .thenComparingLong(Snap::from)
           .thenComparingLong(Snap::to);
 
-  private final Tables tables;
-  private final Atlas atlas;
-  private final int longitude;
-  private final int latitude;
-  private final double eastScale;
-  private final Snap.End end;
-  private final boolean onlyConnected;
-  private @Nullable Snap best;
-  private double least;
-  private boolean bestIsConnected;
-  private boolean bestHasOpenRoad;
-  private boolean bestHasClosedRoad;
+  /** A point, and what the edges through it have said of it. */
+  private static final class Found {
+    final Snap snap;
+    boolean connected;
+    boolean hasOpenRoad;
+    boolean hasClosedRoad;
+    boolean forward;
+    boolean backward;
 
-  Snapper(
-      Tables tables,
-      Atlas atlas,
-      int longitude,
-      int latitude,
-      Snap.End end,
-      boolean onlyConnected,
-      double withinMetres) {
-    this.tables = tables;
-    this.atlas = atlas;
-    this.longitude = longitude;
-    this.latitude = latitude;
-    this.eastScale = Math.cos(Math.toRadians(latitude / 1e6));
-    this.end = end;
-    this.onlyConnected = onlyConnected;
-    this.least = withinMetres;
+    Found(Snap snap) {
+      this.snap = snap;
+    }
   }
 
-  @Nullable Snap best() {
-    return best == null ? null : best.with(bestIsConnected, bestHasClosedRoad && !bestHasOpenRoad);
+  private final Tables tables;
+  private final Atlas atlas;
+  private final SnapQuery query;
+  private final Projection projection;
+
+  /** The best first. */
+  private final List<Found> found = new ArrayList<>();
+
+  private double farthest;
+
+  Snapper(Tables tables, Atlas atlas, SnapQuery query) {
+    this.tables = tables;
+    this.atlas = atlas;
+    this.query = query;
+    this.projection = new Projection(query.longitude(), query.latitude());
+    this.farthest = query.radius();
+  }
+
+  List<Snap> best() {
+    List<Snap> best = new ArrayList<>(found.size());
+    for (Found one : found) {
+      Snap snap = one.snap.with(one.connected, one.hasClosedRoad && !one.hasOpenRoad);
+      boolean isFixed = query.filter().fixesDirection() && one.forward != one.backward;
+      best.add(isFixed ? snap.toward(one.forward ? snap.to() : snap.from()) : snap);
+    }
+    return best;
   }
 
   /** Returns the distance beyond which no cell can improve on what has been found. */
   double search(Shape cell) {
     EdgeVisitor.visit(cell, tables.weights(cell.cell()), this::consider);
-    return least;
+    return farthest;
   }
 
   private void consider(long tail, long head, int weight, int loaded) {
@@ -70,62 +74,48 @@ final class Snapper {
     if (loaded < 0 || tables.id(tail) == tables.id(head) || Copy.has(headLabel, Copy.BY_FERRY)) {
       return;
     }
+    boolean isStart = query.end() == Snap.End.START;
     boolean connected =
-        end == Snap.End.START
+        isStart
             ? (Copy.isStart(tailLabel) || Copy.has(tailLabel, Copy.PARTWAY))
                 && !Copy.has(headLabel, Copy.NO_WAY_OUT)
             : !Copy.has(tailLabel, Copy.NO_WAY_IN);
-    if (connected || !onlyConnected) {
-      Snap snap = project(atlas.spot(tail), atlas.spot(head));
-      if (snap.metres() <= least && (best == null || BEST_FIRST.compare(snap, best) < 0)) {
-        best = snap;
-        least = snap.metres();
-        bestIsConnected = false;
-        bestHasOpenRoad = false;
-        bestHasClosedRoad = false;
-      }
-      if (best != null && snap.isAt(best)) {
-        bestIsConnected |= connected;
-        bestHasOpenRoad |= weight >= 0 && serves(snap, tail, head);
-        bestHasClosedRoad |= weight < 0 && serves(snap, tail, head);
-      }
+    if (!connected && query.onlyConnected()) {
+      return;
+    }
+    Located from = atlas.spot(tail);
+    Located to = atlas.spot(head);
+    Snap along = projection.onto(from, to);
+    if (along.metres() <= farthest && query.filter().admits(tail, head, from, to)) {
+      Snap snap = query.staysOnSegments() ? along : along.orItsNode();
+      // At a node, a start needs an edge that leaves it, and a finish one that leads there.
+      boolean serves = !snap.isNode() || snap.from() == (isStart ? from : to).id();
+      Found one = rank(snap);
+      one.connected |= connected;
+      one.hasOpenRoad |= serves && weight >= 0;
+      one.hasClosedRoad |= serves && weight < 0;
+      one.forward |= from.id() == snap.from();
+      one.backward |= from.id() == snap.to();
     }
   }
 
-  /** At a node, a start needs an edge that leaves it, and a finish one that leads there. */
-  private boolean serves(Snap snap, long tail, long head) {
-    return !snap.isNode() || snap.from() == tables.id(end == Snap.End.START ? tail : head);
-  }
-
-  /** Gives the same point for both directions of a segment. */
-  private Snap project(Located one, Located other) {
-    Located from = one.id() < other.id() ? one : other;
-    Located to = one.id() < other.id() ? other : one;
-    double east = shortWay(to.longitude() - from.longitude());
-    double north = to.latitude() - from.latitude();
-    double along =
-        shortWay(longitude - from.longitude()) * east * eastScale * eastScale
-            + (latitude - from.latitude()) * north;
-    double square = east * east * eastScale * eastScale + north * north;
-    double share = square == 0 ? 0 : Math.clamp(along / square, 0, 1);
-    Located nearer = share <= 0.5 ? from : to;
-    var at =
-        new Located(
-            nearer.id(),
-            (int) Math.round(shortWay(from.longitude() + share * east)),
-            (int) Math.round(from.latitude() + share * north));
-    double metres = at.metresTo(longitude, latitude);
-    double nodeMetres = nearer.metresTo(longitude, latitude);
-    double fromNode =
-        Math.min(share, 1 - share) * Math.sqrt(square) / 1e6 * Earth.METRES_PER_DEGREE;
-    // Rounding can leave a point that is just beside a node no nearer than the node.
-    return fromNode <= AT_NODE_METRES || nodeMetres <= metres
-        ? new Snap(nearer, nodeMetres, nearer.id(), nearer.id(), 0, true)
-        : new Snap(at, metres, from.id(), to.id(), share, true);
-  }
-
-  /** Millionths of a degree eastward, the short way round the Earth. */
-  private static double shortWay(double east) {
-    return Math.abs(east) <= 180e6 ? east : east - Math.copySign(360e6, east);
+  /** The entry for a point. It is not kept if enough others are better. */
+  private Found rank(Snap snap) {
+    int rank = found.size();
+    while (rank > 0 && BEST_FIRST.compare(snap, found.get(rank - 1).snap) <= 0) {
+      rank--;
+    }
+    if (rank < found.size() && found.get(rank).snap.isAt(snap)) {
+      return found.get(rank);
+    }
+    var one = new Found(snap);
+    found.add(rank, one);
+    if (found.size() > query.most()) {
+      found.removeLast();
+    }
+    if (found.size() == query.most()) {
+      farthest = found.getLast().snap.metres();
+    }
+    return one;
   }
 }

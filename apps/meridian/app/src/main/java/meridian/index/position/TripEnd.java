@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 public final class TripEnd {
   private static final long[] NO_SCRAP = {};
 
+  private final Trips trips;
   private final Snap nearest;
   private final Snap onNetwork;
   private final Trips.Stop roads;
@@ -24,7 +25,8 @@ public final class TripEnd {
   /** The scrap's vertices, ascending. */
   private final long[] scrap;
 
-  private TripEnd(Snap nearest, Snap onNetwork, Trips.Stop roads, long[] scrap) {
+  private TripEnd(Trips trips, Snap nearest, Snap onNetwork, Trips.Stop roads, long[] scrap) {
+    this.trips = trips;
     this.nearest = nearest;
     this.onNetwork = onNetwork;
     this.roads = roads;
@@ -40,7 +42,7 @@ public final class TripEnd {
             ? Optional.empty()
             : Scrap.around(trips.tables(), roads.vertices(), end);
     Snap onNetwork = scrap.flatMap(_ -> toNetwork.get()).orElse(nearest);
-    return new TripEnd(nearest, onNetwork, roads, scrap.orElse(NO_SCRAP));
+    return new TripEnd(trips, nearest, onNetwork, roads, scrap.orElse(NO_SCRAP));
   }
 
   /** The nearest point of any road. */
@@ -70,7 +72,7 @@ public final class TripEnd {
 
   private boolean isJoinedTo(TripEnd finish) {
     return (scrap.length == 0 && finish.scrap.length == 0)
-        || Trips.direct(roads, finish.roads).reachable()
+        || trips.direct(roads, finish.roads).reachable()
         || scrapHoldsAny(finish.roads.vertices())
         || finish.scrapHoldsAny(roads.vertices());
   }

@@ -66,7 +66,7 @@ public record Trips(Tables tables, Nodes nodes) {
     return arrive(finish(to), routes);
   }
 
-  private static Route arrive(Stop finish, LongFunction<Route> routes) {
+  private Route arrive(Stop finish, LongFunction<Route> routes) {
     Route best = Route.NONE;
     for (Leg leg : finish.legs()) {
       Route route = routes.apply(leg.vertex());
@@ -112,10 +112,10 @@ public record Trips(Tables tables, Nodes nodes) {
   }
 
   /** The route that stays within one segment, if there is one. */
-  static Route direct(Stop start, Stop finish) {
+  Route direct(Stop start, Stop finish) {
     if (start.sides().isEmpty() && start.snap().isAt(finish.snap())) {
       // A trip that goes nowhere needs no open road.
-      return new Route(0, new long[] {start.snap().at().id()});
+      return through(0, start.snap().at().id());
     }
     Route best = Route.NONE;
     for (Side one : start.sides()) {
@@ -123,12 +123,15 @@ public record Trips(Tables tables, Nodes nodes) {
         if (one.from() == other.from()
             && one.to() == other.to()
             && one.before() <= other.before()) {
-          long[] path = {one.from(), one.to()};
-          best = better(best, new Route(other.before() - one.before(), path));
+          best = better(best, through(other.before() - one.before(), one.from(), one.to()));
         }
       }
     }
     return best;
+  }
+
+  private Route through(long time, long... ids) {
+    return new Route(time, ids, Arrays.stream(ids).map(nodes::end).toArray(), 0);
   }
 
   /** An end as it would be if no road were closed. Its times mean nothing. */
@@ -195,6 +198,7 @@ public record Trips(Tables tables, Nodes nodes) {
         : Stream.concat(
                 side(snap.from(), snap.to(), snap.share(), weights),
                 side(snap.to(), snap.from(), 1 - snap.share(), weights))
+            .filter(side -> snap.mayFace(side.to()))
             .toList();
   }
 
@@ -219,16 +223,28 @@ public record Trips(Tables tables, Nodes nodes) {
         : -1;
   }
 
-  private static Route joined(long before, Route route, long after, long extraTime) {
-    long[] path =
-        route.path().length == 0
-            ? route.path()
-            : LongStream.concat(
-                    LongStream.concat(LongStream.of(before), Arrays.stream(route.path())),
-                    LongStream.of(after))
-                .filter(id -> id != NO_NODE)
-                .toArray();
-    return new Route(route.time() + extraTime, path);
+  private Route joined(long before, Route route, long after, long extraTime) {
+    if (route.path().length == 0) {
+      return new Route(route.time() + extraTime);
+    }
+    return new Route(
+        route.time() + extraTime,
+        around(before, route.path(), after),
+        around(vertexOf(before), route.vertices(), vertexOf(after)),
+        0);
+  }
+
+  private long vertexOf(long id) {
+    return id == NO_NODE ? NO_NODE : nodes.end(id);
+  }
+
+  private static long[] around(long before, long[] middle, long after) {
+    int first = before == NO_NODE ? 0 : 1;
+    long[] all = new long[first + middle.length + (after == NO_NODE ? 0 : 1)];
+    all[0] = before;
+    all[all.length - 1] = after;
+    System.arraycopy(middle, 0, all, first, middle.length);
+    return all;
   }
 
   private static Route better(Route one, Route other) {

@@ -209,6 +209,6 @@ public final class Search {
     if (!found) {
       return Route.NONE;
     }
-    return new Route(best, path ? new Unpacking(tables, far).path(from, hops.get()) : new long[0]);
+    return path ? new Unpacking(tables, far).route(best, from, hops.get()) : new Route(best);
   }
 }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import meridian.graph.Copy;
 import meridian.index.CellRows;
+import meridian.index.Route;
 import meridian.index.Tables;
 import meridian.index.region.Errand;
 import meridian.index.region.Far;
@@ -38,8 +39,8 @@ public final class Unpacking {
     this.tables = tables;
   }
 
-  /** The ids along some hops, with no source, and no vertex twice but for copies. */
-  long[] path(long start, List<Hop> hops) {
+  /** The route along some hops, with no source, and no vertex twice but for copies. */
+  Route route(long time, long start, List<Hop> hops) {
     follow(start, hops);
     if (hasFreeEdge || told != null) {
       dropLoops();
@@ -67,18 +68,21 @@ public final class Unpacking {
       }
       ids[i] = Copy.id(homeIds, Names.index(vertex));
     }
-    return withoutRepeats(ids);
+    return withoutRepeats(time, ids, Arrays.copyOfRange(vertices.buffer, skipped, vertices.size()));
   }
 
   /** An edge may stay within a node: out of a zone, or from a copy to the node itself. */
-  private static long[] withoutRepeats(long[] ids) {
+  private static Route withoutRepeats(long time, long[] ids, long[] names) {
     int kept = 0;
-    for (long id : ids) {
-      if (kept == 0 || id != ids[kept - 1]) {
-        ids[kept++] = id;
+    for (int i = 0; i < ids.length; i++) {
+      if (kept == 0 || ids[i] != ids[kept - 1]) {
+        names[kept] = names[i];
+        ids[kept++] = ids[i];
       }
     }
-    return kept == ids.length ? ids : Arrays.copyOf(ids, kept);
+    return kept == ids.length
+        ? new Route(time, ids, names, 0)
+        : new Route(time, Arrays.copyOf(ids, kept), Arrays.copyOf(names, kept), 0);
   }
 
   /** The vertices along some hops, for another region. */
