@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import meridian.check.Answer;
@@ -26,12 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Offers the main job's load to running services, open-loop, and then checks what they said. */
 public final class Bench {
-  private static final int LOOKUPS_PER_THREAD = 12_500;
-
-  /** Busier threads are woken less often, and under a heavy load cores are scarce. */
-  private static final int LOOKUPS_PER_FURTHER_THREAD = 25_000;
-
-  private static final int FIRST_THREADS = 4;
+  /** This keeps a thread under half busy, so that it soon makes up for a stall. */
+  private static final int LOOKUPS_PER_THREAD = 25_000;
 
   /** Drivers that share the lookups have machines of their own, and so cores to spare. */
   private static final int LOOKUPS_PER_THREAD_IN_FLEET = 4200;
@@ -43,6 +40,7 @@ public final class Bench {
 
   private static final int UPDATES_PER_CONNECTION = 4000;
   private static final int TICK_MICROS = 1000;
+  private static final long POLL_NANOS = 250_000;
   private static final int PROBE_MILLIS = 5;
   private static final int DRAIN_SECONDS = 90;
   private static final int PROGRESS_SECONDS = 5;
@@ -223,7 +221,7 @@ public final class Bench {
       throws InterruptedException {
     double lookups = shared.plan.lookupsPerSecond();
     int laneCount =
-        (int) Math.ceil(inFleet ? lookups / LOOKUPS_PER_THREAD_IN_FLEET : threadsFor(lookups));
+        (int) Math.ceil(lookups / (inFleet ? LOOKUPS_PER_THREAD_IN_FLEET : LOOKUPS_PER_THREAD));
     int senders = (int) Math.ceil(plan.updatesPerSecond() / UPDATES_PER_THREAD);
     EventLoopGroup threads =
         new MultiThreadIoEventLoopGroup(
@@ -255,7 +253,7 @@ public final class Bench {
                 subject.workload().lookups(origins, seed + i),
                 lookups / laneCount);
         lookupLanes.add(lane);
-        tick(loop, lane::sendDue);
+        poll(loop, lane::sendDue);
       }
       var faults = cluster.map(local -> new Faults(local, plan, shared.clock, progress).start());
       CompletableFuture<Void> floods = startFloods(shared.clock);
@@ -291,9 +289,23 @@ public final class Bench {
         .toList();
   }
 
-  private static double threadsFor(double lookupsPerSecond) {
-    double first = Math.min(lookupsPerSecond, FIRST_THREADS * LOOKUPS_PER_THREAD);
-    return first / LOOKUPS_PER_THREAD + (lookupsPerSecond - first) / LOOKUPS_PER_FURTHER_THREAD;
+  /**
+   * Netty rounds a timer up to whole milliseconds, which would send lookups in bursts. This thread
+   * naps by itself and never sleeps on its sockets, so it is punctual and no reply has to wake it.
+   */
+  private void poll(EventLoop loop, Runnable task) {
+    Runnable turn =
+        new Runnable() {
+          private long lastNanos = System.nanoTime();
+
+          @Override
+          public void run() {
+            LockSupport.parkNanos(lastNanos + POLL_NANOS - System.nanoTime());
+            lastNanos = System.nanoTime();
+            task.run();
+          }
+        };
+    tickers.add(loop.scheduleWithFixedDelay(turn, 0, 1, TimeUnit.NANOSECONDS));
   }
 
   private void tick(EventLoop loop, Runnable task) {

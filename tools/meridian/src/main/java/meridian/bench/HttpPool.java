@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -32,19 +33,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * One thread's connections to one service. A connection carries one request at a time, as most
  * clients' do, and another is opened when all are busy, so that a slow reply delays no other send.
+ *
+ * <p>A few regular connections take turns. To reuse the one that was freed last would overload one
+ * of the service's threads, since replies come in bursts from each. To go round all of them would
+ * keep every one out of the processors' caches.
  */
 final class HttpPool {
   /** The status given for a broken connection or a timeout. */
   static final int NO_REPLY = 0;
 
   /** Enough for a lane whose replies all take 20 ms. More would slow a service that is behind. */
-  private static final int MAX_CONNECTIONS = 400;
+  static final int MAX_CONNECTIONS = 400;
 
   /**
    * How often a thread opens a connection, at most. A handshake costs as much as a hundred lookups.
    * If each that a stall held up opened one, their handshakes would prolong the stall for good.
    */
   private static final long CONNECT_EVERY_NANOS = 10_000_000;
+
+  /** One in so many of the first connections is a regular one. */
+  private static final int CONNECTIONS_PER_REGULAR = 4;
 
   private static final int MAX_WAITING = 100_000;
   private static final int MAX_REPLY_BYTES = 64 << 20;
@@ -53,6 +61,9 @@ final class HttpPool {
 
   interface Listener {
     void replied(int status, byte[] body);
+
+    /** The request has a connection at last, and is written to it. */
+    default void sent() {}
   }
 
   private record Request(String text, Listener listener, long deadline) {}
@@ -60,18 +71,21 @@ final class HttpPool {
   private final Bootstrap bootstrap;
   private final String commonHeaders;
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
-  private final ArrayDeque<Connection> idle = new ArrayDeque<>();
+  private final ArrayDeque<Connection> idleRegulars = new ArrayDeque<>();
+  private final ArrayDeque<Connection> idleSpares = new ArrayDeque<>();
   private final List<Connection> connections = new ArrayList<>();
   private final ServiceClient service;
   private final long connectEveryNanos;
   private long connectedNanos;
   private int connecting;
+  private int missingRegulars;
 
   /** {@code pools} is how many of these share the thread. */
   HttpPool(EventLoop loop, ServiceClient service, int firstConnections, int pools) {
     connectEveryNanos = service.credentials().isPresent() ? CONNECT_EVERY_NANOS * pools : 0;
     connectedNanos = System.nanoTime() - connectEveryNanos;
     this.service = service;
+    missingRegulars = Math.ceilDiv(firstConnections, CONNECTIONS_PER_REGULAR);
     URI url = service.url();
     commonHeaders = commonHeaders(service);
     bootstrap =
@@ -109,8 +123,10 @@ final class HttpPool {
 
   private void send(String text, Listener listener) {
     var request = new Request(text, listener, System.nanoTime() + TIMEOUT_NANOS);
-    if (!idle.isEmpty()) {
-      idle.removeLast().start(request);
+    if (!idleRegulars.isEmpty()) {
+      idleRegulars.removeFirst().start(request);
+    } else if (!idleSpares.isEmpty()) {
+      idleSpares.removeLast().start(request);
     } else if (waiting.size() == MAX_WAITING) {
       listener.replied(NO_REPLY, NOTHING);
     } else {
@@ -136,7 +152,14 @@ final class HttpPool {
           connecting--;
           if (attempt.isSuccess()) {
             var connection = new Connection(attempt.channel());
-            attempt.channel().pipeline().addLast(connection);
+            attempt
+                .channel()
+                .pipeline()
+                .addLast(
+                    connection.new Shortcut(),
+                    new HttpResponseDecoder(),
+                    new HttpObjectAggregator(MAX_REPLY_BYTES),
+                    connection);
             connections.add(connection);
             connection.greet();
           } else if (!waiting.isEmpty()) {
@@ -168,18 +191,39 @@ final class HttpPool {
         engine.setUseClientMode(true);
         channel.pipeline().addLast(new SslHandler(engine));
       }
-      channel
-          .pipeline()
-          .addLast(new HttpResponseDecoder(), new HttpObjectAggregator(MAX_REPLY_BYTES));
     }
   }
 
   private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
     private final Channel channel;
+    private final boolean regular = missingRegulars > 0;
+    private final ArrayDeque<Connection> idle = regular ? idleRegulars : idleSpares;
     private @Nullable Request request;
+    private boolean replyHasBegun;
 
     Connection(Channel channel) {
       this.channel = channel;
+      if (regular) {
+        missingRegulars--;
+      }
+    }
+
+    /** Takes a {@link WholeReply}, and leaves any other to the decoder. */
+    final class Shortcut extends ChannelInboundHandlerAdapter {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object message) {
+        var bytes = (ByteBuf) message;
+        Request answered = request;
+        byte[] body = replyHasBegun ? null : WholeReply.body(bytes);
+        replyHasBegun = true;
+        if (answered == null || body == null) {
+          context.fireChannelRead(bytes);
+        } else {
+          bytes.release();
+          becomeFree();
+          answered.listener().replied(200, body);
+        }
+      }
     }
 
     /** No request is to wait for a handshake, since another connection may be free sooner. */
@@ -198,6 +242,8 @@ final class HttpPool {
 
     void start(Request next) {
       request = next;
+      replyHasBegun = false;
+      next.listener().sent();
       ByteBuf bytes = channel.alloc().ioBuffer(next.text().length());
       bytes.writeCharSequence(next.text(), US_ASCII);
       var _ = channel.writeAndFlush(bytes, channel.voidPromise());
@@ -229,6 +275,9 @@ final class HttpPool {
     public void channelInactive(ChannelHandlerContext context) {
       connections.remove(this);
       idle.remove(this);
+      if (regular) {
+        missingRegulars++;
+      }
       if (request != null) {
         request.listener().replied(NO_REPLY, NOTHING);
       }

@@ -23,7 +23,9 @@ final class LookupDelays {
   private final Latencies ofWarmUp = new Latencies();
   final DelaysBySecond timeline;
 
-  /** How long after it was due each lookup was sent, which is part of its delay. */
+  /**
+   * How long after it was due each lookup was written to a connection. That is part of its delay.
+   */
   final Latencies lateness = new Latencies();
 
   LookupDelays(int seconds) {

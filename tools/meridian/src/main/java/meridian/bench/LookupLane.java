@@ -40,7 +40,6 @@ final class LookupLane {
     while (due <= now && due < shared.plan.seconds()) {
       Lookup lookup = lookups.next();
       if (!shared.plan.skipped().contains(lookup.kind())) {
-        delays.lateness.add(shared.clock.now() - due, due < 0 ? 0 : 1);
         send(lookup, due);
       }
       due += random.nextExponential() / (perSecond * shared.plan.ramp(due));
@@ -62,7 +61,7 @@ final class LookupLane {
     int service = shared.balancer.serviceFor(lookup.to(), turn++);
     services
         .get(service)
-        .get(lookup.target(), (status, body) -> replied(lookup, scheduled, service, status, body));
+        .get(lookup.target(), new Outstanding(List.of(new Due(lookup, scheduled)), service));
   }
 
   /** The wait for the rest of its batch is part of a lookup's delay. */
@@ -70,41 +69,57 @@ final class LookupLane {
     List<Due> batch = List.copyOf(gathered);
     gathered.clear();
     int service = shared.balancer.any(turn++);
+    String body = RoutesBody.request(batch.stream().map(Due::lookup).toList());
     services
         .get(service)
-        .post(
-            "/v1/routes?stale=ok",
-            "none",
-            RoutesBody.request(batch.stream().map(Due::lookup).toList()),
-            (status, body) -> {
-              List<byte[]> routes = status == 200 ? RoutesBody.routes(body) : List.of();
-              for (int i = 0; i < batch.size(); i++) {
-                Due one = batch.get(i);
-                if (i < routes.size()) {
-                  replied(one.lookup(), one.second(), service, status, routes.get(i));
-                } else {
-                  replied(
-                      one.lookup(),
-                      one.second(),
-                      service,
-                      status == 200 ? HttpPool.NO_REPLY : status,
-                      body);
-                }
-              }
-            });
+        .post("/v1/routes?stale=ok", "none", body, new Outstanding(batch, service));
   }
 
-  private void replied(Lookup lookup, double scheduled, int service, int status, byte[] body) {
+  /** The lookups of one request. */
+  private final class Outstanding implements HttpPool.Listener {
+    private final List<Due> batch;
+    private final int service;
+
+    Outstanding(List<Due> batch, int service) {
+      this.batch = batch;
+      this.service = service;
+    }
+
+    @Override
+    public void sent() {
+      double now = shared.clock.now();
+      for (Due one : batch) {
+        delays.lateness.add(now - one.second(), one.second() < 0 ? 0 : 1);
+      }
+    }
+
+    @Override
+    public void replied(int status, byte[] body) {
+      List<byte[]> routes =
+          status != 200
+              ? List.of()
+              : shared.plan.lookupsPerRequest() > 1 ? RoutesBody.routes(body) : List.of(body);
+      for (int i = 0; i < batch.size(); i++) {
+        if (i < routes.size()) {
+          measure(batch.get(i), service, status, routes.get(i));
+        } else {
+          measure(batch.get(i), service, status == 200 ? HttpPool.NO_REPLY : status, body);
+        }
+      }
+    }
+  }
+
+  private void measure(Due one, int service, int status, byte[] body) {
     double now = shared.clock.now();
-    double delay = status == 200 ? now - scheduled : Double.POSITIVE_INFINITY;
+    double delay = status == 200 ? now - one.second() : Double.POSITIVE_INFINITY;
     if (status == 200) {
       shared.sightings.get(service).saw(runOf(body), now);
-      shared.samples.offer(lookup, body);
+      shared.samples.offer(one.lookup(), body);
       shared.answered.increment();
     } else {
       shared.refused(status, body);
     }
-    delays.add(lookup.kind(), service, scheduled, delay);
+    delays.add(one.lookup().kind(), service, one.second(), delay);
     shared.unanswered.decrement();
   }
 
