@@ -3,6 +3,7 @@ package meridian.cut;
 import blackboard.wire.Digests;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import meridian.graph.StreetMap;
 
 /** The start of a SHA-256. Unlike a hash code, it does not let small edits cancel out. */
 public final class Fingerprint {
@@ -31,6 +32,13 @@ public final class Fingerprint {
       add(value);
     }
     return this;
+  }
+
+  public Fingerprint add(StreetMap streets) {
+    for (StreetMap.Way way : streets.ways()) {
+      add(way.street().toString().chars().toArray()).add(way.directions()).add(way.nodes());
+    }
+    return add(streets.owners());
   }
 
   public long finish() {

@@ -37,6 +37,11 @@ public final class Earth {
     return (Math.toDegrees(Math.atan2(east, latitude2 - latitude1)) + 360) % 360;
   }
 
+  public static double bearing(Graph.Coordinates at, int from, int to) {
+    return bearing(
+        at.longitudes()[from], at.latitudes()[from], at.longitudes()[to], at.latitudes()[to]);
+  }
+
   /** The weight of a segment of this length at this speed. */
   public static int millis(double metres, double kilometresPerHour) {
     return (int) Math.min(Integer.MAX_VALUE, Math.round(metres * 3600 / kilometresPerHour));

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param heads each edge's target, as a vertex number
  * @param weights each edge's weight, from 0 to 2^31-1
  * @param split what a car may drive, if this is the nodes and segments of a map
+ * @param streets the ways of such a map
  */
 public record Graph(
     long[] ids,
@@ -19,7 +20,8 @@ public record Graph(
     int[] heads,
     int[] weights,
     @Nullable Coordinates coordinates,
-    @Nullable SplitMap split) {
+    @Nullable SplitMap split,
+    @Nullable StreetMap streets) {
 
   /** The most vertices, and the most edges, that a graph may have. */
   public static final int MAX_SIZE = 2_000_000_000;
@@ -32,7 +34,7 @@ public record Graph(
 
   public Graph(
       long[] ids, int[] firstEdge, int[] heads, int[] weights, @Nullable Coordinates coordinates) {
-    this(ids, firstEdge, heads, weights, coordinates, null);
+    this(ids, firstEdge, heads, weights, coordinates, null, null);
   }
 
   public boolean isMap() {
@@ -84,10 +86,14 @@ public record Graph(
   }
 
   public Graph withCoordinates(@Nullable Coordinates positions) {
-    return new Graph(ids, firstEdge, heads, weights, positions, split);
+    return new Graph(ids, firstEdge, heads, weights, positions, split, streets);
   }
 
   public Graph withSplit(SplitMap drivable) {
-    return new Graph(ids, firstEdge, heads, weights, coordinates, drivable);
+    return new Graph(ids, firstEdge, heads, weights, coordinates, drivable, streets);
+  }
+
+  public Graph withStreets(StreetMap ways) {
+    return new Graph(ids, firstEdge, heads, weights, coordinates, split, ways);
   }
 }

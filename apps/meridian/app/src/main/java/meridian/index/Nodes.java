@@ -15,24 +15,38 @@ import org.jspecify.annotations.Nullable;
  * among the natives of its cell.
  */
 public record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
-  /** A map's catalog begins with an empty page for this id, which marks it without another read. */
-  public static final long MAP_MARK = -1;
+  /**
+   * The flags of a map's {@link #mark}. One that 0.4.0 or an earlier release loaded has neither.
+   */
+  private static final int ZONES = 1;
 
-  /** The mark of a map with zones, unless 0.4.0 or an earlier release loaded it. */
-  public static final long ZONED_MAP_MARK = -2;
+  private static final int STREETS = 2;
 
   private static final long UNKNOWN = -1;
+
+  /**
+   * A map's catalog begins with an empty page for this negative id, which says what the map has
+   * without another read.
+   */
+  public static long mark(boolean zones, boolean streets) {
+    return ~((zones ? ZONES : 0) | (streets ? STREETS : 0));
+  }
 
   public boolean isMap() {
     return isMap(catalog);
   }
 
   public static boolean isMap(Catalog catalog) {
-    return catalog.firstIds().length > 0 && catalog.firstIds()[0] <= MAP_MARK;
+    return catalog.firstIds().length > 0 && catalog.firstIds()[0] < 0;
   }
 
   public boolean countsCrossings() {
-    return isMap() && catalog.firstIds()[0] == ZONED_MAP_MARK;
+    return isMap() && (~catalog.firstIds()[0] & ZONES) != 0;
+  }
+
+  /** If not, the space's rules may lack the tables for streets and ways too. */
+  public static boolean hasStreets(Catalog catalog) {
+    return isMap(catalog) && (~catalog.firstIds()[0] & STREETS) != 0;
   }
 
   /** The vertex where trips to an id end. */

@@ -41,6 +41,8 @@ import meridian.index.search.KeptClimbs;
 import meridian.index.search.LongSearchException;
 import meridian.index.search.Reach;
 import meridian.index.search.Search;
+import meridian.index.street.StreetView;
+import meridian.index.street.Ways;
 import meridian.index.traffic.ChangePage;
 import meridian.index.traffic.IndexGrowth;
 import meridian.index.traffic.Segment;
@@ -57,7 +59,9 @@ import meridian.rules.Places;
 import meridian.rules.Releases;
 import meridian.rules.Shape;
 import meridian.rules.Standing;
+import meridian.rules.Streets;
 import meridian.rules.Times;
+import meridian.rules.WayPage;
 import meridian.rules.Weights;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +88,8 @@ public final class RoadIndex {
           Weights.class,
           Clique.class,
           Places.class,
+          Streets.class,
+          WayPage.class,
           Outpost.class);
 
   public static final int MAX_MEMBERS = 1_000_000;
@@ -228,6 +234,36 @@ public final class RoadIndex {
   /** Whether the graph came from OpenStreetMap. One loaded before 0.3.0 does not say. */
   public boolean isMap() {
     return nodes.isMap();
+  }
+
+  /**
+   * Refuses a request that needs the ways or the names of a map, unless they were loaded.
+   *
+   * @param feature what was asked for, as the subject of a sentence
+   */
+  public void requireStreets(String feature) {
+    if (!Nodes.hasStreets(catalog)) {
+      throw new BadInputException(
+          feature
+              + (isMap()
+                  ? " needs the map's ways, which the release that loaded it did not store; release the map again, from its file, with 'meridian load --replace'"
+                  : " needs an OpenStreetMap map, and this graph is none"));
+    }
+  }
+
+  public Ways ways() {
+    requireStreets("a way's id");
+    return new Ways(tables, catalog);
+  }
+
+  /** It can be read once {@link #requireStreets} has passed. */
+  public StreetView streets() {
+    return new StreetView(nodes);
+  }
+
+  /** Admits no tunnel, unless the map was loaded without its ways. */
+  public RoadFilter aboveGround() {
+    return Nodes.hasStreets(catalog) ? streets().aboveGround() : RoadFilter.ANY;
   }
 
   /** The edges that a row for these ids sets, or null if either is unknown. */
@@ -462,7 +498,7 @@ public final class RoadIndex {
    */
   public Optional<TripEnd> tripEnd(int longitude, int latitude, Snap.End end, double radius) {
     var query =
-        SnapQuery.forTrips(longitude, latitude, end, Double.POSITIVE_INFINITY, RoadFilter.ANY);
+        SnapQuery.forTrips(longitude, latitude, end, Double.POSITIVE_INFINITY, aboveGround());
     return first(query)
         .or(() -> nearestVertex(longitude, latitude))
         .map(nearest -> tripEnd(nearest, query.onNetwork(radius)));

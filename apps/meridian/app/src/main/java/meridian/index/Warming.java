@@ -19,7 +19,9 @@ import meridian.index.region.Directory;
 import meridian.index.region.Far;
 import meridian.rules.Catalog;
 import meridian.rules.IdPage;
+import meridian.rules.Names;
 import meridian.rules.Shape;
+import meridian.rules.Streets;
 
 /**
  * Fills a new mirror in bulk, which is far quicker than one miss at a time. It also reads each row,
@@ -118,6 +120,11 @@ final class Warming {
   /** Reads some cells, and returns those of their children that this service holds. */
   private long[] read(Tables tables, long[] cells, boolean notingPages) {
     tables.prefetchCells(cells);
+    if (Nodes.hasStreets(catalog)) {
+      long[] keys = Arrays.stream(cells).map(Names::key).toArray();
+      tables.prefetch(Streets.class, keys);
+      Arrays.stream(keys).forEach(key -> tables.require(Streets.class, key));
+    }
     Far far = tables.far(catalog);
     for (int i = 0; notingPages && i < cells.length; i++) {
       notePages(tables.places(cells[i]).ids());

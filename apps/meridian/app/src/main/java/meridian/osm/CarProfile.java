@@ -45,6 +45,8 @@ record CarProfile(Direction forward, Direction backward, boolean ferry, long cro
   private static final Set<String> FOR_OTHERS =
       Set.of("pedestrian", "footway", "path", "cycleway", "bridleway", "busway");
 
+  private static final Set<String> NO_THROUGH_SERVICES = Set.of("parking_aisle", "drive-through");
+
   private static final int ROUGH_KMH = 10;
   private static final int FERRY_KMH = 20;
 
@@ -93,14 +95,22 @@ record CarProfile(Direction forward, Direction backward, boolean ferry, long cro
         verdict
             .and(lanes(tags, direction))
             .and(condition(tags))
+            .and(purpose(tags))
             .and(SizeLimits.judge(tags, direction))
             .and(SizeLimits.judge(tags, "width", SizeLimits.WIDTH_METRES))
             .and(oneWay(tags, direction));
     int usual = ferry ? FERRY_KMH : USUAL_KMH.getOrDefault(highway(tags), ROUGH_KMH);
     OptionalDouble limit = SpeedLimits.of(tags, direction);
-    return new Direction(
-        verdict,
-        limit.isEmpty() ? usual : Math.min(usual * 1.25, limit.getAsDouble() * SHARE_OF_LIMIT));
+    double onAsphalt =
+        limit.isEmpty() ? usual : Math.min(usual * 1.25, limit.getAsDouble() * SHARE_OF_LIMIT);
+    return new Direction(verdict, Surfaces.kilometresPerHour(tags, onAsphalt));
+  }
+
+  /** Anybody may drive into a car park, but it is no way round a queue. */
+  private static Verdict purpose(Map<String, String> tags) {
+    return NO_THROUGH_SERVICES.contains(tags.getOrDefault("service", ""))
+        ? new Verdict(Access.LOCAL, "", "")
+        : Verdict.OPEN;
   }
 
   private static String highway(Map<String, String> tags) {
@@ -172,9 +182,7 @@ record CarProfile(Direction forward, Direction backward, boolean ferry, long cro
 
   private static Verdict oneWay(Map<String, String> tags, String direction) {
     String key = ONE_WAY_KEYS.stream().filter(tags::containsKey).findFirst().orElse("oneway");
-    boolean implied =
-        highway(tags).equals("motorway")
-            || Set.of("roundabout", "circular").contains(tags.getOrDefault("junction", ""));
+    boolean implied = highway(tags).equals("motorway") || StreetTags.isRoundabout(tags);
     boolean allowed =
         switch (tags.getOrDefault(key, implied ? "yes" : "no")) {
           case "no", "false", "0", "alternating" -> true;

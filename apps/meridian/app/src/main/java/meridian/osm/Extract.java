@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import meridian.graph.BadInputException;
 import meridian.graph.Graph;
+import meridian.graph.Street;
 
 /**
  * The parts of a file that matter to a car. One pass finds the roads and restrictions, and a second
@@ -21,7 +22,7 @@ import meridian.graph.Graph;
  * so the second pass also drops whatever has a newer version that no longer matters.
  */
 final class Extract {
-  record Way(long[] nodes, CarProfile profile) {}
+  record Way(long[] nodes, CarProfile profile, Street street) {}
 
   /** One version of an element, and a hash that tells it from another with the same number. */
   record Kept<T>(int version, int hash, T value) {}
@@ -29,7 +30,7 @@ final class Extract {
   final Map<Long, Kept<Way>> ways = new TreeMap<>();
   final Map<Long, Kept<Restriction>> restrictions = new TreeMap<>();
 
-  /** The nodes of the ways, ascending. The next three go by place in this array. */
+  /** The nodes of the ways, ascending. The next four go by place in this array. */
   final long[] ids;
 
   final Graph.Coordinates positions;
@@ -37,6 +38,8 @@ final class Extract {
 
   /** The nodes that are not open. */
   final Map<Integer, Verdict> barriers = new HashMap<>();
+
+  final Map<Integer, TrafficLight> lights = new HashMap<>();
 
   private final Path file;
   private final Report report;
@@ -93,7 +96,8 @@ final class Extract {
         Verdict verdict = profile.forward().verdict();
         report.leftOut("ways " + verdict.why(), "way %d (%s)".formatted(head.id(), verdict.tag()));
       } else if (profile != null) {
-        keep(ways, head, Arrays.hashCode(nodes), new Way(nodes, profile));
+        Street street = StreetTags.of(head.id(), head.tags(), profile);
+        keep(ways, head, Arrays.hashCode(nodes), new Way(nodes, profile, street));
         noteConditions("way", head);
       }
     }
@@ -151,7 +155,10 @@ final class Extract {
         }
         // Overpass repeats elements without their tags.
         verdict = verdict.and(barriers.getOrDefault(place, Verdict.OPEN));
+      } else if (seen.get(place)) {
+        lights.remove(place);
       }
+      TrafficLight.of(head.tags()).ifPresent(light -> lights.put(place, light));
       seen.set(place);
       versions[place] = head.version();
       place(place, head.deleted() ? Double.NaN : longitude, latitude);

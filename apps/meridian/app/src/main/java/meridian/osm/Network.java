@@ -9,6 +9,9 @@ import meridian.graph.BadInputException;
 import meridian.graph.Earth;
 import meridian.graph.EdgeList;
 import meridian.graph.Graph;
+import meridian.graph.Street;
+import meridian.graph.StreetMap;
+import meridian.rules.WayPage;
 
 /**
  * A map's nodes and directed segments. Every node of a road is a vertex, so that segment speeds can
@@ -18,12 +21,12 @@ import meridian.graph.Graph;
  * @param ferries the segments of ferries
  * @param barriers the nodes that a car may reach but not pass
  */
-record Network(Graph graph, BitSet local, BitSet ferries, BitSet barriers) {
+record Network(Graph graph, BitSet local, BitSet ferries, BitSet barriers, StreetMap streets) {
   /** An editor's new node -n gets this id plus n, far above real ids and exact in JavaScript. */
   static final long NEW_IDS = 1_000_000_000_000_000L;
 
   /** One direction of a segment, between places in the extract. */
-  private record Step(int from, int to, int weight, Access access, boolean ferry) {}
+  private record Step(int from, int to, int weight, Access access, boolean forward) {}
 
   static long vertexId(long node) {
     if (node <= -NEW_IDS || node > NEW_IDS) {
@@ -57,9 +60,13 @@ record Network(Graph graph, BitSet local, BitSet ferries, BitSet barriers) {
           at.latitudes()[vertices[place]] = extract.positions.latitudes()[place];
         });
     edges.renumber(place -> vertices[place]);
-    var network =
-        new Network(
-            edges.toGraph(ids).withCoordinates(at), new BitSet(), new BitSet(), new BitSet());
+    Graph graph = edges.toGraph(ids).withCoordinates(at);
+    var sides = new DrivingSides(extract);
+    var streets =
+        new StreetMap(
+            extract.ways.values().stream().map(way -> listed(extract, way.value(), sides)).toList(),
+            new int[graph.edgeCount()]);
+    var network = new Network(graph, new BitSet(), new BitSet(), new BitSet(), streets);
     network.markSegments(extract, vertices);
     extract.barriers.forEach((place, verdict) -> {
       if (verdict.isClosed() && used.get(place)) {
@@ -72,23 +79,36 @@ record Network(Graph graph, BitSet local, BitSet ferries, BitSet barriers) {
     return network;
   }
 
-  /** Ways may share a segment, which is open if one of them is, and then has an open one's time. */
+  private static StreetMap.Way listed(Extract extract, Extract.Way way, DrivingSides sides) {
+    return new StreetMap.Way(
+        sides.keepsLeft(way) ? way.street().with(Street.KEEP_LEFT) : way.street(),
+        (way.profile().forward().verdict().isClosed() ? 0 : WayPage.FORWARD)
+            | (way.profile().backward().verdict().isClosed() ? 0 : WayPage.BACKWARD),
+        Arrays.stream(way.nodes())
+            .map(node -> extract.placeOf(node) < 0 ? WayPage.GAP : vertexId(node))
+            .toArray());
+  }
+
+  /** Ways may share a segment. It belongs to the fastest open one, or else to the fastest. */
   private void markSegments(Extract extract, int[] vertices) {
     local.set(0, graph.edgeCount());
+    int[] weights = graph.weights();
+    int count = 0;
     for (Extract.Kept<Extract.Way> way : extract.ways.values()) {
+      int index = count++;
       steps(
           extract,
           way.value(),
           step -> {
             int edge = graph.edge(vertices[step.from()], vertices[step.to()]);
             Access gate = extract.barriers.getOrDefault(step.to(), Verdict.OPEN).access();
-            if (step.access() == Access.OPEN && gate != Access.LOCAL) {
-              int[] weights = graph.weights();
-              weights[edge] =
-                  local.get(edge) ? step.weight() : Math.min(weights[edge], step.weight());
-              local.clear(edge);
+            boolean isLocal = step.access() != Access.OPEN || gate == Access.LOCAL;
+            if (isLocal == local.get(edge) ? step.weight() <= weights[edge] : !isLocal) {
+              weights[edge] = step.weight();
+              local.set(edge, isLocal);
+              streets.owners()[edge] = StreetMap.owner(index, step.forward());
             }
-            if (step.ferry()) {
+            if (way.value().profile().ferry()) {
               ferries.set(edge);
             }
           });
@@ -129,13 +149,15 @@ record Network(Graph graph, BitSet local, BitSet ferries, BitSet barriers) {
         double speed =
             timed ? wholeMetres * 3.6 / profile.crossingSeconds() : direction.kilometresPerHour();
         if (!direction.verdict().isClosed()) {
+          TrafficLight light = extract.lights.get(ends[1 - side]);
+          long waitMillis = light == null ? 0 : light.waitMillis(side == 0);
           out.accept(
               new Step(
                   ends[side],
                   ends[1 - side],
-                  Earth.millis(metres, speed),
+                  (int) Math.min(Integer.MAX_VALUE, Earth.millis(metres, speed) + waitMillis),
                   direction.verdict().access(),
-                  profile.ferry()));
+                  side == 0));
         }
       }
     }

@@ -48,6 +48,6 @@ public final class OpenStreetMap {
     if (graph.ids()[graph.vertexCount() - 1] > Network.NEW_IDS) {
       notes.accept("Each node with a negative id -N is vertex %d + N".formatted(Network.NEW_IDS));
     }
-    return graph.withSplit(Splitter.split(network, turns));
+    return graph.withSplit(Splitter.split(network, turns)).withStreets(network.streets());
   }
 }

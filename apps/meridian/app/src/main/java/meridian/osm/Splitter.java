@@ -7,6 +7,7 @@ import java.util.function.IntPredicate;
 import meridian.graph.Copy;
 import meridian.graph.EdgeList;
 import meridian.graph.Graph;
+import meridian.graph.Links;
 import meridian.graph.SplitMap;
 
 /** Lays out a car's states as a {@link SplitMap}. A node with one plain state stays one vertex. */

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.IntArrayList;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import meridian.graph.Copy;
+import meridian.graph.Links;
 
 /**
  * The states that a car can be in, and its moves between them. A state is a node together with what

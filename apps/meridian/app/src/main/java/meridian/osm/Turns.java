@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import meridian.graph.Graph;
+import meridian.graph.Links;
 
 /**
  * The states that make a car obey turn restrictions and barriers. A state remembers the longest run

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import meridian.graph.Copy;
+import meridian.graph.Links;
 
 /**
  * The states that count how often a car crosses a zone, which is a stretch of destination-only road

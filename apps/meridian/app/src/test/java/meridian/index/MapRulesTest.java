@@ -68,7 +68,11 @@ class MapRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"access=destination, ''", "'', 'barrier=gate,access=destination'"})
+  @CsvSource({
+    "access=destination, ''",
+    "service=parking_aisle, ''",
+    "'', 'barrier=gate,access=destination'"
+  })
   void aDestinationOnlyRoadServesOnlyTheTripsThatNeedIt(String middle, String node) {
     map.node(7, 3, -1, "").way(5, "highway=service", 3, 7);
     RoadIndex index = load(middle, node);
@@ -76,6 +80,34 @@ class MapRulesTest {
     assertThat(index.route(1, 4, true).path()).containsExactly(1, 2, 6, 4);
     assertThat(index.route(1, 7, true).path()).containsExactly(1, 2, 3, 7);
     assertThat(index.route(7, 5, true).path()).containsExactly(7, 3, 4, 5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"both, 5000, 5000", "forward, 5000, 0", "backward, 0, 5000"})
+  void aTrafficLightDelaysTheCarsThatItFaces(String direction, long east, long west) {
+    RoadIndex index = load("", "highway=traffic_signals,traffic_signals:direction=" + direction);
+    long unlit = 2 * index.route(1, 2, false).time();
+    assertThat(index.route(2, 4, false).time()).isEqualTo(unlit + east);
+    assertThat(index.route(4, 2, false).time()).isEqualTo(unlit + west);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "surface=asphalt, 25",
+    "surface=gravel, 20",
+    "surface=mud, 8",
+    "smoothness=very_bad, 15"
+  })
+  void aBadSurfaceSlowsACar(String tag, long kilometresPerHour) {
+    assertThat(Math.round(111.2 * 3600 / (double) load(tag, "").route(2, 3, false).time()))
+        .isEqualTo(kilometresPerHour);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tunnel=yes, 6", "tunnel=building_passage, 3", "bridge=yes, 3"})
+  void aPlaceDoesNotSnapIntoATunnel(String tag, long towardNode) {
+    Snap snap = load(tag, "").snap(2500, 0, Snap.End.FINISH).orElseThrow();
+    assertThat(List.of(snap.from(), snap.to())).containsExactlyInAnyOrder(2L, towardNode);
   }
 
   /** Either restriction makes the cars from the zone and those from the network differ at 4. */

@@ -1,4 +1,4 @@
 package meridian.rules;
 
-/** Deletes the page of ids, the origin or the spare catalog at a key. */
+/** Deletes the pages of ids and of ways, the origin or the spare catalog at a key. */
 public record Erase(long key) {}

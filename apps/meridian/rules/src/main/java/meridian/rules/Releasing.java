@@ -78,6 +78,11 @@ public final class Releasing {
    */
   public record Clearing(long[] cells) {}
 
+  /**
+   * The second half of a {@link Clearing}'s work on one cell, since a rule has at most four inputs.
+   */
+  public record StreetClearing(long[] cells) {}
+
   /** The tables and the bag that hold a map. */
   record Index(
       Table<Long, Shape> shapes,
@@ -102,6 +107,12 @@ public final class Releasing {
   private final Bag<Long, Chore> chores;
   private final Bag<Long, Erase> erasures;
   private final Bag<Long, Clearing> clearings;
+  private final Bag<Long, StreetClearing> streetClearings;
+
+  /** Only a loader writes these two, and no rule does more than delete them. */
+  private final Table<Long, Streets> streets;
+
+  private final Table<Long, WayPage> wayPages;
 
   Releasing(Rules rules, Meridian.Placing placing, Index index) {
     Keys<Long> cells = placing.cells();
@@ -118,6 +129,10 @@ public final class Releasing {
     erasures = rules.bag(Erase.class, numbers, Erase::key);
     unreported = rules.table(Unreported.class, numbers, _ -> Catalog.KEY, Unreported::map);
     clearings = rules.bag(Clearing.class, cells, clearing -> Names.key(clearing.cells()[0]));
+    streetClearings =
+        rules.bag(StreetClearing.class, cells, clearing -> Names.key(clearing.cells()[0]));
+    streets = rules.table(Streets.class, cells, row -> Names.key(row.cell()));
+    wayPages = rules.table(WayPage.class, numbers, WayPage::page);
   }
 
   void define(Rules rules) {
@@ -168,6 +183,13 @@ public final class Releasing {
         .with(index.places().slot())
         .fire((clearing, shape, weights, cliques, places, out) -> {
           delete(shape, weights, cliques, places);
+          out.emit(streetClearings, new StreetClearing(clearing.cells()));
+        });
+    rules
+        .rule("clear streets", streetClearings)
+        .with(streets.slot())
+        .fire((clearing, row, out) -> {
+          row.remove();
           long[] cells = clearing.cells();
           if (cells.length > 1) {
             out.emit(clearings, new Clearing(Arrays.copyOfRange(cells, 1, cells.length)));
@@ -178,8 +200,10 @@ public final class Releasing {
         .with(index.pages().slot())
         .with(index.origins().slot())
         .with(index.catalogs().slot())
-        .fire((erase, page, origin, catalog, _) -> {
+        .with(wayPages.slot())
+        .fire((erase, page, origin, catalog, ways, _) -> {
           page.remove();
+          ways.remove();
           origin.remove();
           // The first map's first page has the key of the served catalog.
           if (erase.key() != Catalog.KEY) {

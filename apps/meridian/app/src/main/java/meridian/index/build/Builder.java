@@ -33,6 +33,7 @@ public final class Builder {
   /** The excerpt's graph, with a map's nodes split. */
   private final Graph graph;
 
+  private final Register register;
   private final boolean isMap;
   private final CellTree root;
   private final int widestBoundary;
@@ -45,6 +46,7 @@ public final class Builder {
   /** Enters its vertices' names in the register, which must have those of the excerpt's rim. */
   Builder(Excerpt excerpt, CellTree cells, Register register, int widestBoundary) {
     SplitMap split = register.split(excerpt);
+    this.register = register;
     this.isMap = split != null;
     this.graph = split == null ? excerpt.graph() : split.graph();
     this.root = split == null ? cells : withCopies(cells, split.firstVertex());
@@ -119,7 +121,9 @@ public final class Builder {
     }
     Cell cell = Cell.build(draft, children.stream().map(Finished::outline).toList());
     cell.tuples().forEach(out);
-    return new Finished(cell.outline(), firstCell, places(tree, speed, children));
+    Places places = places(tree, speed, children);
+    register.streetsOf(places).ifPresent(out);
+    return new Finished(cell.outline(), firstCell, places);
   }
 
   /** Gives a draft its edges, and returns the greatest speed among them. */

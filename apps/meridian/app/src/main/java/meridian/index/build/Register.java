@@ -34,6 +34,7 @@ import meridian.rules.IdPage;
 import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Standing;
+import meridian.rules.Streets;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,8 @@ public final class Register implements Segment.Finder {
   /** Null unless the graph is a map with zones. */
   private final @Nullable SplitMap zoned;
 
+  private final @Nullable StreetRows streets;
+
   /** The sources of the sets of origins that each vertex belongs to. */
   private final IntObjectHashMap<LongArrayList> sourcesByMember = new IntObjectHashMap<>();
 
@@ -62,6 +65,9 @@ public final class Register implements Segment.Finder {
     names = columns.longs(parts.vertexCount());
     zoned =
         Optional.ofNullable(parts.map()).map(Graph::split).filter(SplitMap::hasZones).orElse(null);
+    Graph whole = parts.map();
+    streets =
+        whole == null || whole.streets() == null ? null : new StreetRows(whole, whole.streets());
     for (Origin origin : origins) {
       Standing numbered =
           RoadIndex.standing(origin, id -> vertexOf(parts, id), this::sharesSource, map);
@@ -138,6 +144,11 @@ public final class Register implements Segment.Finder {
             excerpt.members());
   }
 
+  /** The row that goes beside a cell's places, if the graph is a map. */
+  Optional<Streets> streetsOf(Places cell) {
+    return Optional.ofNullable(streets).map(rows -> rows.of(cell));
+  }
+
   /** The members of sets of origins among an excerpt's own vertices, by their cell. */
   Map<Long, List<Edit.Members>> membersIn(Excerpt excerpt) {
     Map<Long, LongStream.Builder> bySource = new TreeMap<>();
@@ -192,7 +203,7 @@ public final class Register implements Segment.Finder {
 
   /** The least id of each page. */
   long[] firstIds() {
-    long mark = zoned == null ? Nodes.MAP_MARK : Nodes.ZONED_MAP_MARK;
+    long mark = Nodes.mark(zoned != null, streets != null);
     return IntStream.range(0, pageCount())
         .mapToLong(page -> page < marks() ? mark : parts.idAt((page - marks()) * IDS_PER_PAGE))
         .toArray();
@@ -203,6 +214,9 @@ public final class Register implements Segment.Finder {
     origins.forEach(origin -> out.accept(standing(origin)));
     if (marks() > 0) {
       out.accept(new IdPage(Catalog.pageKey(map, 0), new long[0], new long[0]));
+    }
+    if (streets != null) {
+      streets.publishWays(map, pageCount(), out);
     }
     IntStream.range(marks(), pageCount())
         .parallel()

@@ -219,6 +219,7 @@ public final class Loader {
     if (map != null) {
       Graph turns = Objects.requireNonNull(map.split()).graph();
       rest.add(turns.ids()).add(turns.firstEdge()).add(turns.heads()).add(turns.weights());
+      Optional.ofNullable(map.streets()).ifPresent(rest::add);
     }
     for (Origin one : job.origins()) {
       rest.add(one.name().chars().toArray()).add(one.vertices()).add(one.limit().orElse(-1));

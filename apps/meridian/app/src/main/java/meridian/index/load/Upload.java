@@ -15,13 +15,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.rules.IdPage;
+import meridian.rules.WayPage;
 
 /** Writes tuples from many threads, in batches, and holds the threads back if the cluster lags. */
 public final class Upload {
   private static final int BATCH_TUPLES = 256;
   private static final int BATCHES_IN_FLIGHT = 96;
 
-  /** A page of ids is as large as this many of a cell's tuples. */
+  /** A page of ids or ways is as large as this many of a cell's tuples. */
   private static final int PAGE_WEIGHT = 8;
 
   private static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(5);
@@ -85,7 +86,7 @@ public final class Upload {
       List<Record> full;
       synchronized (this) {
         batch.add(tuple);
-        weight += tuple instanceof IdPage ? PAGE_WEIGHT : 1;
+        weight += tuple instanceof IdPage || tuple instanceof WayPage ? PAGE_WEIGHT : 1;
         full = weight < BATCH_TUPLES ? List.of() : takeBatch();
       }
       sent(full);

@@ -15,6 +15,7 @@ import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Releases;
 import meridian.rules.Shape;
+import meridian.rules.Streets;
 import meridian.rules.Weights;
 
 /** The region that one service holds of a space's maps, and its way to those who hold the rest. */
@@ -34,7 +35,7 @@ public final class Territory {
   public static final long ANY_RUN = -1;
 
   static final List<Class<? extends Record>> CELL_TABLES =
-      List.of(Shape.class, Weights.class, Clique.class, Places.class);
+      List.of(Shape.class, Weights.class, Clique.class, Places.class, Streets.class);
 
   /** Stands in the views of a mirror that holds everything. */
   private record Attached(Optional<Territory> territory) implements MirrorView.Lasting {}

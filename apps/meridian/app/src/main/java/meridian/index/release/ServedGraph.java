@@ -100,6 +100,9 @@ public record ServedGraph(Source source, Graph graph) {
     if (Nodes.isMap(catalog)) {
       graph = graph.withSplit(new SplitMap(graph, IntStream.rangeClosed(0, ids.length).toArray()));
     }
+    if (Nodes.hasStreets(catalog)) {
+      graph = graph.withStreets(ServedStreets.read(space, catalog, cells, graph));
+    }
     return new ServedGraph(new Source(catalog.map(), unloading), graph);
   }
 

@@ -1,4 +1,4 @@
-package meridian.osm;
+package meridian.graph;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntStack;
@@ -9,12 +9,12 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** A directed graph without weights, to ask what is connected to what. */
-record Links(int[] first, int[] heads) {
-  int size() {
+public record Links(int[] first, int[] heads) {
+  public int size() {
     return first.length - 1;
   }
 
-  Links keeping(IntPredicate link) {
+  public Links keeping(IntPredicate link) {
     int[] keptFirst = new int[first.length];
     var kept = new IntArrayList();
     for (int vertex = 0; vertex < size(); vertex++) {
@@ -28,7 +28,7 @@ record Links(int[] first, int[] heads) {
     return new Links(keptFirst, kept.toArray());
   }
 
-  Links reversed() {
+  public Links reversed() {
     int[] backFirst = new int[first.length];
     for (int head : heads) {
       backFirst[head]++;
@@ -44,14 +44,14 @@ record Links(int[] first, int[] heads) {
   }
 
   /** All that can be reached from the vertices that pass a test. */
-  BitSet reach(IntPredicate start) {
+  public BitSet reach(IntPredicate start) {
     var seen = new BitSet();
     IntStream.range(0, size()).filter(start).forEach(vertex -> flood(vertex, seen, _ -> {}));
     return seen;
   }
 
   /** For each vertex, one of those that it can both reach and be reached from (Kosaraju). */
-  int[] strongParts() {
+  public int[] strongParts() {
     var finished = new IntArrayList(size());
     int[] next = Arrays.copyOf(first, size());
     var seen = new BitSet();
@@ -73,7 +73,7 @@ record Links(int[] first, int[] heads) {
   }
 
   /** How many vertices each part has, at the vertex that names it. */
-  static int[] sizes(int[] parts) {
+  public static int[] sizes(int[] parts) {
     int[] sizes = new int[parts.length];
     for (int part : parts) {
       sizes[part]++;

@@ -1,0 +1,111 @@
+package meridian.index.street;
+
+import java.util.Arrays;
+import meridian.graph.Street;
+import meridian.index.Nodes;
+import meridian.index.Tables;
+import meridian.index.position.RoadFilter;
+import meridian.index.position.Snap;
+import meridian.index.traffic.Segment;
+import meridian.rules.Names;
+import meridian.rules.Shape;
+import meridian.rules.Streets;
+
+/** A map's roads as a driver meets them, at one run. A node is given by its id. */
+public final class StreetView {
+  /**
+   * A segment's time in milliseconds, or -1 if it is closed or absent.
+   *
+   * @param live whether traffic has changed it
+   */
+  public record Weight(int millis, boolean live) {
+    static final Weight NONE = new Weight(-1, false);
+  }
+
+  private final Nodes nodes;
+  private final Tables tables;
+
+  public StreetView(Nodes nodes) {
+    this.nodes = nodes;
+    this.tables = nodes.tables();
+  }
+
+  public long vertexOf(long node) {
+    return nodes.end(node);
+  }
+
+  public Junction junction(long node) {
+    return junctionAt(vertexOf(node));
+  }
+
+  /** The vertex may be a node's own, or one of its copies. */
+  public Junction junctionAt(long vertex) {
+    long cell = Names.home(vertex);
+    return new Junction(
+        tables.require(Streets.class, Names.key(cell)),
+        tables.places(cell).ids(),
+        Names.index(vertex));
+  }
+
+  public RoadFilter aboveGround() {
+    return (tail, _, _, to) -> {
+      Junction junction = junctionAt(tail);
+      return !junction.is(junction.armTo(to.id()), Street.TUNNEL);
+    };
+  }
+
+  /** The street that a point lies on. At a junction, that is the first which has a name. */
+  public Street at(Snap point) {
+    Junction junction = junction(point.from());
+    Street found = Street.UNKNOWN;
+    for (int arm = 0; arm < junction.armCount() && found.name().isEmpty(); arm++) {
+      if (point.isNode() || junction.neighbour(arm) == point.to()) {
+        found = junction.street(arm);
+      }
+    }
+    return found;
+  }
+
+  public boolean isOpen(long from, long to) {
+    return weight(from, to).millis() >= 0;
+  }
+
+  public Weight weight(long from, long to) {
+    Segment segment = nodes.segment(from, to);
+    return segment == null || segment.tails().length == 0
+        ? Weight.NONE
+        : weightOfEdge(segment.tails()[0], segment.heads()[0]);
+  }
+
+  /** The same for two vertices that follow one another in a route, which is quicker. */
+  public Weight weightBetween(long tail, long head) {
+    Weight direct = weightOfEdge(tail, head);
+    return direct.millis() >= 0 ? direct : weight(tables.id(tail), tables.id(head));
+  }
+
+  private Weight weightOfEdge(long tail, long head) {
+    Shape shape = tables.shape(Names.entry(tail, head));
+    int slot = shape.slot(tail, head);
+    int millis = slot < 0 ? -1 : tables.weights(shape.cell()).edges()[slot];
+    return millis < 0 ? Weight.NONE : new Weight(millis, millis != shape.edges().loaded()[slot]);
+  }
+
+  /** Whether restrictions and barriers let a car go on from one loaded segment to the next. */
+  public boolean mayTurn(long from, long via, long to) {
+    Segment in = nodes.segment(from, via);
+    Segment out = nodes.segment(via, to);
+    return in != null
+        && out != null
+        && Arrays.stream(in.heads())
+            .anyMatch(copy -> Arrays.stream(out.tails()).anyMatch(tail -> tail == copy));
+  }
+
+  /** A regional service fetches the other regions' cells along a route together. */
+  public void prefetch(long[] vertices) {
+    if (tables.far(nodes.catalog()) != null) {
+      long[] cells = Arrays.stream(vertices).map(Names::home).distinct().toArray();
+      tables.prefetchCells(cells);
+      tables.prefetch(Streets.class, Arrays.stream(cells).map(Names::key).toArray());
+    }
+  }
+}
