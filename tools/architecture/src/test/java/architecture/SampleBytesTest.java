@@ -45,6 +45,10 @@ class SampleBytesTest {
   private static final Group GROUP = new Group(3, 300);
   private static final byte[] BODY = {14, 2, 3};
 
+  /** The parts of the API that are new, each of which {@code LevelCheck} refuses. */
+  private static final List<String> REFUSED_AT_LEVEL_4 =
+      List.of("Rule.at(", "Rule$With4.with(", "Rule$With5.", "Rule$Body5.", "Rule$Guard5.");
+
   private record Narrow(int a, long b, String c, List<Long> d, Map<String, Double> e) {}
 
   private record Wide(int a, long b, int[] c, long[] d, Optional<Boolean> e) {}
@@ -149,6 +153,7 @@ class SampleBytesTest {
             .flatMap(it -> Stream.concat(it.getCodeUnits().stream(), it.getFields().stream()))
             .filter(it -> it.getModifiers().contains(JavaModifier.PUBLIC))
             .map(JavaMember::getFullName)
+            .filter(name -> REFUSED_AT_LEVEL_4.stream().noneMatch(name::contains))
             .sorted()
             .toList()
             .toString()

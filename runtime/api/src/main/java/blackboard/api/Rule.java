@@ -1,6 +1,7 @@
 package blackboard.api;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -30,6 +31,12 @@ public interface Rule<T> {
    * one of over 3,650 days parks the trigger.
    */
   Rule<T> after(Function<T, Duration> wait);
+
+  /**
+   * Fires only once the wall clock of the trigger's node shows this instant, so an outage does not
+   * put it off. An instant that has passed is no wait. A rule has this or {@code after}, not both.
+   */
+  Rule<T> at(Function<T, Instant> instant);
 
   <A> With1<T, A> with(Template<T, A> input);
 
@@ -70,7 +77,17 @@ public interface Rule<T> {
     /** Waits until the inputs pass this test. */
     With4<T, A, B, C, D> when(Guard4<T, A, B, C, D> guard);
 
+    <E> With5<T, A, B, C, D, E> with(Template<T, E> input);
+
     void fire(Body4<T, A, B, C, D> body);
+  }
+
+  /** A rule with five inputs besides its trigger. */
+  interface With5<T, A, B, C, D, E> {
+    /** Waits until the inputs pass this test. */
+    With5<T, A, B, C, D, E> when(Guard5<T, A, B, C, D, E> guard);
+
+    void fire(Body5<T, A, B, C, D, E> body);
   }
 
   /** The body of a rule with one input. */
@@ -113,5 +130,17 @@ public interface Rule<T> {
   @FunctionalInterface
   interface Guard4<T, A, B, C, D> {
     boolean test(T trigger, A a, B b, C c, D d);
+  }
+
+  /** The body of a rule with five inputs. */
+  @FunctionalInterface
+  interface Body5<T, A, B, C, D, E> {
+    void run(T trigger, A a, B b, C c, D d, E e, Out out);
+  }
+
+  /** The guard of a rule with five inputs. */
+  @FunctionalInterface
+  interface Guard5<T, A, B, C, D, E> {
+    boolean test(T trigger, A a, B b, C c, D d, E e);
   }
 }

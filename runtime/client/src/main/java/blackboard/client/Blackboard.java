@@ -5,6 +5,7 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.deploy.Dropping;
+import blackboard.client.deploy.LevelCheck;
 import blackboard.client.deploy.NodeRoom;
 import blackboard.client.deploy.RevisionWait;
 import blackboard.client.deploy.Upgrade;
@@ -253,8 +254,10 @@ public final class Blackboard implements AutoCloseable {
             Upgrade.to(client, old, jar, next, token).thenCompose(client::awaitRevision)));
   }
 
-  private static Schema check(byte[] jar, @Nullable Layout previous) {
-    return refusing(() -> Programs.loadToDeploy(jar, previous));
+  private Schema check(byte[] jar, @Nullable Layout previous) {
+    Schema program = refusing(() -> Programs.loadToDeploy(jar, previous));
+    LevelCheck.require(client.level(), program);
+    return program;
   }
 
   private static <T> T refusing(Supplier<T> loading) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param index its place in {@link Schema#rules}, which may differ in another revision
  * @param guard a test of the trigger alone
  * @param waitMillis how long a trigger must have waited
+ * @param epochMillis the instant that a trigger waits for, by the wall clock
  * @param inputGuard a test of the trigger and the inputs
  */
 public record RuleDef(
@@ -24,6 +25,7 @@ public record RuleDef(
     @Nullable ToLongFunction<Object> priority,
     @Nullable ToIntFunction<Object> stage,
     @Nullable ToLongFunction<Object> waitMillis,
+    @Nullable ToLongFunction<Object> epochMillis,
     List<InputDef> inputs,
     @Nullable Guard inputGuard,
     Gates gates,
@@ -31,7 +33,7 @@ public record RuleDef(
 
   /** Whether and when its task runs depends on what the trigger holds. */
   public boolean looksAtTrigger() {
-    return guard != null || priority != null || stage != null || waitMillis != null;
+    return guard != null || priority != null || stage != null || isTimed();
   }
 
   /** Whether its tasks at a key go oldest first. A merged tuple has no one age. */
@@ -40,7 +42,7 @@ public record RuleDef(
   }
 
   public boolean isTimed() {
-    return waitMillis != null;
+    return waitMillis != null || epochMillis != null;
   }
 
   /** Whether nothing in a trigger, or in other tuples, can keep its task from firing. */

@@ -7,6 +7,7 @@ import blackboard.program.InputDef.Kind;
 import blackboard.program.bytecode.LambdaSite;
 import blackboard.program.gates.Gates;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public // The compiler checked the program's types against the public API.
 final class RuleDraft implements Rule<Object> {
   private static final Duration LONGEST_WAIT = Duration.ofDays(3650);
+  private static final long FARTHEST_SECOND = 1L << 40;
 
   private final Declarations owner;
   private final String name;
@@ -32,6 +34,7 @@ final class RuleDraft implements Rule<Object> {
   private @Nullable ToLongFunction<Object> priority;
   private @Nullable ToIntFunction<Object> stage;
   private @Nullable ToLongFunction<Object> waitMillis;
+  private @Nullable ToLongFunction<Object> epochMillis;
   private final List<Gates.Guard> guards = new ArrayList<>();
   private RuleDef.@Nullable Guard inputGuard;
   private RuleDef.@Nullable Body body;
@@ -48,6 +51,7 @@ final class RuleDraft implements Rule<Object> {
       throw mistake("it has no body; end it with fire(...)");
     }
     refuseIf(stage != null && !inRuns, "stages need a space that works in runs; call inRuns()");
+    refuseIf(waitMillis != null && epochMillis != null, "it has both after() and at()");
     for (InputDef input : inputs) {
       TupleType type = input.type();
       refuseIf(
@@ -72,6 +76,7 @@ final class RuleDraft implements Rule<Object> {
         priority,
         stage,
         waitMillis,
+        epochMillis,
         List.copyOf(inputs),
         inputGuard,
         new Gates(inputs, guards),
@@ -157,6 +162,20 @@ final class RuleDraft implements Rule<Object> {
     return this;
   }
 
+  @Override
+  public Rule<Object> at(Function<Object, Instant> instant) {
+    requireOpen(0);
+    require(epochMillis == null, "it has two instants");
+    epochMillis = tuple -> millis(instant.apply(tuple));
+    return this;
+  }
+
+  /** Rounds up. Instants beyond any clock's reach are all alike, so that no sum overflows. */
+  private static long millis(Instant instant) {
+    return Math.clamp(instant.getEpochSecond(), -FARTHEST_SECOND, FARTHEST_SECOND) * 1000
+        + Math.ceilDiv(instant.getNano(), 1_000_000);
+  }
+
   private static long millis(Duration wait) {
     if (wait.compareTo(LONGEST_WAIT) > 0) {
       throw new IllegalArgumentException("a wait lasts 3650 days at most, not " + wait);
@@ -240,8 +259,27 @@ final class RuleDraft implements Rule<Object> {
     }
 
     @Override
+    public <E> With5<Object, A, B, C, D, E> with(Template<Object, E> input) {
+      add(4, input);
+      return new Five<>();
+    }
+
+    @Override
     public void fire(Body4<Object, A, B, C, D> code) {
       setBody(4, (t, x, out) -> code.run(t, (A) x[0], (B) x[1], (C) x[2], (D) x[3], out));
+    }
+  }
+
+  private final class Five<A, B, C, D, E> implements With5<Object, A, B, C, D, E> {
+    @Override
+    public With5<Object, A, B, C, D, E> when(Guard5<Object, A, B, C, D, E> test) {
+      addGuard(5, (t, x) -> test.test(t, (A) x[0], (B) x[1], (C) x[2], (D) x[3], (E) x[4]));
+      return this;
+    }
+
+    @Override
+    public void fire(Body5<Object, A, B, C, D, E> code) {
+      setBody(5, (t, x, out) -> code.run(t, (A) x[0], (B) x[1], (C) x[2], (D) x[3], (E) x[4], out));
     }
   }
 }

@@ -30,6 +30,11 @@ public interface Network extends java.util.concurrent.Executor {
   /** A monotonic clock. Any thread may call this. */
   long nanos();
 
+  /** The wall clock, which may be set either way. Any thread may call this. */
+  default long epochMillis() {
+    return System.currentTimeMillis();
+  }
+
   /** One end of a connection. */
   interface Connection {
     /** Queues one frame, the concatenation of the parts. The arrays must not change afterwards. */

@@ -16,6 +16,7 @@ import blackboard.client.Parked;
 import blackboard.program.InputDef.Kind;
 import blackboard.wire.space.PartitionTable;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -45,6 +46,7 @@ record RandomProgram(
     int partitions)
     implements Program {
   static final int LONGEST_TIMER_MILLIS = 200;
+  static final int LAST_INSTANT_MILLIS = 15_000;
   static final int ROWS_PER_KEY = 3;
 
   /** The fields that every type has. */
@@ -141,6 +143,10 @@ record RandomProgram(
     boolean ignoresTiers = namesAnywhere() && task.rule().endsWith(ruleSuffix());
     return task.error().contains(plantedFailure((Cell) task.trigger()))
         || (ignoresTiers && task.error().contains("which is in another tier"));
+  }
+
+  boolean namesInstants() {
+    return timed && mix(seed, 2) % 2 == 0;
   }
 
   private boolean isHashed() {
@@ -306,7 +312,12 @@ record RandomProgram(
         rule = rule.stage(trigger -> (int) (mix(salt, trigger.value()) % 3));
       }
       if (timed && dice.chance(0.25)) {
-        rule = rule.after(Duration.ofMillis(dice.nextLong(1, LONGEST_TIMER_MILLIS)));
+        Duration wait = Duration.ofMillis(dice.nextLong(1, LONGEST_TIMER_MILLIS));
+        rule =
+            namesInstants() && salt % 3 != 0
+                ? rule.at(trigger ->
+                    Instant.ofEpochMilli(mix(salt, trigger.value()) % LAST_INSTANT_MILLIS))
+                : rule.after(wait);
       }
       List<Input> inputs = new ArrayList<>();
       for (int i = dice.pick(List.of(0, 1, 1, 2, 2, 3, 4)); i > 0; i--) {

@@ -85,6 +85,9 @@ final class RandomWorkload implements Workload {
 
   @Override
   public long timerWaitMillis() {
+    if (programs.getLast().namesInstants()) {
+      return RandomProgram.LAST_INSTANT_MILLIS;
+    }
     return timed ? 3L * RandomProgram.LONGEST_TIMER_MILLIS : 0;
   }
 

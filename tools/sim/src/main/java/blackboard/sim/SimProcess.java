@@ -23,6 +23,9 @@ final class SimProcess implements Network {
     }
   }
 
+  /** The world begins at the epoch, and each wall clock is ahead by up to this. A jump steps it. */
+  static final long MOST_WALL_LEAD_NANOS = 2000 * MILLIS;
+
   private final String address;
   private final Timeline timeline;
   private final SimNetwork network;
@@ -35,6 +38,7 @@ final class SimProcess implements Network {
   private final ArrayDeque<Runnable> frozen = new ArrayDeque<>();
   private final List<Serial> threads = new ArrayList<>();
   private long clockOffsetNanos;
+  private long wallLeadNanos;
   private boolean alive = true;
   private boolean clockJumped;
   private boolean paused;
@@ -51,6 +55,7 @@ final class SimProcess implements Network {
     clockRate = world.weather().clockRate();
     // A real monotonic clock starts anywhere, below zero too.
     clockOffsetNanos = dice.nextLong(-1L << 55, 1L << 55);
+    wallLeadNanos = Math.floorMod(clockOffsetNanos, MOST_WALL_LEAD_NANOS);
     nanosPerReading = dice.spread(MICROS, 300 * MICROS);
   }
 
@@ -92,6 +97,7 @@ final class SimProcess implements Network {
   void jumpClock(long nanos) {
     clockOffsetNanos += nanos;
     clockJumped = true;
+    wallLeadNanos = nanos % MOST_WALL_LEAD_NANOS;
   }
 
   /** Whether its clock has never gained on one that runs at this rate. */
@@ -222,6 +228,15 @@ final class SimProcess implements Network {
   public void atEndOfTurn(Runnable job) {
     endOfTurn.add(job);
     wake();
+  }
+
+  @Override
+  public long epochMillis() {
+    return (timeline.nanos() + wallLeadNanos) / MILLIS;
+  }
+
+  void stepWallClock(long nanos) {
+    wallLeadNanos += nanos;
   }
 
   @Override

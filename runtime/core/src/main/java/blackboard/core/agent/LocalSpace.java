@@ -267,6 +267,11 @@ final class LocalSpace implements Surroundings {
   }
 
   @Override
+  public long epochMillis() {
+    return parts.network().epochMillis() + parts.skippedNanos().getAsLong() / 1_000_000;
+  }
+
+  @Override
   public Optional<Loaded> program() {
     return loaded;
   }

@@ -506,6 +506,14 @@ public final class Engine {
     return matcher.paused.any();
   }
 
+  /** Moves the timers that wait for an instant, after the wall clock has been stepped. */
+  public void followWallClock() {
+    if (plan.schema.rules().stream().anyMatch(rule -> rule.epochMillis() != null)) {
+      agenda.followWallClock();
+      matcher.paused.searchAnew();
+    }
+  }
+
   public long nextTimerMillis() {
     return agenda.nextTimerMillis();
   }

@@ -187,8 +187,13 @@ final class LeaderParts {
 
   /** Moves the partition's clock on, and returns the reading that it used. */
   long readClock() {
+    // In this order, a pause between the two readings can only make an instant late.
+    long epochMillis = surroundings.epochMillis();
     long nanos = surroundings.nanos();
     context.clockMillis = Math.max(context.clockMillis, millisAt(nanos));
+    if (context.wallClock.set(epochMillis, context.clockMillis) && engine != null) {
+      engine.followWallClock();
+    }
     return nanos;
   }
 

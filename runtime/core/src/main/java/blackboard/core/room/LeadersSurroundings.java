@@ -12,6 +12,11 @@ public record LeadersSurroundings(Surroundings node, LeadersRoom room) implement
   }
 
   @Override
+  public long epochMillis() {
+    return node.epochMillis();
+  }
+
+  @Override
   public int pulse() {
     return node.pulse();
   }

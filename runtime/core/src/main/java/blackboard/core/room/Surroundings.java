@@ -15,6 +15,9 @@ public interface Surroundings {
   /** A monotonic clock. */
   long nanos();
 
+  /** The wall clock. Only rules that wait for an instant depend on it. */
+  long epochMillis();
+
   /** Changes every few dozen milliseconds, and costs far less to read than the clock. */
   default int pulse() {
     return Budget.pulse();

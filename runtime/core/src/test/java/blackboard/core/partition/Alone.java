@@ -73,6 +73,11 @@ final class Alone implements Surroundings, Leadership {
   }
 
   @Override
+  public long epochMillis() {
+    return nanos / 1_000_000;
+  }
+
+  @Override
   public int pulse() {
     return (int) (nanos / 25_000_000);
   }

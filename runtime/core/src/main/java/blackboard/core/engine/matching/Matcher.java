@@ -322,7 +322,11 @@ public final class Matcher {
   /** Whether a task still describes its trigger, which a merge may have changed. Runs user code. */
   public boolean isCurrent(Task task, Object trigger) {
     RuleDef rule = task.rule;
-    if (rule.isTimed()) {
+    if (rule.epochMillis() != null) {
+      if (rule.epochMillis().applyAsLong(trigger) != task.epochMillis) {
+        return false;
+      }
+    } else if (rule.isTimed()) {
       byte[] arrived = store.get(Trees.arrived(task.type()), task.high, task.low, task.row);
       if (arrived == null || due(rule, trigger, MILLIS.decode(arrived)) != task.dueMillis) {
         return false;
@@ -448,6 +452,7 @@ public final class Matcher {
       return false;
     }
     task.dueMillis = due(rule, trigger, arrivedMillis);
+    task.epochMillis = rule.epochMillis() == null ? 0 : rule.epochMillis().applyAsLong(trigger);
     task.priority = rule.priority() == null ? 0 : rule.priority().applyAsLong(trigger);
     task.stage = rule.stage() == null ? 0 : rule.stage().applyAsInt(trigger);
     return true;
@@ -477,7 +482,10 @@ public final class Matcher {
     return millis;
   }
 
-  private static long due(RuleDef rule, Object trigger, long arrivedMillis) {
+  private long due(RuleDef rule, Object trigger, long arrivedMillis) {
+    if (rule.epochMillis() != null) {
+      return context.wallClock.dueMillis(rule.epochMillis().applyAsLong(trigger));
+    }
     long waitMillis = rule.waitMillis() == null ? 0 : rule.waitMillis().applyAsLong(trigger);
     // The clock is rounded down, so one more millisecond keeps the wait from being short.
     return waitMillis == 0 ? 0 : arrivedMillis + 1 + waitMillis;

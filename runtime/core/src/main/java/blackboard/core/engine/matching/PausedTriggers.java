@@ -88,7 +88,8 @@ public final class PausedTriggers {
     }
   }
 
-  private void searchAnew() {
+  /** Forgets what it has found, since the tuples or their times have changed. */
+  public void searchAnew() {
     witness = null;
     nextDueMillis = NEVER;
     searchFrom = null;

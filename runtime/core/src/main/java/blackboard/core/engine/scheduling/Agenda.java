@@ -179,6 +179,17 @@ public final class Agenda {
     }
   }
 
+  /**
+   * An instant that has come stays due, or a clock that is set again and again would put it off.
+   */
+  public void followWallClock() {
+    timers.reschedule(task -> {
+      if (task.rule.epochMillis() != null) {
+        task.dueMillis = context.wallClock.movedMillis(task.epochMillis, task.dueMillis);
+      }
+    });
+  }
+
   public int openStage() {
     return openStage;
   }

@@ -90,6 +90,14 @@ final class Postponed {
             task.priority));
   }
 
+  /** Lets a visitor change each timer's time. */
+  void reschedule(Consumer<Task> change) {
+    Queue<Task> all = newQueue();
+    forEach(change.andThen(all::add));
+    kept = all;
+    unswept = newQueue();
+  }
+
   /** For timers alone. */
   long firstDueMillis() {
     return Math.min(dueMillis(kept.peek()), dueMillis(unswept.peek()));

@@ -44,6 +44,9 @@ public final class Task {
   /** When its timer is due, or 0 if it has none. */
   public long dueMillis;
 
+  /** The instant that this time stands for, if its rule waits for one. */
+  public long epochMillis;
+
   /** Whether it once tried for a key in vain, so that it now queues for all. */
   public boolean isPatient;
 

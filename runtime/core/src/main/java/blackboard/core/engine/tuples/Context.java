@@ -43,6 +43,8 @@ public final class Context {
   /** The same clock, running. */
   public LongSupplier runningClock = () -> clockMillis;
 
+  public final WallClock wallClock = new WallClock();
+
   /** Whether the engine's revision is one that a deploy holds, so that no tuple may enter. */
   public boolean held;
 

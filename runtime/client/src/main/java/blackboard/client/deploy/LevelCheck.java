@@ -1,0 +1,30 @@
+package blackboard.client.deploy;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.Internal;
+import blackboard.program.RuleDef;
+import blackboard.program.Schema;
+import blackboard.wire.FormatLevel;
+
+/** Refuses, at level 4, the programs that a node of 0.4.0 could not load. */
+@Internal
+public final class LevelCheck {
+  private LevelCheck() {}
+
+  public static void require(FormatLevel level, Schema program) {
+    if (level.isAtLeast(FormatLevel.V5)) return;
+    for (RuleDef rule : program.rules()) {
+      refuseIf(rule.epochMillis() != null, "the rule \"" + rule.name() + "\" uses at()");
+      refuseIf(rule.inputs().size() > 4, "the rule \"" + rule.name() + "\" has five inputs");
+    }
+  }
+
+  private static void refuseIf(boolean isNew, String what) {
+    if (isNew) {
+      throw new Refused(
+          Reason.INVALID,
+          what + ", which 0.4.0 cannot run; run 'blackboard cluster finalize' first");
+    }
+  }
+}
