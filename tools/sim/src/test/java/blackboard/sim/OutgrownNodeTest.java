@@ -9,7 +9,9 @@ import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.memory.Use;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A space grows while a small node is away. A node fails the test if it passes its budget. */
@@ -69,6 +71,41 @@ class OutgrownNodeTest {
     script.rest();
     assertThat(problemsOf(script, small)).isEmpty();
     script.cluster.checkReplicasAgree();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1,heap,1",
+    "2,heap,64",
+    "1 2,heap,1",
+    "1 2,heap,64",
+    "1,disk,1",
+    "2,disk,64",
+    "1 2,disk,64"
+  })
+  void itsPartnersRecoverFromTheirRebootsWithoutIt(
+      String rebooted, String lacking, long logMegabytes) {
+    Script script = Script.withLog(3, STORE, HEAP_BYTES, logMegabytes << 20);
+    SimNode small = growWithout(script);
+    if (lacking.equals("heap")) {
+      small.setHeapBytes(8 << 20);
+    } else {
+      small.disk.fill(2 << 20);
+    }
+    small.start();
+
+    for (int round = 1; round <= 3; round++) {
+      script.runFor(10 * SECONDS);
+      assertThat(problemsOf(script, small)).containsAnyOf("is behind", "is unfit");
+      List<SimNode> nodes =
+          script.cluster.nodes().stream().filter(it -> rebooted.contains("" + it.id())).toList();
+      nodes.forEach(SimNode::cutPower);
+      script.runFor(5 * SECONDS);
+      nodes.forEach(SimNode::start);
+      assertThat(script.readAll(Box.class)).hasSize(BOXES + round - 1);
+      script.runFor(10 * SECONDS);
+      script.await(script.space.write(new Box(-round, new byte[0])));
+    }
   }
 
   private static SimNode growWithout(Script script) {

@@ -474,6 +474,11 @@ public final class Agent implements Owner {
   }
 
   @Override
+  public void ask(int node, NodeRequest request, Consumer<NodeReply> then) {
+    calls.node(node, request, then);
+  }
+
+  @Override
   public void call(Caller caller, byte[] body) {
     NodeRequest request;
     try {
@@ -525,6 +530,13 @@ public final class Agent implements Owner {
           answer(caller, new NodeReply.Refused("node " + self + " is unfit"));
       case NodeRequest.Forward(int hops, ControlRequest report) ->
           calls.forward(hops, report, reply -> answer(caller, new NodeReply.Forwarded(reply)));
+      case NodeRequest.Abstain plea -> {
+        if (!caller.isClient() && host.abstain(plea)) {
+          parts.storage().sync(() -> answer(caller, new NodeReply.Noted()));
+        } else {
+          answer(caller, new NodeReply.Refused("node " + self + " does not abstain"));
+        }
+      }
       case NodeRequest.Abandon word -> {
         replicas.abandon(word);
         parts.storage().sync(() -> answer(caller, new NodeReply.Status(status())));

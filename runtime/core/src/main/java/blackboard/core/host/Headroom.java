@@ -1,8 +1,10 @@
 package blackboard.core.host;
 
+import blackboard.core.limits.HostTimings;
 import blackboard.core.raft.Message;
 import blackboard.core.raft.Message.Append;
 import blackboard.core.raft.Message.ImageOffer;
+import java.util.function.BooleanSupplier;
 
 /**
  * Keeps a replica from catching up with a state that would end its node. A leader soon stops
@@ -12,6 +14,10 @@ import blackboard.core.raft.Message.ImageOffer;
 final class Headroom {
   /** A smaller state is not worth a leader's word to a member that has been keeping up. */
   static final long LITTLE_BYTES = 256 << 10;
+
+  /** This leaves time to abstain and to withdraw, and ends before the leader gives up. */
+  private static final int MOST_IGNORED_PROBES =
+      HostTimings.SILENT_FOLLOWER_MILLIS / HostTimings.LEADER_TICK_MILLIS * 3 / 4;
 
   private enum State {
     FITS,
@@ -28,6 +34,9 @@ final class Headroom {
   // The leader's state that this replica is on its way to.
   private long comingIndex;
   private long comingBytes;
+
+  private long ignoredTerm;
+  private long ignoredProbes;
 
   boolean isOutgrown() {
     return state == State.OUTGROWN;
@@ -57,15 +66,31 @@ final class Headroom {
     comingBytes = isOutgrown() ? 0 : Math.max(sizeBytes, peakBytes);
   }
 
-  /** A new leader may need it to learn what is committed, and can tell no size until then. */
-  boolean admits(Message message, long lastIndex) {
-    if (state == State.FITS) {
-      return true;
+  /**
+   * Whether the replica should heed a message.
+   *
+   * @param isSpare whether the other voters that it can reach are a majority
+   */
+  boolean admits(Message message, long lastIndex, boolean diskIsFull, BooleanSupplier isSpare) {
+    if (!(message instanceof Append append)) {
+      return !(message instanceof ImageOffer && isOutgrown());
     }
-    if (message instanceof Append append && append.commitIndex() > lastIndex) {
+    boolean isBehind = append.commitIndex() > lastIndex;
+    if (state == State.FITS) {
+      boolean wouldCatchUp = isBehind || append.previousIndex() > lastIndex;
+      return !(wouldCatchUp && diskIsFull) || isNeeded(append, isSpare);
+    } else if (isBehind) {
       return wantsImage() && append.previousIndex() == 0 && append.entries().isEmpty();
     }
-    return !(message instanceof ImageOffer) || wantsImage();
+    // A new leader may need it to learn what is committed, and can tell no size until then.
+    return wantsImage() || isNeeded(append, isSpare);
+  }
+
+  /** Entries that may not fit are a last resort, for a leader that has found no other way. */
+  private boolean isNeeded(Append append, BooleanSupplier isSpare) {
+    ignoredProbes = (append.term() == ignoredTerm ? ignoredProbes : 0) + (append.probe() ? 1 : 0);
+    ignoredTerm = append.term();
+    return ignoredProbes > MOST_IGNORED_PROBES || !isSpare.getAsBoolean();
   }
 
   void distrustLog() {

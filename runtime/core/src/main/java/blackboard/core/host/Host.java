@@ -28,6 +28,7 @@ import blackboard.wire.Envelope.ToReplica;
 import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.Network.Connection;
+import blackboard.wire.control.NodeRequest;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;
@@ -241,6 +242,12 @@ public final class Host implements Network.Receiver {
   public boolean isOutgrown(Group group) {
     Replica replica = replica(group);
     return replica != null && replica.headroom.isOutgrown();
+  }
+
+  /** See {@link Raft#abstain}. */
+  public boolean abstain(NodeRequest.Abstain request) {
+    Replica replica = replica(request.group());
+    return replica != null && replica.abstain(request);
   }
 
   /** Starts to hand a group's leadership over. False unless this node leads and that one can. */
@@ -603,7 +610,12 @@ public final class Host implements Network.Receiver {
     }
     expectedBytes -= one.countedBytes();
     // The bookkeeping of all replicas goes on growing a little after they have been weighed.
-    one.weigh(leader, holds, memory.limitBytes() / 64 * 63 - expectedBytes);
+    long limitBytes = memory.limitBytes() / 64 * 63;
+    if (storage.full().isPresent()) {
+      // A node that spent its last bytes on a hopeless attempt could not even vote.
+      limitBytes = Math.min(limitBytes, memory.heldBytes(Use.TUPLES) + storage.freeBytes() / 2);
+    }
+    one.weigh(leader, holds, limitBytes - expectedBytes);
     expectedBytes += one.countExpectedBytes();
   }
 

@@ -4,7 +4,10 @@ import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Caller;
 import blackboard.core.mesh.Peers;
 import blackboard.wire.Group;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** What a host needs from the node around it. Every call is on the loop thread. */
 public interface Owner extends Peers {
@@ -58,4 +61,9 @@ public interface Owner extends Peers {
 
   /** A local replica's leader, members or sureness has changed. */
   void changed(Group group);
+
+  /** Calls another node's owner. A failure comes back as a refusal. */
+  default void ask(int node, NodeRequest request, Consumer<NodeReply> then) {
+    then.accept(new NodeReply.Refused("this node makes no calls"));
+  }
 }

@@ -19,11 +19,15 @@ import blackboard.core.raft.Message.ImageProgress;
 import blackboard.core.raft.Raft;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One group's replica on this node: its consensus, its log and its machine, joined together. */
@@ -52,6 +56,7 @@ final class Replica implements Environment {
   final Headroom headroom = new Headroom();
   private final PeakSizes peaks = new PeakSizes();
   private final Runnable entriesRead = this::flushSoon;
+  private final BooleanSupplier isSpare = this::othersAreAMajority;
   private final Map<Integer, ImageSender> senders = new TreeMap<>();
 
   /** The followers whose last image was given up for lack of room, and whose next is from disk. */
@@ -162,7 +167,7 @@ final class Replica implements Environment {
   }
 
   void receive(int from, Message message) {
-    if (!headroom.admits(message, log.lastIndex())) {
+    if (!headroom.admits(message, log.lastIndex(), shared.storage().full().isPresent(), isSpare)) {
       return;
     }
     ImageSender sender = senders.isEmpty() ? null : senders.get(from);
@@ -475,6 +480,20 @@ final class Replica implements Environment {
   }
 
   @Override
+  public void askToAbstain(int node, Consumer<Boolean> agreed) {
+    owner.ask(
+        node,
+        new NodeRequest.Abstain(group, self, raft.term(), raft.members().reachedEpoch()),
+        reply -> agreed.accept(reply instanceof NodeReply.Noted));
+  }
+
+  /** Abstaining makes it unsure, so it does that only if it has no room to catch up instead. */
+  boolean abstain(NodeRequest.Abstain request) {
+    return (headroom.isOutgrown() || shared.storage().full().isPresent())
+        && raft.abstain(request.leader(), request.term(), request.reachedEpoch());
+  }
+
+  @Override
   public void startImage(int node) {
     ImageSender sender = new ImageSender(shared, this, feed, log, node, gaveWay.remove(node));
     senders.put(node, sender);
@@ -527,6 +546,11 @@ final class Replica implements Environment {
     } else {
       receiver = new ImageReceiver(this, log, from, offer);
     }
+  }
+
+  private boolean othersAreAMajority() {
+    List<Integer> voters = raft.members().voters();
+    return 2 * voters.stream().filter(it -> it != self && reachable(it)).count() > voters.size();
   }
 
   private List<Integer> missingVoters() {

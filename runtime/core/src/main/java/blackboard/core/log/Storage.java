@@ -205,8 +205,11 @@ public final class Storage implements AutoCloseable {
 
   /** The most tuples that there is room for: each is in a checkpoint, with a log of thrice that. */
   public long capacityBytes() {
-    long freeBytes = outOfRoom() ? 0 : room.freeBytes();
-    return Math.max(0, freeBytes + sizeBytes() - options.reserveBytes()) / 4;
+    return Math.max(0, freeBytes() + sizeBytes() - options.reserveBytes()) / 4;
+  }
+
+  public long freeBytes() {
+    return outOfRoom() ? 0 : room.freeBytes();
   }
 
   /** Sets the size of the largest state that may have to be saved, to keep room for it. */

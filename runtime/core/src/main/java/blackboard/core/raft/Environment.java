@@ -1,5 +1,7 @@
 package blackboard.core.raft;
 
+import java.util.function.Consumer;
+
 /**
  * What a replica's consensus needs from its node. Messages may be lost, late or repeated, but a
  * group at rest sends none, so the node must report a lost connection: see {@link Raft#peerLost}.
@@ -28,6 +30,9 @@ public interface Environment {
 
   /** This replica has stopped leading. Its log and commit index are still as it left them. */
   void deposed();
+
+  /** Has a node call {@link Raft#abstain}, and hears once that is durable, or has failed. */
+  void askToAbstain(int node, Consumer<Boolean> agreed);
 
   /** Starts to stream the state to a node; {@link Raft#imageEnded} reports the outcome. */
   void startImage(int node);

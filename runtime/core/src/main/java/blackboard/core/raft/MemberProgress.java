@@ -35,9 +35,23 @@ final class MemberProgress extends Seat {
   /** How often it has come back so lately that it may still be loading its state. */
   int recentReturns;
 
+  /** How often this leader has changed the boot id that is named for it. */
+  int namings;
+
+  boolean isAskedToAbstain;
+
   MemberProgress(int node, long nextIndex) {
     super(node);
     this.nextIndex = nextIndex;
+  }
+
+  /** A new name may make it sure again, and so ends its abstention. */
+  void name(long id) {
+    if (id != namedBootId) {
+      namedBootId = id;
+      namings++;
+      abstains = false;
+    }
   }
 
   long inFlightBytes() {

@@ -347,6 +347,25 @@ public final class Raft {
     reviewMembers();
   }
 
+  /**
+   * Lets a leader commit without this replica where it would need every voter, and says whether it
+   * did. The replica becomes unsure, or else it could make a majority with some folder that those
+   * commits supplant. Its term shows that it has used no vote which another has forgotten.
+   *
+   * @param reachedEpoch as in that leader's {@link Members}
+   */
+  public boolean abstain(int asker, long leaderTerm, long reachedEpoch) {
+    boolean agrees =
+        !gone().contains(asker)
+            && !memory.isOutdated(reachedEpoch)
+            && observe(leaderTerm)
+            && leader == null;
+    if (agrees) {
+      log.doubt();
+    }
+    return agrees;
+  }
+
   public void receive(int from, Message message) {
     if (gone().contains(from)) {
       if (leader() != 0 || !showsNoLostEntries(message)) {

@@ -127,7 +127,7 @@ final class RaftLeader {
         members.add(progress);
       }
       progress.voter = member.voter();
-      progress.namedBootId = member.bootId();
+      progress.name(member.bootId());
       progress.gone = raft.gone().contains(member.node());
     }
     followers.clear();
@@ -415,11 +415,42 @@ final class RaftLeader {
     if (successor != null && ++handoverTicks > HANDOVER_TICKS) {
       successor = null;
     }
+    askLaggardsToAbstain();
     noQuorumTicks = hasQuorum() ? 0 : noQuorumTicks + 1;
     if (noQuorumTicks >= NO_QUORUM_TICKS) {
       raft.resign();
     }
     environment.flushSoon();
+  }
+
+  /**
+   * A majority with an unsure voter in it needs all the others too, and one of those may have no
+   * room to catch up.
+   */
+  private void askLaggardsToAbstain() {
+    long wantedIndex = Math.max(startIndex, raft.commitIndex() + 1);
+    List<MemberProgress> voters = members.stream().filter(member -> member.voter).toList();
+    List<MemberProgress> laggards =
+        voters.stream().filter(member -> member.matchIndex < wantedIndex).toList();
+    if (2 * laggards.size() < voters.size() && committableIndex() < wantedIndex) {
+      laggards.stream()
+          .filter(it -> it.node != raft.self && environment.reachable(it.node))
+          .filter(it -> !it.gone && !it.abstains && !it.isAskedToAbstain)
+          .forEach(this::askToAbstain);
+    }
+  }
+
+  private void askToAbstain(MemberProgress member) {
+    int namings = member.namings;
+    member.isAskedToAbstain = true;
+    environment.askToAbstain(
+        member.node,
+        agreed -> {
+          member.isAskedToAbstain = false;
+          // An entry since the question may name the very boot id under which it has agreed.
+          member.abstains |= agreed && member.namings == namings;
+          environment.flushSoon();
+        });
   }
 
   private boolean owesAnswer(MemberProgress follower) {

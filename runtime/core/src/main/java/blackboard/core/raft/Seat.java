@@ -10,6 +10,11 @@ class Seat {
   boolean gone;
 
   /**
+   * Whether it has agreed to count for nothing until it is named anew; see {@link Raft#abstain}.
+   */
+  boolean abstains;
+
+  /**
    * The member's own word. Until it has answered it counts for nothing, so nothing is lost by
    * assuming this.
    */
@@ -36,20 +41,27 @@ class Seat {
 
   /**
    * The highest value that a quorum has reached. A quorum is a majority of all voters counting only
-   * sure ones, or else every voter that has not been declared gone.
+   * sure ones, or else every voter that has not been declared gone. Those that abstain are not
+   * needed either, so long as the rest are a majority.
    */
   static <S extends Seat> long quorumValue(List<S> seats, ToLongFunction<S> value) {
     int voterCount = 0;
     long byEveryVoter = Long.MAX_VALUE;
+    int neededCount = 0;
+    boolean someAbstain = false;
     for (S seat : seats) {
       if (seat.voter) {
         voterCount++;
-        if (!seat.gone) {
+        if (seat.abstains && !seat.gone) {
+          someAbstain = true;
+        } else if (!seat.gone) {
+          neededCount++;
           byEveryVoter = Math.min(byEveryVoter, value.applyAsLong(seat));
         }
       }
     }
-    long best = byEveryVoter == Long.MAX_VALUE ? 0 : byEveryVoter;
+    boolean areEnough = someAbstain ? 2 * neededCount > voterCount : neededCount > 0;
+    long best = areEnough ? byEveryVoter : 0;
     for (S seat : seats) {
       long candidate = value.applyAsLong(seat);
       if (candidate > best && 2 * sureVotersAt(seats, value, candidate) > voterCount) {

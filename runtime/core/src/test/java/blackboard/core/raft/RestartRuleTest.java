@@ -140,6 +140,57 @@ class RestartRuleTest {
     assertThat(earlier.sure()).isTrue();
   }
 
+  @Test
+  void aVoterThatHasAbstainedMakesNoMajorityWithTheFolderThatWasSupplantedMeanwhile() {
+    Stage stage = ledByFirst(3);
+    Stage.Node earlier = stage.node(3);
+    Stage.Node later = stage.wipe(3);
+    stage.node(2).isOutgrown = true;
+    stage.node(1).write("a");
+    stage.pass(1, 3);
+    stage.pass(1, 3);
+    assertThat(later.committed()).containsExactly("a");
+    assertThat(later.sure()).isTrue();
+
+    stage.loseAll();
+    stage.bringBack(earlier);
+    stage.campaign(2, 3);
+    stage.pass(2, 3);
+    assertThat(stage.node(2).raft.leader()).isZero();
+    assertThat(earlier.raft.leader()).isZero();
+  }
+
+  @Test
+  void aVoterThatHasWonAForgottenVoteDoesNotAbstainForTheOldLeader() {
+    Stage stage = ledByFirst(3);
+    stage.campaign(2, 3);
+    stage.node(2).write("new");
+    stage.pass(2, 3);
+    stage.node(2).raft.resign();
+    stage.loseAll();
+
+    stage.wipe(3);
+    stage.node(2).isOutgrown = true;
+    stage.node(1).write("old");
+    stage.pass(1, 3);
+    assertThat(stage.node(1).committed()).isEmpty();
+  }
+
+  @Test
+  void aLeaderDoesNotCommitAloneBesideAnAbstainerAndAVoterThatIsGone() {
+    Stage stage = ledByFirst(3);
+    stage.wipe(3);
+    stage.node(2).isOutgrown = true;
+    stage.pass(1, 3);
+    stage.pass(1, 3);
+    assertThat(stage.node(3).sure()).isTrue();
+
+    stage.node(1).write("a");
+    stage.node(1).raft.declareGone(3, 0, 0);
+    stage.pass(1);
+    assertThat(stage.node(1).committed()).isEmpty();
+  }
+
   private static Stage.Node supplantThird(Stage stage) {
     Stage.Node earlier = stage.node(3);
     Stage.Node later = stage.wipe(3);

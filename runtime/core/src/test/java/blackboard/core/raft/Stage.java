@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -119,6 +120,9 @@ final class Stage {
     private boolean flushDue;
     Raft raft;
     boolean diskStalled;
+
+    /** Whether it abstains when it is asked to. The asker hears of that with its next timers. */
+    boolean isOutgrown;
 
     Node(int id, Members base) {
       this.id = id;
@@ -281,6 +285,14 @@ final class Stage {
 
     @Override
     public void deposed() {}
+
+    @Override
+    public void askToAbstain(int node, Consumer<Boolean> agreed) {
+      Node asked = node(node);
+      boolean answer =
+          asked.isOutgrown && asked.raft.abstain(id, raft.term(), raft.members().reachedEpoch());
+      timers.add(() -> agreed.accept(answer));
+    }
 
     @Override
     public void startImage(int node) {

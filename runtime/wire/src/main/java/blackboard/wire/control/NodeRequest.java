@@ -104,4 +104,11 @@ public sealed interface NodeRequest {
    */
   @Since(value = 5, anyLevel = true)
   record Echo(byte[] padding) implements NodeRequest {}
+
+  /**
+   * From a leader that needs every voter, to one that may have no room to catch up. Gets {@link
+   * NodeReply.Noted} once the replica has durably stopped counting, or a refusal, as from 0.4.0.
+   */
+  @Since(value = 5, anyLevel = true)
+  record Abstain(Group group, int leader, long term, long reachedEpoch) implements NodeRequest {}
 }
