@@ -1,5 +1,6 @@
 package meridian.service;
 
+import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,7 +35,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A list's later pages are of the map of its first, at whichever service, or are refused. */
 @ParameterizedClass
-@ValueSource(ints = {4, 5})
+@ValueSource(booleans = {false, true})
 @Timeout(120)
 class PagesTest {
   private static final String SPACE = "roads";
@@ -42,12 +43,15 @@ class PagesTest {
   private static final int LENGTH = 600;
 
   private final List<Service> services = new ArrayList<>();
-  @Parameter int level;
+
+  /** A cursor that was made before an upgrade from 0.4.0 was finalized does not. */
+  @Parameter boolean cursorsNameTheirMap;
+
   private Embedded node;
 
   @BeforeEach
-  void startNode(@TempDir Path folder) {
-    node = Embedded.start(folder, level);
+  void startNode() {
+    node = Embedded.start();
   }
 
   @AfterEach
@@ -73,21 +77,31 @@ class PagesTest {
     return MeridianSpace.open(node.client(), node.client().find(SPACE).orElseThrow());
   }
 
-  private static List<JsonNode> all(JsonNode first, ServiceClient rest, String field) {
+  private String next(JsonNode page) {
+    String url = page.path("next").asString();
+    return cursorsNameTheirMap ? url : url.replaceFirst("&map=[^&]*", "");
+  }
+
+  private List<JsonNode> all(JsonNode first, ServiceClient rest, String field) {
+    return all(first, rest, field, this::next);
+  }
+
+  private static List<JsonNode> all(
+      JsonNode first, ServiceClient rest, String field, Function<JsonNode, String> next) {
     List<JsonNode> items = new ArrayList<>(first.path(field).values());
     for (JsonNode page = first; page.has("next"); ) {
-      page = rest.get(page.path("next").asString());
+      page = rest.get(next.apply(page));
       items.addAll(page.path(field).values());
     }
     return items;
   }
 
-  private static void assertWhole(JsonNode first, ServiceClient rest) {
+  private void assertWhole(JsonNode first, ServiceClient rest) {
     assertThat(all(first, rest, "vertices")).hasSize(LENGTH).doesNotHaveDuplicates();
   }
 
-  private static void assertExpired(JsonNode first, ServiceClient rest) {
-    assertThatThrownBy(() -> rest.get(first.path("next").asString()))
+  private void assertExpired(JsonNode first, ServiceClient rest) {
+    assertThatThrownBy(() -> rest.get(next(first)))
         .hasMessageContaining("start again from the first");
   }
 
@@ -103,17 +117,28 @@ class PagesTest {
       assertWhole(first, serve());
       load(LENGTH);
       assertExpired(first, other);
-      assertWhole(first, keeper);
+      // A service keeps a set under the name that it gave, whichever form that had.
+      assertThat(all(first, keeper, "vertices", page -> page.path("next").asString()))
+          .hasSize(LENGTH)
+          .doesNotHaveDuplicates();
     }
   }
 
   @Test
-  void aCursorNamesItsMapOnlyOnceNoServiceOf040CanMeetIt() throws Exception {
-    load(LENGTH);
-    JsonNode first = serve().get(REACH);
-    assertThat(first.path("next").asString().contains("&map=")).isEqualTo(level == 5);
+  void aCursorNamesItsMapOnlyOnceNoServiceOf040CanMeetIt(@TempDir Path folder) throws Exception {
+    node.close();
+    node = Embedded.start(folder, 4);
+    ReleasedSpaceTest.restoreNewest(node, SPACE);
+    String reach = "/v1/reach?origin=free&page_size=100";
+    JsonNode first = serve().get(reach);
+    assertThat(first.path("next").asString()).doesNotContain("&map=");
     node.finalizeUpgrade();
-    assertWhole(first, serve());
+    ServiceClient later = serve();
+    assertThat(later.get(reach).path("next").asString()).contains("&map=");
+    assertThat(all(first, later, "vertices"))
+        .hasSizeGreaterThan(2000)
+        .doesNotHaveDuplicates()
+        .isEqualTo(all(later.get(reach), later, "vertices"));
   }
 
   @Test

@@ -260,6 +260,14 @@ class ReleasedSpaceTest {
     }
   }
 
+  /** Gives a node a space that runs the rules of the last release. */
+  static void restoreNewest(Embedded node, String space) throws Exception {
+    Path zip = Path.of(ReleasedSpaceTest.class.getResource("/" + NEWEST_FIXTURE).toURI());
+    try (FileSystem fixture = FileSystems.newFileSystem(zip)) {
+      Restore.from(fixture.getPath("backup"), node.client(), Optional.of(space), OptionalInt.empty());
+    }
+  }
+
   /** Lists come in the order of the cells, which is the loader's to choose. */
   private static List<String> sorted(String answer, String request) {
     return request.startsWith("GET /v1/traffic") || request.startsWith("GET /v1/reach")
