@@ -239,13 +239,22 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     Call.Caller caller = caller(context);
     CompletableFuture<Response> reply =
         exchanges.isEmpty() && ending == null && !mayHaveHungUp(head, caller)
-            ? routes.answer(head, whole, caller)
+            ? answer(head, whole, caller)
             : inTurn(head, whole, caller);
     int held = whole.length;
     if (held > 0) {
       var _ = reply.thenRun(() -> room.addAndGet(held));
     }
     enqueue(context, new Exchange(head, reply, caller, HttpUtil.isKeepAlive(head)));
+  }
+
+  private CompletableFuture<Response> answer(HttpRequest head, byte[] whole, Call.Caller caller) {
+    // Some clients put the header on every request, even one that can have no body.
+    boolean hasBody = whole.length > 0 || head.method().equals(HttpMethod.POST);
+    return hasBody && GzipBody.isAnnouncedBy(head)
+        ? new GzipBody(maxBodyBytes, room)
+            .answer(whole, caller.thread(), plain -> routes.answer(head, plain, caller))
+        : routes.answer(head, whole, caller);
   }
 
   private Call.Caller caller(ChannelHandlerContext context) {
@@ -300,13 +309,13 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     if (mayHaveHungUp(head, caller)) {
       turn = turn.thenRunAsync(() -> Sockets.readNow(caller.channel()), caller.thread());
     } else if (earlier.isEmpty()) {
-      return routes.answer(head, whole, caller);
+      return answer(head, whole, caller);
     }
     return turn.thenComposeAsync(
         _ ->
             !caller.channel().isActive()
                 ? HttpError.badRequest("the client has hung up").response().now()
-                : routes.answer(head, whole, caller),
+                : answer(head, whole, caller),
         caller.thread());
   }
 

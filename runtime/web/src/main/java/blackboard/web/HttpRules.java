@@ -68,8 +68,9 @@ final class HttpRules {
     if (hasOtherThan("chunked", headers, HttpHeaderNames.TRANSFER_ENCODING)) {
       return new HttpError(501, "unsupported", "the only Transfer-Encoding taken is chunked");
     }
-    if (hasOtherThan("identity", headers, HttpHeaderNames.CONTENT_ENCODING)) {
-      return new HttpError(415, "unsupported", "send the body without a Content-Encoding");
+    if (hasOtherThan("identity", headers, HttpHeaderNames.CONTENT_ENCODING)
+        && !GzipBody.isAnnouncedBy(head)) {
+      return new HttpError(415, "unsupported", "the only Content-Encoding taken is gzip");
     }
     return null;
   }

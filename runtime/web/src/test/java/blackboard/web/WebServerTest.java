@@ -258,7 +258,7 @@ class WebServerTest {
             400,
             post + "Transfer-Encoding: gzip, chunked\r\n\r\n0\r\n\r\n",
             501,
-            request("POST /write", "x", "Content-Encoding: gzip"),
+            request("POST /write", "x", "Content-Encoding: br"),
             415,
             request("POST /write?" + tooLong, ""),
             414,

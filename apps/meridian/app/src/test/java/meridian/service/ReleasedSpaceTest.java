@@ -264,7 +264,8 @@ class ReleasedSpaceTest {
   static void restoreNewest(Embedded node, String space) throws Exception {
     Path zip = Path.of(ReleasedSpaceTest.class.getResource("/" + NEWEST_FIXTURE).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip)) {
-      Restore.from(fixture.getPath("backup"), node.client(), Optional.of(space), OptionalInt.empty());
+      Restore.from(
+          fixture.getPath("backup"), node.client(), Optional.of(space), OptionalInt.empty());
     }
   }
 
