@@ -2,8 +2,11 @@ package meridian.command;
 
 import blackboard.client.Blackboard;
 import blackboard.net.Fatal;
+import blackboard.web.AllowedOrigins;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import meridian.graph.BadInputException;
@@ -71,6 +74,22 @@ public final class ServeCommand implements Callable<Integer> {
       description = "With --region: the port for other regions' services. Default: any.")
   private int peerPort;
 
+  @Option(
+      names = "--allow-origin",
+      paramLabel = "SITE",
+      split = ",",
+      description =
+          "Let pages from these sites, such as https://example.com, make lookups; * for all.")
+  private List<String> sites = new ArrayList<>();
+
+  private AllowedOrigins allowedOrigins() {
+    try {
+      return AllowedOrigins.of(sites);
+    } catch (IllegalArgumentException e) {
+      throw new BadInputException("--allow-origin: " + e.getMessage());
+    }
+  }
+
   private Optional<Region> region() {
     if (region == null && (advertise != null || peerPort != 0)) {
       throw new BadInputException("--advertise and --peer-port need --region");
@@ -111,7 +130,8 @@ public final class ServeCommand implements Callable<Integer> {
             Duration.ofSeconds(Flags.within("--warm-up", warmUp, 0, 3600)),
             Duration.ofSeconds(Flags.within("--max-lag", maxLag, 1, 60)),
             cluster.credentials(),
-            region());
+            region(),
+            allowedOrigins());
     Fatal.arm("meridian");
     var memory = new Service.Memory(OldCollections::follow, OldCollections::prepare);
     try (Blackboard connected = cluster.connect();

@@ -52,6 +52,19 @@ public record Street(
     return new Street(way, name, ref, destinations, exit, traits | flags);
   }
 
+  public boolean isNamed() {
+    return !name.isEmpty() || !ref.isEmpty();
+  }
+
+  /**
+   * Whether a driver would call the two one road: by their names or, lacking one, their numbers.
+   */
+  public boolean isSameRoad(Street other) {
+    return (name.isEmpty() || other.name.isEmpty())
+        ? !ref.isEmpty() && ref.equals(other.ref)
+        : name.equals(other.name);
+  }
+
   public Kind kind() {
     return KINDS[traits % LINK];
   }

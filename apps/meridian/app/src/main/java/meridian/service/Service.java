@@ -4,6 +4,7 @@ import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.MirrorView;
 import blackboard.net.Credentials;
+import blackboard.web.AllowedOrigins;
 import blackboard.web.Capacity;
 import blackboard.web.HttpError;
 import blackboard.web.Metrics;
@@ -53,6 +54,7 @@ public final class Service implements AutoCloseable {
    * @param maxLag how far the answers may trail a flood of traffic before more is refused
    * @param credentials for TLS and the token, which any host but a loopback address needs
    * @param region the part of the map to hold, if not all
+   * @param origins the other sites whose pages may make lookups
    */
   public record Options(
       String host,
@@ -63,7 +65,8 @@ public final class Service implements AutoCloseable {
       Duration warmUp,
       Duration maxLag,
       Optional<Credentials> credentials,
-      Optional<Region> region) {
+      Optional<Region> region,
+      AllowedOrigins origins) {
     public static final Duration USUAL_MAX_LAG = Duration.ofSeconds(3);
 
     /** For a service that a command starts for its own use. */
@@ -77,7 +80,8 @@ public final class Service implements AutoCloseable {
           Duration.ZERO,
           USUAL_MAX_LAG,
           Optional.empty(),
-          Optional.empty());
+          Optional.empty(),
+          AllowedOrigins.NONE);
     }
 
     public static long usualCacheBytes() {
@@ -206,7 +210,8 @@ public final class Service implements AutoCloseable {
             .get("/ready", Need.NO_TOKEN, _ -> ready())
             .get("/metrics", Need.MONITOR, _ -> metrics().now());
     MapPage.addTo(routes, link);
-    return routes;
+    new OsrmApi(link, lookups.count).addTo(routes);
+    return routes.allowing(options.origins());
   }
 
   private Response status(MirrorView view) {
@@ -294,7 +299,7 @@ public final class Service implements AutoCloseable {
     return (double) used.toMillis() / 1000;
   }
 
-  private static @Nullable HttpError translate(Throwable failure) {
+  static @Nullable HttpError translate(Throwable failure) {
     String message = String.valueOf(failure.getMessage());
     return switch (failure) {
       case CompletionException e when e.getCause() != null -> translate(e.getCause());

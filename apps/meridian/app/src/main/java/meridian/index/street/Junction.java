@@ -1,5 +1,7 @@
 package meridian.index.street;
 
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import meridian.graph.Copy;
 import meridian.graph.Street;
 import meridian.rules.Streets;
@@ -53,6 +55,11 @@ public final class Junction {
       }
     }
     return NO_ARM;
+  }
+
+  /** Gives each neighbour once, though two one-way roads may lead to it. */
+  public LongStream neighbours() {
+    return IntStream.range(0, count).mapToLong(this::neighbour).distinct();
   }
 
   public long neighbour(int arm) {

@@ -1,0 +1,105 @@
+package meridian.directions;
+
+import java.util.ArrayList;
+import java.util.List;
+import meridian.graph.Street;
+import meridian.index.RoadIndex;
+import meridian.index.position.Line;
+import meridian.index.position.Located;
+import meridian.index.position.Snap;
+import meridian.index.street.Junction;
+import meridian.index.street.StreetView;
+
+/**
+ * A segment that a route drives, or the part of one at a stop.
+ *
+ * @param from where it starts, with the id of the node at or behind that point
+ * @param to where it ends, with the id of the node at or ahead of that point
+ * @param vertex one that stands for the first of those nodes
+ * @param atNode whether it starts at that node
+ * @param live whether traffic has changed its time
+ */
+public record Piece(
+    Located from, Located to, long vertex, boolean atNode, long millis, boolean live) {
+  /** Their times add up to the route's. A route that goes nowhere has one piece, of no length. */
+  public static List<Piece> of(RoadIndex index, Drive drive) {
+    long[] ids = drive.route().path();
+    long[] vertices = drive.route().vertices();
+    StreetView streets = index.streets();
+    streets.prefetch(vertices);
+    Line line = index.line(drive.route(), drive.from(), drive.to()).orElseThrow();
+    int last = ids.length - 1;
+    List<Piece> pieces = new ArrayList<>(ids.length);
+    Located from = new Located(ids[0], line.longitudes()[0], line.latitudes()[0]);
+    for (int i = 0; i < last; i++) {
+      var to = new Located(ids[i + 1], line.longitudes()[i + 1], line.latitudes()[i + 1]);
+      double begin = i == 0 ? shareFrom(ids[i], drive.from()) : 0;
+      double end = i == last - 1 ? shareFrom(ids[i], drive.to()) : 1;
+      if (begin < end || (pieces.isEmpty() && i == last - 1)) {
+        StreetView.Weight weight = streets.weightBetween(vertices[i], vertices[i + 1]);
+        long millis = millis(weight.millis(), begin, end);
+        pieces.add(new Piece(from, to, vertices[i], begin == 0, millis, weight.live()));
+      }
+      from = to;
+    }
+    return last == 0 ? List.of(new Piece(from, from, vertices[0], true, 0, false)) : pieces;
+  }
+
+  /** The pieces of several drives in a row, as if the car had not stopped between them. */
+  public static List<Piece> of(RoadIndex index, List<Drive> drives) {
+    if (drives.size() == 1) {
+      return of(index, drives.getFirst());
+    }
+    List<Piece> all = new ArrayList<>();
+    for (Drive drive : drives) {
+      for (Piece next : of(index, drive)) {
+        if (!all.isEmpty() && all.getLast().goesNowhere()) {
+          all.removeLast();
+        }
+        if (!all.isEmpty() && all.getLast().isContinuedBy(next)) {
+          Piece last = all.removeLast();
+          all.add(
+              new Piece(
+                  last.from,
+                  next.to,
+                  last.vertex,
+                  last.atNode,
+                  last.millis + next.millis,
+                  last.live));
+        } else if (all.isEmpty() || !next.goesNowhere()) {
+          all.add(next);
+        }
+      }
+    }
+    return all;
+  }
+
+  /** How far along its segment a point is from one of that segment's nodes, from 0 to 1. */
+  static double shareFrom(long node, Snap point) {
+    return point.from() == node ? point.share() : 1 - point.share();
+  }
+
+  /** It rounds as a lookup does, so that the parts of a segment add up to the whole. */
+  static long millis(int weight, double begin, double end) {
+    return Math.round(end * weight) - Math.round(begin * weight);
+  }
+
+  public Street street(StreetView streets) {
+    Junction junction = streets.junctionAt(vertex);
+    return goesNowhere()
+        ? streets.at(Snap.node(to.id()))
+        : junction.street(junction.armTo(to.id()));
+  }
+
+  public double metres() {
+    return from.metresTo(to.longitude(), to.latitude());
+  }
+
+  private boolean goesNowhere() {
+    return from.id() == to.id();
+  }
+
+  private boolean isContinuedBy(Piece next) {
+    return from.id() == next.from.id() && to.id() == next.to.id();
+  }
+}

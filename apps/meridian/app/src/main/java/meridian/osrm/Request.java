@@ -1,0 +1,151 @@
+package meridian.osrm;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import blackboard.web.Call;
+import java.net.URLDecoder;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import meridian.graph.BadInputException;
+import meridian.graph.Numbers;
+import meridian.index.RoadIndex;
+
+/** The coordinates and the options that all of OSRM's services take. */
+public final class Request {
+  /** The last three are Meridian's own, and choose the run. */
+  private static final List<String> COMMON_OPTIONS =
+      List.of(
+          "bearings",
+          "radiuses",
+          "approaches",
+          "snapping",
+          "exclude",
+          "hints",
+          "generate_hints",
+          "skip_waypoints",
+          "stale",
+          "min_run",
+          "wait_ms");
+
+  /** OSRM ignores the profile's name, so clients send any. These would get a wrong answer. */
+  private static final Set<String> OTHER_PROFILES =
+      Set.of("foot", "walk", "walking", "bike", "bicycle", "cycling", "truck", "hgv");
+
+  private static final Pattern POLYLINE = Pattern.compile("polyline(6?)\\((.*)\\)");
+
+  final Options options;
+  final List<Stop> stops;
+  final boolean withWaypoints;
+  final boolean withHints;
+
+  /**
+   * @param ownOptions those that the service takes besides
+   * @param offEarth how the service refuses a coordinate that is out of range
+   */
+  Request(Call sent, List<String> ownOptions, Refusal offEarth) {
+    String path = pathOf(sent);
+    String rest = sent.rawTarget().substring(path.length());
+    options = new Options(sent.withQuery(rest.isEmpty() ? "" : rest.substring(1)));
+    refuseWhatIsNotServed(ownOptions);
+    stops = stops(coordinates(path.substring(path.lastIndexOf('/') + 1)), offEarth);
+    withWaypoints = !options.flag("skip_waypoints", false);
+    withHints = options.flag("generate_hints", true);
+  }
+
+  /** The call, with its query told apart from its coordinates. */
+  public Call call() {
+    return options.call();
+  }
+
+  static void requireStreets(RoadIndex index) {
+    try {
+      index.requireStreets("OSRM's API");
+    } catch (BadInputException e) {
+      throw Refusal.DISABLED_DATASET.because(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** A polyline may have question marks, which some clients do not escape. */
+  private static String pathOf(Call call) {
+    String target = call.rawTarget();
+    if (!call.path("coordinates").startsWith("polyline")
+        || call.path("coordinates").contains(")")) {
+      return call.rawPath();
+    }
+    int query = target.indexOf('?', target.indexOf(')'));
+    return query < 0 ? target : target.substring(0, query);
+  }
+
+  private void refuseWhatIsNotServed(List<String> ownOptions) {
+    if (OTHER_PROFILES.contains(call().path("profile"))) {
+      throw Refusal.INVALID_VALUE.because("Meridian routes only cars; ask for the profile driving");
+    }
+    for (String name : call().parameters().keySet()) {
+      if (!ownOptions.contains(name) && !COMMON_OPTIONS.contains(name)) {
+        throw Refusal.INVALID_QUERY.because(
+            "there is no option '%s' here; there are %s, %s"
+                .formatted(
+                    Numbers.shown(name),
+                    String.join(", ", ownOptions),
+                    String.join(", ", COMMON_OPTIONS)));
+      }
+    }
+    if (!options.text("exclude").orElse("none").equals("none")) {
+      throw Refusal.INVALID_VALUE.because("no class of road can be excluded; leave out exclude");
+    }
+  }
+
+  /** Gives each longitude and latitude, in degrees. */
+  private static List<double[]> coordinates(String escaped) {
+    String text;
+    try {
+      text = URLDecoder.decode(escaped.replace("+", "%2B"), UTF_8);
+    } catch (IllegalArgumentException _) {
+      throw Refusal.INVALID_URL.because("the coordinates have a malformed escape");
+    }
+    if (text.endsWith(".flatbuffers")) {
+      throw Refusal.NOT_IMPLEMENTED.because("the only format is json");
+    }
+    text = text.endsWith(".json") ? text.substring(0, text.lastIndexOf('.')) : text;
+    Matcher polyline = POLYLINE.matcher(text);
+    if (!polyline.matches()) {
+      return Options.elements(text).stream()
+          .map(pair -> Options.pair(pair, "a coordinate"))
+          .toList();
+    }
+    int unit = polyline.group(1).isEmpty() ? Polyline.FIVE_PLACES : Polyline.SIX_PLACES;
+    long[] values = Polyline.decode(polyline.group(2), unit);
+    return IntStream.range(0, values.length / 2)
+        .mapToObj(
+            i -> new double[] {(double) values[2 * i + 1] / 1e6, (double) values[2 * i] / 1e6})
+        .toList();
+  }
+
+  private List<Stop> stops(List<double[]> coordinates, Refusal offEarth) {
+    int count = coordinates.size();
+    List<String> bearings = options.each("bearings", count);
+    List<String> radiuses = options.each("radiuses", count);
+    List<String> approaches = options.each("approaches", count);
+    boolean anyRoad = options.choice("snapping", "default", "any").equals("any");
+    return IntStream.range(0, count)
+        .mapToObj(i -> {
+          double[] at = coordinates.get(i);
+          if (Math.abs(at[0]) > 180 || Math.abs(at[1]) > 90) {
+            throw offEarth.because(
+                "coordinate %d is out of range; give the longitude and then the latitude, in degrees"
+                    .formatted(i));
+          }
+          return new Stop(
+              i,
+              (int) Math.round(at[0] * 1e6),
+              (int) Math.round(at[1] * 1e6),
+              Stop.radius(radiuses.get(i)),
+              Stop.filter(bearings.get(i), anyRoad),
+              Stop.approach(approaches.get(i)));
+        })
+        .toList();
+  }
+}

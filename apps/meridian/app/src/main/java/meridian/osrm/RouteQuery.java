@@ -1,0 +1,174 @@
+package meridian.osrm;
+
+import blackboard.web.Call;
+import blackboard.web.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import meridian.directions.Drive;
+import meridian.directions.Itinerary;
+import meridian.directions.Piece;
+import meridian.directions.Step;
+import meridian.index.RoadIndex;
+import meridian.index.position.Snap;
+import meridian.index.position.TripEnd;
+import meridian.index.street.StreetView;
+
+/** Asks for the route through some coordinates, in their order. */
+public final class RouteQuery implements Query {
+  private static final int MOST_STOPS = 500;
+  private static final int FEW_STOPS = 3;
+
+  /** A route is held whole while its reply is written, at some hundreds of bytes a segment. */
+  private static final int MOST_SEGMENTS = 250_000;
+
+  private static final List<String> OPTIONS =
+      List.of(
+          "steps",
+          "geometries",
+          "overview",
+          "annotations",
+          "continue_straight",
+          "waypoints",
+          "alternatives");
+
+  /** The way from one waypoint to the next. */
+  record Leg(Stop from, Stop to, List<Piece> pieces) {}
+
+  private final Request request;
+  private final boolean withSteps;
+  private final Geometry geometry;
+  private final String overview;
+  private final List<Annotation> annotations;
+  private final boolean straight;
+
+  /** The stops at which legs begin or end. */
+  private final int[] waypoints;
+
+  public RouteQuery(Call call) {
+    request = new Request(call, OPTIONS, Refusal.INVALID_VALUE);
+    Options options = request.options;
+    withSteps = options.flag("steps", false);
+    geometry =
+        Geometry.valueOf(
+            options
+                .choice("geometries", "polyline", "polyline6", "geojson")
+                .toUpperCase(Locale.ROOT));
+    overview = options.choice("overview", "simplified", "full", "false");
+    annotations = Annotation.parse(options.text("annotations").orElse("false"));
+    straight = !options.choice("continue_straight", "default", "true", "false").equals("false");
+    String alternatives = options.text("alternatives").orElse("false");
+    if (!alternatives.equals("true") && !alternatives.equals("false")) {
+      var _ = Options.whole(alternatives, "alternatives");
+    }
+    int count = request.stops.size();
+    if (count < 2 || count > MOST_STOPS) {
+      throw (count < 2 ? Refusal.INVALID_OPTIONS : Refusal.TOO_BIG)
+          .because("a route needs from 2 to " + MOST_STOPS + " coordinates");
+    }
+    waypoints = options.indexes("waypoints", count);
+    if (waypoints[0] != 0
+        || waypoints[waypoints.length - 1] != count - 1
+        || IntStream.range(1, waypoints.length).anyMatch(i -> waypoints[i] <= waypoints[i - 1])) {
+      throw Refusal.INVALID_VALUE.because(
+          "waypoints must ascend from the first coordinate to the last");
+    }
+  }
+
+  @Override
+  public Request request() {
+    return request;
+  }
+
+  @Override
+  public boolean isLong() {
+    return request.stops.size() > FEW_STOPS;
+  }
+
+  @Override
+  public Response answer(RoadIndex index, long run) {
+    Request.requireStreets(index);
+    List<Leg> legs = legs(index);
+    StreetView streets = index.streets();
+    var reply = new Reply(request, run);
+    reply.objects("routes", List.of(legs), only -> writeRoute(reply, only, streets));
+    if (request.withWaypoints) {
+      reply.json.writeArrayPropertyStart("waypoints");
+      for (Leg leg : legs) {
+        Piece first = leg.pieces.getFirst();
+        reply.object(() -> reply.waypoint(leg.from, first.from(), first.street(streets).name()));
+      }
+      Piece last = legs.getLast().pieces.getLast();
+      reply.object(() -> reply.waypoint(legs.getLast().to, last.to(), last.street(streets).name()));
+      reply.json.writeEndArray();
+    }
+    return reply.finish();
+  }
+
+  private List<Leg> legs(RoadIndex index) {
+    List<List<Snap>> points = points(index);
+    List<Drive> drives =
+        Itinerary.through(index, points, straight).orElseThrow(() -> noRoute(points));
+    if (drives.stream().mapToLong(drive -> drive.route().path().length).sum() > MOST_SEGMENTS) {
+      throw Refusal.TOO_BIG.because(
+          "the route has over %d segments; ask for it in parts".formatted(MOST_SEGMENTS));
+    }
+    return IntStream.range(1, waypoints.length)
+        .mapToObj(i ->
+            new Leg(
+                request.stops.get(waypoints[i - 1]),
+                request.stops.get(waypoints[i]),
+                Piece.of(index, drives.subList(waypoints[i - 1], waypoints[i]))))
+        .toList();
+  }
+
+  /** If one leg has to move off a scrap of road then all do, so that each begins where one ends. */
+  private List<List<Snap>> points(RoadIndex index) {
+    List<Stop> stops = request.stops;
+    List<List<TripEnd>> ends = stops.stream().<List<TripEnd>>map(_ -> new ArrayList<>(2)).toList();
+    boolean moves = false;
+    for (int i = 1; i < stops.size(); i++) {
+      TripEnd start = stops.get(i - 1).snap(index, Snap.End.START);
+      TripEnd finish = stops.get(i).snap(index, Snap.End.FINISH);
+      ends.get(i - 1).add(start);
+      ends.get(i).add(finish);
+      moves |=
+          !start.startFor(finish).equals(start.nearest())
+              || !finish.finishFor(start).equals(finish.nearest());
+    }
+    Function<TripEnd, Snap> point = moves ? TripEnd::onNetwork : TripEnd::nearest;
+    return ends.stream().map(both -> both.stream().map(point).distinct().toList()).toList();
+  }
+
+  private static RuntimeException noRoute(List<List<Snap>> points) {
+    return Refusal.NO_ROUTE.because(
+        IntStream.range(0, points.size())
+            .filter(i -> points.get(i).stream().anyMatch(Snap::closed))
+            .mapToObj("there is no route, because the road at coordinate %d is closed"::formatted)
+            .findFirst()
+            .orElse("no open roads lead through these coordinates"));
+  }
+
+  private void writeRoute(Reply reply, List<Leg> legs, StreetView streets) {
+    List<Piece> all = legs.stream().flatMap(leg -> leg.pieces.stream()).toList();
+    StepWriter.writeTotals(reply, all);
+    reply.json.writeStringProperty("weight_name", "duration");
+    if (!overview.equals("false")) {
+      var line = Geometry.lineOf(all);
+      geometry.write(reply, overview.equals("full") ? line : Geometry.simplified(line));
+    }
+    reply.objects("legs", legs, leg -> writeLeg(reply, leg, streets));
+  }
+
+  private void writeLeg(Reply reply, Leg leg, StreetView streets) {
+    StepWriter.writeTotals(reply, leg.pieces);
+    new StepWriter(reply, geometry, leg)
+        .write(withSteps ? Step.along(streets, leg.pieces) : List.of());
+    if (!annotations.isEmpty()) {
+      reply.json.writeName("annotation");
+      reply.object(() -> annotations.forEach(annotation -> annotation.write(reply, leg.pieces)));
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package meridian.service;
+
+import blackboard.web.Call;
+import blackboard.web.HttpError;
+import blackboard.web.Response;
+import blackboard.web.RouteInput;
+import blackboard.web.Routes;
+import blackboard.wire.access.Need;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.LongAdder;
+import meridian.osrm.NearestQuery;
+import meridian.osrm.Query;
+import meridian.osrm.Refusal;
+import meridian.osrm.RouteQuery;
+
+/** Serves OSRM's paths, each request from one run and on a thread that suits its size. */
+final class OsrmApi {
+  private static final List<String> SERVICES =
+      List.of("route", "table", "nearest", "match", "trip", "tile");
+
+  private final SpaceLink link;
+  private final LongAdder lookups;
+
+  OsrmApi(SpaceLink link, LongAdder lookups) {
+    this.link = link;
+    this.lookups = lookups;
+  }
+
+  /** Add these last, since the first pattern fits any service's name. */
+  void addTo(Routes routes) {
+    add(routes, "/{service}/v1/{profile}/{coordinates}", this::answer);
+    for (String service : SERVICES) {
+      refuse(
+          routes,
+          "/" + service + "/{version}/{profile}/{coordinates}",
+          Refusal.INVALID_VERSION.because("the only version is v1"));
+      for (String rest : List.of("/v1", "/v1/", "/v1/{profile}", "/v1/{profile}/")) {
+        refuse(
+            routes,
+            "/" + service + rest,
+            Refusal.INVALID_URL.because(
+                "the path must be /" + service + "/v1/driving/COORDINATES"));
+      }
+    }
+  }
+
+  private static void add(Routes routes, String pattern, Routes.Handler handler) {
+    routes.get(pattern, Need.READ, RouteInput.ANY_PARAMETERS, handler);
+  }
+
+  private static void refuse(Routes routes, String pattern, HttpError error) {
+    add(routes, pattern, _ -> CompletableFuture.failedFuture(error));
+  }
+
+  private CompletableFuture<Response> answer(Call call) {
+    return CompletableFuture.completedFuture(call)
+        .thenCompose(this::dispatch)
+        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(coded(failure)));
+  }
+
+  private CompletableFuture<Response> dispatch(Call call) {
+    String service = call.path("service");
+    return switch (service) {
+      case "route" -> {
+        lookups.increment();
+        yield run(new RouteQuery(call));
+      }
+      case "nearest" -> run(new NearestQuery(call));
+      default ->
+          throw (SERVICES.contains(service) ? Refusal.NOT_IMPLEMENTED : Refusal.INVALID_SERVICE)
+              .because("of OSRM's services, Meridian has only route, table and nearest");
+    };
+  }
+
+  private CompletableFuture<Response> run(Query query) {
+    Call call = query.request().call();
+    return query.isLong()
+        ? link.lookUpAside(call, query::answer)
+        : link.lookUp(call, query::answer);
+  }
+
+  private static Throwable coded(Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    HttpError error = cause instanceof HttpError known ? known : Service.translate(cause);
+    return error == null ? cause : Refusal.coded(error);
+  }
+}

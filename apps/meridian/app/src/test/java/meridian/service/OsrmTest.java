@@ -1,0 +1,223 @@
+package meridian.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import blackboard.client.Deployment;
+import blackboard.node.Embedded;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import meridian.index.load.Loader;
+import meridian.osm.MapText;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** OSRM's API, on a high street that leads east to a roundabout and on to a motorway. */
+@Timeout(120)
+class OsrmTest {
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+  private static final String ROUTE = "/route/v1/driving/";
+  private static final String TRIP = "0.0005,0;0.002,0.0015";
+
+  private static Embedded node;
+  private static Service service;
+  private static ServiceClient client;
+
+  private static MapText town() {
+    var map = new MapText();
+    for (int id = 0; id <= 5; id++) {
+      map.node(id, id, 0, "");
+    }
+    map.way(1, "highway=primary,name=High Street,ref=B1", 0, 1, 2, 3);
+    map.way(2, "highway=primary,name=East Road", 3, 4, 5);
+    map.node(10, 2, 1, "").node(11, 2, 2, "").node(12, 1, 2, "").node(13, 3, 2, "");
+    map.way(3, "highway=residential,name=Große Straße", 2, 10, 11);
+    map.way(4, "highway=residential,name=Top Road", 12, 11, 13);
+    map.node(14, -3, 2, "").way(5, "route=ferry,name=Ferry", 12, 14);
+    map.node(20, 6, -1, "").node(21, 7, 0, "").node(22, 6, 1, "");
+    map.way(6, "highway=primary,junction=roundabout", 5, 20, 21, 22, 5);
+    map.node(23, 6, -3, "").way(7, "highway=road,name=South Road,tunnel=yes", 20, 23);
+    map.node(24, 6, 3, "").way(8, "highway=road,name=North Road", 22, 24);
+    map.node(25, 9, 0, "").node(26, 11, 0, "").way(9, "highway=primary,name=Far Road", 21, 25, 26);
+    map.node(30, 8, 3, "").node(31, 14, 3, "").node(32, 18, 3, "").node(33, 24, 3, "");
+    map.way(10, "highway=motorway,ref=M1", 30, 31, 32, 33);
+    map.node(34, 9, 2, "").way(11, "highway=motorway_link,oneway=yes", 25, 34, 31);
+    map.node(35, 22, 2, "").node(36, 26, 2, "").node(37, 26, 0, "");
+    map.way(12, "highway=motorway_link,oneway=yes,destination=Port", 32, 35, 36);
+    return map.way(13, "highway=motorway_link,oneway=yes", 35, 37);
+  }
+
+  @BeforeAll
+  static void serve(@TempDir Path folder) throws Exception {
+    node = Embedded.start();
+    new Loader(node.client(), "town", Deployment.withPartitions(1), _ -> {})
+        .load(town().read(folder), List.of(), false);
+    service = new Service(node.client(), "town", Service.Options.privately(false), _ -> {});
+    client = new ServiceClient(service.url(), Optional.empty());
+  }
+
+  @AfterAll
+  static void stop() {
+    service.close();
+    node.close();
+  }
+
+  private static JsonNode route(String request) {
+    return client.get(ROUTE + request).at("/routes/0");
+  }
+
+  private static String describe(JsonNode step) {
+    return Stream.of(
+            "/maneuver/type",
+            "/maneuver/modifier",
+            "/maneuver/exit",
+            "/name",
+            "/ref",
+            "/destinations")
+        .map(field -> step.at(field).asString(""))
+        .filter(text -> !text.isEmpty())
+        .collect(Collectors.joining(" "));
+  }
+
+  private static double sum(List<JsonNode> numbers) {
+    return numbers.stream().mapToDouble(JsonNode::asDouble).sum();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '>',
+      textBlock =
+          """
+          0.0005,0;0.0022,0.0015 > depart High Street B1, turn left Große Straße, arrive right Große Straße
+          0.002,0.001;0,0.002 > depart Große Straße, end of road left Top Road, arrive Top Road
+          0.001,0;0.006,0.002 > depart High Street B1, new name straight East Road, roundabout slight right 3 North Road, exit roundabout slight right 3 North Road, arrive North Road
+          0.004,0;0.0065,-0.0005 > depart East Road, roundabout slight right, arrive
+          0.008,0;0.026,0 > depart Far Road, on ramp left, merge slight left M1, off ramp slight right Port, fork slight right, arrive
+          0.009,0.003;0.023,0.003 > depart M1, arrive M1
+          0.0005,0;0,0&bearings=90,20; > depart High Street B1, continue uturn High Street B1, arrive High Street B1
+          0.004,0;0.004,0 > depart East Road, arrive East Road
+          """)
+  void stepsSayWhatADriverMustDoAndAddUpToTheRoute(String request, String expected) {
+    JsonNode route = route((request + "&steps=true&annotations=true").replaceFirst("&", "?"));
+    List<JsonNode> steps = route.at("/legs/0/steps").valueStream().toList();
+    assertThat(steps.stream().map(OsrmTest::describe)).containsExactly(expected.split(", ", -1));
+    for (String total : List.of("duration", "distance")) {
+      assertThat(route.path(total).asDouble())
+          .isCloseTo(sum(steps.stream().map(step -> step.path(total)).toList()), within(0.3))
+          .isCloseTo(
+              sum(route.at("/legs/0/annotation/" + total).valueStream().toList()), within(0.1));
+    }
+  }
+
+  @Test
+  void aDurationIsThatOfMeridiansOwnRouteAfterTheLastWrite() {
+    client.post("/v1/traffic", "2,10,123457");
+    JsonNode route = route(TRIP + ".json?&alternatives=true&hints=;&annotations=datasources,nodes");
+    assertThat(Math.round(route.path("duration").asDouble() * 1000))
+        .isEqualTo(client.get("/v1/route?from=0.0005,0&to=0.002,0.0015").path("time").asLong());
+    assertThat(route.at("/legs/0/annotation/nodes")).hasToString("[0,1,2,10,11]");
+    assertThat(route.at("/legs/0/annotation/datasources")).hasToString("[0,0,1,0]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '>',
+      textBlock =
+          """
+          overview=full&geometries=geojson > /geometry/coordinates > [[5.0E-4,0],[0.001,0],[0.002,0],[0.002,0.001],[0.002,0.0015]]
+          geometries=geojson > /geometry/coordinates > [[5.0E-4,0],[0.002,0],[0.002,0.0015]]
+          geometries=polyline > /geometry > "?cB?kHkH?"
+          geometries=polyline6 > /geometry > "?g^?w|Aw|A?"
+          overview=false > /geometry > ''
+          """)
+  void aLineComesInEachForm(String options, String field, String expected) {
+    assertThat(route(TRIP + "?" + options).at(field)).hasToString(expected);
+  }
+
+  @Test
+  void coordinatesMayBeAPolylineWhoseQuestionMarksAreNotEscaped() {
+    for (String line :
+        List.of("polyline(?cBkHkH)", "polyline(%3FcBkHkH).json", "polyline6(?g%5Ew%7CAw%7CA)")) {
+      assertThat(route(line + "?steps=true")).isEqualTo(route(TRIP + "?steps=true"));
+      assertThat(route(line)).isEqualTo(route(TRIP));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '>',
+      textBlock =
+          """
+          0.001,0;0.002,0.0005;0.003,0?continue_straight=false > [[1,2,10], [10,2,3]]
+          0.001,0;0.002,0.0005;0.003,0?continue_straight=true > [[1,2,10], [2,10,11,10,2,3]]
+          0.001,0;0.002,0.001;0.003,0?waypoints=0;2 > [[1,2,10,11,10,2,3]]
+          0.002,0.001;0.003,0.002;0.002,0.001? > [[10,11,13], [13,11,10]]
+          0.001,0;0.0021,0.0005?approaches=;curb > [[1,2,10]]
+          0.001,0;0.0019,0.0005?approaches=;curb > [[1,2,10,11,10,2]]
+          0.006,-0.002;0.007,0? > [[20,21]]
+          0.006,-0.002;0.007,0?bearings=0,10; > [[23,20,21]]
+          """)
+  void optionsDecideHowTheCarMeetsEachStop(String request, String nodesOfLegs) {
+    assertThat(route(request + "&annotations=nodes").findValues("nodes")).hasToString(nodesOfLegs);
+  }
+
+  @Test
+  void nearestListsSegmentsByTheirDistance() {
+    JsonNode found = client.get("/nearest/v1/driving/0.0016,0.0003?number=2").path("waypoints");
+    assertThat(found.findValues("nodes")).hasToString("[[1,2], [2,10]]");
+    assertThat(found.findValuesAsString("name")).containsExactly("High Street", "Große Straße");
+    assertThat(found.at("/1/location")).hasToString("[0.002,3.0E-4]");
+    assertThat(found.at("/1/distance").asDouble()).isCloseTo(44.5, within(0.1));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '>',
+      textBlock =
+          """
+          /route/v1/driving/ > InvalidUrl
+          /routing/v1/driving/0,0;0,0 > InvalidService
+          /route/v2/driving/0,0;0,0 > InvalidVersion
+          /route/v1/driving/0,0;0,x > InvalidQuery
+          /route/v1/driving/0,0;0,NaN > InvalidQuery
+          /route/v1/driving/polyline(cBc) > InvalidQuery
+          /route/v1/driving/0,0;0,0?steps=yes > InvalidQuery
+          /route/v1/driving/0,0;0,0?stops=true > InvalidQuery
+          /route/v1/driving/0,0;0,0?stale=no > InvalidQuery
+          /route/v1/driving/0,0 > InvalidOptions
+          /route/v1/driving/0,0;0,0?bearings=0,10 > InvalidOptions
+          /route/v1/driving/0,0;0,0?bearings=361,10; > InvalidOptions
+          /nearest/v1/driving/0,0?number=0 > InvalidOptions
+          /route/v1/driving/0,0;0,91 > InvalidValue
+          /route/v1/foot/0,0;0,0 > InvalidValue
+          /route/v1/driving/0,0;0,0?exclude=toll > InvalidValue
+          /route/v1/driving/0,0;0,0?waypoints=0 > InvalidValue
+          /route/v1/driving/0,0;0,-0.001?radiuses=;100 > NoSegment
+          /nearest/v1/driving/0,0?bearings=0,10&radiuses=100 > NoSegment
+          /route/v1/driving/0,0;0.008,0.003?radiuses=5;5 > NoRoute
+          /nearest/v1/driving/0,0?number=5000 > TooBig
+          /match/v1/driving/0,0;0,0 > NotImplemented
+          /trip/v1/driving/0,0;0,0 > NotImplemented
+          /tile/v1/driving/tile(1,2,13).mvt > NotImplemented
+          """)
+  void aRefusalHasOsrmsCode(String target, String code) {
+    var request = HttpRequest.newBuilder(service.url().resolve(target)).build();
+    var reply = HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
+    JsonNode json = JsonMapper.shared().readTree(reply.body());
+    assertThat(reply.statusCode() + " " + json.path("code").asString("")).isEqualTo("400 " + code);
+    assertThat(json.path("message").asString()).isNotEmpty();
+  }
+}
