@@ -541,10 +541,12 @@ components:
         partitions: { type: array, items: { type: object } }
     Cluster:
       type: object
-      required: [healthy, available, level, finalized, problems, nodes, spaces]
+      required: [healthy, available, stalled, level, finalized, problems, links, nodes, spaces]
       properties:
         healthy: { type: boolean }
         available: { type: boolean }
+        stalled: { type: boolean, description: Whether some space has waited 2 s for a run to end. }
+        links: { type: array, items: { type: object }, description: The cut and lossy links between nodes. }
         level: { type: integer, description: The level of the formats that the cluster writes. }
         finalized: { type: boolean, description: False until `cluster finalize` ends a rolling upgrade. }
         problems: { type: array, items: { type: string } }

@@ -12,6 +12,7 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeReply.Diagnosis;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import java.nio.ByteBuffer;
@@ -61,6 +62,11 @@ public final class Node implements Network.Receiver, AutoCloseable {
   /** What the node sees, once it serves. */
   public Optional<NodeStatus> status() {
     return Optional.ofNullable(agent).map(Agent::status);
+  }
+
+  /** Its status, with what it sees of links and runs. */
+  public Optional<Diagnosis> diagnosis() {
+    return Optional.ofNullable(agent).map(Agent::diagnosis);
   }
 
   /** How long it is until the next timer or lease of a space is due on this node. */

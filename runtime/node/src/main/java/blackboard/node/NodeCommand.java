@@ -135,7 +135,7 @@ final class NodeCommand implements Callable<Integer> {
     RunningNode node = RunningNode.start(settings(credentials), memory, Programs::load, log);
     if (service != null) {
       service.useMapOf(node::map);
-      service.useStatusOf(node::status);
+      service.useStatusOf(node::diagnosis);
       service.useLateReturnsOf(node::lateReturns);
     }
     // After its handovers the process ends as in a crash: nothing acknowledged is at risk.

@@ -4,6 +4,7 @@ import static blackboard.sim.Timeline.MILLIS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.api.Program;
+import blackboard.core.health.Health;
 import blackboard.core.machine.Machine;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
@@ -229,6 +230,12 @@ final class SimCluster {
       }
       world.timeline().runFor(LOOK_NANOS);
     }
+  }
+
+  /** What {@code cluster status} would find. */
+  Health health() {
+    return Health.diagnosed(
+        map().orElseThrow(), nodes.stream().flatMap(node -> node.diagnosis().stream()).toList());
   }
 
   /** To be called at rest. */

@@ -15,6 +15,7 @@ import blackboard.program.ProgramException;
 import blackboard.program.Schema;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.NodeReply.Diagnosis;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Charge;
@@ -171,6 +172,10 @@ final class SimNode {
 
   Optional<ClusterMap> map() {
     return isRunning() && node != null ? node.map() : Optional.empty();
+  }
+
+  Optional<Diagnosis> diagnosis() {
+    return isRunning() && node != null ? node.diagnosis() : Optional.empty();
   }
 
   Optional<NodeStatus> status() {

@@ -20,6 +20,7 @@ import blackboard.check.workload.Tally;
 import blackboard.client.AsyncSpace;
 import blackboard.core.machine.Machine;
 import blackboard.wire.FormatLevel;
+import blackboard.wire.control.Symptoms.AwaitedRun;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Arrays;
 import java.util.List;
@@ -233,8 +234,24 @@ final class Simulation {
     if (verdict.passed()) {
       rest();
       cluster.checkReplicasAgree();
+      cluster.await("a status that shows no stall", PROGRESS_NANOS, this::falseAlarm);
     }
     return verdict;
+  }
+
+  private Optional<String> falseAlarm() {
+    var health = cluster.health();
+    var runs = health.symptoms().values().stream().flatMap(node -> node.runs().stream()).toList();
+    // A restored copy may be left with a paused rule, and its run then really waits.
+    List<String> paused =
+        runs.stream()
+            .filter(run -> run.why().contains("a paused rule"))
+            .map(AwaitedRun::space)
+            .toList();
+    boolean isAlarmed =
+        health.badLinks().all().stream().anyMatch(link -> link.state().equals("cut"))
+            || runs.stream().anyMatch(run -> run.millis() > 0 && !paused.contains(run.space()));
+    return isAlarmed ? Optional.of(health.symptoms().toString()) : Optional.empty();
   }
 
   private void finalizeUpgrade() {

@@ -219,9 +219,7 @@ final class Script {
 
   /** What {@code cluster status} would find. */
   Health health() {
-    return Health.of(
-        cluster.map().orElseThrow(),
-        cluster.nodes().stream().flatMap(node -> node.status().stream()).toList());
+    return cluster.health();
   }
 
   long clusterId() {

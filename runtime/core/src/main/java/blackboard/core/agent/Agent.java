@@ -380,6 +380,10 @@ public final class Agent implements Owner {
         fitness(unfit));
   }
 
+  public NodeReply.Diagnosis diagnosis() {
+    return new NodeReply.Diagnosis(status(), host.symptoms(meter.awaitedRuns()));
+  }
+
   private NodeStatus.Fitness fitness(Optional<String> unfit) {
     boolean stalled =
         unfit.isPresent() || parts.storage().hasSavedNothingFor(HostTimings.HUNG_DISK_MILLIS);
@@ -491,6 +495,7 @@ public final class Agent implements Owner {
       case NodeRequest.GetMap(long have) -> answer(caller, history.since(have));
       case NodeRequest.Echo(byte[] padding) -> answer(caller, new NodeReply.Echoed(padding));
       case NodeRequest.GetStatus _ -> answer(caller, new NodeReply.Status(status()));
+      case NodeRequest.Diagnose _ -> answer(caller, diagnosis());
       case NodeRequest.GetLevels _ ->
           answer(caller, new NodeReply.Levels(FormatLevel.NEWEST, level(), host.oldClients()));
       case NodeRequest.GetJar(String program) ->

@@ -11,6 +11,7 @@ import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeLoad;
+import blackboard.wire.control.Symptoms.AwaitedRun;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ final class LoadMeter {
 
   private static final class Gauge {
     final Partition partition;
+    final LocalSpace space;
     long busyNanos;
 
     /** The term in which this node led at the last reading, or 0. */
@@ -37,7 +39,8 @@ final class LoadMeter {
     /** Smoothed over the windows of that term; negative until there has been a whole one. */
     double work = -1;
 
-    Gauge(Partition partition) {
+    Gauge(Partition partition, LocalSpace space) {
+      this.space = space;
       this.partition = partition;
     }
   }
@@ -71,7 +74,7 @@ final class LoadMeter {
 
   void add(Group group, Partition partition, LocalSpace space) {
     overload.add(group, partition, space);
-    gauges.put(group, new Gauge(partition));
+    gauges.put(group, new Gauge(partition, space));
   }
 
   void remove(Group group) {
@@ -100,6 +103,25 @@ final class LoadMeter {
   long parked(Group group) {
     Gauge gauge = gauges.get(group);
     return gauge == null ? 0 : gauge.partition.load().parked();
+  }
+
+  List<AwaitedRun> awaitedRuns() {
+    long now = parts.network().nanos();
+    List<AwaitedRun> runs = new ArrayList<>();
+    gauges.forEach((group, gauge) ->
+        gauge
+            .partition
+            .load()
+            .runWait()
+            .ifPresent(it ->
+                runs.add(
+                    new AwaitedRun(
+                        gauge.space.name(),
+                        group.partition(),
+                        it.run(),
+                        it.millis(now),
+                        it.why()))));
+    return runs;
   }
 
   /** The last window's load, with the holdings of this moment. */

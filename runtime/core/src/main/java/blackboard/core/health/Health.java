@@ -4,11 +4,13 @@ import blackboard.core.control.ReplicaSpread;
 import blackboard.core.host.GroupStatus;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.NodeReply.Diagnosis;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.control.Placement;
 import blackboard.wire.control.Roll;
 import blackboard.wire.control.Standing;
+import blackboard.wire.control.Symptoms;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -23,8 +25,13 @@ import java.util.stream.Stream;
  * The state of a whole cluster, put together from what single nodes say, so it needs no majority.
  *
  * @param nodes the nodes that answered, by id
+ * @param symptoms those of the fit nodes, if they were asked for
  */
-public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupHealth> groups) {
+public record Health(
+    ClusterMap map,
+    Map<Integer, NodeStatus> nodes,
+    List<GroupHealth> groups,
+    Map<Integer, Symptoms> symptoms) {
   /**
    * The state of one group.
    *
@@ -138,7 +145,28 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
                 stalled,
                 wanted.computeIfAbsent(
                     group.space(), space -> ReplicaSpread.replicasWanted(map, space)))));
-    return new Health(map, nodes, groups);
+    return new Health(map, nodes, groups, Map.of());
+  }
+
+  /** The same, with what the nodes see of their links and runs. */
+  public static Health diagnosed(ClusterMap map, Collection<Diagnosis> diagnoses) {
+    Health plain = of(map, diagnoses.stream().map(Diagnosis::status).toList());
+    Map<Integer, Symptoms> symptoms = new TreeMap<>();
+    for (Diagnosis each : diagnoses) {
+      NodeStatus status = each.status();
+      if (status.equals(plain.nodes.get(status.node())) && status.fitness().unfit().isEmpty()) {
+        symptoms.put(status.node(), each.symptoms());
+      }
+    }
+    return new Health(map, plain.nodes, plain.groups, symptoms);
+  }
+
+  public BadLinks badLinks() {
+    return BadLinks.of(symptoms);
+  }
+
+  public RunWaits runWaits() {
+    return new RunWaits(map, symptoms.values());
   }
 
   /** Whether every group has a leader, and all its replicas are current. */
@@ -224,7 +252,8 @@ public record Health(ClusterMap map, Map<Integer, NodeStatus> nodes, List<GroupH
         byProblem.computeIfAbsent(group.problem(), _ -> new ArrayList<>()).add(group.group());
       }
     }
-    List<String> lines = new ArrayList<>();
+    List<String> lines = new ArrayList<>(badLinks().problems());
+    lines.addAll(runWaits().problems());
     byProblem.forEach((problem, which) -> lines.add(describe(which) + ": " + problem));
     map.roll()
         .remains()

@@ -29,6 +29,7 @@ import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.Network.Connection;
 import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.Symptoms;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;
@@ -357,6 +358,11 @@ public final class Host implements Network.Receiver {
   /** True unless this node has lately tried to reach that one and failed. */
   public boolean reachable(int peer) {
     return links.reachable(peer);
+  }
+
+  /** See {@link Links#symptoms}. */
+  public Symptoms symptoms(List<Symptoms.AwaitedRun> runs) {
+    return links.symptoms(runs);
   }
 
   /** Calls a group's leader, wherever it is. The call may arrive more than once. */

@@ -123,6 +123,9 @@ public final class HostTimings {
   /** A replica is not current if its disk lacks anything that was committed this long ago. */
   public static final int CURRENT_MILLIS = 2000;
 
+  /** Status calls a space stalled once a run has waited this long. A failover takes less. */
+  public static final int STALLED_RUN_MILLIS = 2000;
+
   /** A restarted node's log catches up at once, but its state takes seconds to load. */
   public static final int LOADING_MILLIS = 5000;
 

@@ -2,6 +2,7 @@ package blackboard.core.mesh;
 
 import blackboard.core.limits.HostTimings;
 import blackboard.core.mesh.Handshake.Receipt;
+import java.util.Optional;
 
 /**
  * Judges whether the frames that this node sends on one link arrive. Beats cannot show that, since
@@ -15,8 +16,11 @@ final class Delivery {
   /** This is several packets at any MTU, so that a link which loses many seldom passes. */
   static final int PROOF_BYTES = 64 << 10;
 
+  static final String FAILURE = "it beats, but what is sent to it does not arrive";
+
   private static final int MOST_DOUBLINGS = 6;
 
+  private final Pauses pauses = new Pauses();
   private long sentFrames;
   private long readFrames;
   private long readBytes;
@@ -37,6 +41,22 @@ final class Delivery {
 
   boolean hasFailed() {
     return hasFailed;
+  }
+
+  /** How the link shows that it loses packets, if it does, in words for a user. */
+  Optional<String> loss() {
+    if (hasFailed) {
+      return Optional.of(FAILURE);
+    } else if (sinceChangeMillis < Pauses.MEMORY_MILLIS) {
+      return Optional.of(
+          "until %d s ago, what was sent to it did not arrive"
+              .formatted(Math.ceilDiv(sinceChangeMillis, 1000)));
+    } else if (pauses.areFrequent()) {
+      return Optional.of(
+          "what was sent to it was held up for %d ms or more %d times in %d s"
+              .formatted(Pauses.LEAST_MILLIS, pauses.count(), Pauses.MEMORY_MILLIS / 1000));
+    }
+    return Optional.empty();
   }
 
   boolean isResting() {
@@ -62,6 +82,7 @@ final class Delivery {
 
   void tick(int millis) {
     sinceChangeMillis += millis;
+    pauses.tick(millis);
   }
 
   /**
@@ -76,6 +97,7 @@ final class Delivery {
     readBytes = receipt.bytes();
     boolean isAwaited = readFrames < sentFrames && !receipt.pushesBack();
     stalledMillis = isAwaited && !moves ? stalledMillis + awakeMillis : 0;
+    pauses.note(isAwaited, moves, awakeMillis, roundTripMillis);
     provingMillis = isAwaited && hasFailed ? provingMillis + awakeMillis : 0;
     if (readFrames > 0) {
       recover();

@@ -18,6 +18,7 @@ import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.NodeReply.Verdict;
 import blackboard.wire.control.Standing;
+import blackboard.wire.control.Symptoms.BadLink;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -80,8 +81,13 @@ final class Link implements Network.Receiver {
   private boolean retired;
   private boolean noted;
   private String lastRefusal = "";
+  private String lastFailure = "";
   private int retryMillis;
   private int silentMillis;
+
+  /** Unlike the silence of a connection, this goes on counting when the peer is dialled again. */
+  private long sinceHeardMillis;
+
   private int idleMillis;
   private int sinceBeatMillis;
   private long largestFrameBytes;
@@ -113,6 +119,14 @@ final class Link implements Network.Receiver {
     return silentMillis
         > heardPromiseMillis
             + Math.max(HostTimings.OVERDUE_BEATS * rhythm.beatMillis(), hiccups.longestMillis());
+  }
+
+  Optional<BadLink> fault() {
+    boolean failsOnlyToDeliver =
+        delivery.hasFailed() && sinceHeardMillis < HostTimings.CLOSING_MILLIS;
+    return givenUp && !failsOnlyToDeliver
+        ? Optional.of(new BadLink(node, true, lastFailure))
+        : delivery.loss().map(why -> new BadLink(node, false, why));
   }
 
   Vitals vitals() {
@@ -283,6 +297,7 @@ final class Link implements Network.Receiver {
 
   void tick(int millis) {
     idleMillis += millis;
+    sinceHeardMillis += millis;
     hiccups.pass(millis);
     delivery.tick(millis);
     sinceBeatMillis += millis;
@@ -394,7 +409,7 @@ final class Link implements Network.Receiver {
     if (delivery.stalls(receipt, awakeMillis, roundTripMillis, patienceMillis())) {
       // A new connection also escapes the long waits that TCP has learnt on this one.
       on.discardOnClose();
-      fail("it beats, but what is sent to it does not arrive");
+      fail(Delivery.FAILURE);
     } else {
       if (delivery.owesProof() && !(delivery.isResting() && links.canDoWithout(node))) {
         transmit(on, new Proof(new byte[Delivery.PROOF_BYTES]).frame());
@@ -416,6 +431,7 @@ final class Link implements Network.Receiver {
       hiccups.note(silentMillis - heardPromiseMillis);
     }
     silentMillis = 0;
+    sinceHeardMillis = 0;
     heardPromiseMillis = Math.clamp(beat.nextMillis(), 1, HostTimings.IDLE_LINK_MILLIS);
     peerAheadNanos = beat.sentNanos() - links.nanos();
     vitals = beat.vitals();
@@ -476,6 +492,7 @@ final class Link implements Network.Receiver {
   }
 
   private void goDown(String reason) {
+    lastFailure = reason;
     if (!noted) {
       noted = true;
       if (links.withdrawal().isEmpty()) {

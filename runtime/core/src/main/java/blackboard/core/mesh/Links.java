@@ -14,6 +14,7 @@ import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.NodeReply.Verdict;
 import blackboard.wire.control.Standing;
+import blackboard.wire.control.Symptoms;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -90,6 +91,7 @@ public final class Links implements Detours.Direct {
 
   private Vitals vitals = Vitals.UNKNOWN;
   private int syncWaitMillis;
+  private long presentMillis;
   private Optional<String> withdrawal = Optional.empty();
 
   public Links(
@@ -183,12 +185,24 @@ public final class Links implements Detours.Direct {
 
   public void rejoin() {
     withdrawal = Optional.empty();
+    presentMillis = 0;
     List.copyOf(byNode.values()).forEach(Link::dialAgain);
   }
 
   /** Why this node has withdrawn, if it has. */
   public Optional<String> withdrawal() {
     return withdrawal;
+  }
+
+  /** Adds what is wrong with the links to members. A node that has withdrawn cut them itself. */
+  public Symptoms symptoms(List<Symptoms.AwaitedRun> runs) {
+    return new Symptoms(
+        presentMillis,
+        byNode.values().stream()
+            .filter(link -> withdrawal.isEmpty() && address(link.node).isPresent())
+            .flatMap(link -> link.fault().stream())
+            .toList(),
+        runs);
   }
 
   /** Whether this is a small heap in a large cluster, which beats slowly. */
@@ -225,6 +239,7 @@ public final class Links implements Detours.Direct {
 
   public void tick() {
     rhythm.tick(loop.nanos());
+    presentMillis += beatMillis();
     announceRoom();
     for (Link link : List.copyOf(byNode.values())) {
       link.tick(beatMillis());

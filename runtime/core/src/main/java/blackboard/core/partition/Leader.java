@@ -11,6 +11,7 @@ import blackboard.core.ledger.Ledger;
 import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
 import blackboard.core.progress.Phase;
+import blackboard.core.progress.Report;
 import blackboard.core.progress.Signal;
 import blackboard.core.progress.Standing;
 import blackboard.core.room.LeadersSurroundings;
@@ -57,6 +58,7 @@ final class Leader {
   private final Outgoing outgoing;
   private final Tracker tracker;
   private final Cutting cutting;
+  private final RunClock runClock = new RunClock();
   private long busyNanos;
 
   /** Whether the last batch has left its effects to be proposed with those of the next. */
@@ -370,7 +372,12 @@ final class Leader {
   private long reportAndFlush(Optional<Loaded> loaded) {
     Phase phase = ledger.phase();
     boolean asks = parts.isInRuns() && !parts.opening.isKnown(phase);
-    long dueMillis = tracker.report(report.make(loaded), asks, loaded);
+    Report own = report.make(loaded);
+    // A space that is being restored is still at revision 0, and is not meant to begin a run.
+    if (parts.isInRuns() && phase.revision() > 0) {
+      runClock.note(ledger.standing(), own.wantsRun(), surroundings.nanos());
+    }
+    long dueMillis = tracker.report(own, asks, loaded);
     outgoing.flush(phase, parts.pace.lingerMillis());
     return dueMillis;
   }
@@ -449,6 +456,10 @@ final class Leader {
    */
   long comingBytes() {
     return senders.unacknowledgedParcels() * TupleOverheads.USUAL_BYTES * 3;
+  }
+
+  Optional<Partition.RunWait> runWait(long nowNanos) {
+    return runClock.oldest(nowNanos, tracker::waitsFor);
   }
 
   Optional<String> stall() {

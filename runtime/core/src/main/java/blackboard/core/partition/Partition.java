@@ -43,6 +43,7 @@ import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,9 +62,27 @@ public final class Partition implements Machine {
    * @param backlog the tasks that wait for their turn, if this replica leads
    * @param parked the tasks that have failed, if this replica leads
    * @param stall which rule can make no progress for lack of room, if this replica leads
+   * @param runWait present if this replica leads, and its space works in runs
    */
   public record Load(
-      long busyNanos, long backlog, long parked, long sizeBytes, Optional<String> stall) {}
+      long busyNanos,
+      long backlog,
+      long parked,
+      long sizeBytes,
+      Optional<String> stall,
+      Optional<RunWait> runWait) {}
+
+  /**
+   * The oldest run that has not ended.
+   *
+   * @param sinceNanos when the leader began to wait for it, if it does
+   * @param why the coordinator's reason for a long wait, in words for a user
+   */
+  public record RunWait(long run, OptionalLong sinceNanos, String why) {
+    public long millis(long nowNanos) {
+      return Math.max(0, nowNanos - sinceNanos.orElse(nowNanos)) / 1_000_000;
+    }
+  }
 
   private record Term(Leadership leadership, UncommittedEntries log, Revival revival) {}
 
@@ -96,7 +115,7 @@ public final class Partition implements Machine {
   private long rankedPutBytes = -1;
   private long trimNanos;
   private boolean mayTrimLater;
-  private volatile Load load = new Load(0, 0, 0, 0, Optional.empty());
+  private volatile Load load = new Load(0, 0, 0, 0, Optional.empty(), Optional.empty());
 
   /** Only the parts of {@code spec} that no revision changes are used. */
   public Partition(Group group, SpaceSpec spec, Surroundings surroundings) {
@@ -334,13 +353,15 @@ public final class Partition implements Machine {
     charge();
     load =
         term == null || leader == null
-            ? new Load(earlierBusyNanos, 0, 0, footprint.sizeBytes(), Optional.empty())
+            ? new Load(
+                earlierBusyNanos, 0, 0, footprint.sizeBytes(), Optional.empty(), Optional.empty())
             : new Load(
                 earlierBusyNanos + leader.busyNanos(),
                 leader.backlog(),
                 Tuples.parkedCount(term.log.newest()),
                 footprint.sizeBytes(),
-                leader.stall());
+                leader.stall(),
+                leader.runWait(now));
     return mayTrimLater || committed.isBehind() || isBehindItsNode() || footprint.hasReservation()
         ? Math.min(dueMillis, TRIM_MILLIS)
         : dueMillis;

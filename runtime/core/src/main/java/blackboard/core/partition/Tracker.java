@@ -20,6 +20,7 @@ import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ final class Tracker {
   private Standing heard;
   private long parkedNow;
   private boolean hasNews;
+  private Supplier<String> waitsFor = () -> "";
 
   /**
    * For each tier, how many of the coordinator's entries its probes depend on. Once those have
@@ -144,6 +146,11 @@ final class Tracker {
   /** The newest cut that is known to have passed. */
   long passed() {
     return reporters.getFirst().passed();
+  }
+
+  /** At the coordinator, why the space had come no further when it last decided. */
+  String waitsFor() {
+    return waitsFor.get();
   }
 
   /** Whether somebody wants to know if this partition is quiet, in a space of any kind. */
@@ -246,12 +253,13 @@ final class Tracker {
     Coordinator.Revision revision = revisions.toEnter(loaded);
     Report whole = Report.sum(reports);
     parkedNow = whole.current() ? whole.parked() : parkedNow;
+    waitsFor = () -> deciding.waitsFor(standing, reports, revision);
     waiters.answer(
         deciding.observe(standing, reports, revision),
         deciding.cleanSince(),
         parkedNow,
         standing.first().revision(),
-        () -> deciding.waitsFor(standing, reports, revision),
+        waitsFor,
         context.clockMillis);
     Coordinator.Decision decision =
         deciding.decide(standing, reports, revision, waiters.isEndAwaited(), context.clockMillis);

@@ -17,6 +17,7 @@ import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeReply.Diagnosis;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import java.time.Duration;
@@ -145,32 +146,38 @@ final class Probe implements AutoCloseable {
 
   /** The statuses of the nodes that answer, by address. */
   Map<String, NodeStatus> statuses(Collection<String> addresses) {
-    return statuses(cluster(), addresses, Set.of());
+    return statuses(cluster(), addresses);
   }
 
   /** The same, whichever cluster each belongs to. */
   Map<String, NodeStatus> statusesOfAnyone(Collection<String> addresses) {
-    return statuses(Envelope.ANY_CLUSTER, addresses, Set.of());
+    return statuses(Envelope.ANY_CLUSTER, addresses);
   }
 
-  private Map<String, NodeStatus> statuses(
+  private Map<String, NodeStatus> statuses(long meant, Collection<String> addresses) {
+    Map<String, NodeStatus> statuses = new LinkedHashMap<>();
+    diagnoses(meant, addresses, Set.of())
+        .forEach((address, it) -> statuses.put(address, it.status()));
+    return statuses;
+  }
+
+  private Map<String, Diagnosis> diagnoses(
       long meant, Collection<String> addresses, Set<String> up) {
-    Map<String, CompletableFuture<Optional<NodeReply>>> calls = new LinkedHashMap<>();
+    Map<String, CompletableFuture<Optional<Diagnosis>>> calls = new LinkedHashMap<>();
     List<CompletableFuture<?>> open = new ArrayList<>();
     for (String each : addresses) {
       awaitTurn(open);
-      var call = node(meant, each, new NodeRequest.GetStatus(), STATUS_MILLIS);
-      if (up.contains(each)) call = orByDetour(each, call);
+      var call =
+          Diagnosis.ask(request -> {
+            var direct = node(meant, each, request, STATUS_MILLIS);
+            return up.contains(each) ? orByDetour(each, request, direct) : direct;
+          });
       calls.put(each, call);
       open.add(call);
     }
-    Map<String, NodeStatus> statuses = new LinkedHashMap<>();
-    calls.forEach((address, call) -> {
-      if (call.join().orElse(null) instanceof NodeReply.Status(NodeStatus status)) {
-        statuses.put(address, status);
-      }
-    });
-    return statuses;
+    Map<String, Diagnosis> diagnoses = new LinkedHashMap<>();
+    calls.forEach((address, call) -> call.join().ifPresent(it -> diagnoses.put(address, it)));
+    return diagnoses;
   }
 
   /** Calls to silent nodes cost nothing while they wait, so they hold up no others. */
@@ -197,7 +204,7 @@ final class Probe implements AutoCloseable {
 
   /** A node that the control group hears may be cut off only from here. */
   private CompletableFuture<Optional<NodeReply>> orByDetour(
-      String address, CompletableFuture<Optional<NodeReply>> direct) {
+      String address, NodeRequest request, CompletableFuture<Optional<NodeReply>> direct) {
     CompletableFuture<Optional<NodeReply>> either =
         direct
             .copy()
@@ -206,7 +213,7 @@ final class Probe implements AutoCloseable {
                 reply.isPresent()
                     ? direct
                     : client()
-                        .node(address, new NodeRequest.GetStatus())
+                        .node(address, request)
                         .thenApply(Optional::of)
                         .exceptionallyCompose(_ -> direct));
     var _ = direct.thenAccept(reply -> reply.ifPresent(_ -> either.complete(reply)));
@@ -249,12 +256,12 @@ final class Probe implements AutoCloseable {
     Set<String> up = new LinkedHashSet<>();
     known.ifPresent(map ->
         map.members().stream().filter(Member::up).forEach(member -> up.add(member.address())));
-    Map<String, NodeStatus> statuses = statuses(cluster(), addresses(), up);
-    statuses.entrySet().stream()
-        .max(Comparator.comparingLong(entry -> entry.getValue().mapVersion()))
-        .filter(e -> e.getValue().mapVersion() > known.map(ClusterMap::version).orElse(0L))
+    Map<String, Diagnosis> answers = diagnoses(cluster(), addresses(), up);
+    answers.entrySet().stream()
+        .max(Comparator.comparingLong(entry -> entry.getValue().status().mapVersion()))
+        .filter(e -> e.getValue().status().mapVersion() > known.map(ClusterMap::version).orElse(0L))
         .ifPresent(newest -> refresh(List.of(newest.getKey())));
-    return known.map(map -> Health.of(map, statuses.values()));
+    return known.map(map -> Health.diagnosed(map, answers.values()));
   }
 
   Health requireHealth() {

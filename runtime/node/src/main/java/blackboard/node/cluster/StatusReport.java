@@ -1,6 +1,8 @@
 package blackboard.node.cluster;
 
+import blackboard.core.health.BadLinks;
 import blackboard.core.health.Health;
+import blackboard.core.health.RunWaits;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeStatus;
@@ -19,19 +21,23 @@ import org.jspecify.annotations.Nullable;
  * What {@code cluster status} prints, as JSON or as text.
  *
  * @param available whether every group has a leader, even if some replicas are behind
+ * @param stalled whether some space has waited too long for a run to end
  * @param full whether some node has no room for some space
  * @param moves the groups whose replicas are moving
  * @param level of the cluster's formats, or null if no node answers
  * @param upgrade what a rolling upgrade waits for, or null once it is finalized
+ * @param links the cut and lossy links, from each end that sees one
  */
 record StatusReport(
     boolean healthy,
     boolean available,
+    boolean stalled,
     boolean full,
     long moves,
     @Nullable Integer level,
     @Nullable String upgrade,
     List<NodeLine> nodes,
+    List<BadLinks.Seen> links,
     List<SpaceLine> spaces,
     List<String> problems) {
   private static final int PROBLEMS_SHOWN = 20;
@@ -72,6 +78,7 @@ record StatusReport(
    * One space.
    *
    * @param failedTasks null unless every partition has a leader to count them
+   * @param runWaitMs how long its oldest run has waited, or 0
    */
   record SpaceLine(
       String name,
@@ -79,7 +86,8 @@ record StatusReport(
       int partitions,
       int replicas,
       long healthyPartitions,
-      @Nullable Long failedTasks) {
+      @Nullable Long failedTasks,
+      long runWaitMs) {
     String failures() {
       if (failedTasks == null) {
         return "; failed tasks: unknown";
@@ -106,14 +114,17 @@ record StatusReport(
           false,
           false,
           false,
+          false,
           0,
           null,
           null,
           nodes,
           List.of(),
+          List.of(),
           mismatches.isEmpty() ? List.of("no node answers; run 'cluster up'") : mismatches);
     }
     Health found = health.get();
+    RunWaits waits = found.runWaits();
     List<SpaceLine> spaces = new ArrayList<>();
     for (ClusterMap.Space space : found.map().spaces()) {
       long healthy =
@@ -127,17 +138,20 @@ record StatusReport(
               space.partitions().size(),
               found.map().replicasOf(space.spec().id()),
               healthy,
-              failedTasks(found, space.spec().id())));
+              failedTasks(found, space.spec().id()),
+              waits.millis(space.spec().name())));
     }
     long moves = found.groups().stream().filter(group -> !group.placement().settled()).count();
     return new StatusReport(
         found.healthy(),
         found.available(),
+        waits.anyStalled(),
         found.nodes().values().stream().anyMatch(StatusReport::isFull),
         moves,
         found.map().level().number(),
         upgrade.orElse(null),
         nodes,
+        found.badLinks().all(),
         spaces,
         Stream.concat(mismatches.stream(), found.problems().stream()).toList());
   }
@@ -210,6 +224,19 @@ record StatusReport(
         : "; " + Health.name(ids) + (ids.size() == 1 ? " is " : " are ") + word;
   }
 
+  private String verdict() {
+    if (!available) return "not serving in full";
+    if (stalled) return "serving, but a run is stalled";
+    return healthy ? "healthy" : "serving, but not healthy";
+  }
+
+  private String countBadLinks() {
+    long count = new BadLinks(links).count();
+    return count == 0
+        ? ""
+        : "; " + count + (count == 1 ? " link is" : " links are") + " cut or lossy";
+  }
+
   void print(PrintWriter out) {
     String format = "%4s  %-11s  %-21s  %7s  %8s  %7s  %5s  %8s  %8s  %s%n";
     out.printf(
@@ -261,8 +288,9 @@ record StatusReport(
       out.printf("The upgrade from format level %d is not finalized: %s.%n", level, upgrade);
     }
     out.printf(
-        "The cluster is %s%s%s%s%s.%n",
-        healthy ? "healthy" : available ? "serving, but not healthy" : "not serving in full",
+        "The cluster is %s%s%s%s%s%s.%n",
+        verdict(),
+        countBadLinks(),
         full ? "; it is short of room" : "",
         nameThose("unfit", node -> node.unfit() != null),
         nameThose("slow", node -> node.slow() != null),

@@ -12,9 +12,9 @@ import blackboard.web.Response;
 import blackboard.wire.Group;
 import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.NodeLoad;
-import blackboard.wire.control.NodeReply;
-import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.NodeReply.Diagnosis;
 import blackboard.wire.control.NodeStatus;
+import blackboard.wire.control.Symptoms;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,12 +58,12 @@ final class Monitoring {
           NodeStatus.Fitness.UNKNOWN);
 
   private final Client client;
-  private final Supplier<CompletableFuture<Optional<NodeStatus>>> own;
+  private final Supplier<CompletableFuture<Optional<Diagnosis>>> own;
   private final Executor workers;
 
   /** The node's own status comes from within the process, so no connection's state colours it. */
   Monitoring(
-      Client client, Supplier<CompletableFuture<Optional<NodeStatus>>> own, Executor workers) {
+      Client client, Supplier<CompletableFuture<Optional<Diagnosis>>> own, Executor workers) {
     this.client = client;
     this.own = own;
     this.workers = workers;
@@ -110,13 +110,13 @@ final class Monitoring {
                     .map(NodeStatus.Replica::leader)
                     .distinct()
                     .flatMap(leader -> map.member(leader).stream())
-                    .map(leader -> status(client, leader.address()))
+                    .map(leader -> diagnose(client, leader.address()))
                     .toList()))
         .thenApply(leaders -> {
           Set<Group> current =
               leaders.stream()
                   .flatMap(Optional::stream)
-                  .flatMap(leader -> leader.replicas().stream())
+                  .flatMap(leader -> leader.status().replicas().stream())
                   .filter(replica -> isContent(replica, status.node()))
                   .map(NodeStatus.Replica::group)
                   .collect(toSet());
@@ -131,24 +131,26 @@ final class Monitoring {
   }
 
   private CompletableFuture<NodeStatus> ownStatus() {
+    return ownDiagnosis().thenApply(Diagnosis::status);
+  }
+
+  private CompletableFuture<Diagnosis> ownDiagnosis() {
     return own.get()
         .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
         .handleAsync(
-            (status, failure) -> {
+            (diagnosis, failure) -> {
               if (failure != null) throw HttpError.unavailable("the node does not answer");
-              return status.orElse(STARTING);
+              return diagnosis.orElse(new Diagnosis(STARTING, Symptoms.UNKNOWN));
             },
             workers);
   }
 
-  static CompletableFuture<Optional<NodeStatus>> status(Client client, String address) {
-    return client
-        .node(address, new NodeRequest.GetStatus())
-        .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-        .handle((reply, _) ->
-            reply instanceof NodeReply.Status(NodeStatus status)
-                ? Optional.of(status)
-                : Optional.empty());
+  static CompletableFuture<Optional<Diagnosis>> diagnose(Client client, String address) {
+    return Diagnosis.ask(request ->
+        client
+            .node(address, request)
+            .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+            .handle((reply, _) -> Optional.ofNullable(reply)));
   }
 
   static Stream<Group> led(NodeStatus status) {
@@ -164,9 +166,10 @@ final class Monitoring {
 
   /** Each node reports only the partitions that it leads, so sums over nodes count each once. */
   CompletableFuture<Response> metrics(Call call) {
-    return ownStatus()
-        .thenCompose(status ->
-            ledFigures(status).thenApplyAsync(spaces -> NodeMetrics.of(status, spaces), workers));
+    return ownDiagnosis()
+        .thenCompose(node ->
+            ledFigures(node.status())
+                .thenApplyAsync(spaces -> NodeMetrics.of(node, spaces), workers));
   }
 
   private CompletableFuture<List<Map.Entry<String, SpaceFigures>>> ledFigures(NodeStatus status) {

@@ -17,7 +17,7 @@ import blackboard.web.Routes;
 import blackboard.web.WebServer;
 import blackboard.wire.access.Need;
 import blackboard.wire.control.ClusterMap;
-import blackboard.wire.control.NodeStatus;
+import blackboard.wire.control.NodeReply.Diagnosis;
 import blackboard.wire.memory.Account;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.io.IOException;
@@ -58,7 +58,7 @@ public final class NodeHttp implements AutoCloseable {
   private final Blackboard cluster;
   private final OpenSpaces spaces;
   private final WebServer server;
-  private volatile Supplier<CompletableFuture<Optional<NodeStatus>>> status =
+  private volatile Supplier<CompletableFuture<Optional<Diagnosis>>> status =
       () -> CompletableFuture.completedFuture(Optional.empty());
 
   private volatile LongSupplier lateReturns = () -> 0;
@@ -273,7 +273,7 @@ public final class NodeHttp implements AutoCloseable {
   }
 
   /** Until this is called, the node is reported as alive but not ready. */
-  public void useStatusOf(Supplier<CompletableFuture<Optional<NodeStatus>>> node) {
+  public void useStatusOf(Supplier<CompletableFuture<Optional<Diagnosis>>> node) {
     status = node;
   }
 

@@ -3,10 +3,13 @@ package blackboard.node.http;
 import blackboard.node.data.SpaceFigures;
 import blackboard.web.Metrics;
 import blackboard.web.Response;
+import blackboard.wire.control.NodeReply.Diagnosis;
 import blackboard.wire.control.NodeStatus;
+import blackboard.wire.control.Symptoms;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /** What one node reports at {@code /metrics}. */
 final class NodeMetrics {
@@ -16,10 +19,11 @@ final class NodeMetrics {
 
   private NodeMetrics() {}
 
-  static Response of(NodeStatus status, List<Map.Entry<String, SpaceFigures>> spaces) {
+  static Response of(Diagnosis diagnosis, List<Map.Entry<String, SpaceFigures>> spaces) {
     var node = new NodeMetrics();
-    node.addNode(status);
-    node.addMemory(status.memory());
+    node.addNode(diagnosis.status());
+    node.addMemory(diagnosis.status().memory());
+    node.addSymptoms(diagnosis.symptoms());
     spaces.forEach(space -> node.addSpace(Labels.of("space", space.getKey()), space.getValue()));
     return node.metrics.response();
   }
@@ -89,6 +93,21 @@ final class NodeMetrics {
         "The size of all replicas here.",
         none,
         replicas.stream().mapToLong(NodeStatus.Replica::sizeBytes).sum());
+  }
+
+  private void addSymptoms(Symptoms symptoms) {
+    for (Symptoms.BadLink link : symptoms.links()) {
+      Labels labels = Labels.of("peer", String.valueOf(link.peer()), "state", link.state());
+      gauge("bad_link", "1 while the link to another node is cut or lossy.", labels, 1);
+    }
+    Map<String, Long> waits = new TreeMap<>();
+    symptoms.runs().forEach(run -> waits.merge(run.space(), run.millis(), Math::max));
+    waits.forEach((space, millis) ->
+        gauge(
+            "run_wait_seconds",
+            "How long a leader here has waited for the oldest run to end.",
+            Labels.of("space", space),
+            millis / 1e3));
   }
 
   private void addMemory(NodeStatus.Memory memory) {

@@ -3,12 +3,15 @@ package blackboard.node.http;
 import static blackboard.node.data.Documents.object;
 
 import blackboard.client.Client;
+import blackboard.core.health.BadLinks;
 import blackboard.core.health.Health;
+import blackboard.core.health.RunWaits;
 import blackboard.web.Call;
 import blackboard.web.Response;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeReply.Diagnosis;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.control.Placement;
 import java.util.ArrayList;
@@ -56,21 +59,21 @@ final class Survey {
 
   private CompletableFuture<Response> askEveryNode(ClusterMap map) {
     Queue<Member> unasked = new ConcurrentLinkedQueue<>(map.members());
-    Queue<NodeStatus> answers = new ConcurrentLinkedQueue<>();
+    Queue<Diagnosis> answers = new ConcurrentLinkedQueue<>();
     return CompletableFuture.allOf(
             Stream.generate(() -> askInTurn(unasked, answers))
                 .limit(MOST_CALLS_AT_ONCE)
                 .toArray(CompletableFuture<?>[]::new))
-        .thenApplyAsync(_ -> describe(Health.of(map, answers)), workers);
+        .thenApplyAsync(_ -> describe(Health.diagnosed(map, answers)), workers);
   }
 
-  private CompletableFuture<Boolean> askInTurn(Queue<Member> unasked, Queue<NodeStatus> answers) {
+  private CompletableFuture<Boolean> askInTurn(Queue<Member> unasked, Queue<Diagnosis> answers) {
     Member member = unasked.poll();
     if (member == null) return CompletableFuture.completedFuture(true);
-    return Monitoring.status(client, member.address())
+    return Monitoring.diagnose(client, member.address())
         .thenComposeAsync(
-            status -> {
-              status.ifPresent(answers::add);
+            answer -> {
+              answer.ifPresent(answers::add);
               return askInTurn(unasked, answers);
             },
             workers);
@@ -99,27 +102,39 @@ final class Survey {
                   "problem", group.problem()));
     }
     ClusterMap map = health.map();
+    RunWaits waits = health.runWaits();
     return Response.json(
         object(
             "healthy", health.healthy(),
             "available", health.available(),
+            "stalled", waits.anyStalled(),
             "level", map.level().number(),
             "finalized", map.level().isAtLeast(FormatLevel.NEWEST),
             "problems", health.problems(),
+            "links", health.badLinks().all().stream().map(Survey::describe).toList(),
             "nodes",
                 map.members().stream()
                     .map(member -> describe(member, health.nodes().get(member.id())))
                     .toList(),
             "spaces",
                 map.spaces().stream()
-                    .map(space ->
-                        describe(
-                            space, partitions.getOrDefault(space.spec().id(), List.of()).stream()))
+                    .map(space -> {
+                      int id = space.spec().id();
+                      var described =
+                          describe(space, partitions.getOrDefault(id, List.of()).stream());
+                      described.put("run_wait_ms", waits.millis(space.spec().name()));
+                      return described;
+                    })
                     .toList()));
   }
 
   private static Map<String, Object> describe(ClusterMap.Space space, Stream<?> partitions) {
     return object("name", space.spec().name(), "partitions", partitions.toList());
+  }
+
+  private static Map<String, Object> describe(BadLinks.Seen link) {
+    return object(
+        "node", link.node(), "peer", link.peer(), "state", link.state(), "why", link.why());
   }
 
   private static Map<String, Object> describe(Placement placement) {

@@ -20,7 +20,7 @@ import blackboard.program.Schema;
 import blackboard.program.budget.Budget;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.control.ClusterMap;
-import blackboard.wire.control.NodeStatus;
+import blackboard.wire.control.NodeReply.Diagnosis;
 import blackboard.wire.memory.Account;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -196,11 +196,11 @@ public final class RunningNode implements AutoCloseable {
   }
 
   /** What it sees, or nothing while it reads its data folder or waits to join. */
-  public CompletableFuture<Optional<NodeStatus>> status() {
+  public CompletableFuture<Optional<Diagnosis>> diagnosis() {
     Node started = node;
     return started == null
         ? CompletableFuture.completedFuture(Optional.empty())
-        : CompletableFuture.supplyAsync(started::status, network);
+        : CompletableFuture.supplyAsync(started::diagnosis, network);
   }
 
   /** How many tuples have come back to its leaders after their takes had become final. */

@@ -72,13 +72,15 @@ function showPill(state, words) {
   Object.assign(byId("health"), { className: `pill ${state}`, textContent: words });
 }
 
+function verdict(cluster) {
+  if (!cluster.available) return ["bad", "partly unavailable"];
+  if (cluster.stalled) return ["bad", "stalled"];
+  const isSound = cluster.healthy && !cluster.links?.length;
+  return isSound ? ["good", "healthy"] : ["warn", "degraded"];
+}
+
 function showHealth(cluster) {
-  const [state, words] = cluster.healthy
-    ? ["good", "healthy"]
-    : cluster.available
-      ? ["warn", "degraded"]
-      : ["bad", "partly unavailable"];
-  showPill(state, words);
+  showPill(...verdict(cluster));
   const lines = cluster.problems.slice(0, PROBLEM_LINES);
   if (cluster.problems.length > lines.length)
     lines.push(`and ${cluster.problems.length - lines.length} more; see cluster status`);

@@ -210,7 +210,7 @@ class ReturningMachinesTest {
   }
 
   private static int idOf(RunningNode node) {
-    return node.status().join().orElseThrow().node();
+    return node.diagnosis().join().orElseThrow().status().node();
   }
 
   private RunningNode serve(String name, int id) throws IOException {

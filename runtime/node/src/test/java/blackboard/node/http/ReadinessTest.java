@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.client.Blackboard;
 import blackboard.node.cluster.LocalCluster;
-import blackboard.wire.control.NodeStatus;
+import blackboard.wire.control.NodeReply.Diagnosis;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -31,12 +31,12 @@ class ReadinessTest {
 
   private static void check(LocalCluster cluster) throws InterruptedException {
     try (var connection = Blackboard.connect(cluster.path().toString())) {
-      var view = new AtomicReference<Optional<NodeStatus>>();
+      var view = new AtomicReference<Optional<Diagnosis>>();
       var monitoring =
           new Monitoring(connection.client(), () -> completedFuture(view.get()), Runnable::run);
       do {
         Thread.sleep(50);
-        view.set(Monitoring.status(connection.client(), cluster.address(3)).join());
+        view.set(Monitoring.diagnose(connection.client(), cluster.address(3)).join());
       } while (monitoring.readiness(null).handle((_, failure) -> failure != null).join());
 
       cluster.kill(3);

@@ -3,6 +3,8 @@ package blackboard.node.verbs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.api.Program;
+import blackboard.api.Rules;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.node.Main;
@@ -100,6 +102,39 @@ class HttpAndCommandsTest extends OnCluster {
       }
     }
     return sum;
+  }
+
+  record Chore(long id) {}
+
+  record Chores() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.inRuns();
+      rules
+          .rule("do", rules.bag(Chore.class, rules.hashed(Long.class), Chore::id))
+          .fire((_, _) -> {});
+    }
+  }
+
+  @Test
+  void aRunThatCannotEndShowsInTheSurveyAndTheMetrics() throws Exception {
+    Space space = deploy(new Chores());
+    String name = space.spec().name();
+    post(url(1, space) + "/rules/do/pause", "").ok();
+    space.write(new Chore(1));
+
+    String survey;
+    do {
+      Thread.sleep(100);
+      survey = get(nodes.http(1).orElseThrow() + "/v1/cluster").ok();
+    } while (!survey.contains("space " + name + " has waited"));
+    assertThat(survey).contains("'stalled':true").containsPattern("'run_wait_ms':\\d{4}");
+    var metrics = new StringBuilder();
+    for (int node : nodes.nodes()) {
+      metrics.append(get(nodes.http(node).orElseThrow() + "/metrics").ok());
+    }
+    assertThat(metrics).contains("blackboard_run_wait_seconds{space='" + name + "'} ");
+    send("DELETE", url(1, space), "").ok();
   }
 
   @Test

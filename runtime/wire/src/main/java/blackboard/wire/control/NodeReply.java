@@ -4,6 +4,8 @@ import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Since;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** A node's reply to a {@link NodeRequest}. */
 public sealed interface NodeReply {
@@ -22,6 +24,28 @@ public sealed interface NodeReply {
   record Jar(byte[] bytes) implements NodeReply {}
 
   record Status(NodeStatus status) implements NodeReply {}
+
+  @Since(value = 5, anyLevel = true)
+  record Diagnosis(NodeStatus status, Symptoms symptoms) implements NodeReply {
+    /** Asks a node, through a call that gives nothing if it fails. 0.4.0 tells only its status. */
+    public static CompletableFuture<Optional<Diagnosis>> ask(
+        Function<NodeRequest, CompletableFuture<Optional<NodeReply>>> call) {
+      return call.apply(new NodeRequest.Diagnose())
+          .thenCompose(reply ->
+              reply.orElse(null) instanceof Refused
+                  ? call.apply(new NodeRequest.GetStatus())
+                  : CompletableFuture.completedFuture(reply))
+          .thenApply(reply -> reply.flatMap(Diagnosis::in));
+    }
+
+    private static Optional<Diagnosis> in(NodeReply reply) {
+      return switch (reply) {
+        case Diagnosis whole -> Optional.of(whole);
+        case Status(NodeStatus only) -> Optional.of(new Diagnosis(only, Symptoms.UNKNOWN));
+        default -> Optional.empty();
+      };
+    }
+  }
 
   /**
    * What the judge's map says of the caller.

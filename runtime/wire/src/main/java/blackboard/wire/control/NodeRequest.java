@@ -24,6 +24,10 @@ public sealed interface NodeRequest {
   /** Gets {@link NodeReply.Status}. */
   record GetStatus() implements NodeRequest {}
 
+  /** Gets {@link NodeReply.Diagnosis}, or a refusal from a node of 0.4.0. */
+  @Since(value = 5, anyLevel = true)
+  record Diagnose() implements NodeRequest {}
+
   /**
    * From a child in the tree: a sign of life, and {@link GetMap} that waits a moment for news. One
    * that is no member gets {@link NodeReply.Verdict}.

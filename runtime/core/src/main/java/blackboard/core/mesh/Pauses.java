@@ -1,0 +1,50 @@
+package blackboard.core.mesh;
+
+import java.util.ArrayDeque;
+
+/**
+ * Counts how often a link has lately stopped delivering for a moment. TCP hides a lost packet, but
+ * not the time that it waits before sending it again. The count is only shown to operators.
+ */
+final class Pauses {
+  /** Linux waits at least 200 ms, of which two receipts may see a beat less. */
+  static final int LEAST_MILLIS = 150;
+
+  static final int MEMORY_MILLIS = 10_000;
+
+  /** A sound link loses a packet now and then. */
+  private static final int LOSSY_COUNT = 3;
+
+  private final ArrayDeque<Long> beganMillis = new ArrayDeque<>();
+  private long nowMillis;
+  private long heldMillis;
+  private boolean wasAwaited;
+  private boolean isPaused;
+
+  void tick(int millis) {
+    nowMillis += millis;
+    while (!beganMillis.isEmpty() && nowMillis - beganMillis.getFirst() > MEMORY_MILLIS) {
+      beganMillis.removeFirst();
+    }
+  }
+
+  /** Takes a receipt, as {@link Delivery#stalls} has read it. */
+  void note(boolean isAwaited, boolean moves, int awakeMillis, long roundTripMillis) {
+    // A frame may have left just before the first receipt that lacks it, so the time starts there.
+    heldMillis = wasAwaited && isAwaited && !moves ? heldMillis + awakeMillis : 0;
+    wasAwaited = isAwaited;
+    boolean wasPaused = isPaused && heldMillis > 0;
+    isPaused = wasPaused || heldMillis - roundTripMillis >= LEAST_MILLIS;
+    if (isPaused && !wasPaused) {
+      beganMillis.add(nowMillis);
+    }
+  }
+
+  boolean areFrequent() {
+    return count() >= LOSSY_COUNT;
+  }
+
+  int count() {
+    return beganMillis.size();
+  }
+}
