@@ -110,7 +110,6 @@ public final class Partition implements Machine {
   private volatile int revision;
   private volatile long storedBytes;
   private @Nullable JitWarmup practice;
-  private boolean hasPractised;
   private long earlierBusyNanos;
   private long rankedPutBytes = -1;
   private long trimNanos;
@@ -224,14 +223,11 @@ public final class Partition implements Machine {
     return oldStates.awaitsImage();
   }
 
-  /**
-   * Fails if the count of what its old states hold differs from a walk through them. A practice may
-   * have added a few patches, which nothing counts, to a row that only old states still have.
-   */
+  /** Fails if the count of what its old states hold differs from a walk through them. */
   public void checkOldStates() {
     long countedBytes = held.countedBytes();
     long walkedBytes = held.walkedBytes(committed.applied());
-    if (hasPractised ? countedBytes > walkedBytes : countedBytes != walkedBytes) {
+    if (countedBytes != walkedBytes) {
       throw new IllegalStateException(
           "%s counts %d bytes in old states, which hold %d"
               .formatted(group, countedBytes, walkedBytes));
@@ -476,7 +472,6 @@ public final class Partition implements Machine {
   private long stepPractice() {
     if (practiceWanted) {
       practiceWanted = false;
-      hasPractised = true;
       practice = new JitWarmup(group, spec, surroundings);
     }
     if (practice == null || practice.isOver()) {

@@ -1,5 +1,7 @@
 package blackboard.core.store;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -16,6 +18,10 @@ final class Census {
 
   private final Set<Object> pageParts = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<RowPart> rowParts = new HashSet<>();
+
+  /** For each journal, the position from which its records have been counted. */
+  private final Map<Journal, Long> journals = new HashMap<>();
+
   private long bytes;
 
   private Census() {}
@@ -30,6 +36,12 @@ final class Census {
   }
 
   private void add(Store store) {
+    JournalCursor cursor = store.cursor();
+    long counted = journals.getOrDefault(cursor.journal, cursor.journal.end());
+    if (cursor.position() < counted) {
+      bytes += counted - cursor.position();
+      journals.put(cursor.journal, cursor.position());
+    }
     for (int tree = 0; tree < store.treeCount(); tree++) {
       Page root = store.root(tree);
       if (root != null) {

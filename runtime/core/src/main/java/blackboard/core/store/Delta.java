@@ -47,8 +47,10 @@ public final class Delta {
    * row.
    */
   public void addDifferences(Store older, Store newer) {
+    newer.prepareToShare();
+    var comparison = new Comparison(older, newer, _ -> true);
     for (int i = 0; i < Math.max(older.treeCount(), newer.treeCount()); i++) {
-      newer.differences(i, older, new TreeSteps(i, newer));
+      comparison.visit(i, new TreeSteps(i, older, newer));
     }
   }
 
@@ -57,9 +59,9 @@ public final class Delta {
     out.bytes(row.bytes());
   }
 
-  void add(int tree, Leaf leaf, int index) {
+  void add(int tree, Leaf leaf, int index, JournalCursor cursor) {
     step(PUT, tree, leaf.high(index), leaf.low(index), leaf.row(index));
-    leaf.write(index, out);
+    leaf.write(index, cursor, out);
   }
 
   /** Adds a row that replaces {@code before}: only its changed bytes, if it is large. */
@@ -78,16 +80,18 @@ public final class Delta {
 
   private final class TreeSteps implements Difference.Visitor {
     private final int inTree;
+    private final Store older;
     private final Store newer;
 
-    TreeSteps(int inTree, Store newer) {
+    TreeSteps(int inTree, Store older, Store newer) {
+      this.older = older;
       this.inTree = inTree;
       this.newer = newer;
     }
 
     @Override
     public void added(Leaf after, int index) {
-      add(inTree, after, index);
+      add(inTree, after, index, newer.cursor());
     }
 
     @Override
@@ -97,13 +101,16 @@ public final class Delta {
 
     @Override
     public void changed(Leaf before, int beforeIndex, Leaf after, int afterIndex) {
-      byte[] patch = before.patchTo(beforeIndex, after, afterIndex);
+      var rows = new RowComparison(older.cursor(), newer.cursor());
+      byte[] patch = rows.patch(before, beforeIndex, after, afterIndex);
       if (patch == null) {
-        added(after, afterIndex);
-      } else {
+        if (!rows.isSame(before, beforeIndex, after, afterIndex)) {
+          added(after, afterIndex);
+        }
+      } else if (!Patch.isEmpty(patch)) {
         stepAt(PATCH, after, afterIndex);
         out.raw(patch);
-        newer.share(after, afterIndex, before, beforeIndex, patch);
+        newer.share(inTree, after, afterIndex, older, patch);
       }
     }
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class Difference {
   private Difference() {}
 
-  /** Sees the rows that differ, in order, where they lie. */
+  /** Sees the rows that differ, in order, where they lie. Large ones differ if their arrays do. */
   interface Visitor {
     void added(Leaf after, int index);
 

@@ -5,13 +5,13 @@ import blackboard.wire.codec.Output;
 import blackboard.wire.space.Patch;
 import java.util.Arrays;
 import java.util.Objects;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Rows packed one after another. A large row is an array of its own, which copies of the page
- * share, so it is never copied because a neighbour changed. Once patched, it is a {@link
- * RowVersion}.
+ * share, so it is never copied because a neighbour changed. Once patched, it is a {@link PatchedRow},
+ * which each store reads through its own cursor.
  */
 final class Leaf extends Page {
   private static final int OBJECT_BYTES = 64;
@@ -26,16 +26,13 @@ final class Leaf extends Page {
 
   private byte[] data;
 
-  /** For each large row, its array or its {@link RowVersion}. */
+  /** For each large row, its array or its {@link PatchedRow}. */
   private @Nullable Object @Nullable [] large;
 
   /** A copy that only overwrites rows with others as long shares its ends, as it does its keys. */
   private Generation endsOwner;
 
-  /**
-   * For each large row, the low bits of the number of the generation that made its array. A patch
-   * keeps the array, so a copy that only patches rows shares these.
-   */
+  /** For each large row, the low bits of the number of the generation that made its array. */
   private int[] births = NO_BIRTHS;
 
   private Generation birthsOwner;
@@ -70,29 +67,35 @@ final class Leaf extends Page {
     }
   }
 
-  byte[] bytes(int index) {
+  byte[] bytes(int index, JournalCursor cursor) {
     Object own = large(index);
     if (own == null) {
       return Arrays.copyOfRange(data, start(index), ends[index]);
     }
-    return own instanceof RowVersion version ? version.bytes() : (byte[]) own;
+    return own instanceof PatchedRow patched ? cursor.copyOf(patched) : (byte[]) own;
+  }
+
+  /** Shows a row, if it can without copying a large one. The reader must not change it. */
+  <T> T look(int index, JournalCursor cursor, Function<byte[], T> reader) {
+    return large(index) instanceof PatchedRow patched
+        ? cursor.look(patched, reader)
+        : reader.apply(bytes(index, cursor));
   }
 
   /** Appends a row's length and bytes, with no copy between. */
-  void write(int index, Output out) {
-    switch (large(index)) {
-      case null -> out.bytes(data, start(index), length(index));
-      case RowVersion version ->
-          version.look(bytes -> {
-            out.bytes(bytes);
-            return out;
-          });
-      default -> out.bytes(bytes(index));
+  void write(int index, JournalCursor cursor, Output out) {
+    if (large(index) == null) {
+      out.bytes(data, start(index), length(index));
+      return;
     }
+    look(index, cursor, bytes -> {
+      out.bytes(bytes);
+      return out;
+    });
   }
 
-  Row toRow(int index) {
-    return new Row(high(index), low(index), row(index), bytes(index));
+  Row toRow(int index, JournalCursor cursor) {
+    return new Row(high(index), low(index), row(index), bytes(index, cursor));
   }
 
   int length(int index) {
@@ -100,16 +103,24 @@ final class Leaf extends Page {
     if (own == null) {
       return ends[index] - start(index);
     }
-    return own instanceof RowVersion version ? version.length() : ((byte[]) own).length;
+    return own instanceof PatchedRow patched ? patched.bytes.length : ((byte[]) own).length;
   }
 
-  void show(int index, Input input) {
-    if (large(index) != null) {
-      byte[] own = large(index) instanceof RowVersion version ? version.lend() : bytes(index);
-      input.moveTo(own, 0, own.length);
-    } else {
+  void show(int index, JournalCursor cursor, Input input) {
+    Object own = large(index);
+    if (own == null) {
       input.moveTo(data, start(index), ends[index] - start(index));
+      return;
     }
+    byte[] bytes =
+        own instanceof PatchedRow patched && !cursor.isBehind(patched)
+            ? patched.bytes
+            : bytes(index, cursor);
+    input.moveTo(bytes, 0, bytes.length);
+  }
+
+  int find(RowKey key) {
+    return find(0, key.high(), key.low(), key.row());
   }
 
   /** Whether such a row is copied into its page. A larger one must come as a whole array. */
@@ -128,8 +139,13 @@ final class Leaf extends Page {
   }
 
   /** A large row, if it has been patched. */
-  @Nullable RowVersion version(int index) {
-    return large(index) instanceof RowVersion version ? version : null;
+  @Nullable PatchedRow patchedRow(int index) {
+    return large(index) instanceof PatchedRow patched ? patched : null;
+  }
+
+  /** Whether two leaves have the same array for a large row. */
+  boolean sharesLarge(int index, Leaf other, int otherIndex) {
+    return large(index) != null && large(index) == other.large(otherIndex);
   }
 
   /** Whether both leaves are known to hold the same keys at the same indexes. */
@@ -141,7 +157,7 @@ final class Leaf extends Page {
   int nextDifference(Leaf other, int from) {
     if (large != null || other.large != null) {
       int index = from;
-      while (index < count && large(index) != null && large(index) == other.large(index)) {
+      while (index < count && sharesLarge(index, other, index)) {
         index++;
       }
       return index;
@@ -162,11 +178,12 @@ final class Leaf extends Page {
     return index;
   }
 
+  /** Whether two rows are the same small bytes, or the same large array. */
   boolean hasBytesOf(int index, Leaf other, int otherIndex) {
     Object own = large(index);
     Object others = other.large(otherIndex);
     if (own != null || others != null) {
-      return own == others || hasLargeBytesOf(index, other, otherIndex);
+      return own == others;
     }
     return Arrays.equals(
         data,
@@ -177,56 +194,19 @@ final class Leaf extends Page {
         other.ends[otherIndex]);
   }
 
-  private boolean hasLargeBytesOf(int index, Leaf other, int otherIndex) {
-    if (length(index) != other.length(otherIndex)) {
-      return false;
-    }
-    byte[] patch = knownPatchTo(index, other, otherIndex);
-    return patch != null
-        ? Patch.isEmpty(patch)
-        : compareWith(index, other.bytes(otherIndex), Arrays::equals);
-  }
-
-  /** What turns a row into one of a newer leaf, if a patch suits them. */
-  byte @Nullable [] patchTo(int index, Leaf newer, int newerIndex) {
-    if (large(index) == null || !Patch.suits(length(index), newer.length(newerIndex))) {
-      return null;
-    }
-    if (large(index) == newer.large(newerIndex)) {
-      return Patch.empty();
-    }
-    byte[] known = knownPatchTo(index, newer, newerIndex);
-    return known != null ? known : compareWith(index, newer.bytes(newerIndex), Patch::between);
-  }
-
-  private byte @Nullable [] knownPatchTo(int index, Leaf newer, int newerIndex) {
-    return large(index) instanceof RowVersion before
-            && newer.large(newerIndex) instanceof RowVersion after
-        ? before.patchTo(after)
-        : null;
-  }
-
-  private <T> T compareWith(int index, byte[] other, BiFunction<byte[], byte[], T> comparison) {
-    return large(index) instanceof RowVersion version
-        ? version.look(bytes -> comparison.apply(bytes, other))
-        : comparison.apply(bytes(index), other);
-  }
-
-  /** Replaces a large row of this owned page with what a checked patch makes of a row as long. */
-  void setPatched(int index, Leaf base, int baseIndex, byte[] patch) {
-    RowVersion before = base.version(baseIndex);
-    long birth = base.birth(baseIndex);
+  /** Replaces a large row of this owned page with a new one that is as long. */
+  void setPatched(int index, PatchedRow row) {
     dropRow(index);
-    RowVersion after =
-        before != null ? before.patched(patch) : RowVersion.of(base.bytes(baseIndex), patch);
-    if (before != null && after.sharesArrayWith(before)) {
-      // The array that was dropped with the base row lives on. All states that have it get the
-      // link.
-      owner.drop(birth, RowVersion.linkBytes(patch) - owner.rowBytes(after.length()));
-      setLarge(index, after, birth);
-    } else {
-      setLarge(index, after, owner.number);
-    }
+    setLarge(index, row, owner.number);
+  }
+
+  /** Gives a large row of this owned page the array of an older leaf back, which it had dropped. */
+  void takeBack(int index, Leaf older, int olderIndex) {
+    dropRow(index);
+    older.visitRow(olderIndex, (row, birth, bytes) -> {
+      owner.drop(birth, -bytes);
+      setLarge(index, row, birth);
+    });
   }
 
   @Override
@@ -259,10 +239,9 @@ final class Leaf extends Page {
   /** Shows what a row keeps outside its page. */
   void visitRow(int index, Parts parts) {
     Object own = large(index);
-    if (own instanceof RowVersion version) {
-      version.visitParts(parts, birth(index), owner.rowBytes(version.length()));
-    } else if (own != null) {
-      parts.visit(own, birth(index), owner.rowBytes(length(index)));
+    if (own != null) {
+      long bytes = owner.rowBytes(length(index)) + (own instanceof PatchedRow ? PatchedRow.OBJECT_BYTES : 0);
+      parts.visit(own, birth(index), bytes);
     }
   }
 

@@ -44,10 +44,10 @@ public final class Pieces implements Iterator<byte[]> {
     Page.Visitor fill =
         (leaf, index) -> {
           if (out.size() - start >= pieceBytes) {
-            next = leaf.toRow(index);
+            next = leaf.toRow(index, store.cursor());
             return false;
           }
-          delta.add(tree, leaf, index);
+          delta.add(tree, leaf, index, store.cursor());
           return true;
         };
     while (hasNext() && store.scanInPlace(tree, next, fill)) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * whatever the store holds, and a fork that nobody changes is a frozen state that any thread may
  * read: a snapshot, a checkpoint, or the state to return to.
  *
- * <p>Arrays that go in or come out must not be changed afterwards.
+ * <p>Only one thread at a time may patch a store or any of its forks, or make or apply their deltas.
+ * Arrays that go in or come out must not be changed afterwards.
  */
 public final class Store {
   /** Roughly what a row costs besides its bytes. */
@@ -36,6 +37,7 @@ public final class Store {
   private long[] byteCounts;
   private long putBytes;
   private Waste waste = Waste.NONE;
+  private JournalCursor cursor = JournalCursor.NONE;
 
   /** Made by the first change, so a frozen store, which many threads may read, has none. */
   private @Nullable Shortcuts shortcuts;
@@ -84,6 +86,7 @@ public final class Store {
     fork.generation = generation;
     fork.putBytes = putBytes;
     fork.waste = waste;
+    fork.cursor = cursor.copy();
     return fork;
   }
 
@@ -111,7 +114,7 @@ public final class Store {
   public byte @Nullable [] get(int tree, long high, long low, long row) {
     Leaf leaf = leaf(tree, high, low, row);
     int index = leaf == null ? -1 : leaf.find(0, high, low, row);
-    return leaf == null || index < 0 ? null : leaf.bytes(index);
+    return leaf == null || index < 0 ? null : leaf.bytes(index, cursor);
   }
 
   /**
@@ -122,7 +125,7 @@ public final class Store {
     int slot = Shortcuts.slot(tree, high, row);
     Leaf leaf = shortcuts == null ? null : shortcuts.leaf(slot, tree, high, low, row);
     if (shortcuts != null && leaf != null) {
-      leaf.show(shortcuts.index(slot), input);
+      leaf.show(shortcuts.index(slot), cursor, input);
       return true;
     }
     leaf = leaf(tree, high, low, row);
@@ -133,7 +136,7 @@ public final class Store {
     if (shortcuts != null && leaf.owner == owner) {
       shortcuts.note(slot, tree, leaf, index);
     }
-    leaf.show(index, input);
+    leaf.show(index, cursor, input);
     return true;
   }
 
@@ -186,41 +189,102 @@ public final class Store {
     changed(tree, sibling == null ? root : Branch.over(root, sibling));
   }
 
-  /** Changes a large row by the next patch of an input, and returns whether there is one. */
+  /** Changes a row by a patch that was made for it, which the next delta then need not find. */
+  public void patch(int tree, long high, long low, long row, byte[] patch) {
+    if (!patch(tree, high, low, row, new Input(patch))) {
+      throw new IllegalArgumentException("tree %d has no such row to patch".formatted(tree));
+    }
+  }
+
+  /** Changes a row by the next patch of an input, and returns whether there is such a row. */
   boolean patch(int tree, long high, long low, long row, Input in) {
-    Leaf leaf = leaf(tree, high, low, row);
-    int index = leaf == null ? -1 : leaf.find(0, high, low, row);
-    if (leaf == null || index < 0 || Leaf.packs(leaf.length(index))) {
+    reachOpenEnd();
+    var key = new RowKey(tree, high, low, row);
+    Leaf leaf = leaf(key);
+    int index = leaf == null ? -1 : leaf.find(key);
+    if (leaf == null || index < 0) {
       return false;
     }
-    setPatched(tree, leaf, index, Patch.read(in, leaf.length(index)));
+    PatchedRow patched = leaf.patchedRow(index);
+    if (patched != null && cursor.journal.takes(patched)) {
+      putBytes += patched.bytes.length;
+      patchInPlace(key, patched, in);
+      return true;
+    }
+    byte[] bytes = leaf.look(index, cursor, byte[]::clone);
+    Patch.applyNext(in, bytes);
+    if (Leaf.packs(bytes.length)) {
+      put(tree, high, low, row, bytes);
+    } else {
+      putBytes += bytes.length;
+      ownLeaf(key).setPatched(index, cursor.journal.adopt(bytes));
+    }
     return true;
   }
 
-  /** Changes a row by a patch that was made for it, which the next delta then need not find. */
-  public void patch(int tree, long high, long low, long row, byte[] patch) {
-    Leaf leaf = Objects.requireNonNull(leaf(tree, high, low, row));
-    int index = leaf.find(0, high, low, row);
-    RowVersion version = leaf.version(index);
-    if (version != null && version.takes(patch)) {
-      setPatched(tree, leaf, index, patch);
+  /** Lets a row that was put whole share its memory with the older one that a patch starts from. */
+  void share(int tree, Leaf leaf, int index, Store older, byte[] patch) {
+    if (leaf.owner != owner || leaf.patchedRow(index) != null) {
+      return;
+    }
+    reachOpenEnd();
+    var key = new RowKey(tree, leaf, index);
+    Leaf before = Objects.requireNonNull(older.leaf(key));
+    int beforeIndex = before.find(key);
+    PatchedRow patched = before.patchedRow(beforeIndex);
+    if (patched != null && cursor.journal.takes(patched) && !older.cursor.isBehind(patched)) {
+      patchInPlace(key, patched, new Input(patch));
+      leaf.takeBack(index, before, beforeIndex);
     } else {
-      // A new array has no link from the old one, so the delta will compare the two.
-      byte[] bytes = version != null ? version.lend() : leaf.bytes(index);
-      put(tree, high, low, row, Patch.apply(bytes, patch));
+      leaf.setPatched(index, cursor.journal.adopt(leaf.look(index, cursor, byte[]::clone)));
     }
   }
 
-  private void setPatched(int tree, Leaf leaf, int index, byte[] patch) {
-    putBytes += leaf.length(index);
-    Leaf own = ownLeaf(tree, leaf.high(index), leaf.low(index), leaf.row(index));
-    own.setPatched(index, leaf, index, patch);
+  /** Only old states need the record, so the store drops it at once. */
+  private void patchInPlace(RowKey key, PatchedRow row, Input patch) {
+    cursor.journal.apply(key, row, patch);
+    dropLaterRecords();
+    cursor.moveToEnd();
   }
 
-  /** Lets a row that was put whole share its memory with the older one that a patch starts from. */
-  void share(Leaf leaf, int index, Leaf older, int olderIndex, byte[] patch) {
-    if (leaf.owner == owner && leaf.version(index) == null) {
-      leaf.setPatched(index, older, olderIndex, patch);
+  private void dropLaterRecords() {
+    owner().drop(cursor.journal.birth, cursor.journal.end() - cursor.position());
+  }
+
+  private void reachOpenEnd() {
+    catchUp();
+    if (cursor == JournalCursor.NONE || !cursor.journal.staysOpen(this::sizeBytes)) {
+      cursor = new JournalCursor(new Journal(owner().number));
+    }
+  }
+
+  /**
+   * Passes over the patches of other forks, such as a deposed leader's, by taking its own copies of
+   * their rows.
+   */
+  private void catchUp() {
+    Journal journal = cursor.journal;
+    if (cursor.position() == journal.end()) {
+      return;
+    }
+    cursor.forEachPatched(journal.end(), this::copyIfBehind);
+    dropLaterRecords();
+    cursor = journal.staysOpen(this::sizeBytes) ? new JournalCursor(journal) : JournalCursor.NONE;
+  }
+
+  /** Catching up replaces pages, so it must be over before a comparison {@link #share}s rows. */
+  void prepareToShare() {
+    if (owner != null) {
+      catchUp();
+    }
+  }
+
+  private void copyIfBehind(RowKey key) {
+    Leaf leaf = leaf(key);
+    int index = leaf == null ? -1 : leaf.find(key);
+    PatchedRow patched = leaf == null || index < 0 ? null : leaf.patchedRow(index);
+    if (patched != null && cursor.isBehind(patched)) {
+      put(key.tree(), key.high(), key.low(), key.row(), cursor.copyOf(patched));
     }
   }
 
@@ -261,7 +325,7 @@ public final class Store {
   /** Visits the rows from a key on, and returns whether it reached the end. */
   public boolean scan(int tree, long high, long low, long row, Visitor visitor) {
     Page root = root(tree);
-    return root == null || root.scan(high, low, row, (leaf, i) -> visitor.visit(leaf.toRow(i)));
+    return root == null || root.scan(high, low, row, (leaf, i) -> visitor.visit(leaf.toRow(i, cursor)));
   }
 
   public boolean scan(int tree, Visitor visitor) {
@@ -279,12 +343,13 @@ public final class Store {
 
   /** Visits the rows that share the first two parts of a key, from {@code row} on. */
   public void scanAt(int tree, long high, long low, long row, Visitor visitor) {
-    scanInPlaceAt(tree, high, low, row, (leaf, i) -> visitor.visit(leaf.toRow(i)));
+    scanInPlaceAt(tree, high, low, row, (leaf, i) -> visitor.visit(leaf.toRow(i, cursor)));
   }
 
   /** Visits a key's rows from one on, each as a patch to an older store's row if one suits. */
   public void scanPatchesAt(
       int tree, long high, long low, long from, Store older, PatchVisitor visitor) {
+    var rows = new RowComparison(older.cursor, cursor);
     scanInPlaceAt(
         tree,
         high,
@@ -294,8 +359,8 @@ public final class Store {
           long row = leaf.row(i);
           Leaf before = older.leaf(tree, high, low, row);
           int index = before == null ? -1 : before.find(0, high, low, row);
-          byte[] patch = before == null || index < 0 ? null : before.patchTo(index, leaf, i);
-          return visitor.visit(row, patch != null, patch != null ? patch : leaf.bytes(i));
+          byte[] patch = before == null || index < 0 ? null : rows.patch(before, index, leaf, i);
+          return visitor.visit(row, patch != null, patch != null ? patch : leaf.bytes(i, cursor));
         });
   }
 
@@ -372,14 +437,14 @@ public final class Store {
         return false;
       }
     }
-    return true;
+    return cursor.journal == fork.cursor.journal && cursor.position() == fork.cursor.position();
   }
 
   /** Visits, in order, the keys of a tree's rows that differ from an older store's. */
   public void differingKeys(int tree, Store older, KeyVisitor visitor) {
-    differences(
+    var rows = new RowComparison(older.cursor, cursor);
+    new Comparison(older, this, other -> other == tree).visit(
         tree,
-        older,
         new Difference.Visitor() {
           @Override
           public void added(Leaf after, int index) {
@@ -393,13 +458,15 @@ public final class Store {
 
           @Override
           public void changed(Leaf before, int beforeIndex, Leaf after, int afterIndex) {
-            added(after, afterIndex);
+if (!rows.isSame(before, beforeIndex, after, afterIndex)) {
+added(after, afterIndex);
+}
           }
         });
   }
 
-  void differences(int tree, Store older, Difference.Visitor visitor) {
-    Difference.between(older.root(tree), root(tree), visitor);
+  JournalCursor cursor() {
+    return cursor;
   }
 
   private void resized(int tree, int oldLength, int newLength) {
@@ -426,6 +493,10 @@ public final class Store {
     return tree < roots.length ? roots[tree] : null;
   }
 
+  @Nullable Leaf leaf(RowKey key) {
+    return leaf(key.tree(), key.high(), key.low(), key.row());
+  }
+
   private @Nullable Leaf leaf(int tree, long high, long low, long row) {
     Page page = root(tree);
     while (page instanceof Branch branch) {
@@ -435,11 +506,11 @@ public final class Store {
   }
 
   /** The leaf of a row that is known to exist, copied first if another store shares it. */
-  private Leaf ownLeaf(int tree, long high, long low, long row) {
-    Page page = Objects.requireNonNull(root(tree)).ownedBy(owner());
-    roots[tree] = page;
+  private Leaf ownLeaf(RowKey key) {
+    Page page = Objects.requireNonNull(root(key.tree())).ownedBy(owner());
+    roots[key.tree()] = page;
     while (page instanceof Branch branch) {
-      page = branch.ownChild(branch.childIndex(high, low, row));
+      page = branch.ownChild(branch.childIndex(key.high(), key.low(), key.row()));
     }
     return (Leaf) page;
   }

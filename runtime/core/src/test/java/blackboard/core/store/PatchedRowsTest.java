@@ -112,8 +112,8 @@ class PatchedRowsTest {
     long pageBytes = Census.bytesBeyond(new Store(), List.of(State.first().follower)) - ROW_BYTES;
     assertThat(Census.bytesBeyond(state.follower, List.of(old.follower)))
         .isBetween(
-            (long) RowVersion.ROWS_PER_CHAIN * ROW_BYTES,
-            (RowVersion.ROWS_PER_CHAIN + 1L) * ROW_BYTES + pageBytes + 100);
+            (long) Journal.MOST_ROW_SIZES * ROW_BYTES,
+            (Journal.MOST_ROW_SIZES + 1L) * ROW_BYTES + pageBytes + 100);
     old.check();
   }
 

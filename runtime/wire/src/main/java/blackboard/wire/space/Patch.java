@@ -172,22 +172,34 @@ public final class Patch {
 
   /** The same for a row that fills only the start of its array. */
   public static void applyInPlace(byte[] row, int length, byte[] patch) {
-    walk(patch, length, row, 1);
+    walk(patch, 0, length, row, 1);
   }
 
-  /** Turns a row back into the one that its patch was written from. */
-  public static void undoInPlace(byte[] row, byte[] patch) {
-    walk(patch, row.length, row, -1);
+  /** Changes a row by the next patch of an input, or else throws and leaves it as it was. */
+  public static void applyNext(Input in, byte[] row) {
+    int start = in.position();
+    try {
+      in.skip(walk(in.array(), start, row.length, row, 1) - start);
+    } catch (MalformedException e) {
+      // This stops at the same step. Checking first would take a second pass over every patch.
+      undoInPlace(row, in.array(), start);
+      throw e;
+    }
   }
 
-  /** Adds or subtracts a patch's amounts. */
-  private static void walk(byte[] patch, int length, byte[] row, int sign) {
+  /** Turns a row back into the one that the patch at an offset was written from. */
+  public static void undoInPlace(byte[] row, byte[] patch, int offset) {
+    walk(patch, offset, row.length, row, -1);
+  }
+
+  /** Adds or subtracts a patch's amounts, and returns where the patch ends. */
+  private static int walk(byte[] patch, int offset, int length, byte[] row, int sign) {
     // The last word may overlap the one before it, so it is read before that one changes.
     int last = length - WORD;
     int lastWord = last < 0 ? 0 : word(row, last);
     int[] recent = new int[SLOTS];
     int done = 0;
-    int next = 0;
+    int next = offset;
     try {
       while (true) {
         int step = Byte.toUnsignedInt(patch[next++]);
@@ -200,7 +212,7 @@ public final class Patch {
             shift += 7;
           } while (patch[next++] < 0);
           if (gap == -1) {
-            return;
+            return next;
           }
         }
         checkGap(gap, done, length);

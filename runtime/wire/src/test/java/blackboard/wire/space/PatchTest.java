@@ -37,7 +37,7 @@ class PatchTest {
       assertThat(Patch.apply(before, patch)).isEqualTo(after);
       assertThat(before).isEqualTo(kept);
       assertThat(Patch.isEmpty(patch)).isEqualTo(Arrays.equals(before, after));
-      Patch.undoInPlace(after, patch);
+      Patch.undoInPlace(after, patch, 0);
       assertThat(after).isEqualTo(before);
     }
   }
@@ -52,6 +52,24 @@ class PatchTest {
       }
       assertThat(Patch.between(before, after.array()).length).isLessThan(1010);
     }
+  }
+
+  @Test
+  void aDamagedPatchThatIsRefusedLeavesItsRowAsItWas() {
+    int refused = 0;
+    for (int i = 0; i < 5000; i++) {
+      byte[] before = row(256 + random.nextInt(8));
+      byte[] patch = Patch.between(before, row(before.length));
+      patch[random.nextInt(patch.length)] = (byte) random.nextInt();
+      byte[] row = before.clone();
+      try {
+        Patch.applyNext(new Input(patch, 0, patch.length - random.nextInt(2)), row);
+      } catch (MalformedException _) {
+        refused++;
+        assertThat(row).isEqualTo(before);
+      }
+    }
+    assertThat(refused).isGreaterThan(2000);
   }
 
   @Test
