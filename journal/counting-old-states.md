@@ -30,8 +30,8 @@ snapshot's late chunks would each have had charges to take back. Instead each fo
 **A page is not one part.** Its copy shares its keys, its rows' ends and its rows' births until it changes them. For rows of 8 bytes those are up to three quarters of the page, so each has its own stamp.
 A large row's birth is an `int` in its leaf, which adds about 7 bytes to such a row. Stamps and all, a leaf grew from 48 bytes to 64.
 
-**A patch keeps its row's birth.** Every state that has any version of the array also keeps all later links, so each link is dropped at once with the array's birth. A row that was put whole and then
-found to differ little takes its drop back within the same list.
+**A patch keeps its row's birth.** Its record in [the journal of patches](a-journal-of-patches.md) is dropped at once, with that journal's birth. A row that was put whole and then
+found to differ little takes its drop back within the same list. The figures below are from before that journal, when each row had a chain of patches.
 
 `AccountAgainstHeapTest` holds three states through twelve rounds of changes, closes them, and asks the collector:
 
@@ -43,8 +43,8 @@ found to differ little takes its drop back within the same list.
 | The same, all replaced | 60,118,160 | 60,119,520 |
 | 2,000 of 4,000, a tenth of each patched | 3,462,064 | 3,531,520 |
 
-`HeldStatesTest` and the simulator demand that the count equals a walk to the byte. Three things are still miscounted. One array that is stored under two keys counts twice, as it does in a live store.
-Links that a deposed leader or a warm-up added to a row count only once that row is dropped. And a reader that is in the middle of one request keeps a closed state for that long.
+`HeldStatesTest` and the simulator demand that the count equals a walk to the byte. Two things are still miscounted. One array that is stored under two keys counts twice, as it does in a live store.
+And a reader that is in the middle of one request keeps a closed state for that long.
 
 **Cost.** Builds with and without the count ran alternately, three times each, on seven cores that other work shared. Differences are within that noise.
 
@@ -56,17 +56,6 @@ Links that a deposed leader or a warm-up added to a row count only once that row
 | Meridian, 1.5 million edges and 10,000 updates a second, cores | 2.7, 2.7, 2.7 | 2.0, 2.8, 2.5 |
 
 Meridian's runs fill the time that they get, so its cores say little. Its freshness p99 was 132, 89 and 155 ms without, and 246, 67 and 113 with; a build ran beside the slowest.
-
-## With a journal of patches
-
-The plan for cheaper updates replaces `RowVersion`'s chains by one journal for all rows, which a frozen state keeps from its position on. The count needs no new idea for that.
-
-- A patch then copies no page and leaves its row's birth alone. Its record is kept by *every* older state, so it is `owner().drop(0, recordBytes)`: a part that was born before all of them.
-  Consecutive drops of one birth share one element of the list, so that costs an addition. `owner()` must be called, since it starts the generation that tells two positions apart.
-- When the oldest state closes, nobody inherits its records, and they are free. The journal frees whole blocks, so the count is short by at most one block for each replica.
-- `Leaf.setPatched`'s drop and `RowVersion.visitParts` go. `Census` adds the journal's bytes between the oldest state and the live one.
-- **A trap:** if a record points to its row, it keeps that array alive for states that never had it. Records should name rows by their keys, or a patched row must take the birth 0.
-- A state's cost is then no longer bounded by five times its size, so a long pin on a hot table will expire sooner. The budget already handles that.
 
 ## One budget
 

@@ -62,3 +62,4 @@ partition's own thread ever patches, so that thread may borrow the array; any ot
 
 The wrong guess was that the young pauses would nearly vanish. At 50 million edges their median went from about 35 ms to 24. What
 survives now is many small things, pages and links, and most of a pause goes on following them from old objects.
+[A journal of patches](a-journal-of-patches.md) has since replaced the chains.

@@ -1,11 +1,11 @@
 package blackboard.core.store;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Finds by brute force what {@link HeldStates} counts, so that tests can compare the two. */

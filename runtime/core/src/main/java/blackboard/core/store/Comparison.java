@@ -1,13 +1,9 @@
 package blackboard.core.store;
 
-import blackboard.wire.space.Patch;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds how two stores differ. Their pages show the rows that were put or removed, and the journal
@@ -37,14 +33,17 @@ final class Comparison {
     patched.sort(null);
   }
 
-  /** Visits a tree's differences in order. A large row may be visited as changed though it is not. */
+  /**
+   * Visits a tree's differences in order. A large row may be visited as changed though it is not.
+   */
   void visit(int tree, Difference.Visitor visitor) {
     if (visitedCount == patched.size() || patched.get(visitedCount).tree() != tree) {
       Difference.between(older.root(tree), newer.root(tree), visitor);
       return;
     }
     Difference.between(older.root(tree), newer.root(tree), new WithPatched(tree, visitor));
-    visitPatchedBefore(new RowKey(tree + 1, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE), visitor);
+    visitPatchedBefore(
+        new RowKey(tree + 1, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE), visitor);
   }
 
   private void visitPatchedBefore(RowKey bound, Difference.Visitor visitor) {

@@ -1,9 +1,9 @@
 package blackboard.core.store;
 
-import java.util.function.LongSupplier;
-import blackboard.wire.space.Patch;
 import blackboard.wire.codec.Input;
+import blackboard.wire.space.Patch;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +90,9 @@ final class Journal {
     long position = end;
     JournalBlock block = tail();
     if (!block.hasRoom(position, recordBytes)) {
-      tail = block.follow(position, recordBytes, Math.clamp(rowBytes / BLOCKS_IN_ROWS, 0, MOST_BLOCK_BYTES));
+      tail =
+          block.follow(
+              position, recordBytes, Math.clamp(rowBytes / BLOCKS_IN_ROWS, 0, MOST_BLOCK_BYTES));
       block.next = tail;
       block = tail;
     }

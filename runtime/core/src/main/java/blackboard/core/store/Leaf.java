@@ -2,7 +2,6 @@ package blackboard.core.store;
 
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
-import blackboard.wire.space.Patch;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Function;
@@ -10,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Rows packed one after another. A large row is an array of its own, which copies of the page
- * share, so it is never copied because a neighbour changed. Once patched, it is a {@link PatchedRow},
- * which each store reads through its own cursor.
+ * share, so it is never copied because a neighbour changed. Once patched, it is a {@link
+ * PatchedRow}, which each store reads through its own cursor.
  */
 final class Leaf extends Page {
   private static final int OBJECT_BYTES = 64;
@@ -88,10 +87,13 @@ final class Leaf extends Page {
       out.bytes(data, start(index), length(index));
       return;
     }
-    look(index, cursor, bytes -> {
-      out.bytes(bytes);
-      return out;
-    });
+    look(
+        index,
+        cursor,
+        bytes -> {
+          out.bytes(bytes);
+          return out;
+        });
   }
 
   Row toRow(int index, JournalCursor cursor) {
@@ -203,10 +205,12 @@ final class Leaf extends Page {
   /** Gives a large row of this owned page the array of an older leaf back, which it had dropped. */
   void takeBack(int index, Leaf older, int olderIndex) {
     dropRow(index);
-    older.visitRow(olderIndex, (row, birth, bytes) -> {
-      owner.drop(birth, -bytes);
-      setLarge(index, row, birth);
-    });
+    older.visitRow(
+        olderIndex,
+        (row, birth, bytes) -> {
+          owner.drop(birth, -bytes);
+          setLarge(index, row, birth);
+        });
   }
 
   @Override
@@ -240,7 +244,8 @@ final class Leaf extends Page {
   void visitRow(int index, Parts parts) {
     Object own = large(index);
     if (own != null) {
-      long bytes = owner.rowBytes(length(index)) + (own instanceof PatchedRow ? PatchedRow.OBJECT_BYTES : 0);
+      long bytes =
+          owner.rowBytes(length(index)) + (own instanceof PatchedRow ? PatchedRow.OBJECT_BYTES : 0);
       parts.visit(own, birth(index), bytes);
     }
   }

@@ -5,7 +5,9 @@ import java.util.Arrays;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Compares one store's rows with another's, by the journal if that knows and else by their bytes. */
+/**
+ * Compares one store's rows with another's, by the journal if that knows and else by their bytes.
+ */
 record RowComparison(JournalCursor older, JournalCursor newer) {
   /** Whether a row that was visited as changed has the same bytes after all. */
   boolean isSame(Leaf before, int i, Leaf after, int j) {
@@ -45,5 +47,4 @@ record RowComparison(JournalCursor older, JournalCursor newer) {
     byte[] bytes = after.bytes(j, newer);
     return before.look(i, older, earlier -> how.apply(earlier, bytes));
   }
-
 }

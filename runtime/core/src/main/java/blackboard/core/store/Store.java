@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * whatever the store holds, and a fork that nobody changes is a frozen state that any thread may
  * read: a snapshot, a checkpoint, or the state to return to.
  *
- * <p>Only one thread at a time may patch a store or any of its forks, or make or apply their deltas.
- * Arrays that go in or come out must not be changed afterwards.
+ * <p>Only one thread at a time may patch a store or any of its forks, or make or apply their
+ * deltas. Arrays that go in or come out must not be changed afterwards.
  */
 public final class Store {
   /** Roughly what a row costs besides its bytes. */
@@ -325,7 +325,8 @@ public final class Store {
   /** Visits the rows from a key on, and returns whether it reached the end. */
   public boolean scan(int tree, long high, long low, long row, Visitor visitor) {
     Page root = root(tree);
-    return root == null || root.scan(high, low, row, (leaf, i) -> visitor.visit(leaf.toRow(i, cursor)));
+    return root == null
+        || root.scan(high, low, row, (leaf, i) -> visitor.visit(leaf.toRow(i, cursor)));
   }
 
   public boolean scan(int tree, Visitor visitor) {
@@ -443,26 +444,27 @@ public final class Store {
   /** Visits, in order, the keys of a tree's rows that differ from an older store's. */
   public void differingKeys(int tree, Store older, KeyVisitor visitor) {
     var rows = new RowComparison(older.cursor, cursor);
-    new Comparison(older, this, other -> other == tree).visit(
-        tree,
-        new Difference.Visitor() {
-          @Override
-          public void added(Leaf after, int index) {
-            visitor.visit(after.high(index), after.low(index));
-          }
+    new Comparison(older, this, other -> other == tree)
+        .visit(
+            tree,
+            new Difference.Visitor() {
+              @Override
+              public void added(Leaf after, int index) {
+                visitor.visit(after.high(index), after.low(index));
+              }
 
-          @Override
-          public void removed(Leaf before, int index) {
-            added(before, index);
-          }
+              @Override
+              public void removed(Leaf before, int index) {
+                added(before, index);
+              }
 
-          @Override
-          public void changed(Leaf before, int beforeIndex, Leaf after, int afterIndex) {
-if (!rows.isSame(before, beforeIndex, after, afterIndex)) {
-added(after, afterIndex);
-}
-          }
-        });
+              @Override
+              public void changed(Leaf before, int beforeIndex, Leaf after, int afterIndex) {
+                if (!rows.isSame(before, beforeIndex, after, afterIndex)) {
+                  added(after, afterIndex);
+                }
+              }
+            });
   }
 
   JournalCursor cursor() {

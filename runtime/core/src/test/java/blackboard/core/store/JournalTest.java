@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Forks that patch the same rows in turns must each behave as a plain map of their own. */
+@SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
 class JournalTest {
   private static final int TREES = 2;
   private static final int[] LENGTHS = {8, 128, 129, 255, 256, 1001, 1001, 1001, 6000};
@@ -89,7 +90,12 @@ class JournalTest {
       }
       model.forEach((key, row) -> {
         var made = new ArrayList<byte[]>();
-        store.scanPatchesAt(key.tree(), key.high(), key.low(), key.row(), older.store,
+        store.scanPatchesAt(
+            key.tree(),
+            key.high(),
+            key.low(),
+            key.row(),
+            older.store,
             (_, isPatch, bytes) ->
                 !made.add(isPatch ? Patch.apply(older.model.get(key).array(), bytes) : bytes));
         assertThat(ByteBuffer.wrap(made.getFirst())).isEqualTo(row);
@@ -110,8 +116,12 @@ class JournalTest {
     var content = new TreeMap<RowKey, ByteBuffer>();
     for (int each = 0; each < TREES; each++) {
       int tree = each;
-      store.scan(tree, it ->
-          content.put(new RowKey(tree, it.high(), it.low(), it.row()), ByteBuffer.wrap(it.bytes())) == null);
+      store.scan(
+          tree,
+          it ->
+              content.put(
+                      new RowKey(tree, it.high(), it.low(), it.row()), ByteBuffer.wrap(it.bytes()))
+                  == null);
     }
     return content;
   }
