@@ -307,12 +307,14 @@ paths:
   /health:
     get:
       operationId: health
+      security: []
       summary: Whether the process runs.
       responses:
         "200": { description: It does. }
   /ready:
     get:
       operationId: ready
+      security: []
       summary: Whether a graph is loaded and the cache is warm.
       responses:
         "200": { description: Both are so. }
@@ -392,7 +394,7 @@ components:
               run: { $ref: "#/components/schemas/Whole" }
               warnings: { type: array, items: { type: string } }
     Error:
-      description: 400 malformed, 401 no token, 403 another site's page, 404 unknown, 413 too large, 429 busy, 503 unavailable.
+      description: 400 malformed, 401 no token, 403 too low a role or another site's page, 404 unknown, 413 too large, 429 busy, 503 unavailable.
       content:
         application/json:
           schema:

@@ -352,6 +352,7 @@ paths:
   /health:
     get:
       operationId: health
+      security: []
       summary: Whether this node answers.
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Node" } } } }
@@ -359,6 +360,7 @@ paths:
   /ready:
     get:
       operationId: readiness
+      security: []
       summary: Whether this node has caught up.
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Node" } } } }

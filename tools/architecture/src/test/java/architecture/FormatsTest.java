@@ -148,7 +148,7 @@ class FormatsTest {
 
   private String parts(Class<?> type) {
     if (type.isRecord()) {
-      return Arrays.stream(type.getRecordComponents())
+      return Arrays.stream(ReleasedShapes.releasedFields(type))
           .map(field -> describe(field.getGenericType()) + " " + field.getName())
           .collect(joining(", ", "(", ")"));
     }

@@ -1,6 +1,7 @@
 package architecture;
 
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Grown;
 import blackboard.wire.codec.Since;
 import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
@@ -88,6 +89,17 @@ final class ReleasedShapes {
         : shape.parts().stream().flatMap(it -> casesOf(it).stream()).distinct().toList();
   }
 
+  /** Only a {@link Grown} record's codec leaves marked fields out, and only those at its end. */
+  static RecordComponent[] releasedFields(Class<?> record) {
+    RecordComponent[] fields = record.getRecordComponents();
+    int count = fields.length;
+    while (Grown.class.isAssignableFrom(record)
+        && fields[count - 1].isAnnotationPresent(Since.class)) {
+      count--;
+    }
+    return Arrays.copyOf(fields, count);
+  }
+
   private static boolean isJdks(Class<?> type) {
     return type.getPackageName().startsWith("java.");
   }
@@ -104,7 +116,7 @@ final class ReleasedShapes {
       if (shape.isRecord() != type.isRecord()) {
         differences.add(name + " is now another kind of type, " + type.getName());
       } else if (type.isRecord()) {
-        compareFields(name, shape.parts(), type.getRecordComponents());
+        compareFields(name, shape.parts(), releasedFields(type));
       } else if (type.isEnum()) {
         compareConstants(name, shape.parts(), type);
       } else {

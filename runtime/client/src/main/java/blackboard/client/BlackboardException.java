@@ -37,7 +37,9 @@ public abstract sealed class BlackboardException extends RuntimeException {
     /** A part of the cluster that the call needs did not answer in time. */
     UNAVAILABLE,
     /** The lease, watch or snapshot is too old. */
-    EXPIRED
+    EXPIRED,
+    /** The client's token does not allow the call, or has been revoked. */
+    FORBIDDEN
   }
 
   /** The call changed nothing, and never will. */

@@ -146,6 +146,11 @@ public final class Client implements AutoCloseable {
     return links.isDisplaced();
   }
 
+  /** Whether the cluster has rejected this client's token for good. Any thread may ask. */
+  public boolean isBarred() {
+    return links.whyBarred().isPresent();
+  }
+
   public boolean isClosed() {
     return closed;
   }
@@ -324,6 +329,8 @@ public final class Client implements AutoCloseable {
             case NodeConnections.Redirected(int _, String reason, boolean _) ->
                 new NodeReply.Refused(reason);
             case NodeConnections.Unread(boolean _, String reason) -> new NodeReply.Refused(reason);
+            case NodeConnections.Denied(boolean _, String reason) ->
+                throw new Refused(Reason.FORBIDDEN, reason);
             case NodeConnections.Lost(boolean _, String reason) ->
                 throw new Refused(Reason.UNAVAILABLE, address + ": " + reason);
           });

@@ -402,7 +402,8 @@ public final class Mirror implements AutoCloseable {
   private void stumble(Throwable failure, Runnable again) {
     if (open.client.isClosed()) {
       close();
-    } else if (failure instanceof Refused refused && refused.reason() == Reason.NOT_FOUND) {
+    } else if (failure instanceof Refused refused
+        && (refused.reason() == Reason.NOT_FOUND || refused.reason() == Reason.FORBIDDEN)) {
       end(refused);
     } else if (failure instanceof BlackboardException) {
       trouble = " (" + failure.getMessage() + ")";

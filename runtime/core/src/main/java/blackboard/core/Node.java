@@ -8,6 +8,7 @@ import blackboard.core.agent.NodeParts;
 import blackboard.core.mesh.Handshake;
 import blackboard.wire.Envelope;
 import blackboard.wire.Network;
+import blackboard.wire.access.Grants;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Incarnation;
@@ -51,6 +52,7 @@ public final class Node implements Network.Receiver, AutoCloseable {
   private void dismissed(Dismissal news) {
     Incarnation last = Objects.requireNonNull(agent).incarnation();
     agent = null;
+    parts.events().grants(Grants.UNKNOWN);
     enrolment.dismissed(last, news);
   }
 
@@ -75,10 +77,16 @@ public final class Node implements Network.Receiver, AutoCloseable {
   }
 
   @Override
+  public boolean acceptsTokens() {
+    return true;
+  }
+
+  @Override
   public void frame(Network.Connection from, ByteBuffer frame) {
     if (agent != null) {
       agent.host().frame(from, frame);
-    } else if (!Handshake.isHandshake(frame)
+    } else if (from.isMember()
+        && !Handshake.isHandshake(frame)
         && Codec.of(Envelope.class).decode(frame)
             instanceof Envelope.ToNode(long call, long _, byte[] body)) {
       enrolment

@@ -3,6 +3,7 @@ package blackboard.net;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import blackboard.wire.access.Token;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -13,26 +14,33 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /** Makes a cluster's {@link Credentials}, with the JDK's keytool. */
 public final class Authority {
-  /** The authority's key. It is needed only to add hosts, so it can be kept off the servers. */
+  /**
+   * The authority's key. It is needed only to renew certificates, so it can be kept off the
+   * servers.
+   */
   public static final String KEY_FILE = "authority.p12";
 
-  private static final String VALID_DAYS = "3650";
+  private static final int VALID_DAYS = 3650;
+
+  /** Browsers refuse a long one: Apple's take 825 days from any authority, and others 398. */
+  private static final int HTTPS_DAYS = 397;
+
   private static final char[] PASSWORD = Credentials.STORE_PASSWORD.toCharArray();
 
   private Authority() {}
 
   /**
    * Fills a folder with credentials. In one that has the authority's key, it replaces the member's
-   * certificate and makes only what is missing, so that old and new copies go on working together.
+   * and the HTTPS certificate and makes only what is missing, so that old and new copies go on
+   * working together.
    *
    * @param hosts the names and addresses, beside loopback, under which HTTPS will be reached
    * @return whether an earlier authority has been given a new token
@@ -46,8 +54,7 @@ public final class Authority {
           "%s is not empty and has no %s; name a new folder, or put that file back"
               .formatted(folder, KEY_FILE));
     }
-    Files.createDirectories(folder);
-    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    makePrivateFolder(folder);
     if (!renewal) {
       make(key, Authority::writeAuthority);
     }
@@ -64,13 +71,35 @@ public final class Authority {
     Path token = folder.resolve(Credentials.TOKEN_FILE);
     boolean hadToken = Files.exists(token);
     if (!hadToken) {
-      byte[] secret = new byte[32];
-      new SecureRandom().nextBytes(secret);
-      make(token, draft -> Files.writeString(draft, HexFormat.of().formatHex(secret) + "\n"));
+      writeToken(folder, Token.drawSecret());
     }
-    make(folder.resolve(Credentials.MEMBER_FILE), draft -> writeMember(draft, key, names));
+    make(
+        folder.resolve(Credentials.MEMBER_FILE),
+        draft -> writeKey(draft, key, "member", VALID_DAYS, names, "serverAuth,clientAuth"));
+    make(
+        folder.resolve(Credentials.HTTPS_FILE),
+        draft -> writeKey(draft, key, "https", HTTPS_DAYS, names, "serverAuth"));
     sync(folder.resolve(".."));
     return renewal && !hadToken;
+  }
+
+  /** Makes the folder of a client that has no key. It lacks only its {@link #writeToken token}. */
+  public static void prepareClientFolder(Path folder, Credentials cluster) throws IOException {
+    Path authorities = folder.resolve(Credentials.AUTHORITY_FILE);
+    if (Files.exists(folder) && holdsMoreThan(folder, authorities)) {
+      throw new IOException(folder + " is not empty; name a new folder");
+    }
+    makePrivateFolder(folder);
+    make(authorities, draft -> Files.write(draft, cluster.authorities()));
+  }
+
+  public static void writeToken(Path folder, String token) throws IOException {
+    make(folder.resolve(Credentials.TOKEN_FILE), draft -> Files.writeString(draft, token + "\n"));
+  }
+
+  private static void makePrivateFolder(Path folder) throws IOException {
+    Files.createDirectories(folder);
+    Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
   }
 
   private interface Writer {
@@ -106,20 +135,13 @@ public final class Authority {
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot write " + draft + ": " + e.getMessage(), e);
     }
-    generate(draft, "ca", "-ext", "bc:c", "-ext", "ku:c=keyCertSign");
+    generate(draft, "ca", VALID_DAYS, "-ext", "bc:c", "-ext", "ku:c=keyCertSign");
   }
 
-  private static void writeMember(Path draft, Path key, String names) throws IOException {
+  private static void writeKey(
+      Path draft, Path key, String alias, int days, String names, String uses) throws IOException {
     Files.write(draft, Files.readAllBytes(key));
-    generate(
-        draft,
-        "member",
-        "-signer",
-        "ca",
-        "-ext",
-        "san=" + names,
-        "-ext",
-        "eku=serverAuth,clientAuth");
+    generate(draft, alias, days, "-signer", "ca", "-ext", "san=" + names, "-ext", "eku=" + uses);
     removeAuthority(draft);
   }
 
@@ -152,12 +174,15 @@ public final class Authority {
     return String.join(",", names);
   }
 
-  private static void generate(Path store, String alias, String... more) throws IOException {
+  private static void generate(Path store, String alias, int days, String... more)
+      throws IOException {
     List<String> arguments = new ArrayList<>(List.of("-genkeypair", "-alias", alias));
-    arguments.addAll(List.of("-dname", "CN=Blackboard " + alias));
+    // Some clients look an authority up by its name alone, so two in one file must differ.
+    String mark = alias.equals("ca") ? " " + UUID.randomUUID() : "";
+    arguments.addAll(List.of("-dname", "CN=Blackboard " + alias + mark));
     arguments.addAll(List.of("-keyalg", "EC", "-groupname", "secp256r1"));
     // Starting a day early lets in a machine whose clock is behind.
-    arguments.addAll(List.of("-startdate", "-1d", "-validity", VALID_DAYS));
+    arguments.addAll(List.of("-startdate", "-1d", "-validity", Integer.toString(days)));
     arguments.addAll(List.of(more));
     keytool(store, arguments);
   }

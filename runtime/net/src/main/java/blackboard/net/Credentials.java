@@ -1,28 +1,29 @@
 package blackboard.net;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import javax.net.ssl.KeyManagerFactory;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What lets a process into one cluster: a key whose certificate the cluster's own authority signed,
- * that authority's certificate, which is the only one trusted, and the token for HTTP.
+ * What lets a process into one cluster: the certificates of the cluster's own authorities, which
+ * are the only ones trusted, and a token. A member also has a key that such an authority signed.
+ * Keys and certificates follow their files, so ask for a context anew for each connection.
  */
 public final class Credentials {
   public static final String VARIABLE = "BLACKBOARD_CREDENTIALS";
 
   static final String AUTHORITY_FILE = "ca.pem";
   static final String MEMBER_FILE = "member.p12";
+  static final String HTTPS_FILE = "https.p12";
   static final String TOKEN_FILE = "token";
 
   /** The key store's format demands a password. The file's permissions are what protect it. */
@@ -30,12 +31,14 @@ public final class Credentials {
 
   private static final int MIN_TOKEN_CHARS = 16;
 
-  private final SSLContext sslContext;
+  private final KeyFolder keys;
   private final String token;
+  private final boolean isMember;
 
-  private Credentials(SSLContext sslContext, String token) {
-    this.sslContext = sslContext;
+  private Credentials(KeyFolder keys, String token, boolean isMember) {
+    this.keys = keys;
     this.token = token;
+    this.isMember = isMember;
   }
 
   /** The credentials in the given folder, or else in the one that the environment names, if any. */
@@ -52,22 +55,47 @@ public final class Credentials {
       if (token.length() < MIN_TOKEN_CHARS) {
         throw new IOException("the token is shorter than " + MIN_TOKEN_CHARS + " characters");
       }
-      SSLContext context = SSLContext.getInstance("TLSv1.3");
-      context.init(keys(folder).getKeyManagers(), trust(folder).getTrustManagers(), null);
-      return new Credentials(context, token);
+      KeyFolder keys = KeyFolder.follow(folder);
+      return new Credentials(keys, token, keys.now().files.member().isPresent());
     } catch (IOException | GeneralSecurityException e) {
-      String cause =
-          e instanceof NoSuchFileException ? e.getMessage() + " is missing" : e.toString();
-      throw new IllegalArgumentException(
-          "cannot use the credentials in %s: %s; 'blackboard credentials' makes them"
-              .formatted(folder, cause),
-          e);
+      throw unusable(folder, e);
     }
   }
 
-  /** For either end of a connection, HTTPS included. */
+  private static IllegalArgumentException unusable(Path folder, Exception e) {
+    return new IllegalArgumentException(
+        "cannot use the credentials in %s: %s; 'blackboard credentials' makes them"
+            .formatted(folder, KeyFolder.describe(e)),
+        e);
+  }
+
+  /** Credentials for the same cluster that have only the rights of a named token. */
+  public Credentials withToken(String named) {
+    return new Credentials(keys, named, false);
+  }
+
+  /** Whether they have a member's key. Otherwise nodes are shown the token. */
+  public boolean isMember() {
+    return isMember;
+  }
+
+  /** For the calling end of HTTPS, and after {@link #prepareToServeHttps} for the other too. */
   public SSLContext sslContext() {
-    return sslContext;
+    return keys.now().https;
+  }
+
+  /** For connections to nodes. */
+  SSLContext membersContext() {
+    return keys.now().members;
+  }
+
+  /** Opens the key for HTTPS. A folder from before there was one serves with the member's. */
+  public void prepareToServeHttps() {
+    try {
+      keys.openHttpsKey();
+    } catch (IOException | GeneralSecurityException e) {
+      throw unusable(keys.folder, e);
+    }
   }
 
   /** What HTTP requests carry as {@code Authorization: Bearer}. */
@@ -75,26 +103,28 @@ public final class Credentials {
     return token;
   }
 
-  private static KeyManagerFactory keys(Path folder) throws IOException, GeneralSecurityException {
-    KeyStore store = KeyStore.getInstance("PKCS12");
-    try (InputStream in = Files.newInputStream(folder.resolve(MEMBER_FILE))) {
-      store.load(in, STORE_PASSWORD.toCharArray());
-    }
-    // The PKIX manager would derive the store's key from its password again for every handshake.
-    KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
-    keys.init(store, STORE_PASSWORD.toCharArray());
-    return keys;
+  /** The certificates of the authorities, as their file has them. */
+  byte[] authorities() {
+    return KeyFiles.in(keys.now().files.authorities()).readAllBytes();
   }
 
-  static TrustManagerFactory trust(Path folder) throws IOException, GeneralSecurityException {
-    KeyStore store = KeyStore.getInstance("PKCS12");
-    store.load(null, null);
-    try (InputStream in = Files.newInputStream(folder.resolve(AUTHORITY_FILE))) {
-      store.setCertificateEntry(
-          "ca", CertificateFactory.getInstance("X.509").generateCertificate(in));
-    }
-    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-    trust.init(store);
-    return trust;
+  /** Has a log hear of new certificates, of files that cannot be used, and of a near expiry. */
+  public void reportTo(Consumer<String> log) {
+    keys.reportTo(log);
+  }
+
+  /** When the certificate of each key in use ends, by the name of its file. */
+  public Map<String, Instant> expiries() {
+    return Collections.unmodifiableMap(keys.now().expiries);
+  }
+
+  /** What an operator should see to, in words for a user. */
+  public List<String> warnings(Instant now) {
+    return keys.warnings(now);
+  }
+
+  /** Looks at the files at once. Otherwise that happens each second. */
+  public void reload() {
+    keys.reload();
   }
 }

@@ -21,7 +21,7 @@ public final class Greeting {
       Address address, Optional<Credentials> credentials, int timeoutMillis) {
     SocketFactory sockets =
         credentials.isPresent()
-            ? credentials.get().sslContext().getSocketFactory()
+            ? credentials.get().membersContext().getSocketFactory()
             : SocketFactory.getDefault();
     try (Socket socket = sockets.createSocket()) {
       socket.connect(address.resolve(), timeoutMillis);

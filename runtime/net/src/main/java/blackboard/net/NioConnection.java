@@ -1,5 +1,6 @@
 package blackboard.net;
 
+import blackboard.net.TlsTransport.End;
 import blackboard.wire.Network;
 import blackboard.wire.codec.MalformedException;
 import java.io.IOException;
@@ -24,6 +25,9 @@ final class NioConnection implements Network.Connection {
   private static final long GREETING_MILLIS = 10_000;
   private static final long STALL_MILLIS = 10_000;
 
+  /** A caller without a key gets no room for a larger frame until it has shown its token. */
+  private static final int MOST_BYTES_BEFORE_TOKEN = 2048;
+
   private final NioNetwork network;
   private final Network.Receiver receiver;
   private final String peer;
@@ -36,6 +40,7 @@ final class NioConnection implements Network.Connection {
   private @Nullable Callers callers;
 
   private boolean stranger;
+  private boolean member;
   private long heardNanos;
   private int mostSentBytes = NioNetwork.MAX_FRAME_BYTES;
   private boolean reading = true;
@@ -98,6 +103,11 @@ final class NioConnection implements Network.Connection {
   @Override
   public long queuedBytes() {
     return queue.sizeBytes();
+  }
+
+  @Override
+  public boolean isMember() {
+    return member;
   }
 
   @Override
@@ -167,7 +177,7 @@ final class NioConnection implements Network.Connection {
     decoder.share(network.frameRoom);
     try {
       register(socket, 0);
-      begin(socket, true);
+      begin(socket, receiver.acceptsTokens() ? End.ACCEPTS_ANYONE : End.ACCEPTS_MEMBERS);
     } catch (IOException e) {
       fail(e);
     }
@@ -257,17 +267,17 @@ final class NioConnection implements Network.Connection {
       throw new IOException("Connection refused");
     }
     if (discardsOnClose) socket.setOption(StandardSocketOptions.SO_LINGER, 0);
-    begin(socket, false);
+    begin(socket, End.CALLS);
   }
 
-  private void begin(SocketChannel socket, boolean accepted) {
-    transport = network.transport(socket, accepted);
+  private void begin(SocketChannel socket, End end) {
+    transport = network.transport(socket, end);
     updateInterest();
     flushSoon();
   }
 
   private void checkGreeted() {
-    if (!decoder.greeted()) {
+    if (!decoder.greeted() || (stranger && !member)) {
       fail("no answer within " + GREETING_MILLIS / 1000 + " s");
     }
   }
@@ -302,6 +312,7 @@ final class NioConnection implements Network.Connection {
           // It was waiting for the handshake.
           flushSoon();
         }
+        if (receivedBytes == 0 && input.position() > 0) member = transport.isMember();
         receivedBytes += input.position();
         if (callers != null) heardNanos = network.nanos();
         network.polling.read(input.position());
@@ -333,6 +344,8 @@ final class NioConnection implements Network.Connection {
         if (!callers.introduce(this)) fail("the port is full");
       }
     }
+    if (stranger && !member && decoder.frameBytes() > MOST_BYTES_BEFORE_TOKEN)
+      fail("it sent no token");
     if (decoder.holdsRoom() && !stallCheckDue) {
       checkStalledLater();
     }

@@ -1,6 +1,8 @@
 package blackboard.net;
 
+import blackboard.wire.Envelope;
 import blackboard.wire.Network;
+import blackboard.wire.codec.Codec;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -100,7 +102,7 @@ public final class NioNetwork implements Network, AutoCloseable {
   /**
    * Starts the loop on a daemon thread.
    *
-   * @param credentials if present, every connection in and out uses mutual TLS
+   * @param credentials if present, every connection in and out uses TLS
    * @param failed hears of anything that a job or receiver throws, after which the loop has ended
    */
   public static NioNetwork start(
@@ -121,12 +123,21 @@ public final class NioNetwork implements Network, AutoCloseable {
                   .formatted(address)
               + " 'blackboard credentials' and pass --credentials");
     }
+    if (credentials.filter(it -> !it.isMember()).isPresent()) {
+      throw new IOException(
+          "listening on %s needs %s among the credentials"
+              .formatted(address, Credentials.MEMBER_FILE));
+    }
     return new Listener(this, address, resolved);
   }
 
   @Override
   public Connection connect(String address, Receiver receiver) {
     NioConnection connection = new NioConnection(this, receiver, address);
+    credentials
+        .filter(it -> !it.isMember())
+        .map(it -> Codec.of(Envelope.class).encode(new Envelope.Login(it.token())))
+        .ifPresent(connection::send);
     // The receiver must not hear of a failure before its caller has the connection.
     execute(() -> dial(connection, address));
     return connection;
@@ -215,9 +226,9 @@ public final class NioNetwork implements Network, AutoCloseable {
     execute(() -> {});
   }
 
-  Transport transport(SocketChannel socket, boolean accepted) {
+  Transport transport(SocketChannel socket, TlsTransport.End end) {
     return credentials.isPresent()
-        ? new TlsTransport(socket, credentials.get(), accepted, tlsBuffers)
+        ? new TlsTransport(socket, credentials.get(), end, tlsBuffers)
         : new Transport.Plain(socket);
   }
 

@@ -6,16 +6,24 @@ import java.nio.channels.SocketChannel;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import tlschannel.ClientTlsChannel;
 import tlschannel.NeedsReadException;
 import tlschannel.ServerTlsChannel;
 import tlschannel.TlsChannel;
 
 /**
- * Mutual TLS 1.3. Host names are not checked: the only authority trusted is the cluster's own, and
- * whoever holds one of its certificates is a member.
+ * TLS 1.3. Host names are not checked: the only authorities trusted are the cluster's own, and
+ * whoever holds a member's certificate from one is a member. Only a caller may be without one.
  */
 final class TlsTransport implements Transport {
+  /** Which end this is. */
+  enum End {
+    CALLS,
+    ACCEPTS_MEMBERS,
+    ACCEPTS_ANYONE
+  }
+
   private final TlsChannel channel;
 
   /**
@@ -26,31 +34,31 @@ final class TlsTransport implements Transport {
 
   private final TlsBuffers buffers;
 
-  TlsTransport(
-      SocketChannel socket, Credentials credentials, boolean accepted, TlsBuffers buffers) {
+  TlsTransport(SocketChannel socket, Credentials credentials, End end, TlsBuffers buffers) {
     this.buffers = buffers;
-    SSLContext context = credentials.sslContext();
+    SSLContext context = credentials.membersContext();
     this.overflow = new BufferedSocket(socket);
     this.channel =
-        accepted
+        end != End.CALLS
             ? ServerTlsChannel.newBuilder(overflow, context)
-                .withEngineFactory(_ -> engine(context, true))
+                .withEngineFactory(_ -> engine(context, end))
                 .withPlainBufferAllocator(buffers)
                 .withEncryptedBufferAllocator(buffers)
                 .build()
-            : ClientTlsChannel.newBuilder(overflow, engine(context, false))
+            : ClientTlsChannel.newBuilder(overflow, engine(context, end))
                 .withPlainBufferAllocator(buffers)
                 .withEncryptedBufferAllocator(buffers)
                 .build();
   }
 
-  private static SSLEngine engine(SSLContext context, boolean accepted) {
+  private static SSLEngine engine(SSLContext context, End end) {
     SSLEngine engine = context.createSSLEngine();
-    engine.setUseClientMode(!accepted);
+    engine.setUseClientMode(end == End.CALLS);
     var parameters = engine.getSSLParameters();
-    parameters.setNeedClientAuth(accepted);
+    parameters.setNeedClientAuth(end == End.ACCEPTS_MEMBERS);
+    if (end == End.ACCEPTS_ANYONE) parameters.setWantClientAuth(true);
     parameters.setProtocols(new String[] {"TLSv1.3"});
-    if (!accepted) {
+    if (end == End.CALLS) {
       // By default a caller makes a key for a second curve too, which is a quarter of a handshake.
       parameters.setNamedGroups(new String[] {"x25519"});
     }
@@ -91,6 +99,15 @@ final class TlsTransport implements Transport {
       overflow.release();
     }
     return overflow.isEmpty();
+  }
+
+  @Override
+  public boolean isMember() {
+    try {
+      return channel.getSslEngine().getSession().getPeerCertificates().length > 0;
+    } catch (SSLPeerUnverifiedException _) {
+      return false;
+    }
   }
 
   @Override

@@ -15,6 +15,11 @@ interface Transport {
   /** Whether bytes wait for room in the socket. Under TLS a read can cause that too. */
   boolean wantsRoom();
 
+  /** Whether the other end has shown a member's key. Ask only once bytes have been read. */
+  default boolean isMember() {
+    return true;
+  }
+
   /** No encryption, for loopback. */
   final class Plain implements Transport {
     private final SocketChannel socket;

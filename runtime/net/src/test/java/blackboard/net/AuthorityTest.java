@@ -6,12 +6,29 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class AuthorityTest {
   @TempDir Path folder;
+
+  @Test
+  void theCertificateForHttpsIsShortAndItsEndIsForetold(@TempDir Path keys) throws IOException {
+    Authority.issue(keys, List.of());
+    Credentials credentials = Credentials.load(keys);
+    credentials.prepareToServeHttps();
+    Instant end = credentials.expiries().get(Credentials.HTTPS_FILE);
+
+    assertThat(Duration.between(Instant.now(), end).toDays()).isBetween(365L, 397L);
+    assertThat(credentials.warnings(end.minus(Duration.ofDays(31)))).isEmpty();
+    assertThat(credentials.warnings(end.minus(Duration.ofDays(29))))
+        .singleElement()
+        .asString()
+        .contains("https.p12 expires");
+  }
 
   @Test
   void theKeyAloneGivesAWholeFolderOfTheSameAuthority() throws IOException {

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.Security;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,6 +27,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -199,7 +201,7 @@ class NioNetworkTest {
   void trustingTheServerIsNotEnoughWithoutACertificate() throws Exception {
     Address address = listen(ours);
     SSLContext anonymous = SSLContext.getInstance("TLSv1.3");
-    anonymous.init(null, Credentials.trust(folder.resolve("ours")).getTrustManagers(), null);
+    anonymous.init(null, new TrustManager[] {KeyFiles.read(folder.resolve("ours")).trust()}, null);
     try (Socket plain = new Socket(InetAddress.getLoopbackAddress(), address.port());
         var socket = (SSLSocket) anonymous.getSocketFactory().createSocket(plain, "", 0, true)) {
       socket.getOutputStream().write(ByteBuffer.allocate(12).put(FrameDecoder.greeting()).array());
@@ -217,6 +219,68 @@ class NioNetworkTest {
     assertThat(Files.readAllBytes(path.resolve(Credentials.MEMBER_FILE))).isNotEqualTo(before);
     send(Credentials.find(path), listen(theirs).toString(), List.of(new byte[3]));
     assertThat(client.heard.take()).isEqualTo(ByteBuffer.allocate(3));
+  }
+
+  @Test
+  void theKeyForHttpsIsNoMembersAtEitherEnd(@TempDir Path posing) throws Exception {
+    copy("ours", Credentials.AUTHORITY_FILE, posing);
+    copy("ours", Credentials.TOKEN_FILE, posing);
+    Files.copy(
+        folder.resolve("ours").resolve(Credentials.HTTPS_FILE),
+        posing.resolve(Credentials.MEMBER_FILE));
+
+    send(Credentials.find(posing), listen(ours).toString(), List.of(new byte[3]));
+    send(ours, listen(Credentials.find(posing)).toString(), List.of(new byte[3]));
+
+    for (Ear end : List.of(server, server, client, client)) {
+      assertThat(end.heard.take()).isInstanceOf(String.class);
+    }
+  }
+
+  @Test
+  void aRunningServerChangesItsAuthority(@TempDir Path changing, @TempDir Path caller)
+      throws Exception {
+    String both = "";
+    for (String source : List.of("ours", "theirs")) {
+      both += Files.readString(folder.resolve(source).resolve(Credentials.AUTHORITY_FILE));
+    }
+    for (Path each : List.of(changing, caller)) {
+      copy("ours", Credentials.TOKEN_FILE, each);
+      copy("ours", Credentials.MEMBER_FILE, each);
+    }
+    copy("ours", Credentials.AUTHORITY_FILE, changing);
+    Files.writeString(caller.resolve(Credentials.AUTHORITY_FILE), both);
+    Credentials own = Credentials.load(changing);
+    Optional<Credentials> oldKeyTrustingBoth = Credentials.find(caller);
+    String address = listen(Optional.of(own)).toString();
+
+    copy("theirs", Credentials.MEMBER_FILE, changing);
+    own.reload();
+    assertThat(own.warnings(Instant.now()))
+        .singleElement()
+        .asString()
+        .contains("signed by no authority");
+    assertThat(getsIn(ours, address)).isTrue();
+
+    Files.writeString(changing.resolve(Credentials.AUTHORITY_FILE), both);
+    own.reload();
+    assertThat(own.warnings(Instant.now())).isEmpty();
+    assertThat(getsIn(oldKeyTrustingBoth, address)).isTrue();
+    assertThat(getsIn(theirs, address)).isTrue();
+
+    copy("theirs", Credentials.AUTHORITY_FILE, changing);
+    own.reload();
+    assertThat(getsIn(oldKeyTrustingBoth, address)).isFalse();
+    assertThat(getsIn(theirs, address)).isTrue();
+  }
+
+  private static void copy(String source, String file, Path to) throws IOException {
+    Files.write(to.resolve(file), Files.readAllBytes(folder.resolve(source).resolve(file)));
+  }
+
+  private boolean getsIn(Optional<Credentials> caller, String address) throws InterruptedException {
+    send(caller, address, List.of(new byte[3]));
+    return client.heard.take() instanceof ByteBuffer;
   }
 
   @Test

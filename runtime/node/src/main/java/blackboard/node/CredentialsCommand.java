@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
     name = "credentials",
     description = {
       "Makes the credentials that a cluster needs beyond loopback.",
-      "Run it again on the same folder to change the hosts."
+      "Run it again on the same folder to renew the certificates or change the hosts."
     })
 @SuppressWarnings("NullAway.Init")
 final class CredentialsCommand implements Callable<Integer> {
@@ -37,7 +37,7 @@ final class CredentialsCommand implements Callable<Integer> {
     }
     System.out.println(folder.toAbsolutePath());
     System.err.printf(
-        "Copy this folder, without %s, to each node and client.%n"
+        "Copy this folder, without %s, to each node. 'blackboard access add' makes one for a client.%n"
             + "Name it with --credentials or %s.%n",
         Authority.KEY_FILE, Credentials.VARIABLE);
     return 0;

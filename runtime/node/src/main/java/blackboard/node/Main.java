@@ -57,7 +57,8 @@ public final class Main {
           BackupCommands.Save.class,
           BackupCommands.Load.class,
           NodeCommand.class,
-          CredentialsCommand.class);
+          CredentialsCommand.class,
+          AccessCommand.class);
 
   private Main() {}
 

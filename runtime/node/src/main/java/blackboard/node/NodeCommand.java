@@ -120,6 +120,7 @@ final class NodeCommand implements Callable<Integer> {
     checkOptions();
     Optional<Credentials> credentials = credentialsOption.load();
     NodeLog log = logFile == null ? new NodeLog(System.err) : NodeLog.toFile(logFile);
+    credentials.ifPresent(it -> it.reportTo(log));
     Account memory = Account.forHeap(Runtime.getRuntime().maxMemory());
     Fatal.arm("blackboard");
     // It comes first, so that a node that serves at all serves HTTP too.
@@ -135,6 +136,7 @@ final class NodeCommand implements Callable<Integer> {
     RunningNode node = RunningNode.start(settings(credentials), memory, Programs::load, log);
     if (service != null) {
       service.useMapOf(node::map);
+      node.tellGrantsTo(service::accept);
       service.useStatusOf(node::diagnosis);
       service.useLateReturnsOf(node::lateReturns);
     }

@@ -107,9 +107,14 @@ public final class Call {
     return Guard.token(header("authorization").orElse(""));
   }
 
-  /** Who calls and from where, for a log. */
-  public String who() {
-    return grant().map(Grant::holder).orElse("anyone") + " at " + caller.channel().remoteAddress();
+  /** Who asks for what, and from where, for a log. */
+  public String describe() {
+    return "%s at %s asks over HTTP: %s %s"
+        .formatted(
+            grant().map(Grant::holder).orElse("anyone"),
+            caller.channel().remoteAddress(),
+            request.method(),
+            rawPath().replaceAll("\\p{Cc}", "?"));
   }
 
   void require(Need need, String space) {

@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.prometheus.metrics.model.snapshots.Labels;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -40,9 +41,25 @@ public final class WebServer implements AutoCloseable {
 
   /** The server's identity, and the tokens that it accepts. */
   public record Security(Credentials credentials, Keyring keyring) {
+    public Security {
+      credentials.prepareToServeHttps();
+    }
+
     /** For a server whose keyring is kept up to date with a cluster's named tokens. */
     public static Security ofCluster(Credentials credentials) {
       return new Security(credentials, Keyring.ofCluster(credentials));
+    }
+
+    /** Adds when each of its certificates ends. */
+    public void addTo(Metrics metrics, String prefix) {
+      credentials
+          .expiries()
+          .forEach((file, end) ->
+              metrics.gauge(
+                  prefix + "certificate_expiry_timestamp_seconds",
+                  "When a certificate that is in use ends.",
+                  Labels.of("file", file),
+                  end.getEpochSecond()));
     }
 
     /** For a server that only the holders of these very credentials call. */
@@ -206,6 +223,7 @@ public final class WebServer implements AutoCloseable {
         if (options.security().isPresent()) {
           SSLEngine engine = options.security().get().credentials().sslContext().createSSLEngine();
           engine.setUseClientMode(false);
+          engine.setEnabledProtocols(new String[] {"TLSv1.3"});
           var tls = new SslHandler(engine);
           channel.pipeline().addLast(tls, new ConnectionMover(threads.workers, serve));
           // A client that closes TLS has hung up, though it may keep TCP open. This goes round the

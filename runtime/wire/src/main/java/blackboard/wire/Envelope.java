@@ -1,6 +1,7 @@
 package blackboard.wire;
 
 import blackboard.wire.codec.Input;
+import blackboard.wire.codec.Since;
 import java.nio.ByteBuffer;
 
 /**
@@ -82,6 +83,26 @@ public sealed interface Envelope {
   /** The node belongs to another cluster than the call named, and has done nothing. */
   record Stranger() implements Envelope {}
 
+  /**
+   * The first frame of a caller that has a named token. Its connection has that token's rights and
+   * no others. Nothing answers it, unless the connection is {@link Barred}.
+   */
+  @Since(5)
+  record Login(String token) implements Envelope {
+    @Override
+    public String toString() {
+      return "a login";
+    }
+  }
+
+  /** The token is of no use in this cluster, and never will be. The connection closes. */
+  @Since(5)
+  record Barred(long cluster, String reason) implements Envelope {}
+
+  /** The connection's token does not allow this call, which changed nothing. */
+  @Since(5)
+  record Denied(long call, String reason) implements Envelope {}
+
   /** Whether this is a call that a node of that cluster must not serve. */
   default boolean isForeignTo(long own) {
     return switch (this) {
@@ -90,7 +111,8 @@ public sealed interface Envelope {
       case WhoSucceeds call -> call.cluster != own;
       case Onward call -> call.cluster != own;
       case ToNode call -> call.cluster != own && call.cluster != ANY_CLUSTER;
-      case Answer _, Redirect _, Unread _, Pushed _, Stranger _ -> false;
+      case Answer _, Redirect _, Unread _, Pushed _, Stranger _, Login _, Barred _, Denied _ ->
+          false;
     };
   }
 }

@@ -50,6 +50,14 @@ public interface Network extends java.util.concurrent.Executor {
       return 0;
     }
 
+    /**
+     * False if the other end has shown no member's key, which only a {@link Receiver#acceptsTokens}
+     * allows. Without credentials everyone counts as a member.
+     */
+    default boolean isMember() {
+      return true;
+    }
+
     /** Stops or resumes reading, to push back on the sender. */
     void setReading(boolean reading);
 
@@ -72,6 +80,11 @@ public interface Network extends java.util.concurrent.Executor {
 
   /** What hears from connections. */
   interface Receiver {
+    /** Whether callers without a member's key get this far, to be asked for their tokens. */
+    default boolean acceptsTokens() {
+      return false;
+    }
+
     /** The buffer is valid only during the call. */
     void frame(Connection from, java.nio.ByteBuffer frame);
 

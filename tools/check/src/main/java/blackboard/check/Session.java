@@ -319,7 +319,7 @@ public final class Session {
         .map(reason ->
             switch (reason) {
               case BUSY, FULL, UNAVAILABLE, EXPIRED -> true;
-              case INVALID, NOT_FOUND, TOO_LARGE -> false;
+              case INVALID, NOT_FOUND, TOO_LARGE, FORBIDDEN -> false;
             })
         .orElse(false);
   }

@@ -262,7 +262,7 @@ final class MirrorAudit {
     return switch (reason) {
       case EXPIRED -> snapshots.hasRefusedAsDropped(partition, shown.view.version());
       case BUSY, UNAVAILABLE -> millis >= timeout.toMillis();
-      case FULL, INVALID, NOT_FOUND, TOO_LARGE -> false;
+      case FULL, INVALID, NOT_FOUND, TOO_LARGE, FORBIDDEN -> false;
     };
   }
 

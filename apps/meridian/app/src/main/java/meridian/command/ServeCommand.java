@@ -132,6 +132,7 @@ public final class ServeCommand implements Callable<Integer> {
             cluster.credentials(),
             region(),
             allowedOrigins());
+    options.credentials().ifPresent(it -> it.reportTo(log));
     Fatal.arm("meridian");
     var memory = new Service.Memory(OldCollections::follow, OldCollections::prepare);
     try (Blackboard connected = cluster.connect();

@@ -103,6 +103,8 @@ public final class Service implements AutoCloseable {
   public record Memory(Consumer<LongSupplier> follow, LongConsumer prepare) {}
 
   private final Options options;
+  private final Optional<WebServer.Security> security;
+  private final Optional<TokenFeed> tokens;
   private final Capacity capacity;
   private final WebServer.Threads threads;
   private final SpaceLink link;
@@ -120,6 +122,8 @@ public final class Service implements AutoCloseable {
       Blackboard cluster, String space, Options options, Consumer<String> log, Memory memory)
       throws IOException, InterruptedException {
     this.options = options;
+    security = options.credentials().map(WebServer.Security::ofCluster);
+    tokens = security.map(it -> new TokenFeed(cluster.client(), it.keyring()));
     capacity = new Capacity(Account.forHeap(Runtime.getRuntime().maxMemory()), 3, log);
     threads = new WebServer.Threads(options.threads(), capacity);
     link =
@@ -136,17 +140,19 @@ public final class Service implements AutoCloseable {
     memory.follow().accept(link::cachedBytes);
     try {
       link.start();
-      server = listen(options.host(), options.port(), routes());
+      server = listen(options.host(), options.port(), routes().inSpace(space), security);
       Optional.ofNullable(link.regions()).ifPresent(regions -> regions.listensAt(url()));
     } catch (IOException | InterruptedException e) {
+      tokens.ifPresent(TokenFeed::close);
       link.close();
       threads.close();
       throw e;
     }
   }
 
-  private WebServer listen(String host, int port, Routes routes) throws IOException {
-    var security = options.credentials().map(WebServer.Security::of);
+  private WebServer listen(
+      String host, int port, Routes routes, Optional<WebServer.Security> security)
+      throws IOException {
     return WebServer.start(
         new WebServer.Options(host, port, options.threads(), MAX_BODY_BYTES, security),
         routes,
@@ -158,7 +164,8 @@ public final class Service implements AutoCloseable {
     var unsaved = new Traffic(link, ServiceWarmup::pretendToSave);
     long realLookups = lookups.count.sum();
     String loopback = InetAddress.getLoopbackAddress().getHostAddress();
-    try (WebServer stage = listen(loopback, 0, routes(new Lookups(link), unsaved))) {
+    var ownOnly = options.credentials().map(WebServer.Security::of);
+    try (WebServer stage = listen(loopback, 0, routes(new Lookups(link), unsaved), ownOnly)) {
       new ServiceWarmup(link, origins, filled, options.credentials(), stage.port())
           .run(Math.ceilDiv(options.threads(), 3), () -> lookups.count.sum() == realLookups);
     } catch (IOException _) {
@@ -285,6 +292,7 @@ public final class Service implements AutoCloseable {
           regions.peers().stream().filter(Peer::isUp).count());
     }
     capacity.addTo(metrics, "meridian_");
+    security.ifPresent(it -> it.addTo(metrics, "meridian_"));
     metrics.counter("process_cpu_seconds", "Processor time used.", cpuSeconds());
     if (link.isWarm()) {
       MirrorView view = link.latest();
@@ -310,6 +318,7 @@ public final class Service implements AutoCloseable {
       case BlackboardException.Refused e ->
           switch (e.reason()) {
             case INVALID -> HttpError.badRequest(message);
+            case FORBIDDEN -> HttpError.unavailable("the cluster refuses this service: " + message);
             case TOO_LARGE -> HttpError.tooLarge(message);
             case BUSY, FULL -> HttpError.busy(message);
             case NOT_FOUND, UNAVAILABLE, EXPIRED -> HttpError.unavailable(message);
@@ -322,6 +331,7 @@ public final class Service implements AutoCloseable {
 
   @Override
   public void close() {
+    tokens.ifPresent(TokenFeed::close);
     threads.close();
     origins.close();
     link.close();

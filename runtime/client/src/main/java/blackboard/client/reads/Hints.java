@@ -196,6 +196,7 @@ public final class Hints {
         },
         failure -> {
           if (Futures.isRefusal(failure, Reason.NOT_FOUND)
+              || Futures.isRefusal(failure, Reason.FORBIDDEN)
               || Futures.isRefusal(failure, Reason.INVALID)) {
             Objects.requireNonNull(waiters.remove(lookout))
                 .forEach(waiter -> waiter.completeExceptionally(failure));

@@ -86,6 +86,9 @@ public final class MapCache {
     ask(failure -> {
       if (failure.isEmpty() && map.isPresent()) {
         result.complete(map.get());
+      } else if (links.whyBarred().isPresent()) {
+        result.completeExceptionally(
+            new Refused(Reason.FORBIDDEN, links.whyBarred().orElseThrow()));
       } else if (network.nanos() - deadlineNanos >= 0) {
         result.completeExceptionally(
             new Refused(
@@ -144,6 +147,7 @@ public final class MapCache {
                 case NodeConnections.Redirected(int _, String reason, boolean _) ->
                     Optional.of(reason);
                 case NodeConnections.Unread(boolean _, String reason) -> Optional.of(reason);
+                case NodeConnections.Denied(boolean _, String reason) -> Optional.of(reason);
                 case NodeConnections.Lost(boolean _, String reason) -> Optional.of(reason);
               };
           then.accept(failure.map(reason -> address + ": " + reason));

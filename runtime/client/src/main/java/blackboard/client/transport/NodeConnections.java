@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
@@ -42,6 +43,9 @@ public final class NodeConnections {
   public record Unread(boolean forGood, String reason) implements Outcome {}
 
   public record Lost(boolean sent, String reason) implements Outcome {}
+
+  /** The token does not allow it. If it was revoked meanwhile, a change may have applied. */
+  public record Denied(boolean mayHaveApplied, String reason) implements Outcome {}
 
   /** Hears of a node's silence while a call to it stays open. */
   interface Impatience {
@@ -121,6 +125,10 @@ public final class NodeConnections {
   private long cluster = Envelope.ANY_CLUSTER;
   private LongSupplier meant = () -> Envelope.ANY_CLUSTER;
   private volatile boolean displaced;
+
+  /** Why the cluster will never take this client's token again, once a node has said so. */
+  private volatile @Nullable String barred;
+
   private long lastCall;
   private int pingTicks = PING_TICKS;
   private long longFrameTicks;
@@ -154,6 +162,18 @@ public final class NodeConnections {
     return displaced;
   }
 
+  public Optional<String> whyBarred() {
+    return Optional.ofNullable(barred);
+  }
+
+  private void bar(String reason) {
+    barred = reason;
+    for (Link link : List.copyOf(links.values())) {
+      link.endSearch();
+      link.fail(reason, new Denied(link.proven, reason));
+    }
+  }
+
   private boolean isGivenUp(Member member) {
     Link link = links.get(member.address());
     return link != null && link.failure != null;
@@ -181,6 +201,11 @@ public final class NodeConnections {
       long deadlineNanos,
       Consumer<Outcome> then,
       @Nullable Impatience impatience) {
+    String why = barred;
+    if (why != null) {
+      network.execute(() -> then.accept(new Denied(false, why)));
+      return;
+    }
     Link link = links.computeIfAbsent(address, Link::new);
     link.revive();
     if (closed || link.failure != null) {
@@ -372,9 +397,15 @@ public final class NodeConnections {
         fail("it does not speak this client's protocol: " + e.getMessage());
         return;
       }
-      if (!(envelope instanceof Envelope.Stranger)) heard(from);
+      if (!(envelope instanceof Envelope.Stranger || envelope instanceof Envelope.Barred)) {
+        heard(from);
+      }
       switch (envelope) {
-        case Envelope.Stranger() -> {
+        case Envelope.Barred(long judge, String reason)
+            when judge == cluster || cluster == Envelope.ANY_CLUSTER ->
+            bar(reason);
+        case Envelope.Denied(long call, String reason) -> end(call, new Denied(false, reason));
+        case Envelope.Stranger _, Envelope.Barred _ -> {
           if (members.isEmpty()) cluster = meant.getAsLong();
           fail(new Lost(false, "a node of another cluster has its address"));
           displaced |= members.stream().allMatch(NodeConnections.this::isGivenUp);
@@ -390,6 +421,7 @@ public final class NodeConnections {
             Envelope.ToReplica _,
             Envelope.ToNode _,
             Envelope.WhoSucceeds _,
+            Envelope.Login _,
             Envelope.Onward _ ->
             fail("it sent a call instead of an answer");
       }
@@ -473,11 +505,15 @@ public final class NodeConnections {
     }
 
     private void fail(Lost lost) {
-      failure = lost.reason();
+      fail(lost.reason(), lost);
+    }
+
+    void fail(String reason, Outcome outcome) {
+      failure = reason;
       disconnect();
       List<Open> calls = List.copyOf(open.values());
       open.clear();
-      for (Open call : calls) call.then.accept(lost);
+      for (Open call : calls) call.then.accept(outcome);
     }
 
     private void disconnect() {

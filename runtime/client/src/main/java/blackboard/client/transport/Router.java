@@ -477,6 +477,10 @@ public final class Router {
             attemptAfter(pursuit.pauseMillis());
           }
         }
+        case NodeConnections.Denied(boolean wasOpen, String why) -> {
+          if (wasOpen) noteLostCopy();
+          fail(Reason.FORBIDDEN, why);
+        }
         case NodeConnections.Lost(boolean sent, String why) -> {
           if (sent) noteLostCopy();
           lastLoss = "node " + node + ": " + why;

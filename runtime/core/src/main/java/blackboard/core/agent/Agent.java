@@ -13,6 +13,7 @@ import blackboard.core.machine.Caller;
 import blackboard.wire.Envelope;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
+import blackboard.wire.access.Grants;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.ClusterMap;
@@ -157,6 +158,7 @@ public final class Agent implements Owner {
     }
     parts.network().schedule(config.tuning().beatMillis(), this::beat);
     feed.beat();
+    parts.events().grants(grants());
     jars.beat();
     replicas.beat();
     meter.beat(map());
@@ -185,6 +187,7 @@ public final class Agent implements Owner {
     }
     incarnation = incarnation.seenIn(map.version());
     host.reviewPeers();
+    parts.events().grants(grants());
     grid = new Grid(map, self);
     announced
         .entrySet()
@@ -215,6 +218,7 @@ public final class Agent implements Owner {
     concerns.add(map.member(self).map(Member::draining));
     concerns.add(map.roll().removals());
     concerns.add(map.level());
+    concerns.add(map.tokens());
     concerns.add(map.members().size() == 1);
     return concerns;
   }
@@ -296,6 +300,17 @@ public final class Agent implements Owner {
   @Override
   public Incarnation incarnation() {
     return incarnation;
+  }
+
+  /** Its saved map may have a token that was revoked while the node was down. */
+  @Override
+  public Grants grants() {
+    return feed.awaitsFirstWord() ? Grants.UNKNOWN : map().grants();
+  }
+
+  @Override
+  public Optional<String> nameOfSpace(int space) {
+    return map().nameOf(space);
   }
 
   @Override
@@ -498,6 +513,14 @@ public final class Agent implements Owner {
       case NodeRequest.Diagnose _ -> answer(caller, diagnosis());
       case NodeRequest.GetLevels _ ->
           answer(caller, new NodeReply.Levels(FormatLevel.NEWEST, level(), host.oldClients()));
+      case NodeRequest.GetSecurity _ -> {
+        long version = (!saving && saved.tokens().equals(map().tokens()) ? map() : saved).version();
+        answer(caller, new NodeReply.Security(version, parts.events().certificateWarnings()));
+      }
+      case NodeRequest.GetJar(String program)
+          when !caller.maySee(
+              program, map().spaces().stream().map(ClusterMap.Space::spec).toList()) ->
+          answer(caller, new NodeReply.Refused("none of the token's spaces runs that program"));
       case NodeRequest.GetJar(String program) ->
           jars.get(
               program,
@@ -543,6 +566,9 @@ public final class Agent implements Owner {
         }
       }
       case NodeRequest.Abandon word -> {
+        caller.audit(
+            "gives up on nodes %s, accepting a loss in %d groups"
+                .formatted(word.nodes(), word.risky().size()));
         replicas.abandon(word);
         parts.storage().sync(() -> answer(caller, new NodeReply.Status(status())));
       }

@@ -38,6 +38,8 @@ final class MapFeed {
   /** Longer than it takes to try the parent, the control group and any other node in turn. */
   private static final int MOST_BEATS_WITHOUT_WORD = 12;
 
+  private static final int BEATS_FOR_FIRST_WORD = 10;
+
   private record Child(Caller caller, long have) {}
 
   private final int self;
@@ -349,6 +351,11 @@ final class MapFeed {
     } else {
       waiting.add(new Child(caller, follow.have()));
     }
+  }
+
+  /** Whether it has only just started, so that the first word from another node may be near. */
+  boolean awaitsFirstWord() {
+    return !inTouch && beatsWithoutWord <= BEATS_FOR_FIRST_WORD;
   }
 
   /** Why the node's map may be far behind, if so. */

@@ -1,5 +1,8 @@
 package blackboard.core.agent;
 
+import blackboard.wire.access.Grants;
+import java.util.List;
+
 /** What the process around a node hears, on the loop thread. */
 public interface NodeEvents {
   /** The node knows its id and answers calls. */
@@ -18,6 +21,14 @@ public interface NodeEvents {
 
   /** A taker has given tuples back to a leader here, after its take had become final. */
   default void returnedLate(int tuples) {}
+
+  /** These are the named tokens now. It may hear the same again. */
+  default void grants(Grants grants) {}
+
+  /** Asks the process what is amiss with its certificates, in words for a user. */
+  default List<String> certificateWarnings() {
+    return List.of();
+  }
 
   /** Something that an operator may want in the node's log. */
   void log(String message);

@@ -10,6 +10,7 @@ import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
 import blackboard.wire.Envelope;
 import blackboard.wire.Group;
+import blackboard.wire.access.Need;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.ClusterMap;
@@ -179,7 +180,11 @@ final class ControlLeader {
       }
       case ControlRequest.GetJar(String program) -> {
         Jar jar = latest.jar(program).orElseThrow(() -> noJar(program));
-        answer(caller, new ControlReply.Jar(jar.bytes()));
+        if (caller.maySee(program, latest.history())) {
+          answer(caller, new ControlReply.Jar(jar.bytes()));
+        } else {
+          caller.deny(caller.grant().refusal(Need.MONITOR, "that space"));
+        }
       }
       case ControlRequest.Attend(int space) -> {
         unattended.heard(space);
@@ -245,6 +250,9 @@ final class ControlLeader {
       MapDraft draft = new MapDraft(latest.map());
       OperatorChanges.Outcome outcome = OperatorChanges.decide(change, draft, loads);
       reply = outcome.reply();
+      // It is logged before it is proposed, since a successor could commit it and not know who
+      // asked.
+      caller.audit(Audit.describe(change, latest.map(), reply));
       Optional<Jar> newJar = outcome.jar().filter(jar -> !latest.everyReplicaHas(jar.program()));
       propose(draft, newJar, Optional.of(new Receipt(change.token(), reply)));
       mustPlan = true;

@@ -163,8 +163,7 @@ public final class ControlMachine implements Machine {
     var out = new Output();
     var head = new Head(StoredMap.of(frozen.map()), frozen.history(), List.of(), frozen.receipts());
     Codec.of(Head.class).write(head, out);
-    Codec.of(StoredMap.Additions.class)
-        .write(new StoredMap.Additions(frozen.map().roll(), frozen.map().replications()), out);
+    Codec.of(StoredMap.Additions.class).write(StoredMap.Additions.of(frozen.map()), out);
     return new Pieces(out.toArray(), frozen.jars());
   }
 

@@ -41,7 +41,8 @@ final class Leap {
             roll.removals(),
             roll.remains(),
             spent(known, leaps)),
-        known.replications());
+        known.replications(),
+        known.tokens());
   }
 
   /** How many revisions of each space the leaps between two maps have left unused. */

@@ -73,6 +73,14 @@ public final class OperatorChanges {
       case ControlRequest.Drain(long _, List<Integer> nodes, boolean draining) ->
           drain(nodes, draining, draft);
       case ControlRequest.RaiseLevel raise -> raiseLevel(raise, draft);
+      case ControlRequest.AddToken add -> {
+        TokenChanges.add(add.grant(), draft);
+        yield done(draft);
+      }
+      case ControlRequest.RevokeToken revoke -> {
+        TokenChanges.revoke(revoke.name(), draft);
+        yield done(draft);
+      }
     };
   }
 
@@ -80,12 +88,7 @@ public final class OperatorChanges {
       ControlRequest.CreateSpace create, String name, MapDraft draft, Loads loads)
       throws ControlRefusal {
     ClusterMap map = draft.map();
-    if (!NAME.matcher(create.name()).matches()) {
-      throw new ControlRefusal(
-          Why.INVALID,
-          "a space's name has 1 to 64 letters, digits, '_', '.' or '-', and starts with a letter or"
-              + " a digit");
-    }
+    checkName("a space", create.name());
     if (create.partitions() < 0 || create.partitions() > ControlRequest.MAX_PARTITIONS) {
       throw new ControlRefusal(
           Why.INVALID,
@@ -145,6 +148,16 @@ public final class OperatorChanges {
       draft.edit(new MapDelta.RaiseLevel(raise.level()));
     }
     return done(draft);
+  }
+
+  static void checkName(String owner, String name) throws ControlRefusal {
+    if (!NAME.matcher(name).matches()) {
+      throw new ControlRefusal(
+          Why.INVALID,
+          owner
+              + "'s name has 1 to 64 letters, digits, '_', '.' or '-', and starts with a letter or"
+              + " a digit");
+    }
   }
 
   private static void checkReplicas(int replicas, ClusterMap map) throws ControlRefusal {
@@ -216,7 +229,7 @@ public final class OperatorChanges {
   private static Outcome finishRestore(ControlRequest.FinishRestore finish, MapDraft draft)
       throws ControlRefusal {
     SpaceSpec old = spec(draft.map(), finish.space());
-    String name = old.name().replace(SpaceSpec.RESTORING, "");
+    String name = old.finalName();
     refuseIfTaken(name, draft.map());
     if (old.firstVersion() < draft.map().roll().spent().end(name)) {
       throw new ControlRefusal(

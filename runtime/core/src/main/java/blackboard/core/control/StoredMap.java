@@ -1,7 +1,10 @@
 package blackboard.core.control;
 
+import blackboard.wire.access.Grant;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Grown;
 import blackboard.wire.codec.Input;
+import blackboard.wire.codec.Since;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.Placement;
@@ -32,8 +35,23 @@ public record StoredMap(
   }
 
   /** The fields of a map that 0.2.0 did not have. */
-  record Additions(Roll roll, List<ClusterMap.Replication> replications) {
+  public record Additions(
+      Roll roll, List<ClusterMap.Replication> replications, @Since(5) List<Grant> tokens)
+      implements Grown {
     static final Additions NONE = new Additions(Roll.EMPTY, List.of());
+
+    public Additions(Roll roll, List<ClusterMap.Replication> replications) {
+      this(roll, replications, List.of());
+    }
+
+    static Additions of(ClusterMap map) {
+      return new Additions(map.roll(), map.replications(), map.tokens());
+    }
+
+    @Override
+    public boolean hasLaterFields() {
+      return ClusterMap.announceTokens(replications);
+    }
   }
 
   /** Completes it with what follows it, which ends the input. */
@@ -51,6 +69,7 @@ public record StoredMap(
         spaces,
         lastSpace,
         additions.roll(),
-        additions.replications());
+        additions.replications(),
+        additions.tokens());
   }
 }

@@ -5,6 +5,7 @@ import blackboard.core.mesh.Loop;
 import blackboard.wire.Envelope;
 import blackboard.wire.Envelope.Answer;
 import blackboard.wire.Envelope.Redirect;
+import blackboard.wire.access.Grant;
 import blackboard.wire.codec.MalformedException;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,14 @@ final class Call implements Caller {
     void reply(Envelope envelope);
 
     boolean isClient();
+
+    /** Any thread may ask. */
+    default Grant grant() {
+      return Grant.OWNER;
+    }
+
+    /** See {@link Caller#audit}. Only clients make such changes. */
+    default void audit(String deed) {}
 
     default boolean isUpgradedClient() {
       return false;
@@ -134,6 +143,23 @@ final class Call implements Caller {
   @Override
   public Object connection() {
     return origin;
+  }
+
+  @Override
+  public Grant grant() {
+    return origin.grant();
+  }
+
+  @Override
+  public void deny(String reason) {
+    loop.execute(() -> {
+      if (claim()) origin.reply(new Envelope.Denied(id, reason));
+    });
+  }
+
+  @Override
+  public void audit(String deed) {
+    loop.execute(() -> origin.audit(deed));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package blackboard.core.host;
 
+import blackboard.core.access.Login;
 import blackboard.core.limits.Limits;
 import blackboard.core.mesh.Loop;
 import blackboard.wire.Envelope;
@@ -9,6 +10,7 @@ import blackboard.wire.Envelope.Unread;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.Network.Connection;
 import blackboard.wire.Speaks;
+import blackboard.wire.access.Grant;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.space.Timings;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Clients' connections. One is not read while the node's mailboxes are full or while the client
@@ -42,6 +45,7 @@ final class Clients {
   private final AtomicLong waitingBytes;
   private final Call.Server server;
   private final Tunnels tunnels;
+  private final Logins logins;
   private final Map<Connection, Client> clients = new LinkedHashMap<>();
   private final Set<Client> behind = new LinkedHashSet<>();
 
@@ -65,7 +69,12 @@ final class Clients {
     this.owner = owner;
     this.waitingBytes = waitingBytes;
     this.server = server;
-    tunnels = new Tunnels(loop, limits);
+    logins = new Logins(cluster, loop, owner, this::closed);
+    tunnels = new Tunnels(loop, limits, logins::closed);
+  }
+
+  boolean mayBeNode(Connection connection) {
+    return logins.mayBeNode(connection);
   }
 
   void frame(Connection from, ByteBuffer frame) {
@@ -75,6 +84,7 @@ final class Clients {
     Client client = clients.get(from);
     boolean first = client == null;
     if (client == null) {
+      if (logins.opens(from, frame)) return;
       client = new Client(from);
       clients.put(from, client);
     }
@@ -99,15 +109,18 @@ final class Clients {
       client.reply(new Envelope.Stranger());
       client.pauseIfFull();
     } else if (envelope instanceof Envelope.Onward(long _, int node)) {
-      closed(from);
+      forget(from);
       owner
           .address(node)
           .filter(_ -> first && node != self)
-          .ifPresentOrElse(address -> tunnels.open(from, address), from::close);
+          .ifPresentOrElse(address -> tunnels.open(from, address, logins.of(from)), client::close);
     } else if (envelope instanceof Answer
         || envelope instanceof Redirect
         || envelope instanceof Unread
         || envelope instanceof Envelope.Stranger
+        || envelope instanceof Envelope.Login
+        || envelope instanceof Envelope.Barred
+        || envelope instanceof Envelope.Denied
         || envelope instanceof Envelope.Pushed) {
       client.malformed(0, "it sent an answer, not a call");
     } else if (!client.reads.isAtLeast(owner.level())) {
@@ -116,7 +129,7 @@ final class Clients {
           new Unread(numberOf(envelope), false, Speaks.refusal(client.reads, owner.level())));
       client.pauseIfFull();
     } else {
-      server.serve(client, envelope);
+      client.serveIfAllowed(envelope);
       client.pauseIfFull();
     }
   }
@@ -131,8 +144,12 @@ final class Clients {
     };
   }
 
-  /** Ends the open calls of clients that cannot read the level, whose answers might be new. */
+  /**
+   * Ends the open calls of clients that cannot read the level, whose answers might be new, and of
+   * those whose tokens are revoked.
+   */
   void review() {
+    logins.review();
     readingLessThan(owner.level()).toList().forEach(Client::close);
   }
 
@@ -159,6 +176,11 @@ final class Clients {
 
   void closed(Connection connection) {
     tunnels.closed(connection);
+    logins.closed(connection);
+    forget(connection);
+  }
+
+  private void forget(Connection connection) {
     Client client = clients.remove(connection);
     if (client != null) {
       client.open = false;
@@ -176,11 +198,13 @@ final class Clients {
   void close() {
     List.copyOf(clients.values()).forEach(Client::close);
     tunnels.close();
+    logins.close();
   }
 
   private final class Client implements Call.Origin {
     private final Connection connection;
     private final Pushes pushes;
+    private final @Nullable Login login;
     private volatile boolean open = true;
     private volatile long heardNanos;
     private FormatLevel reads = FormatLevel.V4;
@@ -189,6 +213,28 @@ final class Clients {
     Client(Connection connection) {
       this.connection = connection;
       pushes = new Pushes(connection, loop::schedule);
+      login = logins.of(connection);
+    }
+
+    void serveIfAllowed(Envelope call) {
+      Envelope objection = login == null ? null : login.objection(numberOf(call), call);
+      if (objection == null) {
+        server.serve(this, call);
+      } else {
+        reply(objection);
+      }
+    }
+
+    @Override
+    public Grant grant() {
+      return login == null ? Grant.OWNER : login.grant();
+    }
+
+    @Override
+    public void audit(String deed) {
+      String line = "audit: %s at %s %s".formatted(grant().holder(), connection, deed);
+      // A rule's name must not be able to begin a line of its own.
+      owner.note(line.replaceAll("\\p{Cc}", "?"));
     }
 
     @Override

@@ -389,7 +389,7 @@ public final class Host implements Network.Receiver {
   public void frame(Connection from, ByteBuffer frame) {
     if (loop.isClosed()) {
       from.close();
-    } else if (!links.frame(from, frame)) {
+    } else if (!clients.mayBeNode(from) || !links.frame(from, frame)) {
       clients.frame(from, frame);
     }
   }
@@ -488,6 +488,9 @@ public final class Host implements Network.Receiver {
           Envelope.Unread _,
           Envelope.Pushed _,
           Envelope.Onward _,
+          Envelope.Login _,
+          Envelope.Barred _,
+          Envelope.Denied _,
           Envelope.Stranger _ ->
           throw new IllegalArgumentException("not a call: " + envelope);
     }

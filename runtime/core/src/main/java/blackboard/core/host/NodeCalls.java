@@ -80,6 +80,9 @@ final class NodeCalls {
         }
       }
       case Envelope.Unread _,
+          Envelope.Login _,
+          Envelope.Barred _,
+          Envelope.Denied _,
           Envelope.Pushed _,
           Envelope.Onward _,
           Envelope.Stranger _ -> {} // Only with clients.

@@ -4,9 +4,11 @@ import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Caller;
 import blackboard.core.mesh.Peers;
 import blackboard.wire.Group;
+import blackboard.wire.access.Grants;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** What a host needs from the node around it. Every call is on the loop thread. */
@@ -55,6 +57,16 @@ public interface Owner extends Peers {
 
   /** Asks that a replica be dropped and opened again empty. */
   default void startAfresh(Group group) {}
+
+  /** The named tokens, as far as this node can tell. */
+  default Grants grants() {
+    return Grants.UNKNOWN;
+  }
+
+  /** The name under which a space is granted, if this node knows of it. */
+  default Optional<String> nameOfSpace(int space) {
+    return Optional.empty();
+  }
 
   /** A call to the node itself, from a client or another node. */
   void call(Caller caller, byte[] body);

@@ -1,5 +1,6 @@
 package blackboard.core.host;
 
+import blackboard.core.access.Login;
 import blackboard.core.limits.Limits;
 import blackboard.core.mesh.Loop;
 import blackboard.wire.Network;
@@ -9,6 +10,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes clients' connections on to nodes that they cannot reach themselves. Frames are copied
@@ -27,16 +30,22 @@ final class Tunnels {
   private final Limits limits;
   private final Map<Connection, Tunnel> byClient = new LinkedHashMap<>();
 
-  Tunnels(Loop loop, Limits limits) {
+  /** Hears of each client's connection that this closes. */
+  private final Consumer<Connection> hungUp;
+
+  Tunnels(Loop loop, Limits limits, Consumer<Connection> hungUp) {
+    this.hungUp = hungUp;
     this.loop = loop;
     this.limits = limits;
   }
 
-  void open(Connection client, String address) {
+  /** This node dials with its own key, so a client that has only a token must be said to. */
+  void open(Connection client, String address, @Nullable Login login) {
     if (byClient.size() >= Math.max(LEAST_TUNNELS, limits.queueBytes() / WINDOW_BYTES)) {
       client.close();
+      hungUp.accept(client);
     } else {
-      byClient.put(client, new Tunnel(client, address));
+      byClient.put(client, new Tunnel(client, address, login));
     }
   }
 
@@ -78,10 +87,11 @@ final class Tunnels {
     private final Flow back;
     private boolean open = true;
 
-    Tunnel(Connection client, String address) {
+    Tunnel(Connection client, String address, @Nullable Login login) {
       this.client = client;
       far = loop.network().connect(address, this);
       far.discardOnClose();
+      if (login != null) far.send(login.openingFrame());
       out = new Flow(client, far);
       back = new Flow(far, client);
     }
@@ -104,6 +114,7 @@ final class Tunnels {
       open = false;
       byClient.remove(client);
       client.close();
+      hungUp.accept(client);
       far.close();
     }
 

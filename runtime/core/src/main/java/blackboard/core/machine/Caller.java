@@ -1,5 +1,10 @@
 package blackboard.core.machine;
 
+import blackboard.wire.access.Grant;
+import blackboard.wire.access.Need;
+import blackboard.wire.space.SpaceSpec;
+import java.util.List;
+
 /** Where the answer to one client call goes. Any thread may use it. */
 public interface Caller {
   /** Answers at once. Only for facts that are already committed, and for refusals. */
@@ -42,6 +47,27 @@ public interface Caller {
   default Object connection() {
     return this;
   }
+
+  /** What the caller may do. Its node has checked the call against that already. */
+  default Grant grant() {
+    return Grant.OWNER;
+  }
+
+  /** Whether it may have a program's jar, given the revisions that may have run it. */
+  default boolean maySee(String program, List<SpaceSpec> revisions) {
+    return grant().spaces().isEmpty()
+        || revisions.stream()
+            .filter(spec -> spec.program().equals(program))
+            .anyMatch(spec -> grant().allows(Need.MONITOR, spec.finalName()));
+  }
+
+  /** In place of an answer, tells a client that its token does not allow the call. */
+  default void deny(String reason) {
+    throw new UnsupportedOperationException("only a client's call can be denied");
+  }
+
+  /** Logs that the caller makes a change, such as "drops the space bank", and who that is. */
+  default void audit(String deed) {}
 
   /**
    * Sends a client's listener something before the answer, if the call is still open. Like {@link

@@ -99,7 +99,8 @@ public final class ClusterCommand {
               health,
               target.local(),
               target.probe().mismatchesOfSilent(health),
-              health.flatMap(it -> new Finalizer(target.probe()).nextStep(it)));
+              health.flatMap(it -> new Finalizer(target.probe()).nextStep(it)),
+              health.map(target.probe()::certificateWarnings).orElse(List.of()));
       if (json) {
         where.result(JsonMapper.shared().writeValueAsString(report));
       } else {

@@ -177,6 +177,7 @@ final class Moves {
    */
   Leavers remove(List<Integer> nodes, boolean acceptLoss) {
     Health health = probe.requireHealth();
+    probe.requireClusterAdmin(health.map());
     for (int node : nodes) {
       if (health.map().member(node).isEmpty()) {
         throw new CommandException("node " + node + " is not a member of the cluster");

@@ -3,6 +3,7 @@ package blackboard.node.cluster;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Client;
+import blackboard.client.transport.Futures;
 import blackboard.core.agent.DirectCall;
 import blackboard.core.health.Health;
 import blackboard.net.Address;
@@ -11,6 +12,9 @@ import blackboard.net.Greeting;
 import blackboard.net.NioNetwork;
 import blackboard.node.command.CommandException;
 import blackboard.wire.Envelope;
+import blackboard.wire.access.Grant;
+import blackboard.wire.access.Grants;
+import blackboard.wire.access.Need;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
@@ -30,12 +34,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -125,19 +131,55 @@ final class Probe implements AutoCloseable {
 
   /** What each of these nodes reads and writes, if it answers, by id. */
   Map<Integer, NodeReply.Levels> levels(List<Member> members, long millis) {
-    Map<Integer, NodeReply.Levels> levels = new ConcurrentHashMap<>();
+    return askEach(members, new NodeRequest.GetLevels(), millis, Probe::levelsIn);
+  }
+
+  /** What is amiss with the certificates of the nodes that have answered. */
+  List<String> certificateWarnings(Health health) {
+    if (credentials.isEmpty()) return List.of();
+    Map<String, List<Integer>> nodes = new TreeMap<>();
+    List<Member> answering =
+        health.map().members().stream().filter(it -> health.nodes().containsKey(it.id())).toList();
+    new TreeMap<>(askEach(answering, new NodeRequest.GetSecurity(), MAP_MILLIS, reply -> reply))
+        .forEach((node, reply) -> {
+          if (reply instanceof NodeReply.Security told) {
+            told.warnings()
+                .forEach(it -> nodes.computeIfAbsent(it, _ -> new ArrayList<>()).add(node));
+          }
+        });
+    return nodes.entrySet().stream()
+        .map(it -> Health.name(it.getValue()) + ": " + it.getKey())
+        .toList();
+  }
+
+  /** A node's refusal looks like silence here, so a token that would get one is told first. */
+  void requireClusterAdmin(ClusterMap map) {
+    if (credentials
+                .filter(it -> !it.isMember())
+                .map(it -> map.grants().judge(it.token()))
+                .orElse(null)
+            instanceof Grants.Admitted(Grant grant)
+        && !grant.allows(Need.CLUSTER_ADMIN, "")) {
+      throw new CommandException(grant.refusal(Need.CLUSTER_ADMIN, ""));
+    }
+  }
+
+  private <T> Map<Integer, T> askEach(
+      List<Member> members, NodeRequest request, long millis, Function<NodeReply, T> reading) {
+    Map<Integer, T> answers = new ConcurrentHashMap<>();
     List<CompletableFuture<?>> calls = new ArrayList<>();
     List<CompletableFuture<?>> open = new ArrayList<>();
     for (Member member : members) {
       awaitTurn(open);
       var call =
-          node(member.address(), new NodeRequest.GetLevels(), millis)
-              .thenAccept(reply -> reply.ifPresent(it -> levels.put(member.id(), levelsIn(it))));
+          node(member.address(), request, millis)
+              .thenAccept(
+                  reply -> reply.ifPresent(it -> answers.put(member.id(), reading.apply(it))));
       calls.add(call);
       open.add(call);
     }
     calls.forEach(CompletableFuture::join);
-    return levels;
+    return answers;
   }
 
   private static NodeReply.Levels levelsIn(NodeReply reply) {
@@ -281,7 +323,20 @@ final class Probe implements AutoCloseable {
 
   private Optional<String> mismatch(String address) {
     return Greeting.mismatch(Address.parse(address), credentials, GREETING_MILLIS)
+        .or(() -> rejectionOfToken(address))
         .map(why -> "the node at " + address + " is running, but " + why);
+  }
+
+  private Optional<String> rejectionOfToken(String address) {
+    if (credentials.map(Credentials::isMember).orElse(true)) return Optional.empty();
+    return client()
+        .node(address, new NodeRequest.GetLevels())
+        .handle((_, failure) ->
+            Optional.ofNullable(failure)
+                .filter(it -> Futures.isRefusal(it, BlackboardException.Reason.FORBIDDEN))
+                .map(it -> Futures.cause(it).getMessage()))
+        .completeOnTimeout(Optional.empty(), GREETING_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
   }
 
   /** The same for the members that gave no status, or for the seeds if there is no map. */

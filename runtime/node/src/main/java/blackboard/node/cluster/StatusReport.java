@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param level of the cluster's formats, or null if no node answers
  * @param upgrade what a rolling upgrade waits for, or null once it is finalized
  * @param links the cut and lossy links, from each end that sees one
+ * @param warnings what needs seeing to, though it does no harm yet
  */
 record StatusReport(
     boolean healthy,
@@ -39,7 +40,8 @@ record StatusReport(
     List<NodeLine> nodes,
     List<BadLinks.Seen> links,
     List<SpaceLine> spaces,
-    List<String> problems) {
+    List<String> problems,
+    List<String> warnings) {
   private static final int PROBLEMS_SHOWN = 20;
 
   /**
@@ -103,7 +105,8 @@ record StatusReport(
       Optional<Health> health,
       Optional<LocalCluster> local,
       List<String> mismatches,
-      Optional<String> upgrade) {
+      Optional<String> upgrade,
+      List<String> warnings) {
     TreeSet<Integer> localIds = new TreeSet<>(local.map(LocalCluster::nodes).orElse(List.of()));
     TreeSet<Integer> ids = new TreeSet<>(localIds);
     health.ifPresent(each -> each.map().members().forEach(member -> ids.add(member.id())));
@@ -121,7 +124,8 @@ record StatusReport(
           nodes,
           List.of(),
           List.of(),
-          mismatches.isEmpty() ? List.of("no node answers; run 'cluster up'") : mismatches);
+          mismatches.isEmpty() ? List.of("no node answers; run 'cluster up'") : mismatches,
+          warnings);
     }
     Health found = health.get();
     RunWaits waits = found.runWaits();
@@ -153,7 +157,8 @@ record StatusReport(
         nodes,
         found.badLinks().all(),
         spaces,
-        Stream.concat(mismatches.stream(), found.problems().stream()).toList());
+        Stream.concat(mismatches.stream(), found.problems().stream()).toList(),
+        warnings);
   }
 
   /** A deposed leader may not know it yet, so each partition is counted once. */
@@ -284,6 +289,7 @@ record StatusReport(
     if (problems.size() > PROBLEMS_SHOWN) {
       out.printf("and %d more, which --json lists%n", problems.size() - PROBLEMS_SHOWN);
     }
+    warnings.stream().limit(PROBLEMS_SHOWN).forEach(line -> out.println("Warning: " + line));
     if (upgrade != null) {
       out.printf("The upgrade from format level %d is not finalized: %s.%n", level, upgrade);
     }

@@ -76,6 +76,16 @@ final class Monitoring {
 
   /** Whether the node has caught up, so that the next one can be restarted. */
   CompletableFuture<Response> readiness(Call call) {
+    // The reasons name spaces, files and other nodes.
+    return call.grant().isPresent()
+        ? readiness()
+        : readiness()
+            .exceptionally(_ -> {
+              throw new HttpError(503, "not_ready", "it is not ready; ask with a token to see why");
+            });
+  }
+
+  CompletableFuture<Response> readiness() {
     return ownStatus()
         .thenCompose(status -> {
           // A full space is full on all its nodes, and must not take the others out of service.

@@ -15,6 +15,7 @@ import blackboard.web.Response;
 import blackboard.web.RouteInput;
 import blackboard.web.Routes;
 import blackboard.web.WebServer;
+import blackboard.wire.access.Grants;
 import blackboard.wire.access.Need;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.NodeReply.Diagnosis;
@@ -57,6 +58,7 @@ public final class NodeHttp implements AutoCloseable {
   private final Capacity capacity;
   private final Blackboard cluster;
   private final OpenSpaces spaces;
+  private final Optional<WebServer.Security> security;
   private final WebServer server;
   private volatile Supplier<CompletableFuture<Optional<Diagnosis>>> status =
       () -> CompletableFuture.completedFuture(Optional.empty());
@@ -64,7 +66,11 @@ public final class NodeHttp implements AutoCloseable {
   private volatile LongSupplier lateReturns = () -> 0;
 
   private NodeHttp(
-      Address listen, String node, Optional<Credentials> credentials, Capacity capacity)
+      Address listen,
+      String node,
+      Optional<Credentials> credentials,
+      Capacity capacity,
+      Consumer<String> log)
       throws IOException {
     this.capacity = capacity;
     rationing = new Rationing(capacity.memory(), TIMEOUT);
@@ -76,13 +82,19 @@ public final class NodeHttp implements AutoCloseable {
             Math.min(usual.pendingBytes(), HEAP_BYTES / 16));
     cluster = Blackboard.open(node, credentials, settings);
     spaces = new OpenSpaces(cluster.client());
-    var security = credentials.map(WebServer.Security::of);
+    security = credentials.map(WebServer.Security::ofCluster);
+    var admin =
+        new SpaceAdmin(
+            cluster,
+            token -> Blackboard.open(node, credentials.map(it -> it.withToken(token)), settings),
+            mayBlock,
+            log);
     try {
       server =
           WebServer.start(
               new WebServer.Options(
                   listen.host(), listen.port(), threads, MAX_BODY_BYTES, security),
-              routes(),
+              routes(admin),
               capacity);
     } catch (IOException e) {
       cluster.close();
@@ -99,7 +111,7 @@ public final class NodeHttp implements AutoCloseable {
       Consumer<String> log)
       throws IOException {
     // The node's own port has a quarter of the connections too.
-    return new NodeHttp(listen, nodeAddress, credentials, new Capacity(memory, 2, log));
+    return new NodeHttp(listen, nodeAddress, credentials, new Capacity(memory, 2, log), log);
   }
 
   private static ExecutorService pool(String name, int threads) {
@@ -107,10 +119,9 @@ public final class NodeHttp implements AutoCloseable {
         threads, Thread.ofPlatform().name(name + "-", 0).daemon().factory());
   }
 
-  private Routes routes() {
+  private Routes routes(SpaceAdmin admin) {
     var monitoring = new Monitoring(cluster.client(), () -> status.get(), workers);
     var survey = new Survey(cluster.client(), workers);
-    var admin = new SpaceAdmin(cluster, mayBlock);
     return new Routes()
         .translating(NodeHttp::translate)
         .post(TUPLES, Need.WRITE, RouteInput.BODY, inSpace(TupleVerbs::write))
@@ -198,6 +209,7 @@ public final class NodeHttp implements AutoCloseable {
   private Response withProcessMetrics(Response others) {
     var metrics = new Metrics();
     capacity.addTo(metrics, "blackboard_");
+    security.ifPresent(it -> it.addTo(metrics, "blackboard_"));
     metrics.counter(
         "blackboard_late_returns",
         "Tuples that takers gave back to leaders here after their takes had become final.",
@@ -260,6 +272,7 @@ public final class NodeHttp implements AutoCloseable {
       case INVALID -> HttpError.badRequest(message);
       case NOT_FOUND -> HttpError.notFound(message);
       case EXPIRED -> new HttpError(404, "expired", message);
+      case FORBIDDEN -> HttpError.forbidden(message);
       case TOO_LARGE -> HttpError.tooLarge(message);
       case BUSY -> HttpError.busy(message);
       case FULL -> new HttpError(503, "full", message);
@@ -270,6 +283,11 @@ public final class NodeHttp implements AutoCloseable {
   /** Lets it see the map of the node in this process, rather than ask for it with each request. */
   public void useMapOf(Supplier<Optional<ClusterMap>> node) {
     spaces.trust(node);
+  }
+
+  /** Accepts these named tokens from now on, and no others. */
+  public void accept(Grants grants) {
+    security.ifPresent(it -> it.keyring().update(grants));
   }
 
   /** Until this is called, the node is reported as alive but not ready. */

@@ -9,6 +9,8 @@ import blackboard.program.ProgramJar;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
+import blackboard.wire.access.Grant;
+import blackboard.wire.access.Need;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
 import java.io.IOException;
@@ -22,10 +24,19 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
-/** The handlers that create, change and drop spaces. They block, so each runs on a spare thread. */
-record SpaceAdmin(Blackboard cluster, Executor mayBlock) {
+/**
+ * The handlers that create, change and drop spaces. They block, so each runs on a spare thread.
+ *
+ * @param withToken connects with a named token, so that the control group logs who made a change
+ */
+record SpaceAdmin(
+    Blackboard cluster,
+    Function<String, Blackboard> withToken,
+    Executor mayBlock,
+    Consumer<String> log) {
   private static final byte[] ZIP_MAGIC = {'P', 'K', 3, 4};
 
   CompletableFuture<Response> list(Call call) {
@@ -36,7 +47,12 @@ record SpaceAdmin(Blackboard cluster, Executor mayBlock) {
             Response.json(
                 Map.of(
                     "spaces",
-                    map.specs().stream().map(SpaceInfo::of).map(Documents::spec).toList())));
+                    map.specs().stream()
+                        .filter(
+                            spec -> call.grant().orElseThrow().allows(Need.MONITOR, spec.name()))
+                        .map(SpaceInfo::of)
+                        .map(Documents::spec)
+                        .toList())));
   }
 
   CompletableFuture<Response> deploy(Call call) {
@@ -50,7 +66,7 @@ record SpaceAdmin(Blackboard cluster, Executor mayBlock) {
             .findFirst();
     var options = new Deployment(partitions, call.flag("traced"), replicas);
     return CompletableFuture.supplyAsync(() -> jar(call), mayBlock)
-        .thenCompose(jar -> revise(call, () -> cluster.deploy(call.path("space"), jar, options)));
+        .thenCompose(jar -> revise(call, as -> as.deploy(call.path("space"), jar, options)));
   }
 
   private static byte[] jar(Call call) {
@@ -84,35 +100,44 @@ record SpaceAdmin(Blackboard cluster, Executor mayBlock) {
         call.number("revision", 1, Integer.MAX_VALUE).stream()
             .mapToInt(Math::toIntExact)
             .findFirst();
-    return revise(
-        call, () -> cluster.rollback(call.path("space"), revision, call.idempotencyKey()));
+    return revise(call, as -> as.rollback(call.path("space"), revision, call.idempotencyKey()));
   }
 
   CompletableFuture<Response> pause(Call call, boolean paused) {
-    return revise(call, () -> cluster.pauseRule(call.path("space"), call.path("rule"), paused));
+    return revise(call, as -> as.pauseRule(call.path("space"), call.path("rule"), paused));
   }
 
   CompletableFuture<Response> drop(Call call) {
     return whileWanted(
         call,
-        () -> {
-          cluster.drop(call.path("space"));
+        as -> {
+          as.drop(call.path("space"));
           return Response.json(Map.of());
         });
   }
 
-  private CompletableFuture<Response> revise(Call call, Supplier<SpaceInfo> change) {
-    return whileWanted(call, () -> Response.json(Documents.spec(change.get())));
+  private CompletableFuture<Response> revise(Call call, Function<Blackboard, SpaceInfo> change) {
+    return whileWanted(call, as -> Response.json(Documents.spec(change.apply(as))));
+  }
+
+  private Response asCaller(Call call, Function<Blackboard, Response> change) {
+    // The control group's own line has this node's address, and not the caller's.
+    log.accept("audit: " + call.describe());
+    if (call.grant().orElseThrow().equals(Grant.OWNER)) return change.apply(cluster);
+    try (Blackboard own = withToken.apply(call.token())) {
+      return change.apply(own);
+    }
   }
 
   /** Interrupts a change whose caller has given up, so that it cannot undo a later one. */
-  private CompletableFuture<Response> whileWanted(Call call, Supplier<Response> change) {
+  private CompletableFuture<Response> whileWanted(
+      Call call, Function<Blackboard, Response> change) {
     var reply = new CompletableFuture<Response>();
     var task =
         new FutureTask<>(() -> {
           try {
             call.requireTimely();
-            return reply.complete(change.get());
+            return reply.complete(asCaller(call, change));
           } catch (RuntimeException | Error failure) {
             return reply.completeExceptionally(failure);
           }

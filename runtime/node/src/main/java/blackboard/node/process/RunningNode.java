@@ -19,6 +19,7 @@ import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.budget.Budget;
 import blackboard.wire.FormatLevel;
+import blackboard.wire.access.Grants;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.NodeReply.Diagnosis;
 import blackboard.wire.memory.Account;
@@ -27,6 +28,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -111,6 +113,7 @@ public final class RunningNode implements AutoCloseable {
   private final Pool syncer;
   private final Pool checkpointer;
   private final Pool background;
+  private volatile Consumer<Grants> grantsListener = _ -> {};
   private volatile @Nullable Storage storage;
   private @Nullable Listener listener;
   private volatile @Nullable Node node;
@@ -193,6 +196,11 @@ public final class RunningNode implements AutoCloseable {
   /** Its copy of the cluster map, once it has one. */
   public Optional<ClusterMap> map() {
     return Optional.ofNullable(node).flatMap(Node::map);
+  }
+
+  /** Tells a listener the named tokens at each change and each beat, on the loop thread. */
+  public void tellGrantsTo(Consumer<Grants> listener) {
+    grantsListener = listener;
   }
 
   /** What it sees, or nothing while it reads its data folder or waits to join. */
@@ -366,6 +374,16 @@ public final class RunningNode implements AutoCloseable {
       @Override
       public void failed(String message) {
         fail(new StoppedException(message));
+      }
+
+      @Override
+      public void grants(Grants grants) {
+        grantsListener.accept(grants);
+      }
+
+      @Override
+      public List<String> certificateWarnings() {
+        return settings.credentials().map(it -> it.warnings(Instant.now())).orElse(List.of());
       }
 
       @Override

@@ -1,11 +1,13 @@
 package blackboard.node.program;
 
 import blackboard.client.Blackboard;
+import blackboard.client.BlackboardException;
 import blackboard.client.SpaceInfo;
 import blackboard.node.command.ClusterOption;
 import blackboard.program.Layout;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,7 +39,7 @@ public final class SpacesCommand implements Runnable {
     try (Blackboard connection = cluster.connect()) {
       spaces =
           connection.spaces().stream()
-              .map(spec -> describe(spec, connection.history(spec.name())))
+              .flatMap(spec -> describeIfAllowed(spec, connection).stream())
               .toList();
     }
     if (json) {
@@ -46,6 +48,15 @@ public final class SpacesCommand implements Runnable {
       System.err.println("There are no spaces; 'blackboard deploy' makes one.");
     } else {
       spaces.forEach(SpacesCommand::print);
+    }
+  }
+
+  private static Optional<Listed> describeIfAllowed(SpaceInfo spec, Blackboard connection) {
+    try {
+      return Optional.of(describe(spec, connection.history(spec.name())));
+    } catch (BlackboardException.Refused refused) {
+      if (refused.reason() != BlackboardException.Reason.FORBIDDEN) throw refused;
+      return Optional.empty();
     }
   }
 

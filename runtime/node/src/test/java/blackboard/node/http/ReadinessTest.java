@@ -37,14 +37,13 @@ class ReadinessTest {
       do {
         Thread.sleep(50);
         view.set(Monitoring.diagnose(connection.client(), cluster.address(3)).join());
-      } while (monitoring.readiness(null).handle((_, failure) -> failure != null).join());
+      } while (monitoring.readiness().handle((_, failure) -> failure != null).join());
 
       cluster.kill(3);
       while (cluster.health().orElseThrow().map().isUp(3)) {
         Thread.sleep(100);
       }
-      assertThatThrownBy(() -> monitoring.readiness(null).join())
-          .hasMessageContaining("catching up");
+      assertThatThrownBy(() -> monitoring.readiness().join()).hasMessageContaining("catching up");
     }
   }
 }

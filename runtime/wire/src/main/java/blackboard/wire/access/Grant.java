@@ -49,7 +49,7 @@ public record Grant(String name, Role role, List<String> spaces, String digest) 
 
   /** Who this is, for a log. */
   public String holder() {
-    return equals(OWNER) ? "the cluster's own credentials" : "the token " + name;
+    return equals(OWNER) ? "the cluster's owner" : "the token " + name;
   }
 
   /** Such as "read for bank, shop". */

@@ -67,6 +67,8 @@ final class Codecs {
     var plain = PlainCodec.find(type);
     if (plain != null) {
       return plain;
+    } else if (Grown.class.isAssignableFrom(type)) {
+      return new GrownCodec(type);
     } else if (type.isRecord()) {
       int fields = type.getRecordComponents().length;
       return RecordCompiler.compile(type, Codec.isFixedWidth(type), fields, false, false);

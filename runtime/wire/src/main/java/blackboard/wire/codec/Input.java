@@ -157,7 +157,7 @@ public final class Input {
   }
 
   /** An unsigned choice among so many cases. */
-  int below(int cases) {
+  public int below(int cases) {
     long choice = unsigned();
     if (choice < 0 || choice >= cases) {
       throw new MalformedException("case " + choice + " of a type that has " + cases);

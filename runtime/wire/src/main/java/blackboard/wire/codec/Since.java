@@ -10,10 +10,11 @@ import java.lang.annotation.Target;
  * written only once the cluster has reached its level.
  *
  * <p>A marked case is numbered after all the unmarked cases of its sealed type, wherever it is
- * declared, so it renumbers none of them. A marked constant must be declared last.
+ * declared, so it renumbers none of them. A marked constant must be declared last. Only a {@link
+ * Grown} record may have marked fields.
  */
 @Retention(RetentionPolicy.RUNTIME)
-@Target({ElementType.TYPE, ElementType.FIELD})
+@Target({ElementType.TYPE, ElementType.FIELD, ElementType.RECORD_COMPONENT})
 public @interface Since {
   /** The level that introduced it. */
   int value();

@@ -2,6 +2,10 @@ package blackboard.wire.control;
 
 import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
+import blackboard.wire.access.Grant;
+import blackboard.wire.access.Grants;
+import blackboard.wire.codec.Grown;
+import blackboard.wire.codec.Since;
 import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +24,7 @@ import java.util.function.BiConsumer;
  * @param spaces in the order of their ids
  * @param lastSpace the highest space id so far, dropped ones included
  * @param replications of the spaces that have asked for a number, and the row of the {@link #level}
+ * @param tokens the named tokens that are good
  */
 public record ClusterMap(
     long cluster,
@@ -30,7 +35,9 @@ public record ClusterMap(
     List<Space> spaces,
     int lastSpace,
     Roll roll,
-    List<Replication> replications) {
+    List<Replication> replications,
+    @Since(5) List<Grant> tokens)
+    implements Grown {
   /** After an accepted loss, and only then, the version goes on from a multiple of this. */
   public static final long LEAP = 1_000_000_000;
 
@@ -45,11 +52,54 @@ public record ClusterMap(
    */
   private static final int LEVEL_ROW = -1;
 
+  /** This row says that the encoding goes on with the tokens. */
+  private static final Replication TOKENS_FOLLOW = new Replication(-2, 0);
+
+  /** A map without tokens. */
+  public ClusterMap(
+      long cluster,
+      long version,
+      long term,
+      List<Member> members,
+      Placement control,
+      List<Space> spaces,
+      int lastSpace,
+      Roll roll,
+      List<Replication> replications) {
+    this(
+        cluster, version, term, members, control, spaces, lastSpace, roll, replications, List.of());
+  }
+
   /** How many replicas a space asks for. */
   public record Replication(int space, int replicas) {}
 
   /** A space, with the placement of each of its partitions. */
   public record Space(SpaceSpec spec, List<Placement> partitions) {}
+
+  @Override
+  public boolean hasLaterFields() {
+    return announceTokens(replications);
+  }
+
+  /** Whether tokens follow these replications, wherever they are encoded. */
+  public static boolean announceTokens(List<Replication> replications) {
+    return replications.contains(TOKENS_FOLLOW);
+  }
+
+  public Grants grants() {
+    return new Grants(cluster, version, tokens);
+  }
+
+  /** The name under which a space is granted, also while it is being restored or dropped. */
+  public Optional<String> nameOf(int space) {
+    return space(space)
+        .map(it -> it.spec().finalName())
+        .or(() ->
+            roll.remains().stream()
+                .filter(it -> it.space() == space)
+                .map(Roll.Remains::name)
+                .findAny());
+  }
 
   public Optional<Member> member(int id) {
     int index = indexOf(members, id);
@@ -177,6 +227,7 @@ public record ClusterMap(
     Placement nextControl = control;
     Roll nextRoll = roll;
     List<Replication> nextReplications = new ArrayList<>(replications);
+    List<Grant> nextTokens = new ArrayList<>(tokens);
     List<Member> nextMembers = new ArrayList<>(members);
     TreeMap<Integer, Space> nextSpaces = new TreeMap<>();
     for (Space space : spaces) {
@@ -227,6 +278,11 @@ public record ClusterMap(
           nextReplications.removeIf(it -> it.space() == LEVEL_ROW);
           nextReplications.addAll(0, startingAt(level));
         }
+        case MapDelta.AddToken(Grant grant) -> {
+          nextTokens.add(grant);
+          if (!announceTokens(nextReplications)) nextReplications.add(TOKENS_FOLLOW);
+        }
+        case MapDelta.RevokeToken(String name) -> nextTokens.removeIf(it -> it.name().equals(name));
         case MapDelta.NewTerm(long newTerm) -> nextTerm = newTerm;
         case MapDelta.Admit _, MapDelta.Expel _, MapDelta.KeepRemains _, MapDelta.Spend _ -> {}
       }
@@ -240,7 +296,8 @@ public record ClusterMap(
         List.copyOf(nextSpaces.values()),
         nextLast,
         nextRoll,
-        List.copyOf(nextReplications));
+        List.copyOf(nextReplications),
+        List.copyOf(nextTokens));
   }
 
   /** As {@link Collections#binarySearch}, by id. */

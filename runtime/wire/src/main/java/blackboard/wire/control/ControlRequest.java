@@ -2,6 +2,7 @@ package blackboard.wire.control;
 
 import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
+import blackboard.wire.access.Grant;
 import blackboard.wire.codec.Since;
 import blackboard.wire.space.Pauses;
 import blackboard.wire.space.RequestId.Moment;
@@ -185,6 +186,17 @@ public sealed interface ControlRequest {
       this(token, level, checked.admissions());
     }
   }
+
+  /** Adds a named token. Gets {@link ControlReply.Done}. */
+  @Since(5)
+  record AddToken(long token, Grant grant) implements Change {
+    public static final String TOO_EARLY =
+        "nodes of 0.4.0 know no named tokens; end the upgrade with 'cluster finalize' first";
+  }
+
+  /** Takes a named token away. Gets {@link ControlReply.Done}. */
+  @Since(5)
+  record RevokeToken(long token, String name) implements Change {}
 
   /** Gets {@link ControlReply.Moves}. */
   record GetMoves() implements ControlRequest {}

@@ -2,6 +2,7 @@ package blackboard.wire.control;
 
 import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
+import blackboard.wire.access.Grant;
 import blackboard.wire.codec.Since;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
@@ -41,4 +42,10 @@ public record MapDelta(long version, List<Edit> edits) {
 
   @Since(5)
   public record RaiseLevel(FormatLevel level) implements Edit {}
+
+  @Since(5)
+  public record AddToken(Grant grant) implements Edit {}
+
+  @Since(5)
+  public record RevokeToken(String name) implements Edit {}
 }

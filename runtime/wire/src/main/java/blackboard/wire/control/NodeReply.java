@@ -91,6 +91,15 @@ public sealed interface NodeReply {
   @Since(value = 5, anyLevel = true)
   record Echoed(byte[] padding) implements NodeReply {}
 
+  /**
+   * How a node's tokens and certificates stand.
+   *
+   * @param savedVersion the latest version of the map whose tokens are those on its disk
+   * @param warnings about its certificates, in words for a user
+   */
+  @Since(value = 5, anyLevel = true)
+  record Security(long savedVersion, List<String> warnings) implements NodeReply {}
+
   /** The caller's map after this reply, if the reply makes it newer. */
   default Optional<ClusterMap> advance(Optional<ClusterMap> had) {
     long version = had.map(ClusterMap::version).orElse(0L);

@@ -102,6 +102,10 @@ public sealed interface NodeRequest {
   @Since(value = 5, anyLevel = true)
   record GetLevels() implements NodeRequest {}
 
+  /** Gets {@link NodeReply.Security}, or a refusal from a node of 0.4.0. */
+  @Since(value = 5, anyLevel = true)
+  record GetSecurity() implements NodeRequest {}
+
   /**
    * Shows that large frames pass both ways. Gets {@link NodeReply.Echoed} with the same bytes, or a
    * refusal from a node of 0.4.0.

@@ -35,6 +35,11 @@ public record SpaceSpec(
     return revision - earlier > LEAP / 2;
   }
 
+  /** Its name once any restore has finished. */
+  public String finalName() {
+    return name.replace(RESTORING, "");
+  }
+
   public boolean isRestoring() {
     return name.endsWith(RESTORING);
   }

@@ -1,0 +1,172 @@
+package meridian.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.client.Access;
+import blackboard.client.Blackboard;
+import blackboard.net.Authority;
+import blackboard.net.Credentials;
+import blackboard.wire.access.Role;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A node and a service as real processes under TLS. The service has no member's key. */
+@Timeout(300)
+class RolesTest {
+  private static final List<Process> processes = new ArrayList<>();
+
+  /** Each may do all that those before it may. */
+  private static final Map<String, String> tokens = new LinkedHashMap<>();
+
+  @TempDir private static Path folder;
+  private static Blackboard owner;
+  private static Access access;
+  private static HttpClient http;
+  private static URI service;
+
+  @BeforeAll
+  static void start() throws IOException {
+    Authority.issue(folder.resolve("owner"), List.of());
+    Credentials own = Credentials.load(folder.resolve("owner"));
+    String node =
+        textAfter(
+            "is serving on ",
+            launch(
+                "blackboard node --data node --listen 127.0.0.1:0 --create --credentials owner"));
+    owner = Blackboard.connect(node, Optional.of(own));
+    access = new Access(owner.client());
+    tokens.put("other", access.add("other", Role.ADMIN, List.of("other")));
+    for (Role role : Role.values()) {
+      String name = role.toString();
+      tokens.put(name, access.add(name, role, List.of("meridian")));
+      Authority.prepareClientFolder(folder.resolve(name), own);
+      Authority.writeToken(folder.resolve(name), tokens.get(name));
+    }
+    Files.writeString(folder.resolve("g.gr"), "p sp 2 1\na 1 2 100\n");
+    Files.writeString(folder.resolve("g.co"), "v 1 0 0\nv 2 1000 0\n");
+    Process load =
+        launch(
+            "meridian load g.gr --coords g.co --partitions 1 --credentials admin --cluster "
+                + node);
+    String said = load.inputReader().readAllAsString();
+    assertThat(load.onExit().join().exitValue()).as(said).isZero();
+
+    Files.copy(folder.resolve("owner/https.p12"), folder.resolve("write/https.p12"));
+    service =
+        URI.create(
+            textAfter(
+                "Serving on ",
+                launch(
+                    "meridian serve --port 0 --threads 2 --credentials write --cluster " + node)));
+    http = HttpClient.newBuilder().sslContext(own.sslContext()).build();
+  }
+
+  @AfterAll
+  static void stop() {
+    processes.forEach(process -> process.destroyForcibly().onExit().join());
+    if (owner != null) owner.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          read    | 200 | GET /v1/route?from=1&to=2
+          read    | 400 | POST /v1/routes nonsense
+          read    | 200 | GET /v1/table?from=1&to=2
+          read    | 404 | GET /v1/reach?origin=none
+          read    | 200 | GET /v1/traffic
+          read    | 200 | GET /v1/origins
+          read    | 200 | GET /v1/roads?box=-1,-1,1,1
+          write   | 200 | POST /v1/traffic 1,2,7
+          write   | 400 | POST /v1/speeds nonsense
+          write   | 400 | POST /v1/origins nonsense
+          write   | 200 | DELETE /v1/origins/none
+          monitor | 200 | GET /v1/status
+          monitor | 200 | GET /v1/regions
+          monitor | 200 | GET /metrics
+          other   | 200 | GET /
+          """)
+  void eachEndpointRefusesEveryLesserToken(String least, int status, String request) {
+    assertThat(send("", request)).isEqualTo(401);
+    for (String holder : tokens.keySet().stream().takeWhile(it -> !it.equals(least)).toList()) {
+      assertThat(send(tokens.get(holder), request)).as(holder).isEqualTo(403);
+    }
+    assertThat(send(tokens.get(least), request)).isEqualTo(status);
+  }
+
+  @Test
+  void probesNeedNoToken() {
+    assertThat(send("", "GET /health")).isEqualTo(200);
+    assertThat(send("", "GET /ready")).isIn(200, 503);
+  }
+
+  @Test
+  void aRunningServiceLearnsOfATokenAndOfItsEnd() throws InterruptedException {
+    String lookup = "GET /v1/route?from=1&to=2&stale=ok";
+    String token = access.add("app", Role.READ, List.of("meridian"));
+    assertThat(statusAfter(List.of(503), token, lookup)).isEqualTo(200);
+
+    access.revoke("app", Duration.ofMinutes(1));
+    assertThat(statusAfter(List.of(200, 0), token, lookup)).isEqualTo(401);
+  }
+
+  private static int statusAfter(List<Integer> passing, String token, String request)
+      throws InterruptedException {
+    while (true) {
+      int status = send(token, request);
+      if (!passing.contains(status)) return status;
+      Thread.sleep(20);
+    }
+  }
+
+  /** Gives the status, or 0 if the connection was closed. */
+  private static int send(String token, String line) {
+    String[] parts = line.split(" ", 3);
+    var request =
+        HttpRequest.newBuilder(service.resolve(parts[1]))
+            .method(
+                parts[0], HttpRequest.BodyPublishers.ofString(parts.length > 2 ? parts[2] : ""));
+    if (!token.isEmpty()) request.header("Authorization", "Bearer " + token);
+    return http.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding())
+        .handle((reply, _) -> reply == null ? 0 : reply.statusCode())
+        .join();
+  }
+
+  private static Process launch(String line) throws IOException {
+    String[] words = line.split(" ", -1);
+    words[0] = Path.of(System.getProperty("blackboard.home"), words[0]).toString();
+    processes.add(
+        new ProcessBuilder(words).directory(folder.toFile()).redirectErrorStream(true).start());
+    return processes.getLast();
+  }
+
+  private static String textAfter(String mark, Process process) throws IOException {
+    var said = new StringBuilder();
+    for (String line;
+        (line = process.inputReader().readLine()) != null;
+        said.append(line).append('\n')) {
+      if (line.contains(mark)) return line.substring(line.indexOf(mark) + mark.length());
+    }
+    throw new AssertionError(said);
+  }
+}

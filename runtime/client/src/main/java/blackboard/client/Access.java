@@ -1,0 +1,121 @@
+package blackboard.client;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
+import blackboard.client.transport.Futures;
+import blackboard.wire.FormatLevel;
+import blackboard.wire.access.Grant;
+import blackboard.wire.access.Role;
+import blackboard.wire.access.Token;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+
+/** Makes, lists and revokes a cluster's named tokens. Each method blocks. */
+@Internal
+public record Access(Client client) {
+  private static final long RETRY_MILLIS = 50;
+
+  /** A node that has yet to hear of a new token only has its holder try again. */
+  private static final Duration SPREAD = Duration.ofSeconds(2);
+
+  /** Makes a token and gives its text, which the cluster never stores. */
+  public String add(String name, Role role, List<String> spaces) {
+    ClusterMap map = finalizedMap();
+    String secret = Token.drawSecret();
+    var grant =
+        new Grant(name, role, spaces.stream().distinct().sorted().toList(), Token.digest(secret));
+    ControlReply.Done done;
+    try {
+      done =
+          (ControlReply.Done)
+              client.awaitChange(client.change(token -> new ControlRequest.AddToken(token, grant)));
+    } catch (Unknown unknown) {
+      throw new Unknown(
+          unknown.reason(),
+          unknown.getMessage() + "; if the token is listed later, revoke it and add it again");
+    }
+    var _ = unaware(map.members().stream().filter(Member::up).toList(), done.mapVersion(), SPREAD);
+    return new Token(map.cluster(), done.mapVersion(), secret).text();
+  }
+
+  public List<Grant> list() {
+    return Futures.await(client.currentMap()).tokens();
+  }
+
+  /**
+   * Revokes a token, and returns once every member's disk knows. Otherwise it ends as {@link
+   * Unknown}, and may be repeated.
+   *
+   * @return false if there was no such token, perhaps because an earlier attempt revoked it
+   */
+  public boolean revoke(String name, Duration patience) {
+    boolean exists = finalizedMap().tokens().stream().anyMatch(it -> it.name().equals(name));
+    if (exists) {
+      client.awaitChange(client.change(token -> new ControlRequest.RevokeToken(token, name)));
+    }
+    ClusterMap map = Futures.await(client.currentMap());
+    List<Member> unaware = unaware(map.members(), map.version(), patience);
+    if (!unaware.isEmpty()) {
+      throw new Unknown(
+          Reason.UNAVAILABLE,
+          ("%s, but these have not confirmed it, and may accept it for as long as they are cut off:"
+                  + " %s. Revoke it again to check")
+              .formatted(
+                  exists ? "the token " + name + " is revoked" : "there is no token " + name,
+                  unaware.stream()
+                      .map(member -> "node " + member.id() + " at " + member.address())
+                      .collect(Collectors.joining(", "))));
+    }
+    return exists;
+  }
+
+  private ClusterMap finalizedMap() {
+    ClusterMap map = Futures.await(client.currentMap());
+    if (!map.level().isAtLeast(FormatLevel.V5)) {
+      throw new Refused(Reason.INVALID, ControlRequest.AddToken.TOO_EARLY);
+    }
+    return map;
+  }
+
+  /** The members that have not saved the tokens of a map's version in time. */
+  private List<Member> unaware(List<Member> members, long version, Duration patience) {
+    var answers =
+        members.stream()
+            .collect(
+                Collectors.toMap(
+                    member -> member,
+                    member ->
+                        client.onLoop(() -> {
+                          var knows = new CompletableFuture<Boolean>();
+                          client.network.schedule(patience.toMillis(), () -> knows.complete(false));
+                          ask(member, version, knows);
+                          return knows;
+                        })));
+    answers.values().removeIf(Futures::await);
+    return members.stream().filter(answers::containsKey).toList();
+  }
+
+  private void ask(Member member, long version, CompletableFuture<Boolean> knows) {
+    var _ =
+        client
+            .node(member.address(), new NodeRequest.GetSecurity())
+            .whenCompleteAsync(
+                (reply, _) -> {
+                  if (reply instanceof NodeReply.Security told && told.savedVersion() >= version) {
+                    knows.complete(true);
+                  } else if (!knows.isDone()) {
+                    client.network.schedule(RETRY_MILLIS, () -> ask(member, version, knows));
+                  }
+                },
+                client.network);
+  }
+}

@@ -1,0 +1,50 @@
+package blackboard.core.control;
+
+import blackboard.wire.FormatLevel;
+import blackboard.wire.access.Grant;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.ControlReply.Why;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.MapDelta;
+
+/** Checks the making and revoking of named tokens, and turns them into edits of the map. */
+final class TokenChanges {
+  // Every node and client holds the tokens' digests, and gets them with every whole map.
+  private static final int MOST_TOKENS = 1000;
+  private static final int MOST_SPACES = 32;
+
+  private TokenChanges() {}
+
+  static void add(Grant grant, MapDraft draft) throws ControlRefusal {
+    ClusterMap map = draft.map();
+    require(map.level().isAtLeast(FormatLevel.V5), ControlRequest.AddToken.TOO_EARLY);
+    OperatorChanges.checkName("a token", grant.name());
+    require(
+        grant.spaces().size() <= MOST_SPACES, "a token names at most " + MOST_SPACES + " spaces");
+    for (String space : grant.spaces()) {
+      OperatorChanges.checkName("a space", space);
+    }
+    require(
+        map.tokens().stream().noneMatch(it -> it.name().equals(grant.name())),
+        "the token " + grant.name() + " exists; revoke it, or choose another name");
+    require(
+        grant.digest().matches("[0-9a-f]{64}")
+            && map.tokens().stream().noneMatch(it -> it.digest().equals(grant.digest())),
+        "a token needs the SHA-256 of a secret of its own");
+    require(
+        map.tokens().size() < MOST_TOKENS,
+        "a cluster has at most " + MOST_TOKENS + " tokens; revoke some first");
+    draft.edit(new MapDelta.AddToken(grant));
+  }
+
+  static void revoke(String name, MapDraft draft) throws ControlRefusal {
+    if (draft.map().tokens().stream().noneMatch(it -> it.name().equals(name))) {
+      throw new ControlRefusal(Why.NOT_FOUND, "there is no token " + name);
+    }
+    draft.edit(new MapDelta.RevokeToken(name));
+  }
+
+  private static void require(boolean holds, String otherwise) throws ControlRefusal {
+    if (!holds) throw new ControlRefusal(Why.INVALID, otherwise);
+  }
+}

@@ -1,0 +1,82 @@
+package blackboard.net;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.KeyStoreException;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+
+/** The keys and certificates of a folder, as bytes. Two readings are equal if nothing changed. */
+record KeyFiles(ByteBuffer authorities, Optional<ByteBuffer> member, Optional<ByteBuffer> https) {
+  /** A private key, with its certificate and then those of its authorities. */
+  record CertifiedKey(List<KeyManager> managers, List<X509Certificate> chain) {}
+
+  static KeyFiles read(Path folder) throws IOException {
+    return new KeyFiles(
+        ByteBuffer.wrap(Files.readAllBytes(folder.resolve(Credentials.AUTHORITY_FILE))),
+        readIfThere(folder.resolve(Credentials.MEMBER_FILE)),
+        readIfThere(folder.resolve(Credentials.HTTPS_FILE)));
+  }
+
+  private static Optional<ByteBuffer> readIfThere(Path file) throws IOException {
+    try {
+      return Optional.of(ByteBuffer.wrap(Files.readAllBytes(file)));
+    } catch (NoSuchFileException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Trusts each authority in the file, and no other. */
+  X509TrustManager trust() throws IOException, GeneralSecurityException {
+    KeyStore store = KeyStore.getInstance("PKCS12");
+    store.load(null, null);
+    for (var each : CertificateFactory.getInstance("X.509").generateCertificates(in(authorities))) {
+      store.setCertificateEntry("ca" + store.size(), each);
+    }
+    if (store.size() == 0) {
+      throw new CertificateException(Credentials.AUTHORITY_FILE + " holds no certificate");
+    }
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(store);
+    return (X509TrustManager) trust.getTrustManagers()[0];
+  }
+
+  static Optional<CertifiedKey> open(Optional<ByteBuffer> file)
+      throws IOException, GeneralSecurityException {
+    if (file.isEmpty()) return Optional.empty();
+    char[] password = Credentials.STORE_PASSWORD.toCharArray();
+    KeyStore store = KeyStore.getInstance("PKCS12");
+    store.load(in(file.get()), password);
+    // The PKIX manager would derive the store's key from its password again for every handshake.
+    KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
+    keys.init(store, password);
+    for (String alias : Collections.list(store.aliases())) {
+      if (store.entryInstanceOf(alias, KeyStore.PrivateKeyEntry.class)) {
+        var chain = Stream.of(store.getCertificateChain(alias)).map(X509Certificate.class::cast);
+        return Optional.of(new CertifiedKey(List.of(keys.getKeyManagers()), chain.toList()));
+      }
+    }
+    throw new KeyStoreException("a key store holds no key");
+  }
+
+  static ByteArrayInputStream in(ByteBuffer file) {
+    byte[] bytes = new byte[file.remaining()];
+    file.get(0, bytes);
+    return new ByteArrayInputStream(bytes);
+  }
+}

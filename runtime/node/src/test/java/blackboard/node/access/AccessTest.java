@@ -1,0 +1,364 @@
+package blackboard.node.access;
+
+import static blackboard.node.access.SecureCluster.OWNER;
+import static java.time.Duration.ZERO;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import blackboard.client.Access;
+import blackboard.client.Blackboard;
+import blackboard.client.BlackboardException;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.Deployment;
+import blackboard.client.Match;
+import blackboard.client.Mirror;
+import blackboard.client.Space;
+import blackboard.client.transport.Futures;
+import blackboard.node.Embedded;
+import blackboard.node.Ran;
+import blackboard.node.verbs.Workshop;
+import blackboard.node.verbs.Workshop.Divide;
+import blackboard.node.verbs.Workshop.Note;
+import blackboard.node.verbs.Workshop.Stock;
+import blackboard.node.verbs.Workshop.Total;
+import blackboard.wire.access.Role;
+import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Named tokens, through each kind of client. */
+@Timeout(120)
+class AccessTest {
+  /** Each may do all that those before it may. The first is an admin, but of another space. */
+  private static final List<String> HOLDERS =
+      List.of("other", "monitor", "read", "write", "admin", "all");
+
+  private static final Duration LONG = Duration.ofMinutes(10);
+  private static final Match<Note> NOTES = Match.of(Note.class);
+  private static final Map<String, String> tokens = new LinkedHashMap<>();
+  private static final Map<String, Blackboard> clients = new LinkedHashMap<>();
+
+  @TempDir private static Path folder;
+  private static SecureCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = new SecureCluster(folder);
+    cluster.owner.deploy("shop", Workshop.class, Deployment.withPartitions(2));
+    for (String holder : HOLDERS) {
+      String options =
+          switch (holder) {
+            case "other" -> "--role admin --space other";
+            case "all" -> "--role admin --all-spaces";
+            default -> "--role " + holder + " --space shop,spare,copy";
+          };
+      tokens.put(holder, cluster.add(holder, options));
+      clients.put(holder, cluster.connect(holder));
+    }
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    clients.values().forEach(Blackboard::close);
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          write   | 200 | POST ~/tuples/Note {"id":1,"text":"a"}
+          read    | 200 | GET ~/tuples/Note
+          write   | 200 | DELETE ~/tuples/Stock?id=1
+          write   | 200 | POST ~/tuples/Note/take
+          read    | 200 | GET ~/tuples/Note/count
+          read    | 200 | GET ~/tuples/Note/explain
+          write   | 200 | POST ~/tuples/Note/lease?id=-1
+          write   | 400 | POST ~/leases/complete 0
+          write   | 400 | POST ~/leases/renew 0
+          write   | 400 | POST ~/leases/release 0
+          write   | 400 | POST ~/leases/x/complete
+          write   | 400 | POST ~/leases/x/renew
+          write   | 400 | POST ~/leases/x/release
+          read    | 200 | POST ~/tuples/Note/watch
+          read    | 400 | GET ~/watches/x
+          read    | 400 | DELETE ~/watches/x
+          read    | 200 | POST ~/await?wait_ms=0
+          read    | 200 | POST ~/queries/Total {"from":0,"to":1}
+          read    | 200 | GET ~/parked
+          write   | 400 | POST ~/parked/x/retry
+          write   | 400 | POST ~/parked/x/discard
+          monitor | 200 | GET ~
+          monitor | 200 | GET ~/stats
+          admin   | 400 | PUT ~ nonsense
+          admin   | 404 | DELETE /v1/spaces/spare
+          admin   | 404 | POST ~/rollback?revision=999
+          admin   | 200 | POST ~/rules/hop/pause
+          admin   | 200 | POST ~/rules/hop/resume
+          other   | 200 | GET /v1/spaces
+          other   | 200 | GET /v1/cluster
+          other   | 200 | GET /v1/cluster/map
+          other   | 200 | GET /metrics
+          other   | 200 | GET /
+          """)
+  void eachEndpointRefusesEveryLesserToken(String least, int status, String line) {
+    String request = line.replace("~", "/v1/spaces/shop");
+    assertThat(cluster.send("", request).join().statusCode()).isEqualTo(401);
+    for (String holder : lesserThan(least)) {
+      var reply = cluster.send(tokens.get(holder), request).join();
+      assertThat(reply.statusCode()).as(holder).isEqualTo(403);
+      assertThat(reply.body()).contains("this needs the role " + least, "the token " + holder);
+    }
+    var reply = cluster.send(tokens.get(least), request).join();
+    assertThat(reply.statusCode()).as(reply.body()).isEqualTo(status);
+  }
+
+  @Test
+  void probesNeedNoTokenButMaySendNoBody() {
+    assertThat(cluster.send("", "GET /health").join().statusCode()).isIn(200, 503);
+    assertThat(cluster.send("", "GET /ready").join().statusCode()).isIn(200, 503);
+    assertThat(cluster.send("", "GET /ready body").join().statusCode()).isEqualTo(401);
+  }
+
+  @Test
+  void theNodesRefuseEachVerbOfAJavaClientToEveryLesserToken() {
+    Space shop = cluster.owner.space("shop");
+    shop.write(
+        new Note(10, "a"),
+        new Note(11, "b"),
+        new Note(12, "c"),
+        new Note(13, "d"),
+        new Note(14, "e"),
+        new Divide(1, 0));
+    shop.await(LONG);
+    String lease = shop.lease(NOTES.where(Note::id, 10L), LONG, ZERO).orElseThrow().lease();
+    String cursor = shop.watch(NOTES);
+
+    inShop("monitor", Space::stats);
+    inShop("read", it -> it.read(NOTES.where(Note::id, 11L)));
+    inShop("read", it -> it.readAll(NOTES));
+    inShop("read", it -> it.count(NOTES));
+    inShop("read", it -> it.explain(NOTES, 1));
+    inShop("read", it -> it.parked(1));
+    inShop("read", it -> it.await(ZERO));
+    inShop("read", it -> it.query(new Total(0, 1), Long.class));
+    inShop("read", it -> it.once("watch").watch(NOTES));
+    inShop("read", it -> it.poll(cursor, Note.class, ZERO));
+    inShop("read", it -> it.unwatch(cursor));
+    inShop("read", it -> it.mirror(1 << 20, List.of(Stock.class)).close());
+    inShop("write", it -> it.write(new Stock(1, 1), new Stock(2, 1), new Stock(3, 1)));
+    inShop(
+        "write", it -> it.once("write").write(new Stock(1, 1), new Stock(2, 1), new Stock(3, 1)));
+    inShop("write", it -> it.remove(Match.of(Stock.class).where(Stock::id, 1L)));
+    inShop("write", it -> it.once("remove").remove(Match.of(Stock.class).where(Stock::id, 2L)));
+    inShop("write", it -> it.take(NOTES.where(Note::id, 11L), LONG));
+    inShop("write", it -> it.take(NOTES.where(Note::text, "d")));
+    inShop("write", it -> it.once("take").take(NOTES.where(Note::id, 12L)));
+    inShop("write", it -> it.lease(NOTES.where(Note::id, 14L), LONG, ZERO));
+    inShop("write", it -> it.renew(lease, LONG));
+    inShop("write", it -> it.complete(lease, List.of()));
+    inShop("write", Space::retryAll);
+    shop.await(LONG);
+    inShop("write", Space::discardAll);
+
+    needs("monitor", it -> it.history("shop"));
+    needs("admin", it -> it.deploy("spare", Workshop.class, Deployment.withPartitions(1)));
+    needs("admin", it -> it.deploy("spare", Refitted.class, Deployment.withPartitions(1)));
+    needs("admin", it -> it.rollback("spare", OptionalInt.empty()));
+    needs("admin", it -> it.pauseRule("spare", "hop", true));
+    needs("admin", it -> it.fence(it.find("spare").orElseThrow()));
+    needs("admin", it -> it.drop("spare"));
+  }
+
+  /** The same rules in another jar. */
+  public static class Refitted extends Workshop {}
+
+  @Test
+  void eachCommandRefusesEveryLesserToken() {
+    command("other", "cluster status", "");
+    command("other", "spaces", "");
+    command("other", "access list", "");
+    command("read", "backup --space shop " + folder.resolve("backup"), "");
+    command("admin", "restore --space copy " + folder.resolve("backup"), "");
+    command("read", "count Note --space copy", "");
+    command("admin", "drop --space copy", "");
+    command("all", "cluster drain --cancel 2", "");
+    command("all", "cluster remove 2", "is running");
+    command("all", "access add made --role read --space shop", "");
+    command("all", "access revoke made", "");
+  }
+
+  @Test
+  void noTokenMayDoWhatOnlyANodeDoesNorFetchAnotherSpacesProgram() {
+    var report = new NodeRequest.Forward(0, new ControlRequest.DropSpace(1, 1));
+    assertForbidden(
+        catchThrowable(() -> clients.get("all").client().node(cluster.address(1), report).join()));
+
+    var other = clients.get("other").client();
+    String program = other.currentMap().join().space("shop").orElseThrow().spec().program();
+    assertThat(other.node(cluster.address(1), new NodeRequest.GetJar(program)).join())
+        .isInstanceOf(NodeReply.Refused.class);
+    assertForbidden(catchThrowable(() -> other.control(new ControlRequest.GetJar(program)).join()));
+  }
+
+  @Test
+  void aRevocationEndsEveryWaitAndTheWaitersTakeNothing() {
+    String token = cluster.add("leaver", "--role write --space shop");
+    Match<Note> late = NOTES.where(Note::id, 99L);
+    try (Blackboard leaver = cluster.connect("leaver");
+        Mirror mirror = leaver.space("shop").mirror(1 << 20, List.of(Stock.class))) {
+      Space shop = leaver.space("shop");
+      List<CompletableFuture<?>> waits =
+          List.of(
+              shop.async().take(late, 1, LONG),
+              shop.async().take(NOTES.where(Note::text, "late"), 1, LONG),
+              shop.once("late").async().take(late, 1, LONG),
+              shop.async().lease(late, 1, LONG, LONG),
+              CompletableFuture.supplyAsync(
+                  () -> shop.read(late, LONG), Thread::startVirtualThread),
+              shop.async().poll(shop.watch(late), Note.class, LONG),
+              mirror.atLeast(Long.MAX_VALUE / 2, LONG));
+      var overHttp =
+          cluster.send(token, "POST /v1/spaces/shop/tuples/Note/take?id=99&wait_ms=300000");
+      assertThat(cluster.send(token, "GET /v1/spaces/shop").join().statusCode()).isEqualTo(200);
+      assertThat(waits).noneMatch(CompletableFuture::isDone);
+
+      assertThat(cluster.run(OWNER, "access revoke leaver").out()).contains("revoked leaver");
+
+      for (var wait : waits) {
+        assertThat(Futures.cause(catchThrowable(() -> wait.get(1, TimeUnit.MINUTES))))
+            .hasMessageContaining("revoked");
+      }
+      assertThat(overHttp.handle((reply, _) -> reply == null ? 401 : reply.statusCode()).join())
+          .isEqualTo(401);
+      assertForbidden(catchThrowable(() -> shop.write(new Note(98, ""))));
+    }
+    assertForbidden(catchThrowable(() -> cluster.connect("leaver")));
+    assertThat(cluster.send(token, "GET /metrics").join().body()).contains("revoked");
+    cluster.owner.space("shop").write(new Note(99, "late"));
+    assertThat(cluster.owner.space("shop").take(late)).isPresent();
+    assertThat(cluster.run(OWNER, "access list").out())
+        .contains("read: read for copy, shop, spare")
+        .doesNotContain("leaver");
+    assertThat(cluster.run("leaver", "cluster status").err()).contains("no node answers");
+  }
+
+  @Test
+  void changesAreLoggedWithWhoMadeThemAndNoSecretIs() {
+    clients.get("other").deploy("other", Workshop.class, Deployment.withPartitions(1));
+    assertThat(cluster.send(tokens.get("all"), "DELETE /v1/spaces/other").join().statusCode())
+        .isEqualTo(200);
+
+    assertThat(String.join("\n", cluster.log))
+        .containsPattern(
+            "audit: the cluster's owner at \\S+ adds the token other, with admin for other")
+        .containsPattern("audit: the token other at \\S+ creates the space other")
+        .containsPattern("audit: the token all at \\S+ asks over HTTP: DELETE /v1/spaces/other")
+        .containsPattern("audit: the token all at \\S+ drops the space other")
+        .doesNotContain(tokens.values());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "access add read --role read --all-spaces, exists",
+    "access add x --role read, either --space or --all-spaces",
+    "access add x/y --role read --all-spaces, a token's name",
+    "access add x --role read --space *, a space's name",
+    "access revoke nobody, no node has a token nobody",
+    "access revoke all, use other credentials"
+  })
+  void mistakesAreNamed(String command, String complaint) {
+    Ran ran = cluster.run("all", command);
+    assertThat(ran.exit()).isEqualTo(1);
+    assertThat(ran.err()).contains(complaint);
+  }
+
+  @Test
+  void thereAreNoneBeforeTheUpgradeIsFinalized(@TempDir Path data) {
+    try (Embedded old = Embedded.start(data, 4)) {
+      var access = new Access(old.client().client());
+      assertThat(catchThrowable(() -> access.add("a", Role.READ, List.of())))
+          .hasMessageContaining("cluster finalize");
+
+      old.finalizeUpgrade();
+      access.add("a", Role.READ, List.of());
+      assertThat(access.list()).hasSize(1);
+    }
+  }
+
+  @Test
+  void metricsAndNodesTellOfCertificates() throws IOException {
+    assertThat(cluster.send(tokens.get("monitor"), "GET /metrics").join().body())
+        .contains("blackboard_certificate_expiry_timestamp_seconds{file=\"https.p12\"}");
+    Path key = folder.resolve(OWNER).resolve("https.p12");
+    byte[] good = Files.readAllBytes(key);
+    try {
+      Files.write(key, new byte[9]);
+      cluster.credentials.reload();
+      var told =
+          (NodeReply.Security)
+              cluster.owner.client().node(cluster.address(1), new NodeRequest.GetSecurity()).join();
+      assertThat(told.warnings())
+          .singleElement()
+          .asString()
+          .contains("the earlier certificates stay");
+    } finally {
+      Files.write(key, good);
+    }
+  }
+
+  private static List<String> lesserThan(String holder) {
+    return HOLDERS.subList(0, HOLDERS.indexOf(holder));
+  }
+
+  /** With its own copy of the program, a client gets as far as the verb itself. */
+  private static void inShop(String least, Consumer<Space> verb) {
+    needs(least, client -> verb.accept(client.space("shop", new Workshop())));
+  }
+
+  private static void needs(String least, Consumer<Blackboard> verb) {
+    for (String holder : lesserThan(least)) {
+      assertForbidden(catchThrowable(() -> verb.accept(clients.get(holder))));
+    }
+    verb.accept(clients.get(least));
+  }
+
+  private static void command(String least, String command, String complaint) {
+    for (String holder : lesserThan(least)) {
+      Ran ran = cluster.run(holder, command);
+      assertThat(ran.exit()).as("%s: %s", holder, command).isEqualTo(1);
+      assertThat(ran.err()).as("%s: %s", holder, command).contains("this needs the role");
+    }
+    Ran ran = cluster.run(least, command);
+    assertThat(ran.exit()).as("%s: %s", command, ran.err()).isEqualTo(complaint.isEmpty() ? 0 : 1);
+    assertThat(ran.err()).contains(complaint);
+  }
+
+  private static void assertForbidden(Throwable failure) {
+    assertThat(failure).isNotNull();
+    assertThat(Futures.cause(failure))
+        .isInstanceOfSatisfying(
+            BlackboardException.Refused.class,
+            refused ->
+                assertThat(refused.reason()).as(refused.getMessage()).isEqualTo(Reason.FORBIDDEN));
+  }
+}
