@@ -3,6 +3,7 @@ package meridian.index;
 import blackboard.client.MirrorView;
 import java.util.Arrays;
 import meridian.graph.Copy;
+import meridian.index.position.CellGeometry;
 import meridian.index.region.Borrowing;
 import meridian.index.region.Directory;
 import meridian.index.region.Far;
@@ -87,6 +88,10 @@ public interface Tables {
     return require(Places.class, Names.key(cell));
   }
 
+  default CellGeometry geometry(long cell) {
+    return new CellGeometry(shape(cell), places(cell));
+  }
+
   /** A vertex's id in the input file. */
   default long id(long vertex) {
     return Copy.id(places(Names.home(vertex)).ids(), Names.index(vertex));
@@ -119,6 +124,12 @@ public interface Tables {
     @Override
     public @Nullable CellRows cellAtHand(long cell) {
       return view.digest(CellRows.RECIPE, Names.key(cell));
+    }
+
+    @Override
+    public CellGeometry geometry(long cell) {
+      CellGeometry cached = view.digest(CellGeometry.RECIPE, Names.key(cell));
+      return cached != null ? cached : Tables.super.geometry(cell);
     }
 
     @Override

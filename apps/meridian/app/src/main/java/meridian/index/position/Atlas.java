@@ -5,9 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
-import java.util.function.ToDoubleFunction;
-import meridian.graph.Copy;
-import meridian.graph.Earth;
 import meridian.index.EdgeVisitor;
 import meridian.index.Road;
 import meridian.index.Tables;
@@ -15,7 +12,7 @@ import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Shape;
 
-/** Searches by position. The tree of cells, with a box around each subtree, serves as an R-tree. */
+/** Searches by position. */
 public final class Atlas {
   /** The most cells that one search for roads reads, however many its box holds. */
   private static final int MAX_CELLS = 4000;
@@ -46,12 +43,7 @@ public final class Atlas {
   }
 
   public Located spot(long vertex) {
-    return spot(tables.places(Names.home(vertex)), Names.index(vertex));
-  }
-
-  private static Located spot(Places places, int index) {
-    return new Located(
-        Copy.id(places.ids(), index), places.longitudes()[index], places.latitudes()[index]);
+    return Located.at(tables.places(Names.home(vertex)), Names.index(vertex));
   }
 
   public Optional<Road> road(long from, long to) {
@@ -66,67 +58,34 @@ public final class Atlas {
   }
 
   public Located nearest(int longitude, int latitude) {
-    var finder =
-        new ToDoubleFunction<Shape>() {
+    var search =
+        new OutwardSearch(tables, longitude, latitude, Double.POSITIVE_INFINITY) {
           Located nearest = new Located(0, 0, 0);
-          double least = Double.POSITIVE_INFINITY;
 
           @Override
-          public double applyAsDouble(Shape cell) {
-            Places places = tables.places(cell.cell());
-            for (int i = 0; i < places.ids().length; i++) {
-              double metres = spot(places, i).metresTo(longitude, latitude);
-              if (metres < least) {
-                least = metres;
-                nearest = spot(places, i);
-              }
+          SegmentIndex indexOf(CellGeometry cell) {
+            return cell.natives();
+          }
+
+          @Override
+          void visit(CellGeometry cell, int number) {
+            Located spot = Located.at(cell.places, number);
+            double metres = spot.metresTo(longitude, latitude);
+            if (metres < farthest || (metres == farthest && spot.id() < nearest.id())) {
+              farthest = metres;
+              nearest = spot;
             }
-            return least;
           }
         };
-    outwardFrom(longitude, latitude, finder);
-    return finder.nearest;
+    search.run(root);
+    return search.nearest;
   }
 
   /** Points of a map's loaded roads, the nearest first. */
   public List<Snap> snap(SnapQuery query) {
-    var snapper = new Snapper(tables, this, query);
-    outwardFrom(query.longitude(), query.latitude(), snapper::search);
+    var snapper = new Snapper(tables, query);
+    snapper.run(root);
     return snapper.best();
-  }
-
-  /** Shows the cells, nearest first, until the rest are farther than the search last returned. */
-  private void outwardFrom(int longitude, int latitude, ToDoubleFunction<Shape> search) {
-    var queue = new PriorityQueue<>(Comparator.comparingDouble(Subtree::rank));
-    queue.add(new Subtree(root, 0));
-    double least = Double.POSITIVE_INFINITY;
-    while (!queue.isEmpty() && queue.element().rank() <= least) {
-      Shape cell = tables.shape(queue.remove().cell());
-      least = search.applyAsDouble(cell);
-      int[] boxes = tables.places(cell.cell()).boxes();
-      long[] children = cell.children().cells();
-      for (int c = 0; c < children.length; c++) {
-        queue.add(new Subtree(children[c], leastMetres(Box.at(boxes, c), longitude, latitude)));
-      }
-    }
-  }
-
-  /** No point of the box is nearer. Degrees of longitude are shortest at its end nearest a pole. */
-  private static double leastMetres(Box box, int longitude, int latitude) {
-    int towardPole =
-        Math.abs(box.north() + latitude) > Math.abs(box.south() + latitude)
-            ? box.north()
-            : box.south();
-    int middle = (towardPole + latitude) / 2;
-    middle += Integer.signum(middle);
-    double east =
-        longitude >= box.west() && longitude <= box.east()
-            ? 0
-            : Math.min(
-                Earth.metres(longitude, middle, box.west(), middle),
-                Earth.metres(longitude, middle, box.east(), middle));
-    double north = Earth.metres(0, latitude, 0, Math.clamp(latitude, box.south(), box.north()));
-    return Math.hypot(east, north);
   }
 
   /** The fastest roads first, so that a wide view shows motorways and a close one every street. */

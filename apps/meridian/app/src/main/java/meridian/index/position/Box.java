@@ -1,5 +1,7 @@
 package meridian.index.position;
 
+import meridian.graph.Earth;
+
 /** A rectangle of the map, in millionths of a degree, edges included. */
 public record Box(int west, int south, int east, int north) {
   /** The box of no points, which meets nothing. */
@@ -29,6 +31,25 @@ public record Box(int west, int south, int east, int north) {
 
   public boolean contains(int longitude, int latitude) {
     return meets(of(longitude, latitude));
+  }
+
+  /** The least {@link Earth#eastScale} that counts between a latitude and any point of the box. */
+  double leastEastScale(int latitude) {
+    double towardPole = Math.max(Math.abs((double) north + latitude), Math.abs((double) south + latitude));
+    return Math.max(0, Earth.eastScale(towardPole / 2));
+  }
+
+  /**
+   * No road in the box is nearer, in millionths of a degree of latitude. A box that is over half
+   * the Earth wide may have roads that cross the 180th meridian, outside it.
+   */
+  double gapTo(int longitude, int latitude, double eastScale) {
+    long width = (long) east - west;
+    long outside = Math.max(0, Math.max((long) west - longitude, (long) longitude - east));
+    double across =
+        width > 180_000_000 ? 0 : eastScale * (double) Math.min(outside, 360_000_000 - width - outside);
+    double along = (double) Math.max(0, Math.max((long) south - latitude, (long) latitude - north));
+    return Math.sqrt(across * across + along * along);
   }
 
   boolean meets(Box other) {

@@ -4,15 +4,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import meridian.graph.Copy;
-import meridian.index.EdgeVisitor;
 import meridian.index.Tables;
 import meridian.rules.Shape;
 
 /**
- * Finds the nearest points of a map's loaded roads, among the cells that it is shown. Closed roads
+ * Finds the nearest points of a map's loaded roads. Closed roads
  * count too, since a position that moved off one could end up with a shorter trip.
  */
-final class Snapper {
+final class Snapper extends OutwardSearch {
   /** Ties go by ids, so that a position has one nearest point for both ends and at every run. */
   private static final Comparator<Snap> BEST_FIRST =
       Comparator.comparingDouble(Snap::metres)
@@ -33,22 +32,19 @@ final class Snapper {
     }
   }
 
-  private final Tables tables;
-  private final Atlas atlas;
+  /** One end of an edge. */
+  private record Vertex(long name, long label, Located spot) {}
+
   private final SnapQuery query;
   private final Projection projection;
 
   /** The best first. */
   private final List<Found> found = new ArrayList<>();
 
-  private double farthest;
-
-  Snapper(Tables tables, Atlas atlas, SnapQuery query) {
-    this.tables = tables;
-    this.atlas = atlas;
+  Snapper(Tables tables, SnapQuery query) {
+    super(tables, query.longitude(), query.latitude(), query.radius());
     this.query = query;
     this.projection = new Projection(query.longitude(), query.latitude());
-    this.farthest = query.radius();
   }
 
   List<Snap> best() {
@@ -61,41 +57,50 @@ final class Snapper {
     return best;
   }
 
-  /** Returns the distance beyond which no cell can improve on what has been found. */
-  double search(Shape cell) {
-    EdgeVisitor.visit(cell, tables.weights(cell.cell()), this::consider);
-    return farthest;
+  @Override
+  SegmentIndex indexOf(CellGeometry cell) {
+    return cell.roads(tables);
   }
 
-  private void consider(long tail, long head, int weight, int loaded) {
-    long tailLabel = tables.label(tail);
-    long headLabel = tables.label(head);
+  @Override
+  void visit(CellGeometry cell, int pair) {
+    Vertex low = vertex(cell, cell.lowerEnd(pair));
+    Vertex high = vertex(cell, cell.shape.edges().heads()[pair]);
+    Snap along = projection.onto(low.spot, high.spot);
+    if (along.metres() <= farthest) {
+      Snap snap = query.staysOnSegments() ? along : along.orItsNode();
+      consider(snap, low, high, cell.shape, 2 * pair);
+      consider(snap, high, low, cell.shape, 2 * pair + 1);
+    }
+  }
+
+  private Vertex vertex(CellGeometry cell, int local) {
+    return new Vertex(
+        cell.shape.vertices()[local], cell.label(local, tables), cell.spot(local, tables));
+  }
+
+  private void consider(Snap snap, Vertex tail, Vertex head, Shape cell, int slot) {
     // An added edge is not known to follow a straight line.
-    if (loaded < 0 || tables.id(tail) == tables.id(head) || Copy.has(headLabel, Copy.BY_FERRY)) {
+    if (cell.edges().loaded()[slot] < 0 || Copy.has(head.label, Copy.BY_FERRY)) {
       return;
     }
     boolean isStart = query.end() == Snap.End.START;
     boolean connected =
         isStart
-            ? (Copy.isStart(tailLabel) || Copy.has(tailLabel, Copy.PARTWAY))
-                && !Copy.has(headLabel, Copy.NO_WAY_OUT)
-            : !Copy.has(tailLabel, Copy.NO_WAY_IN);
-    if (!connected && query.onlyConnected()) {
-      return;
-    }
-    Located from = atlas.spot(tail);
-    Located to = atlas.spot(head);
-    Snap along = projection.onto(from, to);
-    if (along.metres() <= farthest && query.filter().admits(tail, head, from, to)) {
-      Snap snap = query.staysOnSegments() ? along : along.orItsNode();
+            ? (Copy.isStart(tail.label) || Copy.has(tail.label, Copy.PARTWAY))
+                && !Copy.has(head.label, Copy.NO_WAY_OUT)
+            : !Copy.has(tail.label, Copy.NO_WAY_IN);
+    if ((connected || !query.onlyConnected())
+        && query.filter().admits(tail.name, head.name, tail.spot, head.spot)) {
       // At a node, a start needs an edge that leaves it, and a finish one that leads there.
-      boolean serves = !snap.isNode() || snap.from() == (isStart ? from : to).id();
+      boolean serves = !snap.isNode() || snap.from() == (isStart ? tail : head).spot.id();
+      boolean isOpen = tables.cell(cell.cell()).weights.edges()[slot] >= 0;
       Found one = rank(snap);
       one.connected |= connected;
-      one.hasOpenRoad |= serves && weight >= 0;
-      one.hasClosedRoad |= serves && weight < 0;
-      one.forward |= from.id() == snap.from();
-      one.backward |= from.id() == snap.to();
+      one.hasOpenRoad |= serves && isOpen;
+      one.hasClosedRoad |= serves && !isOpen;
+      one.forward |= tail.spot.id() == snap.from();
+      one.backward |= tail.spot.id() == snap.to();
     }
   }
 
