@@ -75,7 +75,7 @@ final class Lookups {
           origin == null
               ? index.route(from.id(), to.id(), trip.path())
               : index.route(origin, to.id(), trip.path());
-      return new RouteReply(run, route, trip.path()).response();
+      return new RouteReply(run, route, trip.path(), false).response();
     }
     Snap from = null;
     Snap to;
@@ -90,13 +90,13 @@ final class Lookups {
       to = index.finishFor(origin, trip.to().snap(index, Snap.End.FINISH, trip.radius()));
       route = index.route(origin, to, true);
     }
-    var reply = new RouteReply(run, route, trip.path());
+    var reply = new RouteReply(run, route, trip.path(), trip.geometry());
     if (trip.hasPosition()) {
       reply.end("from", trip.from(), from);
       reply.end("to", trip.to(), to);
     }
     if (route.reachable()) {
-      reply.line(index.line(route, from, to).orElseThrow(Place::noCoordinates), trip.geometry());
+      reply.line(index.line(route, from, to).orElseThrow(Place::noCoordinates));
     }
     return reply.response();
   }

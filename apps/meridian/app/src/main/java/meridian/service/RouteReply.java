@@ -1,7 +1,6 @@
 package meridian.service;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
+import blackboard.web.JsonBytes;
 import blackboard.web.Response;
 import meridian.index.Route;
 import meridian.index.position.Line;
@@ -10,25 +9,32 @@ import org.jspecify.annotations.Nullable;
 
 /** It holds only numbers, and is sent so often that it is put together by hand. */
 final class RouteReply {
-  private final StringBuilder json;
+  private static final int BYTES_PER_ID = 12;
+  private static final int BYTES_PER_POSITION = 24;
 
-  RouteReply(long run, Route route, boolean path) {
-    json = new StringBuilder(64 + route.path().length * 10);
-    json.append("{\"run\":").append(run);
+  private final JsonBytes json;
+  private final boolean geometry;
+
+  RouteReply(long run, Route route, boolean path, boolean geometry) {
+    this.geometry = geometry;
+    int nodes = route.path().length;
+    int perNode = (path ? BYTES_PER_ID : 0) + (geometry ? BYTES_PER_POSITION : 0);
+    json = new JsonBytes(nodes == 0 ? 80 : 400 + nodes * perNode);
+    json.raw("{\"run\":").number(run);
     if (route.reachable()) {
-      json.append(",\"reachable\":true,\"time\":").append(route.time());
+      json.raw(",\"reachable\":true,\"time\":").number(route.time());
     } else {
-      json.append(",\"reachable\":false,\"time\":null");
+      json.raw(",\"reachable\":false,\"time\":null");
     }
     if (route.zoneCrossings() > 0) {
-      json.append(",\"zone_crossings\":").append(route.zoneCrossings());
+      json.raw(",\"zone_crossings\":").number(route.zoneCrossings());
     }
     if (path && route.reachable()) {
-      json.append(",\"path\":[");
-      for (long vertex : route.path()) {
-        json.append(vertex).append(',');
+      json.raw(",\"path\":[");
+      for (int i = 0; i < nodes; i++) {
+        json.beforeItem(i).number(route.path()[i]);
       }
-      json.setCharAt(json.length() - 1, ']');
+      json.raw(']');
     }
   }
 
@@ -41,34 +47,33 @@ final class RouteReply {
     if (snap == null) {
       return;
     }
-    json.append(",\"").append(name).append("\":").append(snap.at().id());
+    json.raw(",\"").raw(name).raw("\":").number(snap.at().id());
     if (asked instanceof Place.Position) {
-      json.append(",\"").append(name).append("_snap\":{\"position\":");
+      json.raw(",\"").raw(name).raw("_snap\":{\"position\":");
       position(snap.at().longitude(), snap.at().latitude());
-      json.append(",\"distance\":").append(rounded(snap.metres()));
-      json.append(",\"connected\":").append(snap.connected());
-      json.append(snap.closed() ? ",\"closed\":true}" : "}");
+      json.raw(",\"distance\":").tenths(Math.round(snap.metres() * 10));
+      json.raw(snap.connected() ? ",\"connected\":true" : ",\"connected\":false");
+      json.raw(snap.closed() ? ",\"closed\":true}" : "}");
     }
   }
 
-  void line(Line line, boolean geometry) {
-    json.append(",\"length\":").append(rounded(line.metres()));
+  void line(Line line) {
+    json.raw(",\"length\":").tenths(Math.round(line.metres() * 10));
     if (geometry) {
-      json.append(",\"geometry\":[");
+      json.raw(",\"geometry\":[");
       for (int i = 0; i < line.size(); i++) {
+        json.beforeItem(i);
         position(line.longitudes()[i], line.latitudes()[i]);
-        json.append(',');
       }
-      json.setCharAt(json.length() - 1, ']');
+      json.raw(']');
     }
   }
 
   private void position(int longitude, int latitude) {
-    json.append('[').append(longitude / 1e6).append(',');
-    json.append(latitude / 1e6).append(']');
+    json.raw('[').millionths(longitude).raw(',').millionths(latitude).raw(']');
   }
 
   Response response() {
-    return Response.encodedJson(json.append('}').toString().getBytes(ISO_8859_1));
+    return Response.encodedJson(json.raw('}').take());
   }
 }
