@@ -43,6 +43,7 @@ import meridian.index.search.Reach;
 import meridian.index.search.Search;
 import meridian.index.street.StreetView;
 import meridian.index.street.Ways;
+import meridian.index.search.Terminal;
 import meridian.index.traffic.ChangePage;
 import meridian.index.traffic.IndexGrowth;
 import meridian.index.traffic.Segment;
@@ -287,7 +288,7 @@ public final class RoadIndex {
     refuseIfDamaged();
     OldZones.of(nodes).ifPresent(old -> old.checkTrip(Snap.node(from), Snap.node(to), this::path));
     return new Search(tables, far(), Times.NEVER, mostWork)
-        .between(nodes.start(from), nodes.end(to), path);
+        .between(Terminal.of(nodes.start(from)), Terminal.of(nodes.end(to)), path);
   }
 
   public Route route(Snap from, Snap to, boolean path) {
@@ -316,7 +317,7 @@ public final class RoadIndex {
       return route(origin, Snap.node(to), path);
     }
     refuseIfDamaged();
-    return route(tables.climbs().of(origin, this::standing), nodes.end(to), path);
+    return route(tables.climbs().of(origin, this::standing), Terminal.of(nodes.end(to)), path);
   }
 
   public Route route(String origin, Snap to, boolean path) {
@@ -336,7 +337,7 @@ public final class RoadIndex {
     if (others.length > FEW_MEMBERS && mostWork < Long.MAX_VALUE) {
       throw new LongSearchException();
     }
-    Route cheapest = new Trips(tables, nodes).to(to, vertex -> route(kept, vertex, path));
+    Route cheapest = new Trips(tables, nodes).to(to, end -> route(kept, end, path));
     Route best = zones.answer(cheapest, () -> zones.networks(kept.origin()), to);
     for (long member : others) {
       Route route = route(Snap.node(member), to, false);
@@ -347,12 +348,12 @@ public final class RoadIndex {
     return best.time() < bound(kept.origin()) ? best : Route.NONE;
   }
 
-  private Route route(KeptClimbs.Kept kept, long vertex, boolean path) {
+  private Route route(KeptClimbs.Kept kept, Terminal end, boolean path) {
     Standing origin = kept.origin();
     Search search = new Search(tables, far(), zones.costBound(bound(origin)), mostWork);
     return origin.isSet()
-        ? search.fromSet(origin.source(), catalog.root(), vertex, path)
-        : search.from(kept, vertex, path);
+        ? search.fromSet(origin.source(), catalog.root(), end, path)
+        : search.from(kept, end, path);
   }
 
   /** The time from each vertex to each, or {@link Route#UNREACHABLE}. */
@@ -512,7 +513,7 @@ public final class RoadIndex {
   }
 
   private TripEnd tripEnd(Snap nearest, SnapQuery onNetwork) {
-    return TripEnd.of(new Trips(tables, nodes), nearest, onNetwork.end(), () -> first(onNetwork));
+    return new TripEnd(new Trips(tables, nodes), nearest, onNetwork.end(), () -> first(onNetwork));
   }
 
   private Optional<Snap> first(SnapQuery query) {
@@ -541,7 +542,8 @@ public final class RoadIndex {
 
   /** A vertex as one end of trips. It never moves. */
   public TripEnd tripEnd(long vertex, Snap.End end) {
-    return TripEnd.of(new Trips(tables, nodes), Snap.node(vertex), end, Optional::empty);
+    var _ = nodes.end(vertex);
+    return new TripEnd(new Trips(tables, nodes), Snap.node(vertex), end, Optional::empty);
   }
 
   /** Where a trip from an origin to a place finishes. */

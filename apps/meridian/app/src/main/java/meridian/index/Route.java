@@ -20,6 +20,16 @@ public record Route(long time, long[] path, long[] vertices, int zoneCrossings) 
     this(time, NO_PATH, NO_PATH, 0);
   }
 
+  /** The same route, if there is one, with more time. */
+  public Route plus(long more) {
+    return reachable() ? new Route(time + more, path, vertices, zoneCrossings) : this;
+  }
+
+  /** The other route if it takes less time, and else this one. */
+  public Route orFaster(Route other) {
+    return !reachable() || (other.reachable() && other.time < time) ? other : this;
+  }
+
   public boolean reachable() {
     return time != UNREACHABLE;
   }

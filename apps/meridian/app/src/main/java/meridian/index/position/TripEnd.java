@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A place as the start or the finish of trips. It is worked out once, from the place alone, and no
@@ -20,29 +21,32 @@ public final class TripEnd {
   private final Trips trips;
   private final Snap nearest;
   private final Snap onNetwork;
-  private final Trips.Stop roads;
+  private final Snap.End end;
 
   /** The scrap's vertices, ascending. */
   private final long[] scrap;
 
-  private TripEnd(Trips trips, Snap nearest, Snap onNetwork, Trips.Stop roads, long[] scrap) {
-    this.trips = trips;
-    this.nearest = nearest;
-    this.onNetwork = onNetwork;
-    this.roads = roads;
-    this.scrap = scrap;
-  }
+  /** Worked out only once a scrap is in play. */
+  private Trips.@Nullable Stop roads;
 
   /** {@code toNetwork} is asked only for a point on a scrap, and may find no network near. */
-  public static TripEnd of(
-      Trips trips, Snap nearest, Snap.End end, Supplier<Optional<Snap>> toNetwork) {
-    Trips.Stop roads = trips.ignoringClosures(nearest, end);
-    Optional<long[]> scrap =
+  public TripEnd(Trips trips, Snap nearest, Snap.End end, Supplier<Optional<Snap>> toNetwork) {
+    this.trips = trips;
+    this.nearest = nearest;
+    this.end = end;
+    Optional<long[]> around =
         nearest.connected()
             ? Optional.empty()
-            : Scrap.around(trips.tables(), roads.vertices(), end);
-    Snap onNetwork = scrap.flatMap(_ -> toNetwork.get()).orElse(nearest);
-    return new TripEnd(trips, nearest, onNetwork, roads, scrap.orElse(NO_SCRAP));
+            : Scrap.around(trips.tables(), roads().vertices(), end);
+    this.scrap = around.orElse(NO_SCRAP);
+    this.onNetwork = around.flatMap(_ -> toNetwork.get()).orElse(nearest);
+  }
+
+  private Trips.Stop roads() {
+    if (roads == null) {
+      roads = trips.ignoringClosures(nearest, end);
+    }
+    return roads;
   }
 
   /** The nearest point of any road. */
@@ -72,9 +76,9 @@ public final class TripEnd {
 
   private boolean isJoinedTo(TripEnd finish) {
     return (scrap.length == 0 && finish.scrap.length == 0)
-        || trips.direct(roads, finish.roads).reachable()
-        || scrapHoldsAny(finish.roads.vertices())
-        || finish.scrapHoldsAny(roads.vertices());
+        || trips.direct(roads(), finish.roads()).reachable()
+        || scrapHoldsAny(finish.roads().vertices())
+        || finish.scrapHoldsAny(roads().vertices());
   }
 
   private boolean scrapHoldsAny(long[] vertices) {

@@ -1,26 +1,29 @@
 package meridian.index.position;
 
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
-import java.util.function.LongFunction;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import meridian.graph.Copy;
 import meridian.index.Adjacency;
+import meridian.index.CellRows;
 import meridian.index.Nodes;
 import meridian.index.Route;
 import meridian.index.Tables;
 import meridian.index.search.ManyToMany;
+import meridian.index.search.Terminal;
 import meridian.index.traffic.Segment;
 import meridian.rules.Names;
-import meridian.rules.Shape;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lookups whose ends may lie partway along segments. Such an end has a leg to each vertex by which
- * a car can leave it or come to it, and the answer is the best over all pairs of legs. A path lists
- * both nodes of a segment that is driven only in part.
+ * Lookups whose ends may lie partway along segments. Such an end is a {@link Terminal} with each
+ * vertex by which a car can leave it or come to it. A path lists both nodes of a segment that is
+ * driven only in part.
  */
 public record Trips(Tables tables, Nodes nodes) {
   private static final long NO_NODE = -1;
@@ -28,58 +31,31 @@ public record Trips(Tables tables, Nodes nodes) {
   /** The weight of every segment where only the order of points along it matters. */
   private static final int NOMINAL_WEIGHT = 1 << 30;
 
-  /**
-   * The part of a segment between an end and a vertex.
-   *
-   * @param beyond the segment's node on the far side of the end, or {@link #NO_NODE}
-   */
-  record Leg(long vertex, long time, long beyond) {}
-
   /** One open direction of an end's segment, and the time from its first node to the end. */
   record Side(long from, long to, Segment edges, int weight, long before) {}
 
-  record Stop(Snap snap, List<Side> sides, List<Leg> legs) {
+  record Stop(Snap snap, List<Side> sides, Terminal terminal) {
     long[] vertices() {
-      return legs.stream().mapToLong(Leg::vertex).toArray();
+      return terminal.vertices();
     }
   }
 
-  public interface Searcher {
-    Route between(long from, long to);
+  public Route between(Snap from, Snap to, BiFunction<Terminal, Terminal, Route> search) {
+    Stop start = stop(from, Snap.End.START);
+    Stop finish = stop(to, Snap.End.FINISH);
+    return direct(start, finish)
+        .orFaster(extended(from, search.apply(start.terminal, finish.terminal), to));
   }
 
-  public Route between(Snap from, Snap to, Searcher searcher) {
-    Stop start = start(from);
-    Stop finish = finish(to);
-    Route best = direct(start, finish);
-    for (Leg leg : start.legs()) {
-      Route onward = arrive(finish, vertex -> searcher.between(leg.vertex(), vertex));
-      if (onward.reachable()) {
-        best = better(best, joined(leg.beyond(), onward, NO_NODE, leg.time()));
-      }
-    }
-    return best;
-  }
-
-  /** The best route to an end, given the routes from somewhere to any vertex. */
-  public Route to(Snap to, LongFunction<Route> routes) {
-    return arrive(finish(to), routes);
-  }
-
-  private Route arrive(Stop finish, LongFunction<Route> routes) {
-    Route best = Route.NONE;
-    for (Leg leg : finish.legs()) {
-      Route route = routes.apply(leg.vertex());
-      if (route.reachable()) {
-        best = better(best, joined(NO_NODE, route, leg.beyond(), leg.time()));
-      }
-    }
-    return best;
+  /** The best route to an end, given the routes from somewhere to any terminal that is not empty. */
+  public Route to(Snap to, Function<Terminal, Route> search) {
+    Terminal finish = stop(to, Snap.End.FINISH).terminal;
+    return finish.isEmpty() ? Route.NONE : extended(null, search.apply(finish), to);
   }
 
   public long[][] table(List<Snap> from, List<Snap> to) {
-    List<Stop> starts = from.stream().map(this::start).toList();
-    List<Stop> finishes = to.stream().map(this::finish).toList();
+    List<Stop> starts = from.stream().map(s -> stop(s, Snap.End.START)).toList();
+    List<Stop> finishes = to.stream().map(s -> stop(s, Snap.End.FINISH)).toList();
     long[][] inner =
         ManyToMany.times(tables, vertices(starts), vertices(finishes), ManyToMany.BLOCK_BYTES);
     long[][] times = new long[starts.size()][];
@@ -87,8 +63,8 @@ public record Trips(Tables tables, Nodes nodes) {
     for (int i = 0; i < times.length; i++) {
       Stop start = starts.get(i);
       times[i] = finishes.stream().mapToLong(finish -> direct(start, finish).time()).toArray();
-      for (Leg leg : start.legs()) {
-        lower(times[i], leg.time(), inner[row++], finishes);
+      for (long leg : start.terminal.times()) {
+        lower(times[i], leg, inner[row++], finishes);
       }
     }
     return times;
@@ -97,9 +73,9 @@ public record Trips(Tables tables, Nodes nodes) {
   private static void lower(long[] times, long first, long[] inner, List<Stop> finishes) {
     int column = 0;
     for (int j = 0; j < times.length; j++) {
-      for (Leg last : finishes.get(j).legs()) {
+      for (long last : finishes.get(j).terminal.times()) {
         long middle = inner[column++];
-        long time = first + middle + last.time();
+        long time = first + middle + last;
         if (middle != Route.UNREACHABLE && (times[j] == Route.UNREACHABLE || time < times[j])) {
           times[j] = time;
         }
@@ -123,7 +99,7 @@ public record Trips(Tables tables, Nodes nodes) {
         if (one.from() == other.from()
             && one.to() == other.to()
             && one.before() <= other.before()) {
-          best = better(best, through(other.before() - one.before(), one.from(), one.to()));
+          best = best.orFaster(through(other.before() - one.before(), one.from(), one.to()));
         }
       }
     }
@@ -136,84 +112,73 @@ public record Trips(Tables tables, Nodes nodes) {
 
   /** An end as it would be if no road were closed. Its times mean nothing. */
   Stop ignoringClosures(Snap snap, Snap.End end) {
-    List<Side> sides = sides(snap, this::nominalWeight);
-    return end == Snap.End.START ? start(snap, sides) : finish(snap, sides);
+    return stop(snap, end, this::nominalWeight);
   }
 
-  private Stop start(Snap snap) {
-    return start(snap, sides(snap, this::liveWeight));
+  Stop stop(Snap snap, Snap.End end) {
+    return stop(snap, end, this::liveWeight);
   }
 
-  private Stop start(Snap snap, List<Side> sides) {
+  /** {@code weights} gives an edge's weight by its ends, or -1 if it is not to be used. */
+  private Stop stop(Snap snap, Snap.End end, LongBinaryOperator weights) {
     if (snap.isNode()) {
-      return new Stop(snap, sides, List.of(new Leg(nodes.start(snap.from()), 0, NO_NODE)));
+      long vertex = end == Snap.End.START ? nodes.start(snap.from()) : nodes.end(snap.from());
+      return new Stop(snap, List.of(), Terminal.of(vertex));
     }
-    return new Stop(
-        snap,
-        sides,
-        sides.stream()
-            .map(side ->
-                new Leg(departure(side.edges()), side.weight() - side.before(), side.from()))
-            .toList());
+    List<Side> sides = new ArrayList<>(2);
+    if (snap.mayFace(snap.to())) {
+      side(snap.from(), snap.to(), snap.share(), weights).ifPresent(sides::add);
+    }
+    if (snap.mayFace(snap.from())) {
+      side(snap.to(), snap.from(), 1 - snap.share(), weights).ifPresent(sides::add);
+    }
+    return new Stop(snap, sides, sides.isEmpty() ? Terminal.NONE : terminal(sides, end, weights));
+  }
+
+  private Terminal terminal(List<Side> sides, Snap.End end, LongBinaryOperator weights) {
+    var vertices = new LongArrayList();
+    var times = new LongArrayList();
+    for (Side side : sides) {
+      long[] tails = side.edges.tails();
+      long[] heads = side.edges.heads();
+      if (end == Snap.End.START) {
+        vertices.add(departure(side.edges));
+        times.add(side.weight - side.before);
+        continue;
+      }
+      for (int edge = 0; edge < tails.length; edge++) {
+        boolean exists = side.edges.loaded() || weights.applyAsLong(tails[edge], heads[edge]) >= 0;
+        if (exists && !Copy.has(tables.label(heads[edge]), Copy.BY_DETOUR)) {
+          vertices.add(tails[edge]);
+          times.add(side.before);
+        }
+      }
+    }
+    return new Terminal(sides.getFirst().edges.cell(), vertices.toArray(), times.toArray());
   }
 
   /** A car that starts has no past, like the first copy, but may have a copy of its own. */
   private long departure(Segment edges) {
-    int edge =
-        IntStream.range(1, edges.tails().length)
-            .filter(one -> Copy.has(tables.label(edges.tails()[one]), Copy.PARTWAY))
-            .findFirst()
-            .orElse(0);
-    return edges.heads()[edge];
-  }
-
-  private Stop finish(Snap snap) {
-    return finish(snap, sides(snap, this::liveWeight));
-  }
-
-  private Stop finish(Snap snap, List<Side> sides) {
-    if (snap.isNode()) {
-      return new Stop(snap, sides, List.of(new Leg(nodes.end(snap.from()), 0, NO_NODE)));
+    for (int edge = 1; edge < edges.tails().length; edge++) {
+      if (Copy.has(tables.label(edges.tails()[edge]), Copy.PARTWAY)) {
+        return edges.heads()[edge];
+      }
     }
-    return new Stop(
-        snap,
-        sides,
-        sides.stream()
-            .flatMap(side ->
-                approaches(side.edges()).mapToObj(tail -> new Leg(tail, side.before(), side.to())))
-            .toList());
+    return edges.heads()[0];
   }
 
-  /** The vertices from which a trip may end partway along a segment. */
-  private LongStream approaches(Segment edges) {
-    return IntStream.range(0, edges.tails().length)
-        .filter(edge -> !Copy.has(tables.label(edges.heads()[edge]), Copy.BY_DETOUR))
-        .mapToLong(edge -> edges.tails()[edge]);
-  }
-
-  /** {@code weights} gives an edge's weight by its ends, or -1 if it is not to be used. */
-  private List<Side> sides(Snap snap, LongBinaryOperator weights) {
-    return snap.isNode()
-        ? List.of()
-        : Stream.concat(
-                side(snap.from(), snap.to(), snap.share(), weights),
-                side(snap.to(), snap.from(), 1 - snap.share(), weights))
-            .filter(side -> snap.mayFace(side.to()))
-            .toList();
-  }
-
-  private Stream<Side> side(long from, long to, double share, LongBinaryOperator weights) {
+  private Optional<Side> side(long from, long to, double share, LongBinaryOperator weights) {
     Segment edges = nodes.segment(from, to);
     int weight = edges == null ? -1 : (int) weights.applyAsLong(edges.tails()[0], edges.heads()[0]);
     return edges == null || weight < 0
-        ? Stream.empty()
-        : Stream.of(new Side(from, to, edges, weight, Math.round(share * weight)));
+        ? Optional.empty()
+        : Optional.of(new Side(from, to, edges, weight, Math.round(share * weight)));
   }
 
   private int liveWeight(long tail, long head) {
-    Shape shape = tables.shape(Names.entry(tail, head));
-    int slot = shape.slot(tail, head);
-    return slot < 0 ? -1 : tables.weights(shape.cell()).edges()[slot];
+    CellRows rows = tables.cell(Names.entry(tail, head));
+    int slot = rows.shape.slot(tail, head);
+    return slot < 0 ? -1 : rows.weights.edges()[slot];
   }
 
   private int nominalWeight(long tail, long head) {
@@ -223,15 +188,28 @@ public record Trips(Tables tables, Nodes nodes) {
         : -1;
   }
 
-  private Route joined(long before, Route route, long after, long extraTime) {
-    if (route.path().length == 0) {
-      return new Route(route.time() + extraTime);
+  /** Adds the node beyond each end that lies along a segment. */
+  private Route extended(@Nullable Snap from, Route route, Snap to) {
+    long[] path = route.path();
+    if (path.length == 0) {
+      return route;
     }
-    return new Route(
-        route.time() + extraTime,
-        around(before, route.path(), after),
-        around(vertexOf(before), route.vertices(), vertexOf(after)),
-        0);
+    long before = from == null ? NO_NODE : beyond(from, path[0]);
+    long after = beyond(to, path[path.length - 1]);
+    return before == NO_NODE && after == NO_NODE
+        ? route
+        : new Route(
+            route.time(),
+            around(before, path, after),
+            around(vertexOf(before), route.vertices(), vertexOf(after)),
+            0);
+  }
+
+  private static long beyond(Snap end, long passed) {
+    if (end.isNode()) {
+      return NO_NODE;
+    }
+    return passed == end.from() ? end.to() : end.from();
   }
 
   private long vertexOf(long id) {
@@ -245,9 +223,5 @@ public record Trips(Tables tables, Nodes nodes) {
     all[all.length - 1] = after;
     System.arraycopy(middle, 0, all, first, middle.length);
     return all;
-  }
-
-  private static Route better(Route one, Route other) {
-    return !one.reachable() || (other.reachable() && other.time() < one.time()) ? other : one;
   }
 }

@@ -17,6 +17,7 @@ import meridian.index.region.Errand.Verdicts;
 import meridian.index.search.Climb;
 import meridian.index.search.Hop;
 import meridian.index.search.Scratch;
+import meridian.index.search.Terminal;
 import meridian.index.search.Unpacking;
 import meridian.index.traffic.ChangePage;
 import meridian.index.traffic.TrafficRows;
@@ -61,7 +62,7 @@ public final class Errands {
 
   /** With scratch of its own, since the asker may run this itself in the middle of a search. */
   private static Climb climb(Tables tables, long vertex, long cell) {
-    var climb = new Climb(tables, vertex, true, new Scratch());
+    var climb = new Climb(tables, Terminal.of(vertex), true, new Scratch());
     do {
       climb.sweep(Times.NEVER);
     } while (climb.cell() != cell && climb.ascend(Times.NEVER));

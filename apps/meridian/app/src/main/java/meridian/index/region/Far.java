@@ -11,6 +11,7 @@ import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 import meridian.index.Nodes;
 import meridian.index.Tables;
+import meridian.index.region.Errand.Verdict;
 import meridian.index.region.RegionPlan.Subtree;
 import meridian.rules.Catalog;
 import meridian.rules.Names;
@@ -104,11 +105,11 @@ public final class Far {
    * Whether a route may start with {@link #enter}. Its ends then meet only in the top, so all that
    * matters of the first one's subtree is the labels on its boundary.
    */
-  public boolean mayEnter(long from, long to) {
+  public boolean mayEnter(long from, long toCell) {
     Subtree subtree = plan.subtreeOf(Names.home(from));
     if (subtree == null
         || !isServed(subtree.root())
-        || subtree.equals(plan.subtreeOf(Names.home(to)))) {
+        || subtree.equals(plan.subtreeOf(toCell))) {
       return false;
     }
     Shape.Children children = tables.shape(subtree.parent()).children();

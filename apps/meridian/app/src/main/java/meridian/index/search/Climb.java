@@ -3,6 +3,7 @@ package meridian.index.search;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import meridian.index.CellRows;
 import meridian.index.Tables;
 import meridian.index.region.Far;
@@ -24,8 +25,34 @@ public final class Climb {
    * @param entry the lowest vertex at which the climb came in
    * @param child which of the cell's children the climb came through; if there is one but no step
    *     {@code below}, it is in another region
+   * @param seeds the vertices at which the climb began, if it did so in this cell
+   * @param seedTimes the labels with which those began
    */
-  public record Step(CellRows rows, long[] labels, int entry, @Nullable Step below, int child) {
+  public record Step(
+      CellRows rows,
+      long[] labels,
+      int entry,
+      @Nullable Step below,
+      int child,
+      int[] seeds,
+      long[] seedTimes) {
+    private static final int[] NO_SEEDS = {};
+
+    Step(CellRows rows, long[] labels, int entry, @Nullable Step below, int child) {
+      this(rows, labels, entry, below, child, NO_SEEDS, Terminal.NONE.times());
+    }
+
+    /** Begins in a cell. {@code unreached} is asked for labels unless that is open. */
+    static Step first(CellRows rows, int[] seeds, long[] times, Function<CellRows, long[]> unreached) {
+      long[] labels = rows.open ? times : unreached.apply(rows);
+      int entry = Integer.MAX_VALUE;
+      for (int i = 0; i < seeds.length && !rows.open; i++) {
+        labels[seeds[i]] = times[i];
+        entry = Math.min(entry, seeds[i]);
+      }
+      return new Step(rows, labels, entry, null, -1, seeds, times);
+    }
+
     public Shape shape() {
       return rows.shape;
     }
@@ -43,17 +70,27 @@ public final class Climb {
       if (!rows.open) {
         return label;
       }
-      return child < 0 ? entry : rows.childVertices[rows.childStart[child] + label];
+      return child < 0 ? seeds[label] : rows.childVertices[rows.childStart[child] + label];
     }
 
     /** Of a vertex that has one. */
     long labelOf(int vertex) {
-      return labels[!rows.open ? vertex : child < 0 ? 0 : shape().positionIn(child, vertex)];
+      return labels[!rows.open ? vertex : child < 0 ? seedAt(vertex) : shape().positionIn(child, vertex)];
     }
 
-    /** Begins at one vertex of an open cell. */
-    static Step openAt(CellRows rows, int vertex) {
-      return new Step(rows, new long[1], vertex, null, -1);
+    /** Which of the seeds a vertex is, or -1. */
+    int seedAt(int vertex) {
+      int seed = seeds.length - 1;
+      while (seed >= 0 && seeds[seed] != vertex) {
+        seed--;
+      }
+      return seed;
+    }
+
+    /** Whether a vertex still has the label with which the climb began there. */
+    boolean beginsAt(int vertex) {
+      int seed = seedAt(vertex);
+      return seed >= 0 && seedTimes[seed] == labelOf(vertex);
     }
   }
 
@@ -72,21 +109,21 @@ public final class Climb {
   private Step top;
   private long least;
 
-  /** Starts at a vertex; {@code forward} finds times from it, and otherwise times to it. */
-  public Climb(Tables tables, long vertex, boolean forward, Scratch scratch) {
-    this(tables, vertex, forward, null, scratch);
+  /** {@code forward} finds times from the terminal, and otherwise times to it. */
+  public Climb(Tables tables, Terminal end, boolean forward, Scratch scratch) {
+    this(tables, end, forward, null, scratch);
   }
 
   /**
-   * With {@code far}, a forward climb starts in the top, from the labels of the vertex's region.
+   * With {@code far}, a climb from one vertex starts in the top, from the labels of its region.
    */
-  Climb(Tables tables, long vertex, boolean forward, @Nullable Far far, Scratch scratch) {
+  Climb(Tables tables, Terminal end, boolean forward, @Nullable Far far, Scratch scratch) {
     this.tables = tables;
     this.forward = forward;
     this.scratch = scratch;
     this.kept = null;
     this.keptBound = 0;
-    top = first(vertex, far);
+    top = first(end, far);
   }
 
   /** Starts at a single origin, and adds to its kept steps, which are settled below a bound. */
@@ -99,24 +136,19 @@ public final class Climb {
     long vertex = origin.origin().members()[0];
     long cell = far == null ? Names.home(vertex) : far.entranceCell(vertex);
     Step known = origin.stepIn(cell);
-    top = known != null ? known : keep(first(vertex, far), origin);
+    top = known != null ? known : keep(first(Terminal.of(vertex), far), origin);
   }
 
-  private Step first(long vertex, @Nullable Far far) {
+  private Step first(Terminal end, @Nullable Far far) {
     if (far != null) {
-      Far.Entrance entrance = far.enter(vertex);
+      Far.Entrance entrance = far.enter(end.vertices()[0]);
       CellRows parent = touched(entrance.parent().cell());
       return entered(parent, entrance.child(), entrance.labels(), 0, null);
     }
-    CellRows home = touched(Names.home(vertex));
-    int entry = home.natives[Names.index(vertex)];
-    if (home.open) {
-      return Step.openAt(home, entry);
-    }
-    long[] labels = labelsFor(home);
-    labels[entry] = 0;
-    scratch.touched += Touch.forSweep(home, forward, entry);
-    return new Step(home, labels, entry, null, -1);
+    CellRows home = touched(end.cell());
+    Step first = Step.first(home, end.locals(home), end.times(), this::labelsFor);
+    scratch.touched += Touch.forSweep(home, forward, first.entry);
+    return first;
   }
 
   private Step above(Step below) {
@@ -247,7 +279,7 @@ public final class Climb {
     List<Hop> hops = new ArrayList<>();
     Step step = from;
     int vertex = local;
-    while (step.child >= 0 || vertex != step.entry) {
+    while (!step.beginsAt(vertex)) {
       Step below = step.below;
       int position = below == null ? -1 : step.shape().positionIn(step.child, vertex);
       if (below != null
@@ -287,7 +319,7 @@ public final class Climb {
   }
 
   /** Finding this afterwards spares the nine lookups in ten that want no path from noting it. */
-  private int labelledBy(Step step, int vertex) {
+  int labelledBy(Step step, int vertex) {
     Shape.Arcs arcs = step.shape().arcs();
     Times times = step.rows.times(forward);
     long label = step.labels[vertex];

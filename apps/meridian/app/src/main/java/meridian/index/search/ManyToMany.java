@@ -67,7 +67,7 @@ public final class ManyToMany {
     long bytes = 0;
     for (int j = first; j < to.length && bytes < mostBytes; j++) {
       List<Reached> target = new ArrayList<>();
-      Climb climb = new Climb(tables, to[j], false, scratch).finish(Times.NEVER);
+      Climb climb = new Climb(tables, Terminal.of(to[j]), false, scratch).finish(Times.NEVER);
       for (Climb.Step step = climb.top(); step != null; step = step.below()) {
         target.add(Reached.of(step));
         bytes += target.getLast().bytes();

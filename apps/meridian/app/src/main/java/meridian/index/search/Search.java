@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * search with a queue takes over.
  */
 public final class Search {
+  private static final long NOT_FOUND = -1;
+
   private final Tables tables;
   private final @Nullable Far far;
   private final long mostWork;
@@ -24,7 +26,9 @@ public final class Search {
   /** Only routes that take less than this are still of interest. */
   private long best;
 
-  private boolean found;
+  /** The vertex at which the two ends of the best route meet. */
+  private long peak = NOT_FOUND;
+
   private Supplier<List<Hop>> hops = List::of;
 
   /** Prepares to find a route whose time is less than {@code bound}. */
@@ -35,24 +39,42 @@ public final class Search {
     this.best = bound;
   }
 
-  public Route between(long from, long to, boolean path) {
-    return between(
-        new Climb(tables, from, true, entering(from, to), Scratch.FORWARD.get()), from, to, path);
+  /** Its path runs between the two terminals' vertices, and its time includes theirs. */
+  public Route between(Terminal from, Terminal to, boolean path) {
+    if (from.isEmpty() || to.isEmpty()) {
+      return Route.NONE;
+    }
+    return far != null && far.isServed(from.cell())
+        ? fromAfar(from, to, path)
+        : between(new Climb(tables, from, true, Scratch.FORWARD.get()), from.vertices()[0], to, path);
+  }
+
+  /** Another region's service climbs from one vertex at a time. */
+  private Route fromAfar(Terminal from, Terminal to, boolean path) {
+    Route fastest = Route.NONE;
+    for (int i = 0; i < from.vertices().length; i++) {
+      long start = from.vertices()[i];
+      var out =
+          new Climb(tables, Terminal.of(start), true, entering(start, to), Scratch.FORWARD.get());
+      Route route = new Search(tables, far, best, mostWork).between(out, start, to, path);
+      fastest = fastest.orFaster(route.plus(from.times()[i]));
+    }
+    return fastest;
   }
 
   /** The route from an origin of one vertex, whose limit is this search's bound. */
-  public Route from(KeptClimbs.Kept origin, long to, boolean path) {
+  public Route from(KeptClimbs.Kept origin, Terminal to, boolean path) {
     long from = origin.origin().members()[0];
     Climb out = new Climb(tables, origin, best, entering(from, to), Scratch.FORWARD.get());
     return between(out, from, to, path);
   }
 
   /** Null unless another region's service is to begin the climb from the route's start. */
-  private @Nullable Far entering(long from, long to) {
-    return far != null && far.mayEnter(from, to) ? far : null;
+  private @Nullable Far entering(long from, Terminal to) {
+    return far != null && far.mayEnter(from, to.cell()) ? far : null;
   }
 
-  private Route between(Climb out, long from, long to, boolean path) {
+  private Route between(Climb out, long from, Terminal to, boolean path) {
     Climb back = new Climb(tables, to, false, Scratch.BACKWARD.get());
     boolean promising = true;
     while (promising && !(out.isAtOpenCell() && back.isAtOpenCell())) {
@@ -77,7 +99,7 @@ public final class Search {
   }
 
   /** The route from the nearest member of a set, which is the route from the set's source. */
-  public Route fromSet(long source, long root, long to, boolean path) {
+  public Route fromSet(long source, long root, Terminal to, boolean path) {
     Climb back = new Climb(tables, to, false, Scratch.BACKWARD.get());
     while (!back.isAtOpenCell()) {
       Climb.Step step = back.top();
@@ -86,7 +108,7 @@ public final class Search {
       back.sweep(best);
       if (local >= 0 && step.labels()[local] < best) {
         best = step.labels()[local];
-        found = true;
+        peak = source;
         hops = () -> back.hops(step, local);
       }
       if (!back.ascend(best)) {
@@ -105,13 +127,8 @@ public final class Search {
 
   /** The root's labels for a search that starts from a source. */
   static Climb.Step atSource(CellRows root, long source) {
-    int local = root.shape.local(source);
-    if (root.open) {
-      return Climb.Step.openAt(root, local);
-    }
-    long[] labels = Climb.unreached(root.shape);
-    labels[local] = 0;
-    return new Climb.Step(root, labels, local, null, -1);
+    int[] seed = {root.shape.local(source)};
+    return Climb.Step.first(root, seed, Terminal.NO_TIME, rows -> Climb.unreached(rows.shape));
   }
 
   /**
@@ -156,7 +173,7 @@ public final class Search {
     }
     if (meeting >= 0) {
       int top = meeting;
-      found = true;
+      peak = ahead.rows().vertices[top];
       hops = () -> joined(List.of(out.hops(ahead, top), back.hops(behind, top)));
     }
   }
@@ -184,7 +201,7 @@ public final class Search {
     Frontier.Label second = meeting.backward;
     if (first != null && second != null) {
       best = meeting.time;
-      found = true;
+      peak = first.frame().shape.vertices()[first.local()];
       hops =
           () -> {
             Frontier.Trail ahead = forward.trail(first);
@@ -205,10 +222,17 @@ public final class Search {
     return all;
   }
 
+  /** The hops say where the route starts, unless they come from {@code from} in another region. */
   private Route answer(long from, boolean path) {
-    if (!found) {
-      return Route.NONE;
+    if (peak == NOT_FOUND || !path) {
+      return peak == NOT_FOUND ? Route.NONE : new Route(best);
     }
-    return path ? new Unpacking(tables, far).route(best, from, hops.get()) : new Route(best);
+    List<Hop> all = hops.get();
+    long start = peak;
+    if (!all.isEmpty()) {
+      Hop first = all.getFirst();
+      start = first.from() < 0 ? from : first.shape().vertices()[first.from()];
+    }
+    return new Unpacking(tables, far).route(best, start, all);
   }
 }

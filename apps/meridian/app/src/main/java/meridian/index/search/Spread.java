@@ -20,7 +20,7 @@ final class Spread {
   }
 
   static Spread from(Tables tables, long vertex, long bound, SearchRoom.Loan room) {
-    Climb climb = new Climb(tables, vertex, true, new Scratch());
+    Climb climb = new Climb(tables, Terminal.of(vertex), true, new Scratch());
     return new Spread(tables, climb.finish(bound).top(), bound, room);
   }
 

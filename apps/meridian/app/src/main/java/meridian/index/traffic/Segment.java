@@ -28,7 +28,7 @@ public record Segment(long[] tails, long[] heads, boolean loaded) {
   }
 
   /** The cell that holds its edges. */
-  long cell() {
+  public long cell() {
     return Names.entry(tails[0], heads[0]);
   }
 
