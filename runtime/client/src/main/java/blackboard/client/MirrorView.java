@@ -210,6 +210,13 @@ public final class MirrorView {
     return work;
   }
 
+  /** As {@link #hold}, for work that is so long that the cluster must keep this version too. */
+  public <T> CompletableFuture<T> keep(CompletableFuture<T> work) {
+    OpenSpace open = mirror.space.open;
+    var _ = open.client.onLoop(() -> open.reads.keep(version(), mirror.space.timeoutMillis, work));
+    return hold(work);
+  }
+
   private <T> T holding(Function<MirrorView, T> body) {
     holders.incrementAndGet();
     try {

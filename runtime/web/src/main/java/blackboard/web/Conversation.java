@@ -8,6 +8,7 @@ import blackboard.wire.memory.Use;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -396,6 +397,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private static void settle(Exchange exchange) {
     if (exchange.settled) return;
     exchange.settled = true;
+    if (exchange.response().rest() != null && !exchange.caller.abandoned().isDone()) return;
     int bytes = exchange.caller.abandoned().isDone() ? 0 : exchange.response().body().length;
     exchange.caller.charge().set(bytes < CHARGED_BYTES ? 0 : bytes);
   }
@@ -417,28 +419,38 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     repliedNanos = System.nanoTime();
     settle(exchange);
     Response reply = routes.origins().label(exchange.request, exchange.response());
-    var response = HttpRules.reply(exchange.request, reply, exchange.keepAlive);
+    Response.Rest rest = reply.rest();
+    boolean keepAlive =
+        exchange.keepAlive && !StreamedReply.endsConnection(exchange.request, reply);
+    closing |= !keepAlive;
+    var response = HttpRules.reply(exchange.request, reply, keepAlive);
     Charge charge = exchange.caller.charge();
     CompletableFuture<Boolean> sent = exchange.caller.sent();
-    if (exchange.keepAlive && charge.bytes() == 0 && sent.getNumberOfDependents() == 0) {
+    if (keepAlive && rest == null && charge.bytes() == 0 && sent.getNumberOfDependents() == 0) {
       var _ = context.write(response, context.voidPromise());
       return;
     }
     unsent++;
     var mayEnd = exchange.caller.lastWord().get();
-    if (mayEnd != null) ending = exchange;
+    boolean isInParts = mayEnd != null || rest != null;
+    if (isInParts) ending = exchange;
+    ChannelFuture whole;
+    if (rest != null) {
+      whole = StreamedReply.write(context, exchange.request, response, rest);
+    } else if (mayEnd != null) {
+      whole = HeldReplyEnd.write(context, response, mayEnd, exchange.caller.catchUp());
+    } else {
+      whole = context.write(response);
+    }
     var _ =
-        (mayEnd == null
-                ? context.write(response)
-                : HeldReplyEnd.write(context, response, mayEnd, exchange.caller.catchUp()))
-            .addListener(written -> {
-              sent.complete(written.isSuccess());
-              charge.close();
-              unsent--;
-              noteIfIdle();
-              if (!exchange.keepAlive) closeInStages(context);
-              if (mayEnd != null) goOnAfterEnding(context);
-            });
+        whole.addListener(written -> {
+          sent.complete(written.isSuccess());
+          charge.close();
+          unsent--;
+          noteIfIdle();
+          if (!keepAlive) closeInStages(context);
+          if (isInParts) goOnAfterEnding(context);
+        });
   }
 
   private void goOnAfterEnding(ChannelHandlerContext context) {

@@ -30,6 +30,14 @@ public final class JsonBytes {
     return this;
   }
 
+  /** Appends the start of some JSON that is encoded already. */
+  public JsonBytes raw(byte[] encoded, int length) {
+    makeRoom(length);
+    System.arraycopy(encoded, 0, bytes, size, length);
+    size += length;
+    return this;
+  }
+
   public JsonBytes raw(char mark) {
     makeRoom(1);
     bytes[size++] = (byte) mark;
@@ -47,7 +55,7 @@ public final class JsonBytes {
     if (value < 0) bytes[size++] = '-';
     long rest = Math.absExact(value);
     // A bit is 1233/4096 of a digit.
-    int guess = (Long.SIZE - Long.numberOfLeadingZeros(rest)) * 1233 >>> 12;
+    int guess = ((Long.SIZE - Long.numberOfLeadingZeros(rest)) * 1233) >>> 12;
     digits(rest, (rest | 1) >= POWERS_OF_TEN[guess] ? guess + 1 : guess);
     return this;
   }

@@ -7,12 +7,29 @@ import java.net.URLConnection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A whole reply. */
-public record Response(int status, String contentType, byte[] body, Map<String, String> headers) {
+/**
+ * A reply.
+ *
+ * @param rest what follows its body, if it is too long to be held whole
+ */
+public record Response(
+    int status, String contentType, byte[] body, Map<String, String> headers, @Nullable Rest rest) {
   private static final String JSON = "application/json";
+
+  /** Gives the further pieces of a body as its client reads them, one at a time. */
+  public interface Rest {
+    /** Empty at the end. A failure breaks the reply off. It must neither block nor throw. */
+    CompletableFuture<Optional<byte[]>> next();
+  }
+
+  public Response(int status, String contentType, byte[] body, Map<String, String> headers) {
+    this(status, contentType, body, headers, null);
+  }
 
   /** Replies 200 with a value, such as a record or a map, written as JSON. */
   public static Response json(Object value) {
@@ -35,7 +52,12 @@ public record Response(int status, String contentType, byte[] body, Map<String, 
   public Response with(String header, String value) {
     var more = new HashMap<>(headers);
     more.put(header, value);
-    return new Response(status, contentType, body, more);
+    return new Response(status, contentType, body, more, rest);
+  }
+
+  /** Its call's {@link Call#charge} stays as it is until the last piece has been sent. */
+  public Response followedBy(Rest pieces) {
+    return new Response(status, contentType, body, headers, pieces);
   }
 
   /** This reply, for a handler that has no need to wait. */

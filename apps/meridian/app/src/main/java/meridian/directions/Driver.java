@@ -131,7 +131,7 @@ final class Driver {
               i == 0 ? Piece.shareFrom(path[i], from) : 0,
               i == path.length - 2 ? Piece.shareFrom(path[i], to) : 1);
     }
-    return new Route(millis, path, Arrays.stream(path).map(streets::vertexOf).toArray(), 0);
+    return new Route(millis, path, Arrays.stream(path).map(streets::vertexOf).toArray());
   }
 
   /** The first route's last segment is the second's first. */
@@ -140,7 +140,8 @@ final class Driver {
         first.time() + second.time(),
         joined(first.path(), second.path()),
         joined(first.vertices(), second.vertices()),
-        first.zoneCrossings() + second.zoneCrossings());
+        first.zoneCrossings() + second.zoneCrossings(),
+        0);
   }
 
   private static long[] joined(long[] first, long[] second) {

@@ -1,5 +1,6 @@
 package meridian.graph;
 
+import java.util.Collections;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,6 +30,6 @@ public record Networks(Set<Integer> numbers) {
 
   /** If so, a trip between the two places needed no zone when the map was loaded. */
   public boolean meet(Networks others) {
-    return numbers.stream().anyMatch(others.numbers::contains);
+    return !Collections.disjoint(numbers, others.numbers);
   }
 }

@@ -15,23 +15,28 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import meridian.graph.BadInputException;
 import meridian.graph.Copy;
 import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
+import meridian.index.Route.Detail;
 import meridian.index.position.Atlas;
 import meridian.index.position.Box;
 import meridian.index.position.Line;
 import meridian.index.position.Located;
+import meridian.index.position.PointTable;
 import meridian.index.position.RoadFilter;
 import meridian.index.position.Snap;
 import meridian.index.position.SnapQuery;
 import meridian.index.position.TripEnd;
+import meridian.index.position.TripTable;
 import meridian.index.position.Trips;
 import meridian.index.region.Errand;
 import meridian.index.region.Errands;
@@ -41,9 +46,9 @@ import meridian.index.search.KeptClimbs;
 import meridian.index.search.LongSearchException;
 import meridian.index.search.Reach;
 import meridian.index.search.Search;
+import meridian.index.search.Terminal;
 import meridian.index.street.StreetView;
 import meridian.index.street.Ways;
-import meridian.index.search.Terminal;
 import meridian.index.traffic.ChangePage;
 import meridian.index.traffic.IndexGrowth;
 import meridian.index.traffic.Segment;
@@ -76,6 +81,8 @@ public final class RoadIndex {
 
   /** A brief lookup searches singly for no more of a set's members than this. */
   private static final int FEW_MEMBERS = 8;
+
+  private static final int PLACES_AT_ONCE = 32;
 
   /** The tables that a mirror must follow. */
   public static final List<Class<? extends Record>> TABLES =
@@ -287,29 +294,33 @@ public final class RoadIndex {
     }
     refuseIfDamaged();
     OldZones.of(nodes).ifPresent(old -> old.checkTrip(Snap.node(from), Snap.node(to), this::path));
-    return new Search(tables, far(), Times.NEVER, mostWork)
-        .between(Terminal.of(nodes.start(from)), Terminal.of(nodes.end(to)), path);
+    return search(Times.NEVER, Detail.pathIf(path))
+        .between(Terminal.of(nodes.start(from)), Terminal.of(nodes.end(to)));
   }
 
   public Route route(Snap from, Snap to, boolean path) {
+    return route(from, to, Detail.pathIf(path));
+  }
+
+  /** A length needs coordinates, and a service that holds the whole graph. */
+  public Route route(Snap from, Snap to, Detail detail) {
     refuseIfDamaged();
     OldZones.of(nodes).ifPresent(old -> old.checkTrip(from, to, this::path));
-    return best(from, to, path);
+    return best(from, to, detail);
   }
 
   private long[] path(Snap from, Snap to) {
-    return best(from, to, true).path();
+    return best(from, to, Detail.PATH).path();
   }
 
-  private Route best(Snap from, Snap to, boolean path) {
+  private Route best(Snap from, Snap to, Detail detail) {
     Route cheapest =
-        new Trips(tables, nodes)
-            .between(
-                from,
-                to,
-                (one, other) ->
-                    new Search(tables, far(), Times.NEVER, mostWork).between(one, other, path));
+        new Trips(tables, nodes).between(from, to, search(Times.NEVER, detail)::between);
     return zones.answer(cheapest, () -> zones.networks(from), to);
+  }
+
+  private Search search(long bound, Detail detail) {
+    return new Search(tables, far(), bound, mostWork, detail);
   }
 
   public Route route(String origin, long to, boolean path) {
@@ -317,43 +328,54 @@ public final class RoadIndex {
       return route(origin, Snap.node(to), path);
     }
     refuseIfDamaged();
-    return route(tables.climbs().of(origin, this::standing), Terminal.of(nodes.end(to)), path);
+    return route(
+        tables.climbs().of(origin, this::standing),
+        Terminal.of(nodes.end(to)),
+        Detail.pathIf(path));
   }
 
   public Route route(String origin, Snap to, boolean path) {
+    return route(origin, to, Detail.pathIf(path));
+  }
+
+  public Route route(String origin, Snap to, Detail detail) {
     refuseIfDamaged();
     Optional<OldZones> old = OldZones.of(nodes);
     if (old.isEmpty()) {
-      return best(origin, to, path);
+      return best(origin, to, detail);
     }
-    Route best = best(origin, to, true);
+    Route best = best(origin, to, Detail.PATH);
     old.get().checkPath(best.path(), true, to.isNode());
-    return path ? best : new Route(best.time());
+    return switch (detail) {
+      case NONE -> new Route(best.time());
+      case LENGTH -> best(origin, to, detail);
+      case PATH -> best;
+    };
   }
 
-  private Route best(String origin, Snap to, boolean path) {
+  private Route best(String origin, Snap to, Detail detail) {
     KeptClimbs.Kept kept = tables.climbs().of(origin, this::standing);
     long[] others = zones.separateMembers(kept.origin());
     if (others.length > FEW_MEMBERS && mostWork < Long.MAX_VALUE) {
       throw new LongSearchException();
     }
-    Route cheapest = new Trips(tables, nodes).to(to, end -> route(kept, end, path));
+    Route cheapest = new Trips(tables, nodes).to(to, end -> route(kept, end, detail));
     Route best = zones.answer(cheapest, () -> zones.networks(kept.origin()), to);
     for (long member : others) {
       Route route = route(Snap.node(member), to, false);
       if (route.reachable() && (!best.reachable() || route.time() < best.time())) {
-        best = path ? route(Snap.node(member), to, true) : route;
+        best = detail == Detail.NONE ? route : route(Snap.node(member), to, detail);
       }
     }
     return best.time() < bound(kept.origin()) ? best : Route.NONE;
   }
 
-  private Route route(KeptClimbs.Kept kept, Terminal end, boolean path) {
+  private Route route(KeptClimbs.Kept kept, Terminal end, Detail detail) {
     Standing origin = kept.origin();
-    Search search = new Search(tables, far(), zones.costBound(bound(origin)), mostWork);
+    Search search = search(zones.costBound(bound(origin)), detail);
     return origin.isSet()
-        ? search.fromSet(origin.source(), catalog.root(), end, path)
-        : search.from(kept, end, path);
+        ? search.fromSet(origin.source(), catalog.root(), end)
+        : search.from(kept, end);
   }
 
   /** The time from each vertex to each, or {@link Route#UNREACHABLE}. */
@@ -364,9 +386,32 @@ public final class RoadIndex {
   }
 
   public long[][] table(List<Snap> from, List<Snap> to) {
+    PointTable table = pointTable(from, to);
+    long[][] times = new long[from.size()][];
+    Arrays.setAll(times, row -> table.row(row, false).times());
+    return times;
+  }
+
+  /**
+   * Works something out for each place of a table. A regional service may have to fetch rows for
+   * each, and so does many at once.
+   */
+  public <T, R> List<R> forEachPlace(List<T> places, Function<T, R> work) {
+    Far far = far();
+    return far == null || !far.mayWait()
+        ? places.stream().map(work).toList()
+        : places.stream().gather(Gatherers.mapConcurrent(PLACES_AT_ONCE, work)).toList();
+  }
+
+  /** Its rows are worked out as they are asked for. Only a graph with coordinates has lengths. */
+  public TripTable tripTable(List<TripEnd> from, List<TripEnd> to) {
+    return new TripTable(from, to, this::pointTable);
+  }
+
+  private PointTable pointTable(List<Snap> from, List<Snap> to) {
     refuseIfDamaged();
     OldZones.of(nodes).ifPresent(old -> old.checkTrips(from, to, this::path));
-    return zones.answer(new Trips(tables, nodes).table(from, to), from, to);
+    return new PointTable(new Trips(tables, nodes), from, to);
   }
 
   /**
@@ -383,7 +428,9 @@ public final class RoadIndex {
     OldZones.of(nodes)
         .ifPresent(old ->
             old.checkReach(
-                standing.ids(), page.vertices(), to -> best(origin, Snap.node(to), true).path()));
+                standing.ids(),
+                page.vertices(),
+                to -> best(origin, Snap.node(to), Detail.PATH).path()));
     return page;
   }
 

@@ -9,6 +9,7 @@ import meridian.index.region.Directory;
 import meridian.index.region.Far;
 import meridian.index.region.Territory;
 import meridian.index.search.KeptClimbs;
+import meridian.index.search.KeptLengths;
 import meridian.index.traffic.Segment;
 import meridian.rules.Catalog;
 import meridian.rules.Clique;
@@ -32,6 +33,11 @@ public interface Tables {
 
   /** May be shared for as long as the rows stay the same. */
   KeptClimbs climbs();
+
+  /** The same holds for these. */
+  default KeptLengths lengths() {
+    return new KeptLengths();
+  }
 
   /** The other regions of a map; null unless these tables are a regional service's. */
   default @Nullable Far far(Catalog map) {
@@ -153,6 +159,11 @@ public interface Tables {
     @Override
     public KeptClimbs climbs() {
       return view.shared(KeptClimbs.class, KeptClimbs::new);
+    }
+
+    @Override
+    public KeptLengths lengths() {
+      return view.shared(KeptLengths.class, KeptLengths::new);
     }
 
     @Override

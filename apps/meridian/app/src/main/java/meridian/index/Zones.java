@@ -1,7 +1,6 @@
 package meridian.index;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import meridian.graph.Copy;
@@ -49,22 +48,11 @@ public record Zones(Nodes nodes) {
     return bans(cost, from, () -> networks(to))
         ? Route.NONE
         : new Route(
-            time(cost), cheapest.path(), cheapest.vertices(), (int) (cost / Times.CROSSING));
-  }
-
-  /** Replaces a table's costs with the times that {@link #answer} gives. */
-  long[][] answer(long[][] costs, List<Snap> from, List<Snap> to) {
-    if (exist()) {
-      List<Networks> ends = to.stream().map(this::networks).toList();
-      for (int row = 0; row < costs.length; row++) {
-        Networks start = networks(from.get(row));
-        long[] line = costs[row];
-        Arrays.setAll(
-            line,
-            j -> bans(line[j], () -> start, () -> ends.get(j)) ? Route.UNREACHABLE : time(line[j]));
-      }
-    }
-    return costs;
+            time(cost),
+            cheapest.path(),
+            cheapest.vertices(),
+            (int) (cost / Times.CROSSING),
+            cheapest.metres());
   }
 
   public Networks networks(long vertex) {
@@ -76,7 +64,7 @@ public record Zones(Nodes nodes) {
     return origin.isSet() ? Networks.MAIN : networks(origin.members()[0]);
   }
 
-  Networks networks(Snap place) {
+  public Networks networks(Snap place) {
     return place.isNode()
         ? networks(nodes.end(place.from()))
         : Networks.of(

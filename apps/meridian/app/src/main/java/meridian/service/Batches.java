@@ -96,8 +96,7 @@ final class Batches {
     try {
       asked = READER.readValue(body);
     } catch (JacksonException e) {
-      String where = e.getLocation() == null ? "" : "; see " + e.getLocation().offsetDescription();
-      throw HttpError.badRequest(FORM + where);
+      throw malformed(FORM, e);
     }
     if (asked == null) {
       throw HttpError.badRequest(FORM);
@@ -106,6 +105,12 @@ final class Batches {
       throw tooMany();
     }
     return asked;
+  }
+
+  /** Says which form a body must have, and where this one leaves it. */
+  static HttpError malformed(String form, JacksonException e) {
+    String where = e.getLocation() == null ? "" : "; see " + e.getLocation().offsetDescription();
+    return HttpError.badRequest(form + where);
   }
 
   private static HttpError tooMany() {

@@ -14,9 +14,9 @@ import java.util.function.Function;
  */
 final class LongJobs implements AutoCloseable {
   /** The largest is a million vertices of a reach set, while their arrays are being copied. */
-  private static final long JOB_BYTES = 40 << 20;
+  static final long JOB_BYTES = 40 << 20;
 
-  private static final Duration PATIENCE = Duration.ofSeconds(15);
+  static final Duration PATIENCE = Duration.ofSeconds(15);
 
   private final ExecutorService threads =
       Executors.newFixedThreadPool(2, Thread.ofPlatform().daemon().name("long-job").factory());

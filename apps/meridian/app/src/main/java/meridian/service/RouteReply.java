@@ -38,10 +38,6 @@ final class RouteReply {
     }
   }
 
-  static double rounded(double metres) {
-    return Math.round(metres * 10) / 10.0;
-  }
-
   /** Says where one end of the trip was put, unless that end is an origin. */
   void end(String name, Place asked, @Nullable Snap snap) {
     if (snap == null) {
@@ -57,8 +53,12 @@ final class RouteReply {
     }
   }
 
+  void length(double metres) {
+    json.raw(",\"length\":").tenths(Math.round(metres * 10));
+  }
+
   void line(Line line) {
-    json.raw(",\"length\":").tenths(Math.round(line.metres() * 10));
+    length(line.metres());
     if (geometry) {
       json.raw(",\"geometry\":[");
       for (int i = 0; i < line.size(); i++) {

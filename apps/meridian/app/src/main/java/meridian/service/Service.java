@@ -199,7 +199,6 @@ public final class Service implements AutoCloseable {
         routes(lookups, traffic)
             .post("/v1/speeds", Need.WRITE, RouteInput.BODY, traffic::postSpeeds)
             .get("/v1/traffic", Need.READ, AT_A_RUN.and("start", Cursors.MAP), traffic::changes)
-            .get("/v1/table", Need.READ, AT_A_RUN.and("from", "to", "radius"), lookups::table)
             .get(
                 "/v1/reach",
                 Need.READ,
@@ -216,6 +215,8 @@ public final class Service implements AutoCloseable {
             .get("/health", Need.NO_TOKEN, _ -> Response.json(Map.of("healthy", true)).now())
             .get("/ready", Need.NO_TOKEN, _ -> ready())
             .get("/metrics", Need.MONITOR, _ -> metrics().now());
+    var tables = new TableReplies(link);
+    TableApi.addTo(routes, tables);
     MapPage.addTo(routes, link);
     new OsrmApi(link, lookups.count).addTo(routes);
     return routes.allowing(options.origins());

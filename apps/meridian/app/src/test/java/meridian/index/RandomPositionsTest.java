@@ -1,6 +1,7 @@
 package meridian.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import meridian.index.build.CellTree;
 import meridian.index.position.Located;
 import meridian.index.position.Snap;
 import meridian.index.position.TripEnd;
+import meridian.index.position.TripTable;
 import meridian.osm.MapText;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,14 +39,10 @@ class RandomPositionsTest {
       town.closeSome();
       List<TripEnd> starts = town.ends(Snap.End.START);
       List<TripEnd> finishes = town.ends(Snap.End.FINISH);
-      long[][] table = TripEnd.table(starts, finishes, town.index::table);
+      town.checkTable(starts, finishes);
+      town.checkTable(starts, finishes.subList(0, 1 + seed % 6));
       for (int i = 0; i < PLACES; i++) {
-        assertThat(table[i][i]).as("seed %d, place %d", seed, i).isZero();
-        for (int j = 0; j < PLACES; j++) {
-          assertThat(table[i][j])
-              .as("seed %d, from %d to %d", seed, i, j)
-              .isEqualTo(town.trip(starts.get(i), finishes.get(j)).time());
-        }
+        assertThat(town.trip(starts.get(i), finishes.get(i)).time()).as("seed %d", seed).isZero();
       }
     }
   }
@@ -198,6 +196,30 @@ class RandomPositionsTest {
       Snap from = start.startFor(finish);
       Snap to = finish.finishFor(start);
       return new Trip(List.of(from.at(), to.at()), index.route(from, to, true).time());
+    }
+
+    /**
+     * A route's path, its length alone and a table's cell each come by the length in their own way.
+     */
+    void checkTable(List<TripEnd> starts, List<TripEnd> finishes) {
+      TripTable table = index.tripTable(starts, finishes);
+      for (int i = 0; i < starts.size(); i++) {
+        long[] times = table.row(i, false).times();
+        TripTable.Row row = table.row(i, true);
+        assertThat(row.times()).isEqualTo(times);
+        for (int j = 0; j < finishes.size(); j++) {
+          Snap from = starts.get(i).startFor(finishes.get(j));
+          Snap to = finishes.get(j).finishFor(starts.get(i));
+          Route route = index.route(from, to, true);
+          assertThat(times[j]).as("%s to %s", from, to).isEqualTo(route.time());
+          if (route.reachable()) {
+            assertThat(index.line(route, from, to).orElseThrow().metres())
+                .as("%s to %s", from, to)
+                .isCloseTo(row.metres()[j], within(1e-6))
+                .isCloseTo(index.route(from, to, Route.Detail.LENGTH).metres(), within(1e-6));
+          }
+        }
+      }
     }
 
     /** Between all pairs of places, and from the depots. */

@@ -1,10 +1,12 @@
 package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.client.Deployment;
 import blackboard.node.Embedded;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -15,6 +17,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** What replies say of positions on a scrap of road, and on a road that is closed. */
@@ -73,6 +77,66 @@ class PositionsTest {
     assertThat(route(SHOP, FARM).at("/to_snap/distance"))
         .isEqualTo(table.at("/to_snap_distances/1"))
         .isEqualTo(table(List.of(GATE, FARM)).at("/to_snap_distances/1"));
+  }
+
+  @Test
+  void aPostedTableTakesEveryFormOfPlaceAndGivesItsRoutesLengths() {
+    String places = "[[%s],\"%s\",[%s],12,\"4\"]".formatted(GATE, FARM, SHOP);
+    JsonNode table =
+        client.post("/v1/table?distances=true", "{\"from\":%s,\"to\":%1$s}".formatted(places));
+    List<String> same = List.of(GATE, FARM, SHOP, "12", "4");
+    for (int i = 0; i < same.size(); i++) {
+      for (int j = 0; j < same.size(); j++) {
+        JsonNode route = route(same.get(i), same.get(j));
+        assertThat(table.path("times").path(i).path(j)).isEqualTo(route.path("time"));
+        assertThat(table.path("distances").path(i).path(j))
+            .isEqualTo(route.path(route.has("length") ? "length" : "time"));
+      }
+    }
+  }
+
+  @Test
+  void aTableThatIsStreamedHasTheCellsOfASmallOne() {
+    List<String> few = List.of(GATE, FARM, SHOP);
+    String small = "{\"from\":[%s],\"to\":[%1$s]}";
+    String places = "[" + String.join("],[", few) + "]";
+    JsonNode expected = client.post("/v1/table?distances=true", small.formatted(places));
+    String many = String.join(",", Collections.nCopies(170, places));
+    JsonNode large = client.post("/v1/table?distances=true", small.formatted(many));
+    for (String matrix : List.of("times", "distances")) {
+      assertThat(large.path(matrix)).hasSize(510).allMatch(row -> row.size() == 510);
+      for (int i = 0; i < 510; i++) {
+        int j = i * 7 / 3 % 510;
+        assertThat(large.path(matrix).path(i).path(j))
+            .isEqualTo(expected.path(matrix).path(i % 3).path(j % 3));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          []                                 | must be a JSON object
+          {"from":[1],"to":[2]} 3            | must be a JSON object
+          {"from":[1],"to":[2                | must be a JSON object
+          {"from":[1],"to":[2],"to":[3]}     | must be a JSON object
+          {"from":1,"to":[2]}                | must be a JSON object
+          {"from":[1]}                       | at least one place in to
+          {"from":[],"to":[2]}               | at least one place in from
+          {"sources":[1],"to":[2]}           | unknown field "sources"
+          {"from":[1,null],"to":[2]}         | place 2 of from
+          {"from":[0.001,0.0],"to":[2]}      | place 1 of from
+          {"from":[1],"to":[[0,0,0]]}        | place 1 of to
+          {"from":[1],"to":[[0]]}            | place 1 of to
+          {"from":[1],"to":[[0,91]]}         | latitude must be
+          {"from":[-1],"to":[2]}             | vertex id must be
+          {"from":[99],"to":[2]}             | unknown vertex 99
+          {"from":[1],"to":[[5,5]]}          | beyond the radius
+          """)
+  void aBadTableGetsItsReason(String body, String reason) {
+    assertThatThrownBy(() -> client.post("/v1/table", body)).hasMessageContaining(reason);
   }
 
   @Test

@@ -273,7 +273,7 @@ class ServiceTest {
   void aTableHasEveryPair() {
     assertThat(get("/v1/table?from=1,3&to=2,3,6").json().path("times"))
         .hasToString("[[100,200,null],[100,0,null]]");
-    assertError(get("/v1/table?to=1&from=" + "1,".repeat(1000) + "1"), 413, "1000 places");
+    assertError(get("/v1/table?to=1&from=" + "1,".repeat(5000) + "1"), 413, "5000 places");
   }
 
   @Test

@@ -131,6 +131,15 @@ public final class Reads {
             .toList());
   }
 
+  /** Keeps a version at every partition until some work ends, on whichever thread that is. */
+  public <T> CompletableFuture<T> keep(
+      long version, long timeoutMillis, CompletableFuture<T> work) {
+    return new Hold(version, 0, partitions.count, timeoutMillis)
+        .during(
+            Timings.UNPINNED_MILLIS,
+            () -> work.whenCompleteAsync((_, _) -> {}, partitions.network));
+  }
+
   /** Reads a fresh snapshot. Most reads are over so soon that they need not pin it. */
   public <T> CompletableFuture<T> onSnapshot(
       int first, int end, long timeoutMillis, LongFunction<CompletableFuture<T>> read) {

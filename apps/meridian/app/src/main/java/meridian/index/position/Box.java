@@ -35,7 +35,8 @@ public record Box(int west, int south, int east, int north) {
 
   /** The least {@link Earth#eastScale} that counts between a latitude and any point of the box. */
   double leastEastScale(int latitude) {
-    double towardPole = Math.max(Math.abs((double) north + latitude), Math.abs((double) south + latitude));
+    double towardPole =
+        Math.max(Math.abs((double) north + latitude), Math.abs((double) south + latitude));
     return Math.max(0, Earth.eastScale(towardPole / 2));
   }
 
@@ -47,7 +48,9 @@ public record Box(int west, int south, int east, int north) {
     long width = (long) east - west;
     long outside = Math.max(0, Math.max((long) west - longitude, (long) longitude - east));
     double across =
-        width > 180_000_000 ? 0 : eastScale * (double) Math.min(outside, 360_000_000 - width - outside);
+        width > 180_000_000
+            ? 0
+            : eastScale * (double) Math.min(outside, 360_000_000 - width - outside);
     double along = (double) Math.max(0, Math.max((long) south - latitude, (long) latitude - north));
     return Math.sqrt(across * across + along * along);
   }

@@ -10,8 +10,8 @@ import meridian.rules.Shape;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What searches by position read of a cell. Speeds and closures change none of it, so a mirror keeps
- * it, with the indexes that the first search has made. Any thread may use it.
+ * What searches by position read of a cell. Speeds and closures change none of it, so a mirror
+ * keeps it, with the indexes that the first search has made. Any thread may use it.
  */
 public final class CellGeometry extends Digest {
   public static final Recipe<CellGeometry> RECIPE =

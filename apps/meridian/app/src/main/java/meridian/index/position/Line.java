@@ -1,10 +1,9 @@
 package meridian.index.position;
 
 import meridian.graph.Earth;
+import meridian.index.Homes;
 import meridian.index.Route;
 import meridian.index.Tables;
-import meridian.rules.Names;
-import meridian.rules.Places;
 import org.jspecify.annotations.Nullable;
 
 /** The position of each node of a route's path, in millionths of a degree. */
@@ -13,13 +12,10 @@ public record Line(int[] longitudes, int[] latitudes) {
   public static Line of(Tables tables, Route route, @Nullable Snap from, Snap to) {
     long[] vertices = route.vertices();
     var line = new Line(new int[vertices.length], new int[vertices.length]);
-    Places home = null;
+    var homes = new Homes(tables);
     for (int i = 0; i < vertices.length; i++) {
-      if (home == null || home.cell() != Names.home(vertices[i])) {
-        home = tables.places(Names.home(vertices[i]));
-      }
-      line.longitudes[i] = home.longitudes()[Names.index(vertices[i])];
-      line.latitudes[i] = home.latitudes()[Names.index(vertices[i])];
+      line.longitudes[i] = homes.longitude(vertices[i]);
+      line.latitudes[i] = homes.latitude(vertices[i]);
     }
     line.move(0, from);
     line.move(vertices.length - 1, to);

@@ -6,8 +6,8 @@ import meridian.graph.Earth;
 
 /**
  * Rough positions of one cell's segments, which tell a search the few that it must look at. A
- * segment takes one long: its ends on a grid over the cell, and its number. Near segments form runs,
- * each with a box.
+ * segment takes one long: its ends on a grid over the cell, and its number. Near segments form
+ * runs, each with a box.
  */
 final class SegmentIndex {
   private static final int RUN_LENGTH = 16;

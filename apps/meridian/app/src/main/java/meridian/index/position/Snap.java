@@ -63,6 +63,11 @@ public record Snap(
     return share == 0 || share == 1 ? new Snap(at, metres, at.id(), at.id(), 0, connected) : this;
   }
 
+  /** Whether both lie on one segment, or are one node. */
+  boolean sharesSegment(Snap other) {
+    return (from == other.from && to == other.to) || (from == other.to && to == other.from);
+  }
+
   boolean isAt(Snap other) {
     return from == other.from && to == other.to && share == other.share;
   }

@@ -8,8 +8,8 @@ import meridian.index.Tables;
 import meridian.rules.Shape;
 
 /**
- * Finds the nearest points of a map's loaded roads. Closed roads
- * count too, since a position that moved off one could end up with a shorter trip.
+ * Finds the nearest points of a map's loaded roads. Closed roads count too, since a position that
+ * moved off one could end up with a shorter trip.
  */
 final class Snapper extends OutwardSearch {
   /** Ties go by ids, so that a position has one nearest point for both ends and at every run. */

@@ -1,12 +1,8 @@
 package meridian.index.position;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Optional;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,52 +70,20 @@ public final class TripEnd {
     return scrapHoldsAny(starts) ? nearest : onNetwork;
   }
 
-  private boolean isJoinedTo(TripEnd finish) {
+  boolean isJoinedTo(TripEnd finish) {
     return (scrap.length == 0 && finish.scrap.length == 0)
-        || trips.direct(roads(), finish.roads()).reachable()
+        || (nearest.sharesSegment(finish.nearest)
+            && trips.direct(roads(), finish.roads()).reachable())
         || scrapHoldsAny(finish.roads().vertices())
         || finish.scrapHoldsAny(roads().vertices());
   }
 
   private boolean scrapHoldsAny(long[] vertices) {
-    return scrap.length > 0
-        && Arrays.stream(vertices).anyMatch(vertex -> Arrays.binarySearch(scrap, vertex) >= 0);
-  }
-
-  /** The time of each pair's own trip, from one table of all the points that any of them uses. */
-  public static long[][] table(
-      List<TripEnd> from, List<TripEnd> to, BiFunction<List<Snap>, List<Snap>, long[][]> times) {
-    var starts = Points.of(from);
-    var finishes = Points.of(to);
-    long[][] all = times.apply(starts.snaps(), finishes.snaps());
-    long[][] table = new long[from.size()][to.size()];
-    for (int i = 0; i < from.size(); i++) {
-      for (int j = 0; j < to.size(); j++) {
-        table[i][j] =
-            from.get(i).isJoinedTo(to.get(j))
-                ? all[i][j]
-                : all[starts.onNetwork[i]][finishes.onNetwork[j]];
+    for (int i = 0; scrap.length > 0 && i < vertices.length; i++) {
+      if (Arrays.binarySearch(scrap, vertices[i]) >= 0) {
+        return true;
       }
     }
-    return table;
-  }
-
-  /**
-   * One side of a table: each end's nearest point, and then the other points of those that move.
-   *
-   * @param onNetwork for each end, the index of its point on the network
-   */
-  private record Points(List<Snap> snaps, int[] onNetwork) {
-    static Points of(List<TripEnd> ends) {
-      List<Snap> snaps = new ArrayList<>(ends.stream().map(TripEnd::nearest).toList());
-      int[] onNetwork = IntStream.range(0, ends.size()).toArray();
-      for (int i = 0; i < onNetwork.length; i++) {
-        if (!ends.get(i).onNetwork.equals(ends.get(i).nearest)) {
-          onNetwork[i] = snaps.size();
-          snaps.add(ends.get(i).onNetwork);
-        }
-      }
-      return new Points(snaps, onNetwork);
-    }
+    return false;
   }
 }

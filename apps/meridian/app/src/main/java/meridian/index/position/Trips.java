@@ -11,10 +11,10 @@ import java.util.function.LongBinaryOperator;
 import meridian.graph.Copy;
 import meridian.index.Adjacency;
 import meridian.index.CellRows;
+import meridian.index.Homes;
 import meridian.index.Nodes;
 import meridian.index.Route;
 import meridian.index.Tables;
-import meridian.index.search.ManyToMany;
 import meridian.index.search.Terminal;
 import meridian.index.traffic.Segment;
 import meridian.rules.Names;
@@ -47,51 +47,19 @@ public record Trips(Tables tables, Nodes nodes) {
         .orFaster(extended(from, search.apply(start.terminal, finish.terminal), to));
   }
 
-  /** The best route to an end, given the routes from somewhere to any terminal that is not empty. */
+  /**
+   * The best route to an end, given the routes from somewhere to any terminal that is not empty.
+   */
   public Route to(Snap to, Function<Terminal, Route> search) {
     Terminal finish = stop(to, Snap.End.FINISH).terminal;
     return finish.isEmpty() ? Route.NONE : extended(null, search.apply(finish), to);
-  }
-
-  public long[][] table(List<Snap> from, List<Snap> to) {
-    List<Stop> starts = from.stream().map(s -> stop(s, Snap.End.START)).toList();
-    List<Stop> finishes = to.stream().map(s -> stop(s, Snap.End.FINISH)).toList();
-    long[][] inner =
-        ManyToMany.times(tables, vertices(starts), vertices(finishes), ManyToMany.BLOCK_BYTES);
-    long[][] times = new long[starts.size()][];
-    int row = 0;
-    for (int i = 0; i < times.length; i++) {
-      Stop start = starts.get(i);
-      times[i] = finishes.stream().mapToLong(finish -> direct(start, finish).time()).toArray();
-      for (long leg : start.terminal.times()) {
-        lower(times[i], leg, inner[row++], finishes);
-      }
-    }
-    return times;
-  }
-
-  private static void lower(long[] times, long first, long[] inner, List<Stop> finishes) {
-    int column = 0;
-    for (int j = 0; j < times.length; j++) {
-      for (long last : finishes.get(j).terminal.times()) {
-        long middle = inner[column++];
-        long time = first + middle + last;
-        if (middle != Route.UNREACHABLE && (times[j] == Route.UNREACHABLE || time < times[j])) {
-          times[j] = time;
-        }
-      }
-    }
-  }
-
-  private static long[] vertices(List<Stop> stops) {
-    return stops.stream().map(Stop::vertices).flatMapToLong(Arrays::stream).toArray();
   }
 
   /** The route that stays within one segment, if there is one. */
   Route direct(Stop start, Stop finish) {
     if (start.sides().isEmpty() && start.snap().isAt(finish.snap())) {
       // A trip that goes nowhere needs no open road.
-      return through(0, start.snap().at().id());
+      return through(0, start.snap.share() <= 0.5 ? start.snap.from() : start.snap.to());
     }
     Route best = Route.NONE;
     for (Side one : start.sides()) {
@@ -103,11 +71,14 @@ public record Trips(Tables tables, Nodes nodes) {
         }
       }
     }
-    return best;
+    Located end = finish.snap.at();
+    return best.reachable()
+        ? best.withMetres(start.snap.at().metresTo(end.longitude(), end.latitude()))
+        : best;
   }
 
   private Route through(long time, long... ids) {
-    return new Route(time, ids, Arrays.stream(ids).map(nodes::end).toArray(), 0);
+    return new Route(time, ids, Arrays.stream(ids).map(nodes::end).toArray());
   }
 
   /** An end as it would be if no road were closed. Its times mean nothing. */
@@ -132,10 +103,13 @@ public record Trips(Tables tables, Nodes nodes) {
     if (snap.mayFace(snap.from())) {
       side(snap.to(), snap.from(), 1 - snap.share(), weights).ifPresent(sides::add);
     }
-    return new Stop(snap, sides, sides.isEmpty() ? Terminal.NONE : terminal(sides, end, weights));
+    return new Stop(
+        snap, sides, sides.isEmpty() ? Terminal.NONE : terminal(snap.at(), sides, end, weights));
   }
 
-  private Terminal terminal(List<Side> sides, Snap.End end, LongBinaryOperator weights) {
+  private Terminal terminal(
+      Located at, List<Side> sides, Snap.End end, LongBinaryOperator weights) {
+    var homes = new Homes(tables);
     var vertices = new LongArrayList();
     var times = new LongArrayList();
     for (Side side : sides) {
@@ -148,13 +122,15 @@ public record Trips(Tables tables, Nodes nodes) {
       }
       for (int edge = 0; edge < tails.length; edge++) {
         boolean exists = side.edges.loaded() || weights.applyAsLong(tails[edge], heads[edge]) >= 0;
-        if (exists && !Copy.has(tables.label(heads[edge]), Copy.BY_DETOUR)) {
+        if (exists && !Copy.has(homes.label(heads[edge]), Copy.BY_DETOUR)) {
           vertices.add(tails[edge]);
           times.add(side.before);
         }
       }
     }
-    return new Terminal(sides.getFirst().edges.cell(), vertices.toArray(), times.toArray());
+    double[] metres = new double[vertices.size()];
+    Arrays.setAll(metres, i -> homes.metres(vertices.get(i), at.longitude(), at.latitude()));
+    return new Terminal(sides.getFirst().edges.cell(), vertices.toArray(), times.toArray(), metres);
   }
 
   /** A car that starts has no past, like the first copy, but may have a copy of its own. */
@@ -201,8 +177,7 @@ public record Trips(Tables tables, Nodes nodes) {
         : new Route(
             route.time(),
             around(before, path, after),
-            around(vertexOf(before), route.vertices(), vertexOf(after)),
-            0);
+            around(vertexOf(before), route.vertices(), vertexOf(after)));
   }
 
   private static long beyond(Snap end, long passed) {

@@ -11,7 +11,6 @@ import java.util.function.IntToLongFunction;
 import java.util.random.RandomGenerator;
 import meridian.index.Nodes;
 import meridian.index.Tables;
-import meridian.index.region.Errand.Verdict;
 import meridian.index.region.RegionPlan.Subtree;
 import meridian.rules.Catalog;
 import meridian.rules.Names;
@@ -107,9 +106,7 @@ public final class Far {
    */
   public boolean mayEnter(long from, long toCell) {
     Subtree subtree = plan.subtreeOf(Names.home(from));
-    if (subtree == null
-        || !isServed(subtree.root())
-        || subtree.equals(plan.subtreeOf(toCell))) {
+    if (subtree == null || !isServed(subtree.root()) || subtree.equals(plan.subtreeOf(toCell))) {
       return false;
     }
     Shape.Children children = tables.shape(subtree.parent()).children();

@@ -3,6 +3,7 @@ package meridian.index.search;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import meridian.index.CellRows;
 import meridian.index.Tables;
@@ -43,7 +44,8 @@ public final class Climb {
     }
 
     /** Begins in a cell. {@code unreached} is asked for labels unless that is open. */
-    static Step first(CellRows rows, int[] seeds, long[] times, Function<CellRows, long[]> unreached) {
+    static Step first(
+        CellRows rows, int[] seeds, long[] times, Function<CellRows, long[]> unreached) {
       long[] labels = rows.open ? times : unreached.apply(rows);
       int entry = Integer.MAX_VALUE;
       for (int i = 0; i < seeds.length && !rows.open; i++) {
@@ -75,7 +77,8 @@ public final class Climb {
 
     /** Of a vertex that has one. */
     long labelOf(int vertex) {
-      return labels[!rows.open ? vertex : child < 0 ? seedAt(vertex) : shape().positionIn(child, vertex)];
+      return labels[
+          !rows.open ? vertex : child < 0 ? seedAt(vertex) : shape().positionIn(child, vertex)];
     }
 
     /** Which of the seeds a vertex is, or -1. */
@@ -91,6 +94,37 @@ public final class Climb {
     boolean beginsAt(int vertex) {
       int seed = seedAt(vertex);
       return seed >= 0 && seedTimes[seed] == labelOf(vertex);
+    }
+
+    /** A vertex's number in the step below, if it had its label there already, and else -1. */
+    int sameBelow(int vertex) {
+      int position = below == null ? -1 : shape().positionIn(child, vertex);
+      return below != null
+              && position >= 0
+              && below.labels[below.rows.own + position] == labelOf(vertex)
+          ? below.rows.own + position
+          : -1;
+    }
+
+    /**
+     * The lower vertex whose arc gave a label, or -1. Finding this afterwards spares the nine
+     * lookups in ten that want no path from noting it.
+     */
+    int labelledBy(int vertex, boolean forward) {
+      Shape.Arcs arcs = shape().arcs();
+      Times times = rows.times(forward);
+      long label = labels[vertex];
+      for (int i = arcs.belowStart()[vertex]; i < arcs.belowStart()[vertex + 1]; i++) {
+        int group = arcs.below()[i];
+        int fromEnd = arcs.fromEnd(group, vertex);
+        for (int lower = group, end = arcs.groupEnd(group, vertex); lower < end; lower++) {
+          if (labels[lower] <= label
+              && labels[lower] + times.get(arcs.start()[lower + 1] - fromEnd) == label) {
+            return lower;
+          }
+        }
+      }
+      return -1;
     }
   }
 
@@ -114,9 +148,7 @@ public final class Climb {
     this(tables, end, forward, null, scratch);
   }
 
-  /**
-   * With {@code far}, a climb from one vertex starts in the top, from the labels of its region.
-   */
+  /** With {@code far}, a climb from one vertex starts in the top, from the labels of its region. */
   Climb(Tables tables, Terminal end, boolean forward, @Nullable Far far, Scratch scratch) {
     this.tables = tables;
     this.forward = forward;
@@ -280,15 +312,12 @@ public final class Climb {
     Step step = from;
     int vertex = local;
     while (!step.beginsAt(vertex)) {
-      Step below = step.below;
-      int position = below == null ? -1 : step.shape().positionIn(step.child, vertex);
-      if (below != null
-          && position >= 0
-          && below.labels[below.rows.own + position] == step.labelOf(vertex)) {
-        vertex = below.rows.own + position;
-        step = below;
+      int same = step.sameBelow(vertex);
+      if (same >= 0) {
+        vertex = same;
+        step = Objects.requireNonNull(step.below);
       } else {
-        int lower = step.shape().open() ? -1 : labelledBy(step, vertex);
+        int lower = step.shape().open() ? -1 : step.labelledBy(vertex, forward);
         if (lower < 0) {
           hops.add(entranceTo(step, vertex));
           break;
@@ -316,23 +345,5 @@ public final class Climb {
               + label);
     }
     return new Hop(step.shape(), ~step.child, vertex, label);
-  }
-
-  /** Finding this afterwards spares the nine lookups in ten that want no path from noting it. */
-  int labelledBy(Step step, int vertex) {
-    Shape.Arcs arcs = step.shape().arcs();
-    Times times = step.rows.times(forward);
-    long label = step.labels[vertex];
-    for (int i = arcs.belowStart()[vertex]; i < arcs.belowStart()[vertex + 1]; i++) {
-      int group = arcs.below()[i];
-      int fromEnd = arcs.fromEnd(group, vertex);
-      for (int lower = group, end = arcs.groupEnd(group, vertex); lower < end; lower++) {
-        if (step.labels[lower] <= label
-            && step.labels[lower] + times.get(arcs.start()[lower + 1] - fromEnd) == label) {
-          return lower;
-        }
-      }
-    }
-    return -1;
   }
 }

@@ -160,6 +160,11 @@ public final class Frontier {
    */
   record Trail(List<Hop> hops, int seed) {}
 
+  /** For a vertex of an open cell that the search has reached. */
+  Trail trail(long cell, int local) {
+    return trail(Objects.requireNonNull(frame(cell).labels[local]));
+  }
+
   Trail trail(Label last) {
     List<Hop> hops = new ArrayList<>();
     Label label = last;

@@ -1,87 +1,61 @@
 package meridian.index.search;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
-import meridian.index.Route;
-import meridian.index.Tables;
+import meridian.index.Nodes;
 import meridian.rules.Times;
 
 /**
- * A table of times: each vertex climbs, and each pair then only adds up labels. The targets are
- * taken in blocks of a bounded size, and the sources climb once for each block.
+ * A table of costs, which is worked out a row at a time, so that none need be held. A narrow one is
+ * searched backwards instead, once for each column. It is for one thread at a time.
  */
 public final class ManyToMany {
-  public static final long BLOCK_BYTES = Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 32);
+  /** Lengths can take as much again, and so can a narrow table. */
+  public static final long MATRIX_BYTES = Math.min(12 << 20, Runtime.getRuntime().maxMemory() / 64);
 
-  private static final int STEP_BYTES = 96;
+  private static final int CELL_BYTES = Long.BYTES + Double.BYTES;
 
-  /** The vertices of one cell from which a target is reached. */
-  private record Reached(long cell, boolean open, int[] locals, long[] times) {
-    static Reached of(Climb.Step step) {
-      long[] labels = step.labels();
-      int[] reached =
-          IntStream.range(0, step.labelCount()).filter(i -> labels[i] < Times.NEVER).toArray();
-      int[] locals = Arrays.stream(reached).map(step::vertexOf).toArray();
-      long[] times = Arrays.stream(reached).mapToLong(i -> labels[i]).toArray();
-      return new Reached(step.rows().cell, step.rows().open, locals, times);
-    }
-
-    long bytes() {
-      return STEP_BYTES + (long) (Integer.BYTES + Long.BYTES) * locals.length;
-    }
-
-    long leastFrom(Spread spread) {
-      long[] labels = spread.labels(cell, open);
-      long least = Times.NEVER;
-      for (int i = 0; labels != null && i < locals.length; i++) {
-        least = Math.min(least, labels[locals[i]] + times[i]);
-      }
-      return least;
+  /**
+   * The routes from one place.
+   *
+   * @param costs {@link Times#NEVER} where there is none
+   * @param metres their lengths; empty unless they were asked for
+   */
+  public record Row(long[] costs, double[] metres) {
+    static Row unreached(int size, boolean lengths) {
+      var row = new Row(new long[size], new double[lengths ? size : 0]);
+      Arrays.fill(row.costs, Times.NEVER);
+      return row;
     }
   }
 
-  private ManyToMany() {}
+  private final List<Terminal> from;
+  private final List<Terminal> to;
+  private final boolean isNarrow;
+  private final OneToMany search;
+  private List<Row> columns = List.of();
 
-  public static long[][] times(Tables tables, long[] from, long[] to, long blockBytes) {
-    long[][] times = new long[from.length][to.length];
-    for (int first = 0; first < to.length; ) {
-      List<List<Reached>> block = block(tables, to, first, blockBytes);
-      for (int i = 0; i < from.length; i++) {
-        try (SearchRoom.Loan room = SearchRoom.OF_PROCESS.lend(true)) {
-          Spread spread = Spread.from(tables, from[i], Times.NEVER, room);
-          for (int j = 0; j < block.size(); j++) {
-            times[i][first + j] = time(spread, block.get(j));
-          }
-        }
-      }
-      first += block.size();
-    }
-    return times;
+  public ManyToMany(Nodes nodes, List<Terminal> from, List<Terminal> to, long matrixBytes) {
+    this.from = from;
+    this.to = to;
+    isNarrow =
+        2 * to.size() < from.size() && (long) CELL_BYTES * from.size() * to.size() <= matrixBytes;
+    search =
+        isNarrow
+            ? new OneToMany(nodes, false, to, from, matrixBytes)
+            : new OneToMany(nodes, true, from, to, matrixBytes);
   }
 
-  private static List<List<Reached>> block(Tables tables, long[] to, int first, long mostBytes) {
-    var scratch = new Scratch();
-    List<List<Reached>> block = new ArrayList<>();
-    long bytes = 0;
-    for (int j = first; j < to.length && bytes < mostBytes; j++) {
-      List<Reached> target = new ArrayList<>();
-      Climb climb = new Climb(tables, Terminal.of(to[j]), false, scratch).finish(Times.NEVER);
-      for (Climb.Step step = climb.top(); step != null; step = step.below()) {
-        target.add(Reached.of(step));
-        bytes += target.getLast().bytes();
-      }
-      block.add(target);
+  public Row row(int number, boolean lengths) {
+    if (!isNarrow) {
+      return search.row(from.get(number), lengths, to.size());
     }
-    return block;
-  }
-
-  private static long time(Spread spread, List<Reached> target) {
-    long best = Times.NEVER;
-    for (Reached step : target) {
-      best = Math.min(best, step.leastFrom(spread));
+    if (columns.isEmpty() || (lengths && columns.getFirst().metres.length == 0)) {
+      columns = to.stream().map(end -> search.row(end, lengths, from.size())).toList();
     }
-    return best == Times.NEVER ? Route.UNREACHABLE : best;
+    Row row = Row.unreached(to.size(), lengths);
+    Arrays.setAll(row.costs, column -> columns.get(column).costs[number]);
+    Arrays.setAll(row.metres, column -> columns.get(column).metres[number]);
+    return row;
   }
 }

@@ -12,25 +12,16 @@ import meridian.rules.Standing;
 import meridian.rules.Times;
 
 /**
- * One page of the vertices that an origin reaches. It goes down the tree, settling each cell in one
- * pass from its boundary, and leaves out the subtrees that are beyond the limit or on earlier
- * pages. The start of a best route is a best route too, so no time within a subtree is less than
- * all of those on its boundary, even where zones make the best route a slower one.
+ * One page of the vertices that an origin reaches. It leaves out the subtrees that are beyond the
+ * limit or on earlier pages.
  */
-public final class Reach {
+public final class Reach implements Descent.Visitor {
   private static final long FROM_THE_START = -1;
 
   private final Tables tables;
   private final Zones zones;
   private final Standing origin;
   private final long bound;
-  private final Spread spread;
-
-  /**
-   * The cell of a single origin, which is within reach even if its ancestors' boundaries are not.
-   */
-  private final long originCell;
-
   private final ReachList reached;
   private long resumeAt;
 
@@ -52,76 +43,41 @@ public final class Reach {
 
   private static ReachList list(
       Nodes nodes, Standing origin, long bound, OptionalLong firstVertex, int most) {
-    try (SearchRoom.Loan room = SearchRoom.OF_PROCESS.lend(true)) {
-      var reach = new Reach(nodes, origin, bound, most, room);
-      reach.resumeAt = firstVertex.orElse(FROM_THE_START);
-      reach.visit(nodes.tables().shape(nodes.catalog().root()), new long[0]);
-      return reach.reached;
+    var reach = new Reach(nodes, origin, bound, most);
+    reach.resumeAt = firstVertex.orElse(FROM_THE_START);
+    if (origin.isSet()) {
+      new Descent(nodes, bound).fromSet(origin.source(), reach);
+    } else {
+      new Descent(nodes, bound).around(Terminal.of(origin.members()[0]), true, reach);
     }
+    return reach.reached;
   }
 
-  private Reach(Nodes nodes, Standing origin, long bound, int most, SearchRoom.Loan room) {
-    long root = nodes.catalog().root();
+  private Reach(Nodes nodes, Standing origin, long bound, int most) {
     this.tables = nodes.tables();
     this.zones = new Zones(nodes);
     this.origin = origin;
     this.bound = bound;
     this.reached = new ReachList(most);
-    this.originCell = origin.isSet() ? root : Names.home(origin.members()[0]);
-    this.spread =
-        origin.isSet()
-            ? Spread.fromSet(tables, origin.source(), root, zones.costBound(bound), room)
-            : Spread.from(tables, origin.members()[0], zones.costBound(bound), room);
   }
 
-  private void visit(Shape shape, long[] boundary) {
-    long[] labels = settle(shape, boundary);
-    if (resumeAt == FROM_THE_START) {
-      list(shape, labels, 0);
+  @Override
+  public void visit(SettledCell cell) {
+    Shape shape = cell.rows.shape;
+    // At a later run, the cell in which the last page ended may be out of reach and left out.
+    if (resumeAt == FROM_THE_START || Names.home(resumeAt) < shape.site().firstCell()) {
+      list(shape, cell.costs, 0);
     } else if (Names.home(resumeAt) == shape.cell()) {
-      list(shape, labels, Names.index(resumeAt));
-      resumeAt = FROM_THE_START;
-    }
-    Shape.Children children = shape.children();
-    for (int child = 0; child < children.cells().length && !reached.isFull(); child++) {
-      long cell = children.cells()[child];
-      if (resumeAt != FROM_THE_START && cell < Names.home(resumeAt)) {
-        continue;
-      }
-      long[] around = new long[children.size(child)];
-      long least = Times.NEVER;
-      for (int i = 0; i < around.length; i++) {
-        around[i] = labels[children.vertices()[children.start()[child] + i]];
-        least = Math.min(least, zones.time(around[i]));
-      }
-      long firstCell = child == 0 ? shape.site().firstCell() : children.cells()[child - 1] + 1;
-      if (least < bound || (originCell >= firstCell && originCell <= cell)) {
-        visit(tables.shape(cell), around);
-      }
+      list(shape, cell.costs, Names.index(resumeAt));
       resumeAt = FROM_THE_START;
     }
   }
 
-  private long[] settle(Shape shape, long[] boundary) {
-    long[] climbed = spread.labels(shape.cell(), shape.open());
-    long[] labels = climbed == null ? Climb.unreached(shape) : climbed;
-    if (shape.open()) {
-      return labels;
-    }
-    for (int i = 0; i < boundary.length; i++) {
-      labels[shape.own() + i] = Math.min(labels[shape.own() + i], boundary[i]);
-    }
-    Shape.Arcs arcs = shape.arcs();
-    Times down = tables.weights(shape.cell()).down();
-    for (int vertex = shape.own() - 1; vertex >= 0; vertex--) {
-      long least = labels[vertex];
-      for (int j = 0; j < arcs.count(vertex); j++) {
-        long head = labels[arcs.heads()[arcs.headAt()[vertex] + j]];
-        least = Math.min(least, head + down.get(arcs.start()[vertex] + j));
-      }
-      labels[vertex] = least;
-    }
-    return labels;
+  @Override
+  public boolean enters(SettledCell parent, int child, boolean isNear) {
+    return isNear
+        && !reached.isFull()
+        && (resumeAt == FROM_THE_START || parent.rows.childCells[child] >= Names.home(resumeAt));
   }
 
   private void list(Shape shape, long[] labels, int firstNative) {

@@ -22,6 +22,7 @@ public final class Search {
   private final Tables tables;
   private final @Nullable Far far;
   private final long mostWork;
+  private final Route.Detail detail;
 
   /** Only routes that take less than this are still of interest. */
   private long best;
@@ -31,8 +32,12 @@ public final class Search {
 
   private Supplier<List<Hop>> hops = List::of;
 
-  /** Prepares to find a route whose time is less than {@code bound}. */
-  public Search(Tables tables, @Nullable Far far, long bound, long mostWork) {
+  /**
+   * Prepares to find a route whose time is less than {@code bound}. A length needs all of its
+   * cells, so it takes no {@code far}.
+   */
+  public Search(Tables tables, @Nullable Far far, long bound, long mostWork, Route.Detail detail) {
+    this.detail = detail;
     this.far = far;
     this.tables = tables;
     this.mostWork = mostWork;
@@ -40,33 +45,33 @@ public final class Search {
   }
 
   /** Its path runs between the two terminals' vertices, and its time includes theirs. */
-  public Route between(Terminal from, Terminal to, boolean path) {
+  public Route between(Terminal from, Terminal to) {
     if (from.isEmpty() || to.isEmpty()) {
       return Route.NONE;
     }
     return far != null && far.isServed(from.cell())
-        ? fromAfar(from, to, path)
-        : between(new Climb(tables, from, true, Scratch.FORWARD.get()), from.vertices()[0], to, path);
+        ? fromAfar(from, to)
+        : between(new Climb(tables, from, true, Scratch.FORWARD.get()), from, to);
   }
 
   /** Another region's service climbs from one vertex at a time. */
-  private Route fromAfar(Terminal from, Terminal to, boolean path) {
+  private Route fromAfar(Terminal from, Terminal to) {
     Route fastest = Route.NONE;
     for (int i = 0; i < from.vertices().length; i++) {
-      long start = from.vertices()[i];
-      var out =
-          new Climb(tables, Terminal.of(start), true, entering(start, to), Scratch.FORWARD.get());
-      Route route = new Search(tables, far, best, mostWork).between(out, start, to, path);
+      long vertex = from.vertices()[i];
+      Terminal start = Terminal.of(vertex);
+      var out = new Climb(tables, start, true, entering(vertex, to), Scratch.FORWARD.get());
+      Route route = new Search(tables, far, best, mostWork, detail).between(out, start, to);
       fastest = fastest.orFaster(route.plus(from.times()[i]));
     }
     return fastest;
   }
 
   /** The route from an origin of one vertex, whose limit is this search's bound. */
-  public Route from(KeptClimbs.Kept origin, Terminal to, boolean path) {
+  public Route from(KeptClimbs.Kept origin, Terminal to) {
     long from = origin.origin().members()[0];
     Climb out = new Climb(tables, origin, best, entering(from, to), Scratch.FORWARD.get());
-    return between(out, from, to, path);
+    return between(out, Terminal.of(from), to);
   }
 
   /** Null unless another region's service is to begin the climb from the route's start. */
@@ -74,7 +79,7 @@ public final class Search {
     return far != null && far.mayEnter(from, to.cell()) ? far : null;
   }
 
-  private Route between(Climb out, long from, Terminal to, boolean path) {
+  private Route between(Climb out, Terminal from, Terminal to) {
     Climb back = new Climb(tables, to, false, Scratch.BACKWARD.get());
     boolean promising = true;
     while (promising && !(out.isAtOpenCell() && back.isAtOpenCell())) {
@@ -94,12 +99,12 @@ public final class Search {
       }
     }
     return promising
-        ? acrossOpenCells(out.top(), local -> out.hops(out.top(), local), back, from, path)
-        : answer(from, path);
+        ? acrossOpenCells(out.top(), local -> out.hops(out.top(), local), back, from, to)
+        : answer(from, to);
   }
 
   /** The route from the nearest member of a set, which is the route from the set's source. */
-  public Route fromSet(long source, long root, Terminal to, boolean path) {
+  public Route fromSet(long source, long root, Terminal to) {
     Climb back = new Climb(tables, to, false, Scratch.BACKWARD.get());
     while (!back.isAtOpenCell()) {
       Climb.Step step = back.top();
@@ -112,10 +117,11 @@ public final class Search {
         hops = () -> back.hops(step, local);
       }
       if (!back.ascend(best)) {
-        return answer(source, path);
+        return answer(Terminal.NONE, to);
       }
     }
-    return acrossOpenCells(atSource(tables.cell(root), source), _ -> List.of(), back, source, path);
+    return acrossOpenCells(
+        atSource(tables.cell(root), source), _ -> List.of(), back, Terminal.NONE, to);
   }
 
   /** With no route known yet, nothing cuts the sweep of a wide cell short. */
@@ -184,10 +190,10 @@ public final class Search {
 
   /** A brief search is on a thread that must not wait for room. */
   private Route acrossOpenCells(
-      Climb.Step start, Approach approach, Climb back, long from, boolean path) {
+      Climb.Step start, Approach approach, Climb back, Terminal from, Terminal to) {
     try (SearchRoom.Loan room = SearchRoom.OF_PROCESS.lend(mostWork == Long.MAX_VALUE)) {
       searchOpenCells(start, approach, back, room);
-      return answer(from, path);
+      return answer(from, to);
     }
   }
 
@@ -222,17 +228,22 @@ public final class Search {
     return all;
   }
 
-  /** The hops say where the route starts, unless they come from {@code from} in another region. */
-  private Route answer(long from, boolean path) {
-    if (peak == NOT_FOUND || !path) {
+  private Route answer(Terminal from, Terminal to) {
+    if (peak == NOT_FOUND || detail == Route.Detail.NONE) {
       return peak == NOT_FOUND ? Route.NONE : new Route(best);
     }
     List<Hop> all = hops.get();
     long start = peak;
+    long end = peak;
     if (!all.isEmpty()) {
       Hop first = all.getFirst();
-      start = first.from() < 0 ? from : first.shape().vertices()[first.from()];
+      start = first.from() < 0 ? from.vertices()[0] : first.shape().vertices()[first.from()];
+      end = all.getLast().shape().vertices()[all.getLast().to()];
     }
-    return new Unpacking(tables, far).route(best, start, all);
+    return detail == Route.Detail.PATH
+        ? new Unpacking(tables, far).route(best, start, all)
+        : new Route(best)
+            .withMetres(
+                from.metresAt(start) + new Measuring(tables).metres(all) + to.metresAt(end));
   }
 }

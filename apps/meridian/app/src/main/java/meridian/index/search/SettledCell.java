@@ -1,0 +1,146 @@
+package meridian.index.search;
+
+import java.util.Objects;
+import meridian.index.CellRows;
+import meridian.rules.Times;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The costs of the best routes between one place and all the vertices of a cell. Those of the root
+ * follow from the place's {@link Spread}, and each child's from its parent's, in one pass from its
+ * boundary down. The next cell of the same level takes over its array.
+ */
+public final class SettledCell {
+  public final CellRows rows;
+
+  /** It may go on past the cell's vertices. */
+  public final long[] costs;
+
+  private final boolean forward;
+  private final Scratch scratch;
+
+  /** Null if the place is a vertex of the boundary of the first cell that was settled. */
+  private final @Nullable Spread spread;
+
+  private final @Nullable SettledCell parent;
+  private final int child;
+  private double @Nullable [] metres;
+
+  private SettledCell(
+      CellRows rows,
+      boolean forward,
+      Scratch scratch,
+      @Nullable Spread spread,
+      @Nullable SettledCell parent,
+      int child) {
+    this.rows = rows;
+    this.forward = forward;
+    this.scratch = scratch;
+    this.spread = spread;
+    this.parent = parent;
+    this.child = child;
+    long[] climbed = spread == null ? null : spread.labels(rows);
+    costs = rows.open ? Objects.requireNonNull(climbed) : scratch.unreached(rows);
+    if (climbed != null && !rows.open) {
+      System.arraycopy(climbed, 0, costs, 0, rows.size);
+    }
+  }
+
+  static SettledCell root(CellRows rows, Spread spread, Scratch scratch) {
+    return new SettledCell(rows, spread.forward, scratch, spread, null, -1).settle();
+  }
+
+  /** For the routes that join one vertex of a closed cell's boundary to its subtree, within it. */
+  static SettledCell fromBoundary(CellRows rows, int position, boolean forward, Scratch scratch) {
+    var cell = new SettledCell(rows, forward, scratch, null, null, -1);
+    cell.costs[rows.own + position] = 0;
+    return cell.settle();
+  }
+
+  /** Settles one of its children, given that one's rows. */
+  SettledCell enter(int which, CellRows below) {
+    var cell = new SettledCell(below, forward, scratch, spread, this, which);
+    for (int vertex = below.own; vertex < below.size && !below.open; vertex++) {
+      cell.costs[vertex] = costs[onBoundary(which, vertex - below.own)];
+    }
+    return cell.settle();
+  }
+
+  /** The vertex that stands at a position of a child's boundary. */
+  int onBoundary(int which, int position) {
+    return rows.childVertices[rows.childStart[which] + position];
+  }
+
+  /** The rows of a group share their heads, whose costs are lined up once as those rows are. */
+  private SettledCell settle() {
+    if (rows.open) {
+      return this;
+    }
+    int[] narrow = rows.narrowTimes(!forward);
+    long[] wide = rows.times(!forward).wide();
+    int end = rows.size;
+    long[] lined = scratch.row(end);
+    for (int vertex = rows.own - 1; vertex >= 0; vertex--) {
+      int first = rows.start[vertex];
+      int count = rows.start[vertex + 1] - first;
+      boolean joined = vertex + 1 < rows.own && rows.joined[vertex + 1];
+      for (int j = (joined ? Math.min(1, count) : count) - 1; j >= 0; j--) {
+        lined[end - count + j] = costs[rows.heads[rows.headAt[vertex] + j]];
+      }
+      long least =
+          narrow.length > 0
+              ? leastSum(lined, end - count, narrow, first, count)
+              : leastSum(lined, end - count, wide, first, count);
+      costs[vertex] = Math.min(costs[vertex], least);
+    }
+    return this;
+  }
+
+  private static long leastSum(long[] costs, int firstCost, int[] times, int first, int count) {
+    long least = Times.NEVER;
+    for (int j = 0; j < count; j++) {
+      least = Math.min(least, costs[firstCost + j] + (times[first + j] & Times.NEVER));
+    }
+    return least;
+  }
+
+  private static long leastSum(long[] costs, int firstCost, long[] times, int first, int count) {
+    long least = Times.NEVER;
+    for (int j = 0; j < count; j++) {
+      least = Math.min(least, costs[firstCost + j] + times[first + j]);
+    }
+    return least;
+  }
+
+  /** The length of the best route between the place and a vertex, which must have one. */
+  double metres(int vertex, Measuring measuring) {
+    if (metres == null) {
+      metres = Spread.unknownLengths(rows.size);
+    }
+    if (Double.isNaN(metres[vertex])) {
+      metres[vertex] = measure(vertex, measuring);
+    }
+    return metres[vertex];
+  }
+
+  private double measure(int vertex, Measuring measuring) {
+    long[] climbed = spread == null ? null : spread.labels(rows);
+    if (spread != null && climbed != null && climbed[vertex] == costs[vertex]) {
+      return spread.metres(rows, vertex, measuring);
+    }
+    if (vertex >= rows.own) {
+      return parent == null
+          ? 0
+          : parent.metres(parent.onBoundary(child, vertex - rows.own), measuring);
+    }
+    Times times = rows.times(!forward);
+    int arc = rows.start[vertex];
+    int headOffset = rows.headAt[vertex] - arc;
+    while (costs[rows.heads[headOffset + arc]] + times.get(arc) != costs[vertex]) {
+      arc++;
+    }
+    int head = rows.heads[headOffset + arc];
+    return metres(head, measuring)
+        + measuring.metres(rows, forward ? head : vertex, forward ? vertex : head, times.get(arc));
+  }
+}
