@@ -12,6 +12,7 @@
   <dependencies>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-api</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-node</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>com.graphhopper</groupId><artifactId>jsprit-core</artifactId><version>1.8</version><scope>test</scope></dependency>
   </dependencies>
 
   <build>

@@ -3,7 +3,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,13 +25,8 @@ class MapPageTest {
   void thePageSaysWhatIsWrong() throws IOException, InterruptedException {
     Browser.assumeInstalled();
     Path map = Files.writeString(folder.resolve("map.osm"), MAP);
-    Command.run(meridian("load", map.toString(), "--partitions", "2")).ok();
-    Process service =
-        meridian("serve", "--port", "0", "--warm-up", "0")
-            .redirectError(ProcessBuilder.Redirect.DISCARD)
-            .start();
-    String url = service.inputReader().readLine().replace("Serving on ", "");
-    try (var page = new Browser(url + "/?from=7.005,0.001&to=7.005,0.2#x,y,5")) {
+    try (var service = new MapService("map-page", map);
+ var page = new Browser(service.url + "/?from=7.005,0.001&to=7.005,0.2#x,y,5")) {
       page.awaitText("#ends", "A is 111 m from its road. B is cut off");
       page.awaitText("#credit", "OpenStreetMap");
       page.click("#fit");
@@ -44,9 +38,9 @@ class MapPageTest {
       page.await("location.hash.endsWith(',100000')");
       assertThat(page.text("#answer")).isEqualTo("No route");
 
-      signal("STOP", service);
+      signal("STOP", service.process);
       page.awaitText("#problem", "out of date");
-      signal("CONT", service);
+      signal("CONT", service.process);
       page.await("document.querySelector('#problem').innerText === ''");
 
       Cluster.shared().kill(1, 2);
@@ -59,9 +53,6 @@ class MapPageTest {
       }
       page.await("document.querySelector('#stale').innerText === ''");
       assertThat(page.text("#write")).contains("may not have been closed");
-    } finally {
-      service.destroyForcibly();
-      Cluster.shared().client.drop("map-page");
     }
   }
 
@@ -76,14 +67,5 @@ class MapPageTest {
 
   private static void signal(String name, Process process) {
     Command.run(new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid())).ok();
-  }
-
-  private static ProcessBuilder meridian(String... arguments) {
-    var builder = new ProcessBuilder(Cluster.HOME.resolve("meridian").toString());
-    builder.command().addAll(List.of(arguments));
-    builder.command().addAll(List.of("--space", "map-page"));
-    builder.environment().put("BLACKBOARD_CLUSTER", Cluster.shared().folder.toString());
-    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    return builder;
   }
 }

@@ -1,0 +1,34 @@
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A map in a space of the shared cluster, and a Meridian service for it. */
+final class MapService implements AutoCloseable {
+  final Process process;
+  final String url;
+  private final String space;
+
+  MapService(String space, Path map, String... flags) throws IOException {
+    this.space = space;
+    Command.run(meridian("load", map.toString(), "--partitions", "2")).ok();
+    ProcessBuilder serve = meridian("serve", "--port", "0", "--warm-up", "0");
+    serve.command().addAll(List.of(flags));
+    process = serve.redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    url = process.inputReader().readLine().replace("Serving on ", "");
+  }
+
+  private ProcessBuilder meridian(String... arguments) {
+    var builder = new ProcessBuilder(Cluster.HOME.resolve("meridian").toString());
+    builder.command().addAll(List.of(arguments));
+    builder.command().addAll(List.of("--space", space));
+    builder.environment().put("BLACKBOARD_CLUSTER", Cluster.shared().folder.toString());
+    builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    return builder;
+  }
+
+  @Override
+  public void close() {
+    process.destroyForcibly();
+    Cluster.shared().client.drop(space);
+  }
+}
