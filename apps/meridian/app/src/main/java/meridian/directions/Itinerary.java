@@ -73,25 +73,21 @@ public final class Itinerary {
   /**
    * Gives a drive from each stop to the next, or nothing if one cannot be reached.
    *
-   * @param stops for each, the points that may stand for it; usually there is one
    * @param straight whether the car goes on at each stop without turning round
    */
   public static Optional<List<Drive>> through(
-      RoadIndex index, List<List<Snap>> stops, boolean straight) {
+      RoadIndex index, List<Snap> stops, boolean straight) {
     return new Itinerary(index).search(stops, straight);
   }
 
-  private Optional<List<Drive>> search(List<List<Snap>> stops, boolean straight) {
-    List<Plan> plans =
-        passages(stops.getFirst(), false)
-            .map(first -> new Plan(first, null, null, 0, 0, 0))
-            .toList();
+  private Optional<List<Drive>> search(List<Snap> stops, boolean straight) {
+    Snap first = stops.getFirst();
+    List<Plan> plans = List.of(new Plan(Passage.through(first, first), null, null, 0, 0, 0));
     for (int stop = 1; stop < stops.size(); stop++) {
       List<Plan> before = plans;
       known.clear();
       plans =
-          stops.get(stop).equals(stops.get(stop - 1))
-                  || isSameNode(stops.get(stop), stops.get(stop - 1))
+          isSamePoint(stops.get(stop), stops.get(stop - 1))
               ? before.stream().map(this::stay).toList()
               : passages(stops.get(stop), straight && stop < stops.size() - 1)
                   .flatMap(passage -> best(before, passage).stream())
@@ -100,9 +96,8 @@ public final class Itinerary {
     return plans.stream().min(BEST_FIRST).map(Plan::drives);
   }
 
-  private static boolean isSameNode(List<Snap> one, List<Snap> other) {
-    return Stream.concat(one.stream(), other.stream())
-        .allMatch(point -> point.isNode() && point.from() == one.getFirst().from());
+  private static boolean isSamePoint(Snap one, Snap other) {
+    return one.from() == other.from() && one.to() == other.to() && one.share() == other.share() && one.direction() == other.direction();
   }
 
   private Plan stay(Plan plan) {
@@ -125,17 +120,13 @@ public final class Itinerary {
     return plans.stream().min(BEST_FIRST);
   }
 
-  private Stream<Passage> passages(List<Snap> points, boolean straight) {
-    return points.stream()
-        .flatMap(point -> {
-          if (!straight || point.direction() != Snap.Direction.EITHER) {
-            return Stream.of(Passage.through(point, point));
-          }
-          return point.isNode()
-              ? turnsAt(point).stream()
-              : Stream.of(point.from(), point.to())
-                  .map(node -> Passage.through(point, point.toward(node)));
-        });
+  private Stream<Passage> passages(Snap point, boolean straight) {
+    if (!straight || point.direction() != Snap.Direction.EITHER) {
+      return Stream.of(Passage.through(point, point));
+    }
+    return point.isNode()
+        ? turnsAt(point).stream()
+        : Stream.of(point.from(), point.to()).map(node -> Passage.through(point, point.toward(node)));
   }
 
   /** The last passage is for a dead end, and leaves the car free to turn round. */

@@ -1,5 +1,6 @@
 package meridian.osrm;
 
+import java.util.stream.Stream;
 import blackboard.web.Call;
 import blackboard.web.Response;
 import java.util.ArrayList;
@@ -108,7 +109,7 @@ public final class RouteQuery implements Query {
   }
 
   private List<Leg> legs(RoadIndex index) {
-    List<List<Snap>> points = points(index);
+    List<Snap> points = points(index);
     List<Drive> drives =
         Itinerary.through(index, points, straight).orElseThrow(() -> noRoute(points));
     if (drives.stream().mapToLong(drive -> drive.route().path().length).sum() > MOST_SEGMENTS) {
@@ -125,27 +126,31 @@ public final class RouteQuery implements Query {
   }
 
   /** If one leg has to move off a scrap of road then all do, so that each begins where one ends. */
-  private List<List<Snap>> points(RoadIndex index) {
+  private List<Snap> points(RoadIndex index) {
     List<Stop> stops = request.stops;
-    List<List<TripEnd>> ends = stops.stream().<List<TripEnd>>map(_ -> new ArrayList<>(2)).toList();
-    boolean moves = false;
-    for (int i = 1; i < stops.size(); i++) {
-      TripEnd start = stops.get(i - 1).snap(index, Snap.End.START);
-      TripEnd finish = stops.get(i).snap(index, Snap.End.FINISH);
-      ends.get(i - 1).add(start);
-      ends.get(i).add(finish);
-      moves |=
-          !start.startFor(finish).equals(start.nearest())
-              || !finish.finishFor(start).equals(finish.nearest());
-    }
+    int legs = stops.size() - 1;
+    List<TripEnd> starts = stops.stream().limit(legs).map(stop -> stop.snap(index, Snap.End.START)).toList();
+    List<TripEnd> finishes = stops.stream().skip(1).map(stop -> stop.snap(index, Snap.End.FINISH)).toList();
+    boolean moves = IntStream.range(0, legs).anyMatch(leg -> leavesScrap(starts.get(leg), finishes.get(leg)));
     Function<TripEnd, Snap> point = moves ? TripEnd::onNetwork : TripEnd::nearest;
-    return ends.stream().map(both -> both.stream().map(point).distinct().toList()).toList();
+    List<Snap> points = new ArrayList<>(List.of(point.apply(starts.getFirst())));
+    for (int via = 1; via < legs; via++) {
+      Snap nearest = starts.get(via).nearest();
+      boolean stays = Stream.of(finishes.get(via - 1), starts.get(via)).allMatch(end -> point.apply(end).equals(end.nearest()));
+      points.add(stays ? nearest : stops.get(via).onThroughRoad(index).orElse(nearest));
+    }
+    points.add(point.apply(finishes.getLast()));
+    return points;
   }
 
-  private static RuntimeException noRoute(List<List<Snap>> points) {
+  private static boolean leavesScrap(TripEnd start, TripEnd finish) {
+    return !start.startFor(finish).equals(start.nearest()) || !finish.finishFor(start).equals(finish.nearest());
+  }
+
+  private static RuntimeException noRoute(List<Snap> points) {
     return Refusal.NO_ROUTE.because(
         IntStream.range(0, points.size())
-            .filter(i -> points.get(i).stream().anyMatch(Snap::closed))
+            .filter(i -> points.get(i).closed())
             .mapToObj("there is no route, because the road at coordinate %d is closed"::formatted)
             .findFirst()
             .orElse("no open roads lead through these coordinates"));

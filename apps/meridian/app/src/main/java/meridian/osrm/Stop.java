@@ -82,6 +82,12 @@ record Stop(
     return found.filter(place -> place.nearest().metres() <= radius).orElseThrow(this::noRoad);
   }
 
+  /** A stop along a route needs both a way there and a way on, which a road off the map lacks. */
+  Optional<Snap> onThroughRoad(RoadIndex index) {
+    RoadFilter roads = index.streets().connectedBothWays().and(roads(index));
+    return index.tripEnd(longitude, latitude, Snap.End.START, Math.min(radius, SEARCH_METRES), roads).map(TripEnd::nearest);
+  }
+
   List<Snap> nearest(RoadIndex index, int most) {
     RoadFilter roads = roads(index);
     double metres = roads.fixesDirection() ? Math.min(radius, SEARCH_METRES) : radius;

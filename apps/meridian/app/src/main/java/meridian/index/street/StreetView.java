@@ -1,5 +1,6 @@
 package meridian.index.street;
 
+import meridian.graph.Copy;
 import java.util.Arrays;
 import meridian.graph.Street;
 import meridian.index.Nodes;
@@ -52,6 +53,10 @@ public final class StreetView {
       Junction junction = junctionAt(tail);
       return !junction.is(junction.armTo(to.id()), Street.TUNNEL);
     };
+  }
+
+  public RoadFilter connectedBothWays() {
+    return (tail, head, _, _) -> !Copy.has(tables.label(tail), Copy.NO_WAY_IN) && !Copy.has(tables.label(head), Copy.NO_WAY_OUT);
   }
 
   /** The street that a point lies on. At a junction, that is the first which has a name. */
