@@ -23,6 +23,7 @@ final class MapPage {
     serve(routes, "/", "map.html");
     serve(routes, "/map.css", "map.css");
     serve(routes, "/map.js", "map.js");
+    serve(routes, "/directions.js", "directions.js");
     routes.get(
         "/v1/roads", Need.READ, Service.AT_A_RUN.and("box", "most"), call -> roads(call, link));
   }

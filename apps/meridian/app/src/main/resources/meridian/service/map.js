@@ -1,4 +1,6 @@
 // Draws the loaded graph on a canvas, and keeps one route up to date with the runs.
+import { describeSteps } from "./directions.js";
+
 const MOST_ROADS = 60000;
 const POLL_MS = 200;
 const METRES_PER_DEGREE = 111195;
@@ -12,6 +14,7 @@ const LOOKUP_TIMEOUT_MS = 20000;
 const QUIET_MS = 4000;
 // An end this far from its road is worth a mention.
 const NOTABLE_METRES = 30;
+const JUNCTION_SCALE = 300000;
 
 const element = (id) => document.getElementById(id);
 const canvas = element("map");
@@ -24,6 +27,7 @@ const state = {
   run: -1,
   runSeenAt: 0,
   bounds: null,
+  isMap: false,
   roads: [],
   roadsRun: -1,
   roadsDue: 0,
@@ -191,6 +195,28 @@ async function describeEnds(route, ends) {
   return notes.filter(Boolean).join(" ");
 }
 
+// A map that 0.4.0 loaded has no names, and its refusal says what to do.
+async function directions(ends) {
+  try {
+    const reply = await call(`/route/v1/driving/${ends.join(";")}?steps=true&overview=false&${knownRun()}`);
+    return describeSteps(reply.routes[0].legs[0].steps);
+  } catch (error) {
+    if (error.cause !== 400) throw error;
+    return [{ text: `No directions: ${error.message}.`, at: ends[0] }];
+  }
+}
+
+// Each step is a link to its junction. An unchanged list is left alone, so that clicks reach it.
+function showDirections(steps) {
+  const list = element("directions");
+  if (list.textContent === steps.map((step) => step.text).join("")) return;
+  list.replaceChildren();
+  for (const { text, at } of steps) {
+    const link = Object.assign(document.createElement("a"), { text, href: `#${at},${JUNCTION_SCALE}` });
+    list.appendChild(document.createElement("li")).append(link);
+  }
+}
+
 const loadRoute = coalesced(async () => {
   const ends = state.ends;
   if (ends.length < 2) return;
@@ -205,8 +231,10 @@ const loadRoute = coalesced(async () => {
     draw();
   });
   const notes = route ? await describeEnds(route, ends) : "";
+  const steps = route?.reachable && state.isMap ? await directions(ends) : [];
   if (ends !== state.ends) return;
   element("ends").textContent = notes;
+  showDirections(steps);
   if (state.route && `${state.route.geometry}` !== `${route.geometry}`) {
     state.before = state.route;
     element("change").textContent = `Before run ${route.run}: ${describe(state.before)}`;
@@ -222,6 +250,7 @@ function pickEnd(x, y) {
   element("answer").textContent = ends.length === 1 ? "Now click where to go." : "…";
   element("change").textContent = "";
   element("ends").textContent = "";
+  showDirections([]);
   history.replaceState(
     null,
     "",
@@ -353,6 +382,7 @@ async function poll() {
     element("status").textContent = `Run ${status.run}, ${status.edges.toLocaleString("en")} edges`;
     element("credit").hidden = !status.map;
     state.bounds = status.bounds;
+    state.isMap = status.map;
     if (view.scale === 0) followAddress();
     if (status.run > state.run) noteFresh();
     state.run = status.run;
