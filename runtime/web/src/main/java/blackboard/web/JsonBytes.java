@@ -62,21 +62,26 @@ public final class JsonBytes {
 
   /** Appends a count of tenths as a decimal. */
   public JsonBytes tenths(long count) {
-    if (count < 0) raw('-');
-    return fraction(Math.absExact(count) / 10, Math.absExact(count) % 10, 1);
+    return decimal(count, 1, 10);
+  }
+
+  public JsonBytes thousandths(long count) {
+    return decimal(count, 3, 1000);
   }
 
   /** Appends a count of millionths as a decimal, with no needless zeros after the first place. */
   public JsonBytes millionths(int count) {
-    if (count < 0) raw('-');
-    fraction(Math.absExact(count) / 1_000_000, Math.absExact(count) % 1_000_000, 6);
+    decimal(count, 6, 1_000_000);
     while (bytes[size - 1] == '0' && bytes[size - 2] != '.') size--;
     return this;
   }
 
-  private JsonBytes fraction(long whole, long part, int places) {
+  /** The unit is ten to the power of the places. As a constant, it costs no division. */
+  private JsonBytes decimal(long count, int places, int unit) {
+    if (count < 0) raw('-');
+    long whole = Math.absExact(count) / unit;
     number(whole).raw('.').makeRoom(places);
-    digits(part, places);
+    digits(Math.absExact(count) - whole * unit, places);
     return this;
   }
 

@@ -40,15 +40,10 @@ public final class NearestQuery implements Query {
     Request.requireStreets(index);
     Stop stop = request.stops.getFirst();
     List<Snap> found = stop.nearest(index, number);
-    var reply = new Reply(request, run);
+    var reply = new Reply(run);
     if (request.withWaypoints) {
-      reply.objects(
-          "waypoints",
-          found,
-          point -> {
-            reply.waypoint(stop, point.at(), index.streets().at(point).name());
-            reply.json.writeName("nodes").writeArray(new long[] {point.from(), point.to()}, 0, 2);
-          });
+      reply.json.writePOJOProperty("waypoints", found.stream()
+        .map(point -> request.waypoint(stop, point.at(), index.streets().at(point)).between(point.from(), point.to())).toList());
     }
     return reply.finish();
   }

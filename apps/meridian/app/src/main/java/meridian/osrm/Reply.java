@@ -1,5 +1,6 @@
 package meridian.osrm;
 
+import java.math.BigDecimal;
 import blackboard.web.Response;
 import java.io.ByteArrayOutputStream;
 import java.util.function.Consumer;
@@ -11,11 +12,8 @@ import tools.jackson.databind.json.JsonMapper;
 final class Reply {
   final JsonGenerator json;
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(1024);
-  private final char[] digits = new char[24];
-  private final boolean withHints;
 
-  Reply(Request request, long run) {
-    withHints = request.withHints;
+  Reply(long run) {
     json = JsonMapper.shared().createGenerator(bytes);
     json.writeStartObject().writeStringProperty("code", "Ok").writeNumberProperty("run", run);
   }
@@ -66,31 +64,7 @@ final class Reply {
     point(at);
   }
 
-  /** Writes a waypoint's fields. Snapping is too quick to need a hint, so that is empty. */
-  void waypoint(Stop stop, Located snapped, String street) {
-    if (withHints) {
-      json.writeStringProperty("hint", "");
-    }
-    location(snapped);
-    json.writeStringProperty("name", street).writeName("distance");
-    thousandths(stop.metresFrom(snapped));
-  }
-
-  /** Writes a whole number with its point moved left, which is exact and needs no double. */
   private void decimal(long scaled, int places) {
-    long rest = Math.abs(scaled);
-    int start = digits.length;
-    for (int place = 0; place <= places || rest > 0; place++, rest /= 10) {
-      if (place == places && start < digits.length) {
-        digits[--start] = '.';
-      }
-      if (place >= places || start < digits.length || rest % 10 != 0) {
-        digits[--start] = (char) ('0' + rest % 10);
-      }
-    }
-    if (scaled < 0) {
-      digits[--start] = '-';
-    }
-    json.writeNumber(digits, start, digits.length - start);
+    json.writeNumber(BigDecimal.valueOf(scaled, places));
   }
 }

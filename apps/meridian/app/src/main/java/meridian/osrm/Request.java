@@ -1,5 +1,7 @@
 package meridian.osrm;
 
+import meridian.index.position.Located;
+import meridian.graph.Street;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.web.Call;
@@ -39,7 +41,7 @@ public final class Request {
   final Options options;
   final List<Stop> stops;
   final boolean withWaypoints;
-  final boolean withHints;
+  private final boolean withHints;
 
   /**
    * @param ownOptions those that the service takes besides
@@ -58,6 +60,16 @@ public final class Request {
   /** The call, with its query told apart from its coordinates. */
   public Call call() {
     return options.call();
+  }
+
+  /** Snapping is too quick to need a hint, so that is empty. */
+  Waypoint waypoint(Stop stop, Located snapped, Street street) {
+    return new Waypoint(
+        withHints ? "" : null,
+        new double[] {snapped.longitude() / 1e6, snapped.latitude() / 1e6},
+        street.name(),
+        Math.rint(stop.metresFrom(snapped) * 1000) / 1000,
+        null);
   }
 
   static void requireStreets(RoadIndex index) {

@@ -93,19 +93,23 @@ public final class RouteQuery implements Query {
     Request.requireStreets(index);
     List<Leg> legs = legs(index);
     StreetView streets = index.streets();
-    var reply = new Reply(request, run);
+    var reply = new Reply(run);
     reply.objects("routes", List.of(legs), only -> writeRoute(reply, only, streets));
     if (request.withWaypoints) {
-      reply.json.writeArrayPropertyStart("waypoints");
-      for (Leg leg : legs) {
-        Piece first = leg.pieces.getFirst();
-        reply.object(() -> reply.waypoint(leg.from, first.from(), first.street(streets).name()));
-      }
-      Piece last = legs.getLast().pieces.getLast();
-      reply.object(() -> reply.waypoint(legs.getLast().to, last.to(), last.street(streets).name()));
-      reply.json.writeEndArray();
+      reply.json.writePOJOProperty("waypoints", ends(legs, streets));
     }
     return reply.finish();
+  }
+
+  private List<Waypoint> ends(List<Leg> legs, StreetView streets) {
+    List<Waypoint> ends = new ArrayList<>();
+    for (Leg leg : legs) {
+      Piece first = leg.pieces.getFirst();
+      ends.add(request.waypoint(leg.from, first.from(), first.street(streets)));
+    }
+    Piece last = legs.getLast().pieces.getLast();
+    ends.add(request.waypoint(legs.getLast().to, last.to(), last.street(streets)));
+    return ends;
   }
 
   private List<Leg> legs(RoadIndex index) {

@@ -18,14 +18,21 @@ public final class TableText implements Iterator<byte[]> {
     void write(JsonBytes json, TripTable.Row row, int column);
   }
 
-  /** A field whose value is an array of the table's rows, with null where there is no trip. */
-  public record Matrix(String name, boolean needsLengths, Cell cell) {
+  /** Writes what one row adds to an array, with any comma before it. */
+  public interface Items {
+    void write(JsonBytes json, int number, TripTable.Row row);
+  }
+
+  /** A field whose value is an array that is made from the table's rows. */
+  public record Matrix(String name, boolean needsLengths, Items items) {
     /** In metres, to a tenth. */
     public static final Matrix DISTANCES =
-        new Matrix(
-            "distances",
-            true,
-            (json, row, column) -> json.tenths(Math.round(row.metres()[column] * 10)));
+        of("distances", true, (json, row, column) -> json.tenths(Math.round(row.metres()[column] * 10)));
+
+    /** It has an array for each row, with null where there is no trip. */
+    public static Matrix of(String name, boolean needsLengths, Cell cell) {
+      return new Matrix(name, needsLengths, (json, number, row) -> writeCells(json.beforeItem(number), row, cell));
+    }
   }
 
   private final TripTable table;
@@ -62,21 +69,24 @@ public final class TableText implements Iterator<byte[]> {
     if (row == 0) {
       json.raw(",\"").raw(kind.name).raw("\":[");
     }
-    TripTable.Row trips = table.row(row, kind.needsLengths);
-    json.beforeItem(row).raw('[');
-    for (int column = 0; column < trips.times().length; column++) {
-      json.beforeItem(column);
-      if (trips.times()[column] == Route.UNREACHABLE) {
-        json.raw("null");
-      } else {
-        kind.cell.write(json, trips, column);
-      }
-    }
-    json.raw(']');
+    kind.items.write(json, row, table.row(row, kind.needsLengths));
     if (++row == table.rowCount()) {
       row = 0;
       matrix++;
       json.raw(hasNext() ? "]" : "]}");
     }
+  }
+
+  private static void writeCells(JsonBytes json, TripTable.Row trips, Cell cell) {
+    json.raw('[');
+    for (int column = 0; column < trips.times().length; column++) {
+      json.beforeItem(column);
+      if (trips.times()[column] == Route.UNREACHABLE) {
+        json.raw("null");
+      } else {
+        cell.write(json, trips, column);
+      }
+    }
+    json.raw(']');
   }
 }

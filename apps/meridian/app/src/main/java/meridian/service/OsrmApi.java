@@ -1,5 +1,6 @@
 package meridian.service;
 
+import meridian.osrm.TableQuery;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
@@ -21,10 +22,12 @@ final class OsrmApi {
       List.of("route", "table", "nearest", "match", "trip", "tile");
 
   private final SpaceLink link;
+  private final TableReplies tables;
   private final LongAdder lookups;
 
-  OsrmApi(SpaceLink link, LongAdder lookups) {
+  OsrmApi(SpaceLink link, TableReplies tables, LongAdder lookups) {
     this.link = link;
+    this.tables = tables;
     this.lookups = lookups;
   }
 
@@ -68,6 +71,10 @@ final class OsrmApi {
         yield run(new RouteQuery(call));
       }
       case "nearest" -> run(new NearestQuery(call));
+      case "table" -> {
+        var query = new TableQuery(call, TableReplies.MAX_SIDE);
+        yield tables.send(query.request().call(), query.tripCount(), query::answer);
+      }
       default ->
           throw (SERVICES.contains(service) ? Refusal.NOT_IMPLEMENTED : Refusal.INVALID_SERVICE)
               .because("of OSRM's services, Meridian has only route, table and nearest");

@@ -218,7 +218,7 @@ public final class Service implements AutoCloseable {
     var tables = new TableReplies(link);
     TableApi.addTo(routes, tables);
     MapPage.addTo(routes, link);
-    new OsrmApi(link, lookups.count).addTo(routes);
+    new OsrmApi(link, tables, lookups.count).addTo(routes);
     return routes.allowing(options.origins());
   }
 

@@ -17,7 +17,7 @@ import meridian.reply.TableText;
 final class TableApi {
   private static final RouteInput OPTIONS = Service.AT_A_RUN.and("radius", "distances");
   private static final TableText.Matrix TIMES =
-      new TableText.Matrix("times", false, (json, row, column) -> json.number(row.times()[column]));
+      TableText.Matrix.of("times", false, (json, row, column) -> json.number(row.times()[column]));
 
   private TableApi() {}
 

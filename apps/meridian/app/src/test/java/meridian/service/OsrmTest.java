@@ -30,6 +30,7 @@ import tools.jackson.databind.json.JsonMapper;
 class OsrmTest {
   private static final HttpClient HTTP = HttpClient.newHttpClient();
   private static final String ROUTE = "/route/v1/driving/";
+  private static final String TABLE = "/table/v1/driving/";
   private static final String TRIP = "0.0005,0;0.002,0.0015";
 
   private static Embedded node;
@@ -137,8 +138,8 @@ class OsrmTest {
       delimiter = '>',
       textBlock =
           """
-          overview=full&geometries=geojson > /geometry/coordinates > [[5.0E-4,0],[0.001,0],[0.002,0],[0.002,0.001],[0.002,0.0015]]
-          geometries=geojson > /geometry/coordinates > [[5.0E-4,0],[0.002,0],[0.002,0.0015]]
+          overview=full&geometries=geojson > /geometry/coordinates > [[5.0E-4,0.0],[0.001,0.0],[0.002,0.0],[0.002,0.001],[0.002,0.0015]]
+          geometries=geojson > /geometry/coordinates > [[5.0E-4,0.0],[0.002,0.0],[0.002,0.0015]]
           geometries=polyline > /geometry > "?cB?kHkH?"
           geometries=polyline6 > /geometry > "?g^?w|Aw|A?"
           overview=false > /geometry > ''
@@ -167,11 +168,44 @@ class OsrmTest {
           0.002,0.001;0.003,0.002;0.002,0.001? > [[10,11,13], [13,11,10]]
           0.001,0;0.0021,0.0005?approaches=;curb > [[1,2,10]]
           0.001,0;0.0019,0.0005?approaches=;curb > [[1,2,10,11,10,2]]
+          0.008,0;0.009,0.0015;0.007,0?continue_straight=false > [[21,25], [25,21]]
           0.006,-0.002;0.007,0? > [[20,21]]
           0.006,-0.002;0.007,0?bearings=0,10; > [[23,20,21]]
           """)
   void optionsDecideHowTheCarMeetsEachStop(String request, String nodesOfLegs) {
     assertThat(route(request + "&annotations=nodes").findValues("nodes")).hasToString(nodesOfLegs);
+  }
+
+  @Test
+  void eachCellOfATableIsItsPairsRoute() {
+    List<String> places = List.of("0.0005,0", "0.0025,0.002", "0.006,0.002");
+    JsonNode table = client.get(TABLE + String.join(";", places) + "?sources=2;0&annotations=distance,duration");
+    assertThat(table.path("sources").findValuesAsString("name")).containsExactly("North Road", "High Street");
+    for (int row = 0; row < 2; row++) {
+      for (int column = 0; column < places.size(); column++) {
+        JsonNode route = route(places.get(2 - 2 * row) + ";" + places.get(column));
+        assertThat(table.path("durations").path(row).path(column)).isEqualTo(route.path("duration"));
+        assertThat(table.path("distances").path(row).path(column)).isEqualTo(route.path("distance"));
+      }
+    }
+  }
+
+  /** No road leads to the motorway's start, which is 950 m from the town's. */
+  @Test
+  void aTableHasNullOrAnEstimateWhereThereIsNoRoute() {
+    String request = TABLE + "0,0;0.008,0.003?radiuses=5;5&sources=0;0";
+    assertThat(client.get(request).at("/durations/0")).hasToString("[0.0,null]");
+    JsonNode table = client.get(request + "&fallback_speed=10&scale_factor=2");
+    assertThat(table.at("/durations/0/1").asDouble()).isCloseTo(190, within(0.1));
+    assertThat(table.path("fallback_speed_cells")).hasToString("[[0,1],[1,1]]");
+  }
+
+  @Test
+  void aUrlMayListThousandsOfCoordinates() {
+    String many = "0.000500000,0.0000000;".repeat(3999) + "0.004,0";
+    JsonNode durations = client.get(TABLE + many + "?sources=" + "0;".repeat(69) + "3999").path("durations");
+    assertThat(durations).hasSize(70).allMatch(row -> row.size() == 4000);
+    assertThat(durations.at("/69/0")).isEqualTo(route("0.004,0;0.0005,0").path("duration"));
   }
 
   @Test
@@ -201,6 +235,8 @@ class OsrmTest {
           /route/v1/driving/0,0;0,0?bearings=0,10 > InvalidOptions
           /route/v1/driving/0,0;0,0?bearings=361,10; > InvalidOptions
           /nearest/v1/driving/0,0?number=0 > InvalidOptions
+          /table/v1/driving/0,0;0,0?sources=2 > InvalidOptions
+          /table/v1/driving/0,0;0,0?scale_factor=0 > InvalidOptions
           /route/v1/driving/0,0;0,91 > InvalidValue
           /route/v1/foot/0,0;0,0 > InvalidValue
           /route/v1/driving/0,0;0,0?exclude=toll > InvalidValue
