@@ -26,7 +26,7 @@ class MapPageTest {
     Browser.assumeInstalled();
     Path map = Files.writeString(folder.resolve("map.osm"), MAP);
     try (var service = new MapService("map-page", map);
- var page = new Browser(service.url + "/?from=7.005,0.001&to=7.005,0.2#x,y,5")) {
+        var page = new Browser(service.url + "/?from=7.005,0.001&to=7.005,0.2#x,y,5")) {
       page.awaitText("#ends", "A is 111 m from its road. B is cut off");
       page.awaitText("#credit", "OpenStreetMap");
       page.click("#fit");

@@ -13,6 +13,7 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.SimpleFileServer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -38,9 +39,9 @@ class OsrmClientsTest {
           "take the 3rd exit onto North Road",
           "onto Église Road",
           "You have arrived at your 1st destination",
-          "Turn left onto Down Street",
-          "Turn left onto High Street",
-          "take the 2nd exit onto East Road (B1)",
+          "Head west on Église Road",
+          "onto North Road",
+          "take the 3rd exit onto East Road (B1)",
           "Make a U-turn");
 
   @TempDir static Path site;
@@ -55,7 +56,9 @@ class OsrmClientsTest {
     run("npm", "install", "--ignore-scripts", "--no-audit", "--no-fund", "--prefer-offline");
     pages =
         SimpleFileServer.createFileServer(
-            new InetSocketAddress("127.0.0.1", 0), site, SimpleFileServer.OutputLevel.NONE);
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            site,
+            SimpleFileServer.OutputLevel.NONE);
     pages.start();
     service = new MapService("osrm", FILES.resolve("town.osm"), "--allow-origin", origin());
   }
@@ -75,7 +78,8 @@ class OsrmClientsTest {
   }
 
   private static JsonNode get(String name, List<String> stops, String options) throws IOException {
-    String url = "%s/%s/v1/driving/%s?%s".formatted(service.url, name, String.join(";", stops), options);
+    String url =
+        "%s/%s/v1/driving/%s?%s".formatted(service.url, name, String.join(";", stops), options);
     try (InputStream reply = URI.create(url).toURL().openStream()) {
       return JsonMapper.shared().readTree(reply);
     }
@@ -108,14 +112,20 @@ class OsrmClientsTest {
     var problem =
         VehicleRoutingProblem.Builder.newInstance()
             .setFleetSize(VehicleRoutingProblem.FleetSize.FINITE)
-            .addVehicle(VehicleImpl.Builder.newInstance("van").setStartLocation(Location.newInstance(0)).build());
+            .addVehicle(
+                VehicleImpl.Builder.newInstance("van")
+                    .setStartLocation(Location.newInstance(0))
+                    .build());
     for (int from = 0; from < STOPS.size(); from++) {
       for (int to = 0; to < STOPS.size(); to++) {
         costs.addTransportTime(from, to, table.path("durations").get(from).get(to).asDouble());
         costs.addTransportDistance(from, to, table.path("distances").get(from).get(to).asDouble());
       }
       if (from > 0) {
-        problem.addJob(Service.Builder.newInstance("stop " + from).setLocation(Location.newInstance(from)).build());
+        problem.addJob(
+            Service.Builder.newInstance("stop " + from)
+                .setLocation(Location.newInstance(from))
+                .build());
       }
     }
     var search = Jsprit.createAlgorithm(problem.setRoutingCost(costs.build()).build());

@@ -75,8 +75,7 @@ public final class Itinerary {
    *
    * @param straight whether the car goes on at each stop without turning round
    */
-  public static Optional<List<Drive>> through(
-      RoadIndex index, List<Snap> stops, boolean straight) {
+  public static Optional<List<Drive>> through(RoadIndex index, List<Snap> stops, boolean straight) {
     return new Itinerary(index).search(stops, straight);
   }
 
@@ -97,7 +96,10 @@ public final class Itinerary {
   }
 
   private static boolean isSamePoint(Snap one, Snap other) {
-    return one.from() == other.from() && one.to() == other.to() && one.share() == other.share() && one.direction() == other.direction();
+    return one.from() == other.from()
+        && one.to() == other.to()
+        && one.share() == other.share()
+        && one.direction() == other.direction();
   }
 
   private Plan stay(Plan plan) {
@@ -126,7 +128,8 @@ public final class Itinerary {
     }
     return point.isNode()
         ? turnsAt(point).stream()
-        : Stream.of(point.from(), point.to()).map(node -> Passage.through(point, point.toward(node)));
+        : Stream.of(point.from(), point.to())
+            .map(node -> Passage.through(point, point.toward(node)));
   }
 
   /** The last passage is for a dead end, and leaves the car free to turn round. */

@@ -42,8 +42,14 @@ public final class NearestQuery implements Query {
     List<Snap> found = stop.nearest(index, number);
     var reply = new Reply(run);
     if (request.withWaypoints) {
-      reply.json.writePOJOProperty("waypoints", found.stream()
-        .map(point -> request.waypoint(stop, point.at(), index.streets().at(point)).between(point.from(), point.to())).toList());
+      reply.json.writePOJOProperty(
+          "waypoints",
+          found.stream()
+              .map(point ->
+                  request
+                      .waypoint(stop, point.at(), index.streets().at(point))
+                      .between(point.from(), point.to()))
+              .toList());
     }
     return reply.finish();
   }

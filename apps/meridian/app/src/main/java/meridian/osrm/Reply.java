@@ -1,8 +1,8 @@
 package meridian.osrm;
 
-import java.math.BigDecimal;
 import blackboard.web.Response;
 import java.io.ByteArrayOutputStream;
+import java.math.BigDecimal;
 import java.util.function.Consumer;
 import meridian.index.position.Located;
 import tools.jackson.core.JsonGenerator;

@@ -1,7 +1,5 @@
 package meridian.osrm;
 
-import meridian.index.position.Located;
-import meridian.graph.Street;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.web.Call;
@@ -13,7 +11,9 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import meridian.graph.BadInputException;
 import meridian.graph.Numbers;
+import meridian.graph.Street;
 import meridian.index.RoadIndex;
+import meridian.index.position.Located;
 
 /** The coordinates and the options that all of OSRM's services take. */
 public final class Request {

@@ -1,6 +1,5 @@
 package meridian.osrm;
 
-import java.util.stream.Stream;
 import blackboard.web.Call;
 import blackboard.web.Response;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.directions.Drive;
 import meridian.directions.Itinerary;
 import meridian.directions.Piece;
@@ -133,14 +133,19 @@ public final class RouteQuery implements Query {
   private List<Snap> points(RoadIndex index) {
     List<Stop> stops = request.stops;
     int legs = stops.size() - 1;
-    List<TripEnd> starts = stops.stream().limit(legs).map(stop -> stop.snap(index, Snap.End.START)).toList();
-    List<TripEnd> finishes = stops.stream().skip(1).map(stop -> stop.snap(index, Snap.End.FINISH)).toList();
-    boolean moves = IntStream.range(0, legs).anyMatch(leg -> leavesScrap(starts.get(leg), finishes.get(leg)));
+    List<TripEnd> starts =
+        stops.stream().limit(legs).map(stop -> stop.snap(index, Snap.End.START)).toList();
+    List<TripEnd> finishes =
+        stops.stream().skip(1).map(stop -> stop.snap(index, Snap.End.FINISH)).toList();
+    boolean moves =
+        IntStream.range(0, legs).anyMatch(leg -> leavesScrap(starts.get(leg), finishes.get(leg)));
     Function<TripEnd, Snap> point = moves ? TripEnd::onNetwork : TripEnd::nearest;
     List<Snap> points = new ArrayList<>(List.of(point.apply(starts.getFirst())));
     for (int via = 1; via < legs; via++) {
       Snap nearest = starts.get(via).nearest();
-      boolean stays = Stream.of(finishes.get(via - 1), starts.get(via)).allMatch(end -> point.apply(end).equals(end.nearest()));
+      boolean stays =
+          Stream.of(finishes.get(via - 1), starts.get(via))
+              .allMatch(end -> point.apply(end).equals(end.nearest()));
       points.add(stays ? nearest : stops.get(via).onThroughRoad(index).orElse(nearest));
     }
     points.add(point.apply(finishes.getLast()));
@@ -148,7 +153,8 @@ public final class RouteQuery implements Query {
   }
 
   private static boolean leavesScrap(TripEnd start, TripEnd finish) {
-    return !start.startFor(finish).equals(start.nearest()) || !finish.finishFor(start).equals(finish.nearest());
+    return !start.startFor(finish).equals(start.nearest())
+        || !finish.finishFor(start).equals(finish.nearest());
   }
 
   private static RuntimeException noRoute(List<Snap> points) {

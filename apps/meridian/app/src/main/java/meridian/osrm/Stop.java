@@ -85,7 +85,9 @@ record Stop(
   /** A stop along a route needs both a way there and a way on, which a road off the map lacks. */
   Optional<Snap> onThroughRoad(RoadIndex index) {
     RoadFilter roads = index.streets().connectedBothWays().and(roads(index));
-    return index.tripEnd(longitude, latitude, Snap.End.START, Math.min(radius, SEARCH_METRES), roads).map(TripEnd::nearest);
+    return index
+        .tripEnd(longitude, latitude, Snap.End.START, Math.min(radius, SEARCH_METRES), roads)
+        .map(TripEnd::nearest);
   }
 
   List<Snap> nearest(RoadIndex index, int most) {

@@ -21,7 +21,13 @@ import meridian.reply.TableText.Matrix;
 /** Asks for the duration or the distance from each of some coordinates to each of others. */
 public final class TableQuery {
   private static final List<String> OPTIONS =
-      List.of("sources", "destinations", "annotations", "scale_factor", "fallback_speed", "fallback_coordinate");
+      List.of(
+          "sources",
+          "destinations",
+          "annotations",
+          "scale_factor",
+          "fallback_speed",
+          "fallback_coordinate");
 
   /** Within these, no scaled or estimated duration overflows. */
   private static final double LEAST_FACTOR = 1e-3;
@@ -50,7 +56,8 @@ public final class TableQuery {
         Matrix.of(
             "durations",
             false,
-            (json, row, column) -> json.thousandths(Math.round((double) row.times()[column] * scale)));
+            (json, row, column) ->
+                json.thousandths(Math.round((double) row.times()[column] * scale)));
     matrices =
         Arrays.stream(request.options.text("annotations").orElse("duration").split("[,;]", -1))
             .map(name -> Options.oneOf(name, "annotations", List.of("duration", "distance")))
@@ -58,13 +65,15 @@ public final class TableQuery {
             .map(name -> name.equals("duration") ? durations : Matrix.DISTANCES)
             .toList();
     fallbackSpeed = factor("fallback_speed");
-    fallsBackOnSnapped = request.options.choice("fallback_coordinate", "input", "snapped").equals("snapped");
+    fallsBackOnSnapped =
+        request.options.choice("fallback_coordinate", "input", "snapped").equals("snapped");
   }
 
   private List<Stop> side(String name, int longest) {
     int[] indexes = request.options.indexes(name, request.stops.size());
     if (indexes.length > longest) {
-      throw Refusal.TOO_BIG.because("a table has at most %d %s; ask for it in parts".formatted(longest, name));
+      throw Refusal.TOO_BIG.because(
+          "a table has at most %d %s; ask for it in parts".formatted(longest, name));
     }
     return Arrays.stream(indexes).mapToObj(request.stops::get).toList();
   }
@@ -72,7 +81,8 @@ public final class TableQuery {
   private Optional<Double> factor(String name) {
     Optional<Double> factor = request.options.text(name).map(text -> Options.decimal(text, name));
     if (factor.filter(value -> value < LEAST_FACTOR || value > GREATEST_FACTOR).isPresent()) {
-      throw Refusal.INVALID_OPTIONS.because("%s must be from %s to %s".formatted(name, LEAST_FACTOR, GREATEST_FACTOR));
+      throw Refusal.INVALID_OPTIONS.because(
+          "%s must be from %s to %s".formatted(name, LEAST_FACTOR, GREATEST_FACTOR));
     }
     return factor;
   }
@@ -98,8 +108,11 @@ public final class TableQuery {
     }
     return new TableText(
         fields,
-        index.tripTable(from.stream().map(End::place).toList(), to.stream().map(End::place).toList()),
-        fallbackSpeed.isEmpty() ? matrices : withFallback(points(from), points(to), fallbackSpeed.get()));
+        index.tripTable(
+            from.stream().map(End::place).toList(), to.stream().map(End::place).toList()),
+        fallbackSpeed.isEmpty()
+            ? matrices
+            : withFallback(points(from), points(to), fallbackSpeed.get()));
   }
 
   private End end(RoadIndex index, Stop stop, Snap.End end) {
@@ -110,7 +123,10 @@ public final class TableQuery {
 
   private List<Located> points(List<End> ends) {
     return ends.stream()
-        .map(end -> fallsBackOnSnapped ? end.place.onNetwork().at() : new Located(0, end.stop.longitude(), end.stop.latitude()))
+        .map(end ->
+            fallsBackOnSnapped
+                ? end.place.onNetwork().at()
+                : new Located(0, end.stop.longitude(), end.stop.latitude()))
         .toList();
   }
 
@@ -122,7 +138,8 @@ public final class TableQuery {
           new Matrix(
               plain.name(),
               plain.needsLengths(),
-              (json, number, row) -> plain.items().write(json, number, filled(row, from.get(number), to, speed))));
+              (json, number, row) ->
+                  plain.items().write(json, number, filled(row, from.get(number), to, speed))));
     }
     var listed = new AtomicInteger();
     all.add(
@@ -130,14 +147,18 @@ public final class TableQuery {
             "fallback_speed_cells",
             false,
             (json, number, row) ->
-                gaps(row).forEach(column ->
-                    json.beforeItem(listed.getAndIncrement()).raw("[" + number + "," + column + "]"))));
+                gaps(row)
+                    .forEach(column ->
+                        json.beforeItem(listed.getAndIncrement())
+                            .raw("[" + number + "," + column + "]"))));
     return all;
   }
 
-  private static TripTable.Row filled(TripTable.Row row, Located from, List<Located> to, double speed) {
+  private static TripTable.Row filled(
+      TripTable.Row row, Located from, List<Located> to, double speed) {
     var full = new TripTable.Row(row.times().clone(), Arrays.copyOf(row.metres(), to.size()));
-    gaps(row).forEach(column -> {
+    gaps(row)
+        .forEach(column -> {
           double metres = from.metresTo(to.get(column).longitude(), to.get(column).latitude());
           full.metres()[column] = metres;
           full.times()[column] = Math.round(metres / speed * 1000);
@@ -146,6 +167,7 @@ public final class TableQuery {
   }
 
   private static IntStream gaps(TripTable.Row row) {
-    return IntStream.range(0, row.times().length).filter(column -> row.times()[column] == Route.UNREACHABLE);
+    return IntStream.range(0, row.times().length)
+        .filter(column -> row.times()[column] == Route.UNREACHABLE);
   }
 }

@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 record Waypoint(
-    @Nullable String hint, double[] location, String name, double distance, long @Nullable [] nodes) {
+    @Nullable String hint,
+    double[] location,
+    String name,
+    double distance,
+    long @Nullable [] nodes) {
   Waypoint between(long from, long to) {
     return new Waypoint(hint, location, name, distance, new long[] {from, to});
   }

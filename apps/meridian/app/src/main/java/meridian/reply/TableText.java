@@ -27,11 +27,17 @@ public final class TableText implements Iterator<byte[]> {
   public record Matrix(String name, boolean needsLengths, Items items) {
     /** In metres, to a tenth. */
     public static final Matrix DISTANCES =
-        of("distances", true, (json, row, column) -> json.tenths(Math.round(row.metres()[column] * 10)));
+        of(
+            "distances",
+            true,
+            (json, row, column) -> json.tenths(Math.round(row.metres()[column] * 10)));
 
     /** It has an array for each row, with null where there is no trip. */
     public static Matrix of(String name, boolean needsLengths, Cell cell) {
-      return new Matrix(name, needsLengths, (json, number, row) -> writeCells(json.beforeItem(number), row, cell));
+      return new Matrix(
+          name,
+          needsLengths,
+          (json, number, row) -> writeCells(json.beforeItem(number), row, cell));
     }
   }
 

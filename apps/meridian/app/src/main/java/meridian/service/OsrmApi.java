@@ -1,6 +1,5 @@
 package meridian.service;
 
-import meridian.osrm.TableQuery;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
@@ -15,6 +14,7 @@ import meridian.osrm.NearestQuery;
 import meridian.osrm.Query;
 import meridian.osrm.Refusal;
 import meridian.osrm.RouteQuery;
+import meridian.osrm.TableQuery;
 
 /** Serves OSRM's paths, each request from one run and on a thread that suits its size. */
 final class OsrmApi {

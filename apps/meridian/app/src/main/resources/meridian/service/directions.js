@@ -1,5 +1,14 @@
 // Puts the steps of OSRM's API into English.
-const COMPASS = ["north", "northeast", "east", "southeast", "south", "southwest", "west", "northwest"];
+const COMPASS = [
+  "north",
+  "northeast",
+  "east",
+  "southeast",
+  "south",
+  "southwest",
+  "west",
+  "northwest",
+];
 
 function action({ maneuver: { type, modifier, exit, bearing_after }, mode }) {
   const side = modifier?.split(" ").at(-1);

@@ -198,7 +198,9 @@ async function describeEnds(route, ends) {
 // A map that 0.4.0 loaded has no names, and its refusal says what to do.
 async function directions(ends) {
   try {
-    const reply = await call(`/route/v1/driving/${ends.join(";")}?steps=true&overview=false&${knownRun()}`);
+    const reply = await call(
+      `/route/v1/driving/${ends.join(";")}?steps=true&overview=false&${knownRun()}`,
+    );
     return describeSteps(reply.routes[0].legs[0].steps);
   } catch (error) {
     if (error.cause !== 400) throw error;
@@ -212,7 +214,10 @@ function showDirections(steps) {
   if (list.textContent === steps.map((step) => step.text).join("")) return;
   list.replaceChildren();
   for (const { text, at } of steps) {
-    const link = Object.assign(document.createElement("a"), { text, href: `#${at},${JUNCTION_SCALE}` });
+    const link = Object.assign(document.createElement("a"), {
+      text,
+      href: `#${at},${JUNCTION_SCALE}`,
+    });
     list.appendChild(document.createElement("li")).append(link);
   }
 }

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import meridian.index.load.Loader;
+import meridian.osm.GridTown;
 import meridian.osm.MapText;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** OSRM's API, on a high street that leads east to a roundabout and on to a motorway. */
 @Timeout(120)
@@ -179,13 +181,17 @@ class OsrmTest {
   @Test
   void eachCellOfATableIsItsPairsRoute() {
     List<String> places = List.of("0.0005,0", "0.0025,0.002", "0.006,0.002");
-    JsonNode table = client.get(TABLE + String.join(";", places) + "?sources=2;0&annotations=distance,duration");
-    assertThat(table.path("sources").findValuesAsString("name")).containsExactly("North Road", "High Street");
+    JsonNode table =
+        client.get(TABLE + String.join(";", places) + "?sources=2;0&annotations=distance,duration");
+    assertThat(table.path("sources").findValuesAsString("name"))
+        .containsExactly("North Road", "High Street");
     for (int row = 0; row < 2; row++) {
       for (int column = 0; column < places.size(); column++) {
         JsonNode route = route(places.get(2 - 2 * row) + ";" + places.get(column));
-        assertThat(table.path("durations").path(row).path(column)).isEqualTo(route.path("duration"));
-        assertThat(table.path("distances").path(row).path(column)).isEqualTo(route.path("distance"));
+        assertThat(table.path("durations").path(row).path(column))
+            .isEqualTo(route.path("duration"));
+        assertThat(table.path("distances").path(row).path(column))
+            .isEqualTo(route.path("distance"));
       }
     }
   }
@@ -203,9 +209,50 @@ class OsrmTest {
   @Test
   void aUrlMayListThousandsOfCoordinates() {
     String many = "0.000500000,0.0000000;".repeat(3999) + "0.004,0";
-    JsonNode durations = client.get(TABLE + many + "?sources=" + "0;".repeat(69) + "3999").path("durations");
+    JsonNode durations =
+        client.get(TABLE + many + "?sources=" + "0;".repeat(69) + "3999").path("durations");
     assertThat(durations).hasSize(70).allMatch(row -> row.size() == 4000);
     assertThat(durations.at("/69/0")).isEqualTo(route("0.004,0;0.0005,0").path("duration"));
+  }
+
+  private static Service region(String part) throws Exception {
+    Service.Options usual = Service.Options.privately(true);
+    var options =
+        new Service.Options(
+            usual.host(),
+            0,
+            1,
+            usual.cacheBytes() / 4,
+            true,
+            usual.warmUp(),
+            usual.maxLag(),
+            usual.credentials(),
+            Optional.of(Region.parse(part, Optional.empty(), 0)),
+            usual.origins());
+    return new Service(node.client(), "grid", options, _ -> {});
+  }
+
+  @Test
+  void aRegionsServiceAnswersAsOneWithTheWholeMap(@TempDir Path folder) throws Exception {
+    new Loader(node.client(), "grid", Deployment.withPartitions(2), _ -> {})
+        .load(GridTown.of(40, "").read(folder), List.of(), false);
+    String corners = "0.0005,0;0.038,0.0385;0.0385,0.001;0,0.0375";
+    try (var whole = new Service(node.client(), "grid", Service.Options.privately(false), _ -> {});
+        Service first = region("1/2");
+        Service second = region("2/2")) {
+      for (String target :
+          List.of(
+              ROUTE + corners + "?steps=true&annotations=true",
+              TABLE + corners + "?annotations=duration,distance",
+              "/nearest/v1/driving/0.0005,0.0002?number=5")) {
+        List<JsonNode> replies =
+            Stream.of(whole, first, second)
+                .map(each -> new ServiceClient(each.url(), Optional.empty()).get(target))
+                .<JsonNode>map(reply -> ((ObjectNode) reply).without("run"))
+                .toList();
+        assertThat(replies).containsOnly(replies.getFirst());
+      }
+    }
   }
 
   @Test

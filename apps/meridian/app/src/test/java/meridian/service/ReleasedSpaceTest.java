@@ -145,12 +145,17 @@ class ReleasedSpaceTest {
         answer(service, "POST /v1/traffic?add=true 2,20,reset 10,21,closed");
         assertThat(answer(service, "GET /v1/route?from=1&to=21")).contains("\"time\":null");
 
+        String directions = "GET /route/v1/driving/0,0;0.001,0?steps=true";
+        assertThat(send(service, directions).body())
+            .contains("DisabledDataset", "release the map again");
+
         assertThatThrownBy(() -> new Loader(node.client(), SPACE, Deployment.DEFAULT, _ -> {}))
             .hasMessageContaining("cluster finalize");
         node.finalizeUpgrade();
         var loader = new Loader(node.client(), SPACE, Deployment.DEFAULT, _ -> {});
         answer(service, "POST /v1/traffic 10,4,7");
         loader.load(map, List.of(), true);
+        assertThat(answer(service, directions)).contains("depart");
         assertThat(answer(service, detour)).contains("\"rejected\":[]");
         assertThat(answer(service, "GET /v1/route?from=1&to=5&path=true")).contains(round);
         assertThat(answer(service, "GET /v1/route?from=21&to=4&path=true"))

@@ -1,7 +1,7 @@
 package meridian.index.street;
 
-import meridian.graph.Copy;
 import java.util.Arrays;
+import meridian.graph.Copy;
 import meridian.graph.Street;
 import meridian.index.Nodes;
 import meridian.index.Tables;
@@ -56,7 +56,9 @@ public final class StreetView {
   }
 
   public RoadFilter connectedBothWays() {
-    return (tail, head, _, _) -> !Copy.has(tables.label(tail), Copy.NO_WAY_IN) && !Copy.has(tables.label(head), Copy.NO_WAY_OUT);
+    return (tail, head, _, _) ->
+        !Copy.has(tables.label(tail), Copy.NO_WAY_IN)
+            && !Copy.has(tables.label(head), Copy.NO_WAY_OUT);
   }
 
   /** The street that a point lies on. At a junction, that is the first which has a name. */
