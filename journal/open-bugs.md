@@ -7,8 +7,9 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 
 | Script | Cause, and an idea |
 |---|---|
-| `services-share-room`, `drain-loses-partition-zero`, `watches-share-48-mib` | Each has a file of its name in [bugs](bugs), with designs or an unfinished attempt. |
+| `drain-loses-partition-zero`, `watches-share-48-mib` | Each has a file of its name in [bugs](bugs), with designs or an unfinished attempt. |
 | `lagging-region-refuses-stale` | [The services hold no run in common](bugs/lagging-region-refuses-stale.md). No design is small. |
+| `full-run-refuses-takes` | [The outputs belong to a run that has not ended](bugs/known-H3.md). |
 | `overflow-breaks-class` | [Mended in part](bugs/overflow-breaks-class.md). A probe of the stack works, but is too slow. |
 | `page-expires-in-restart` | [A fix was undone](bugs/page-expires-in-restart.md), since it filled disks. |
 | `deep-pipeline-hides-hang-up` | It has a file of its name in [bugs](bugs). No fix was tried. |

@@ -12,3 +12,5 @@ which named nothing. All three ways worked as they were.
 **Cost.** None. Takes still wait for the run: the script that asked for its tuples was replaced.
 
 **Test.** `StalledRunTest`, which checks the errors, and that each way ends the run with every tuple there once.
+
+**Still open.** That such takes are refused is listed among the known issues, with `tools/known-issues/full-run-refuses-takes.py`. A take from an unfinished run would show a state that no run ends in.

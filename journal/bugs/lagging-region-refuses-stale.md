@@ -17,3 +17,6 @@ half a second later. The late one can catch up only from the cluster.
 | Join parts from different runs | The route would be right for no run. |
 
 **Also seen,** once, with two of three nodes killed: the late service caught up, yet one of four lookups kept getting that 429. It was not traced.
+
+**Why one of two promises must give.** Once the healthy service has answered at run *r* + 15, the late region's rows of that run exist only on the stopped nodes. So it can answer a route into that region
+only by going back to run *r*, which may reopen a road that it has already shown as closed. Never passing a silent service over would avoid that, and let one paused service stop all freshness.

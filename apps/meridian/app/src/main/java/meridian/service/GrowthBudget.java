@@ -17,7 +17,8 @@ import meridian.index.traffic.IndexGrowth;
 /**
  * Lets in new edges and origins only if the nodes have room for their run. A run that stops for
  * lack of room holds up every later one, even that which would undo it. The nodes know what they
- * hold; this knows what this service has let in since.
+ * hold; this knows what this service has let in since. It cannot know what other services have, so
+ * it lets in more than a small share of the room only during one of the {@link GrowthTurns}.
  */
 final class GrowthBudget {
   /** A request may always be judged at a run that is this much older than the last that was. */
@@ -35,6 +36,9 @@ final class GrowthBudget {
   /** More than an edge across a large map takes. */
   static final long DRAFT_EDGE_BYTES = 64 << 10;
 
+  /** Growth needs no turn if it would still fit after so many doublings, as from 64 services. */
+  private static final int SHARE_DOUBLINGS = 6;
+
   /** What a request gets. */
   sealed interface Verdict {}
 
@@ -43,6 +47,9 @@ final class GrowthBudget {
 
   /** It may fit once the runs of other requests show what those really take. */
   record Crowded() implements Verdict {}
+
+  /** It fits only if no other service adds much meanwhile. */
+  record NeedsTurn() implements Verdict {}
 
   /** The room of one request. */
   static final class Taken implements Verdict {
@@ -66,6 +73,7 @@ final class GrowthBudget {
   /** A question to the nodes, asked when a run had finished. */
   private record Look(long run, long nanos, CompletableFuture<Boolean> answered) {}
 
+  final GrowthTurns turns = new GrowthTurns(System::nanoTime);
   private final NodeRooms nodes;
   private final Queue<Taken> taken = new ArrayDeque<>();
   private final AtomicLong draftedEdges = new AtomicLong();
@@ -77,8 +85,12 @@ final class GrowthBudget {
     this.nodes = nodes;
   }
 
-  /** Takes room for growth that was worked out at a run. It waits only if there is some. */
-  CompletableFuture<Verdict> take(IndexGrowth growth, long run) {
+  /**
+   * Takes room for growth that was worked out at a run. It waits only if there is some.
+   *
+   * @param mayUseAll whether it may have more than this service's share
+   */
+  CompletableFuture<Verdict> take(IndexGrowth growth, long run, boolean mayUseAll) {
     if (growth.isNone()) {
       return completedFuture(new Taken(growth));
     }
@@ -86,7 +98,7 @@ final class GrowthBudget {
         .thenApplyAsync(
             answered ->
                 answered
-                    ? judge(growth, run)
+                    ? judge(growth, run, mayUseAll)
                     : new Refused(HttpError.unavailable("no node has said what room it has")),
             Thread::startVirtualThread);
   }
@@ -98,17 +110,30 @@ final class GrowthBudget {
     return look.answered();
   }
 
-  private synchronized Verdict judge(IndexGrowth growth, long run) {
+  private synchronized Verdict judge(IndexGrowth growth, long run, boolean mayUseAll) {
     Optional<NodeRooms.Shortage> shortage = nodes.shortage(growth);
     if (shortage.isPresent()) {
       return new Refused(refusal(shortage.get()));
     }
     List<IndexGrowth> unseen =
         taken.stream().filter(one -> one.run > run).map(one -> one.growth).toList();
-    if (run < forgottenRun || nodes.shortage(growth.after(unseen)).isPresent()) {
+    IndexGrowth all = growth.after(unseen);
+    if (run < forgottenRun || nodes.shortage(all).isPresent()) {
       return new Crowded();
     }
-    return add(growth, run);
+    return mayUseAll || isWithinShare(all) ? add(growth, run) : new NeedsTurn();
+  }
+
+  /** Other services may open other cells, or widen the same ones, whose cost is a square. */
+  private boolean isWithinShare(IndexGrowth growth) {
+    if (growth.bytes(1, _ -> 0)[0] > Math.max(0, nodes.leastBytes().orElse(0)) >> SHARE_DOUBLINGS) {
+      return false;
+    }
+    IndexGrowth ofAll = growth;
+    for (int i = 0; i < SHARE_DOUBLINGS; i++) {
+      ofAll = ofAll.after(List.of(ofAll));
+    }
+    return nodes.shortage(ofAll).isEmpty();
   }
 
   private static HttpError refusal(NodeRooms.Shortage shortage) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -18,11 +19,13 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import meridian.graph.BadInputException;
+import meridian.index.MeridianSpace;
 import meridian.index.NotFoundException;
 import meridian.index.RoadIndex;
 import meridian.index.traffic.IndexGrowth;
 import meridian.index.traffic.TrafficBatch;
 import meridian.index.traffic.TrafficBatch.Remark;
+import meridian.rules.GrowthClaim;
 import meridian.rules.Releases;
 import meridian.rules.Steer;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +108,7 @@ final class Writer {
   private final List<Remark> rejections = new ArrayList<>();
   private final List<Remark> warnings = new ArrayList<>();
   private int waits;
+  private volatile GrowthTurns.@Nullable Turn turn;
 
   Writer(
       SpaceLink.Open open,
@@ -120,7 +124,8 @@ final class Writer {
   }
 
   CompletableFuture<Outcome> write() {
-    return writeAfter(-1);
+    return writeAfter(-1)
+        .whenComplete((_, _) -> Optional.ofNullable(turn).ifPresent(GrowthTurns.Turn::end));
   }
 
   private CompletableFuture<Outcome> writeAfter(long map) {
@@ -184,14 +189,47 @@ final class Writer {
     if (batch == null) {
       return writeAfter(attempt.map());
     }
+    // The rules of 0.4.0 have no table in which to take turns.
+    boolean mayUseAll =
+        attempt.growth().isNone()
+            || turn != null
+            || !MeridianSpace.has(open.space(), GrowthClaim.class);
     return open.budget()
-        .take(attempt.growth(), attempt.run())
-        .thenCompose(verdict ->
-            verdict instanceof GrowthBudget.Crowded && waits++ < MOST_WAITS
-                ? open.mirror()
-                    .fresh(PATIENCE)
-                    .thenComposeAsync(_ -> writeAfter(after), Thread::startVirtualThread)
-                : send(attempt, batch, verdict));
+        .take(attempt.growth(), attempt.run(), mayUseAll)
+        .thenCompose(verdict -> {
+          if (verdict instanceof GrowthBudget.NeedsTurn) {
+            return writeInTurn(attempt, batch, after);
+          }
+          return verdict instanceof GrowthBudget.Crowded && waits++ < MOST_WAITS
+              ? writeAfresh(after)
+              : send(attempt, batch, verdict);
+        });
+  }
+
+  private CompletableFuture<Outcome> writeAfresh(long after) {
+    return open.mirror()
+        .fresh(PATIENCE)
+        .thenComposeAsync(_ -> writeAfter(after), Thread::startVirtualThread);
+  }
+
+  /** A request that gets no turn may be a repeat, which needs none. */
+  private CompletableFuture<Outcome> writeInTurn(Attempt attempt, TrafficBatch batch, long after) {
+    return CompletableFuture.runAsync(
+            () -> turn = open.budget().turns.take(open.space(), attempt.run()),
+            Thread::startVirtualThread)
+        .handle((_, failure) -> Optional.ofNullable(failure).map(Writer::noTurn))
+        .thenCompose(refusal ->
+            refusal.isEmpty() ? writeAfresh(after) : send(attempt, batch, refusal.get()));
+  }
+
+  private static GrowthBudget.Verdict noTurn(Throwable failure) {
+    Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+    return new GrowthBudget.Refused(
+        cause instanceof HttpError reply
+            ? reply
+            : HttpError.unavailable(
+                "so many new edges or origins must wait for a run, and none was saved: "
+                    + cause.getMessage()));
   }
 
   private CompletableFuture<Outcome> send(
@@ -222,7 +260,9 @@ final class Writer {
       Attempt attempt, TrafficBatch batch, GrowthBudget.Verdict verdict) {
     // Even a request whose rows are all rejected needs a run, to say which map has judged it.
     List<Record> tuples = batch.tuples().isEmpty() ? List.of(Steer.NOTHING) : batch.tuples();
-    AsyncSpace space = open.space().async();
+    GrowthTurns.Turn held = turn;
+    AsyncSpace space =
+        (held == null ? open.space() : open.space().within(GrowthTurns.SAVING)).async();
     // The first map's keys are as 0.2.0 wrote them. No header holds a line break.
     AsyncSpace keyed =
         key.map(text -> space.once(attempt.map() == 0 ? text : text + "\n" + attempt.map()))
@@ -232,14 +272,16 @@ final class Writer {
     }
     if (!(verdict instanceof GrowthBudget.Taken room)) {
       HttpError refusal =
-          verdict instanceof GrowthBudget.Refused(HttpError reply)
-              ? reply
-              : HttpError.busy("other requests are adding many edges or origins; retry soon");
+          verdict instanceof GrowthBudget.Refused(HttpError reply) ? reply : GrowthTurns.crowded();
       if (key.isEmpty()) {
         throw refusal;
       }
       // A repeat needs no room: its edges were added when there was some.
       return new Recall(open, keyed).firstReply(tuples, refusal, () -> saver.save(keyed, tuples));
+    }
+    if (held != null && held.hasLapsed()) {
+      room.shownIn(0);
+      throw GrowthTurns.crowded();
     }
     Backlog.Entry entry = open.backlog().add(batch.tupleOfRow().length, attempt.run());
     if (entry == null) {

@@ -19,6 +19,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,6 +32,7 @@ import meridian.index.MeridianSpace;
 import meridian.index.NodeRooms;
 import meridian.index.load.Loader;
 import meridian.index.traffic.IndexGrowth;
+import meridian.rules.GrowthClaim;
 import meridian.rules.Meridian;
 import meridian.rules.Names;
 import meridian.rules.Places;
@@ -152,6 +156,70 @@ class RoomTest {
   }
 
   @Test
+  void manyEdgesWaitForAnotherServicesTurnAndAreJudgedByWhatItLeft() throws Exception {
+    serve(Graphs.grid(SIDE), 4);
+    Space space = node.client().space("map", new Meridian());
+    var claims = Match.of(GrowthClaim.class);
+    // The request's claim goes before this one, so it stays in the table while it waits.
+    GrowthTurns.Turn theirs = new GrowthTurns(() -> 0).take(space, Long.MAX_VALUE);
+    accepted(post("traffic", "1,3,1"));
+
+    var many =
+        HTTP.sendAsync(
+            posting("traffic", farEdges(2400, VERTICES, "1")).build(),
+            HttpResponse.BodyHandlers.ofString());
+    while (space.count(claims) < 2) {
+      assertThat(many).isNotDone();
+    }
+    fillAnotherSpace();
+    theirs.end();
+    // On a slow machine its patience may end first.
+    assertThat(many.join().statusCode()).isIn(413, 429);
+
+    accepted(post("traffic", farEdges(300, VERTICES, "1")));
+    assertThat(time("from=1&to=" + VERTICES)).isEqualTo(1);
+    // With a clock that stands still, this returns only once the service has removed its claims.
+    new GrowthTurns(() -> 0).take(space, 0).end();
+  }
+
+  @Test
+  void servicesThatClaimTogetherEachGetATurnAlone() throws Exception {
+    serve(Graphs.grid(3), 1);
+    Space space = node.client().space("map", new Meridian());
+    var holders = new AtomicInteger();
+    Runnable takeTurns =
+        () -> {
+          var turns = new GrowthTurns(() -> 0);
+          for (int run = 0; run < 3; run++) {
+            GrowthTurns.Turn turn = turns.take(space, run);
+            assertThat(holders.incrementAndGet()).isOne();
+            space.freshVersion();
+            holders.decrementAndGet();
+            turn.end();
+          }
+        };
+    IntStream.range(0, 4)
+        .mapToObj(_ -> CompletableFuture.runAsync(takeTurns, Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  @Test
+  void theTurnOfAFrozenServiceLapsesBeforeAnotherGetsOne() throws Exception {
+    serve(Graphs.grid(3), 1);
+    Space space = node.client().space("map", new Meridian());
+    var nanos = new AtomicLong();
+    GrowthTurns.Turn frozen = new GrowthTurns(nanos::get).take(space, 2);
+    var others = new GrowthTurns(() -> nanos.addAndGet(Duration.ofSeconds(1).toNanos()));
+    assertThatThrownBy(() -> others.take(space, 1)).hasMessageContaining("retry soon");
+    assertThat(frozen.hasLapsed()).isFalse();
+
+    nanos.addAndGet(GrowthTurns.LIFE.toNanos());
+    others.take(space, 3).end();
+    assertThat(frozen.hasLapsed()).isTrue();
+  }
+
+  @Test
   void aRequestThatTookManyRunsToWorkOutIsJudgedWithWhatCameSince() throws Exception {
     serve(Graphs.grid(3), 1);
     var nodes = new NodeRooms(node.client().client(), node.client().find("map").orElseThrow());
@@ -160,10 +228,10 @@ class RoomTest {
     for (int run = 1; run < 200; run++) {
       budget.add(small, run).shownIn(run + 1);
     }
-    assertThat(budget.take(small, 1).join()).isInstanceOf(GrowthBudget.Taken.class);
+    assertThat(budget.take(small, 1, true).join()).isInstanceOf(GrowthBudget.Taken.class);
 
     budget.add(new IndexGrowth(Map.of(), 1L << 50), 1).shownIn(2);
-    assertThat(budget.take(small, 1).join()).isInstanceOf(GrowthBudget.Crowded.class);
+    assertThat(budget.take(small, 1, true).join()).isInstanceOf(GrowthBudget.Crowded.class);
   }
 
   @Test
@@ -251,7 +319,7 @@ class RoomTest {
     var rooms = new NodeRooms(node.client().client(), map());
     var budget = new GrowthBudget(rooms);
     // Growth makes the budget ask the nodes, and wait for them.
-    var taken = (GrowthBudget.Taken) budget.take(new IndexGrowth(Map.of(), 1), 1).join();
+    var taken = (GrowthBudget.Taken) budget.take(new IndexGrowth(Map.of(), 1), 1, true).join();
     taken.shownIn(2);
     assertThat(budget.beginDraft(1, 1)).isFalse();
 

@@ -125,6 +125,7 @@ public final class Meridian implements Program {
 
     releasing.define(rules);
     rules.table(Outpost.class, numbers, _ -> Outpost.KEY, Outpost::id);
+    rules.table(GrowthClaim.class, numbers, _ -> GrowthClaim.KEY, GrowthClaim::id);
     return new Parts(releasing.building, changes);
   }
 
