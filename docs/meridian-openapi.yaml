@@ -118,10 +118,79 @@ paths:
     post:
       operationId: sendSpeeds
       summary: Set segments' speeds, with OSRM's rows of from_node,to_node,km/h.
-      parameters: [{ $ref: "#/components/parameters/key" }]
+      parameters:
+        - { name: ttl, in: query, description: Seconds until the edges go back to their loaded weights., schema: { type: integer, minimum: 1, maximum: 315360000 } }
+        - { name: observed_at, in: query, description: "RFC 3339, or seconds since 1970. No speed replaces one that was observed later.", schema: { type: string } }
+        - { name: by, in: query, description: "With way, the rows are way_id,direction,km/h.", schema: { type: string, enum: [nodes, way], default: nodes } }
+        - $ref: "#/components/parameters/key"
       requestBody: { $ref: "#/components/requestBodies/Csv" }
       responses:
         "200": { $ref: "#/components/responses/Receipt" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/incidents:
+    get:
+      operationId: incidents
+      summary: The incidents that have not ended.
+      parameters:
+        - $ref: "#/components/parameters/stale"
+        - $ref: "#/components/parameters/min_run"
+        - $ref: "#/components/parameters/wait_ms"
+      responses:
+        "200":
+          description: One page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [run, incidents]
+                properties:
+                  run: { $ref: "#/components/schemas/Whole" }
+                  incidents: { type: array, items: { $ref: "#/components/schemas/Incident" } }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/incidents/{id}:
+    get:
+      operationId: incident
+      summary: One incident.
+      parameters:
+        - { name: id, in: path, required: true, schema: { type: string, maxLength: 200 } }
+        - $ref: "#/components/parameters/stale"
+        - $ref: "#/components/parameters/min_run"
+        - $ref: "#/components/parameters/wait_ms"
+      responses:
+        "200":
+          description: The incident, with its run.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Incident" }
+        default: { $ref: "#/components/responses/Error" }
+    put:
+      operationId: putIncident
+      summary: Close some edges, in place of any incident with this id.
+      parameters:
+        - { name: id, in: path, required: true, schema: { type: string, maxLength: 200 } }
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [edges]
+              properties:
+                edges: { type: array, minItems: 1, maxItems: 100000, items: { $ref: "#/components/schemas/Wholes" }, description: Pairs of ids. }
+                ttl: { type: integer, minimum: 1, maximum: 315360000, description: Seconds until it ends by itself. }
+      responses:
+        "200": { $ref: "#/components/responses/Saved" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: endIncident
+      summary: End an incident, if it exists.
+      parameters:
+        - { name: id, in: path, required: true, schema: { type: string, maxLength: 200 } }
+        - $ref: "#/components/parameters/key"
+      responses:
+        "200": { $ref: "#/components/responses/Saved" }
         default: { $ref: "#/components/responses/Error" }
   /v1/table:
     get:
@@ -404,6 +473,14 @@ components:
               error: { type: string }
               message: { type: string }
   schemas:
+    Incident:
+      type: object
+      required: [id, edges]
+      properties:
+        run: { $ref: "#/components/schemas/Whole" }
+        id: { type: string }
+        edges: { type: array, items: { $ref: "#/components/schemas/Wholes" } }
+        ends_at: { type: string, format: date-time }
     Route:
       type: object
       required: [run, reachable, time]

@@ -4,15 +4,18 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Instant;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
+import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import meridian.graph.BadInputException;
 import meridian.graph.InputFiles;
+import meridian.graph.Timestamps;
 import meridian.graph.TrafficCsv;
 import meridian.service.ServiceClient;
 import org.apache.commons.io.input.CloseShieldInputStream;
@@ -21,23 +24,24 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import tools.jackson.databind.JsonNode;
 
 /**
- * Sends rows in order as they are read, holding only a few requests' worth. A file is first read
- * through once, so that a malformed one changes nothing; a pipe cannot be.
+ * Sends each edge's rows in order as they are read, holding only a few requests' worth. A file is
+ * first read through once, so that a malformed one changes nothing; a pipe cannot be.
  */
 @Command(
     name = "traffic",
     description = "Apply a file or a stream of traffic; exits with 1 if a row is rejected.")
 public final class TrafficCommand implements Callable<Integer> {
   private static final int ROWS_PER_REQUEST = 10_000;
-  private static final int MAX_REMARKS_SHOWN = 20;
 
-  /** A row as the service is to read it. */
-  private record Row(String text, long line) {}
+  /** Together these keep a cluster busy while each request is on its way (journal/dumps.md). */
+  private static final int DUMP_LANES = 8;
 
-  private static final Row END = new Row("", -1);
+  private static final int DUMP_ROWS_PER_REQUEST = 50_000;
+
+  /** So many neighbouring ids share a lane, so that a cell's rows tend to share a request. */
+  private static final int IDS_TOGETHER = 4096;
 
   @Parameters(
       paramLabel = "FILE",
@@ -52,128 +56,134 @@ public final class TrafficCommand implements Callable<Integer> {
   @Option(names = "--add", description = "On an OpenStreetMap map, let rows add segments.")
   private boolean add;
 
-  private final BlockingQueue<Row> waiting = new ArrayBlockingQueue<>(2 * ROWS_PER_REQUEST);
-  private volatile @Nullable Throwable readFailure;
-  private long sent;
-  private long rejected;
-  private long warned;
-  private long lastRun;
+  @Option(names = "--ways", description = "The rows are speeds, as way_id,direction,km/h.")
+  private boolean ways;
+
+  @Option(
+      names = "--ttl",
+      paramLabel = "SECONDS",
+      description = "How long the speeds last. Default: until replaced.")
+  private @Nullable Long ttl;
+
+  @Option(
+      names = "--observed-at",
+      paramLabel = "TIME",
+      description = "When the speeds were measured; none replaces a newer one.")
+  private @Nullable String observedAt;
+
+  /** Takes a row that a file has on some line. Rows with one key must stay in order. */
+  private interface Rows {
+    void add(long key, long line, String header, Consumer<StringBuilder> text);
+  }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    speeds |= ways;
+    String target = target();
+    boolean isFile =
+        !file.equals("-") && (Files.isRegularFile(Path.of(file)) || Files.notExists(Path.of(file)));
+    if (isFile) {
+      read(_ -> {}, (_, _, _, _) -> {});
+    }
+    return service.use(client -> send(client, target, isFile && speeds));
+  }
+
+  private String target() {
     if (speeds && add) {
       throw new BadInputException("a speed cannot add a segment; leave out --add");
     }
-    if (!file.equals("-")
-        && (Files.isRegularFile(Path.of(file)) || Files.notExists(Path.of(file)))) {
-      read(_ -> {}, _ -> {});
+    if (!speeds && (ttl != null || observedAt != null)) {
+      throw new BadInputException("only speeds have --ttl and --observed-at; add --speeds");
     }
-    return service.use(this::stream);
+    if (!speeds) {
+      return add ? "/v1/traffic?add=true" : "/v1/traffic";
+    }
+    var target = new StringJoiner("&", "/v1/speeds?", "").setEmptyValue("/v1/speeds");
+    if (ways) {
+      target.add("by=way");
+    }
+    if (ttl != null) {
+      target.add("ttl=" + ttl);
+    }
+    if (observedAt != null) {
+      target.add("observed_at=" + Instant.ofEpochMilli(Timestamps.observedMillis(observedAt)));
+    }
+    return target.toString();
   }
 
-  private void read(Consumer<String> warnings, Consumer<Row> rows) {
+  private void read(Consumer<String> warnings, Rows rows) {
     // A feed's pipe stays open until the command has said why it stops.
     try (InputStream in =
         file.equals("-")
             ? CloseShieldInputStream.wrap(System.in)
             : InputFiles.open(Path.of(file))) {
       if (speeds) {
+        String timed = TrafficCsv.Speed.timedHeader(ways);
         TrafficCsv.readSpeeds(
-            in, file, warnings, (row, line) -> rows.accept(new Row(row.toCsv(), line)));
+            in,
+            file,
+            ways,
+            warnings,
+            (row, line) ->
+                rows.add(row.from(), line, row.observedMillis() == 0 ? "" : timed, row::appendTo));
       } else {
         TrafficCsv.readWeights(
             in,
             file,
             warnings,
-            (row, line) -> {
-              var text = new StringBuilder();
-              TrafficCsv.append(text, row);
-              rows.accept(new Row(text.toString(), line));
-            });
+            (row, line) -> rows.add(row.from(), line, "", text -> TrafficCsv.append(text, row)));
       }
     } catch (IOException e) {
       throw InputFiles.unreadable(file, e);
     }
   }
 
-  private void readAhead() {
-    try {
-      read(warning -> System.err.println(file + ": " + warning), this::enqueue);
-    } catch (RuntimeException | Error e) {
-      readFailure = e;
-    } finally {
-      enqueue(END);
-    }
-  }
-
-  private void enqueue(Row row) {
-    try {
-      waiting.put(row);
-    } catch (InterruptedException _) {
-      throw new CancellationException();
-    }
-  }
-
   /**
-   * Each request takes the rows that have come since the last, so a slow feed waits for nothing.
+   * A dump goes in full requests, several at once. Otherwise each request takes the rows that have
+   * come since the last, so a slow feed waits for nothing.
    */
-  private int stream(ServiceClient client) {
-    Thread.ofPlatform().daemon().name("read-traffic").start(this::readAhead);
-    for (boolean ended = false; !ended; ) {
-      List<Row> rows = new ArrayList<>();
-      try {
-        rows.add(waiting.take());
-      } catch (InterruptedException _) {
-        throw new BadInputException("interrupted");
-      }
-      waiting.drainTo(rows, ROWS_PER_REQUEST - 1);
-      ended = rows.remove(END);
-      if (!rows.isEmpty()) {
-        send(client, rows);
-      }
+  private int send(ServiceClient client, String target, boolean isDump) {
+    var sender = new TrafficSender(client, target, file, !isDump);
+    int most = isDump && !ways ? DUMP_ROWS_PER_REQUEST : ROWS_PER_REQUEST;
+    var stopped = new CompletableFuture<Optional<Throwable>>();
+    Consumer<TrafficLane.Part> post =
+        part -> {
+          try {
+            sender.send(part);
+          } catch (RuntimeException | Error e) {
+            stopped.complete(Optional.of(e));
+            throw e;
+          }
+        };
+    List<TrafficLane> lanes =
+        Stream.generate(() -> new TrafficLane(isDump ? most : 1, most, post))
+            .limit(isDump ? DUMP_LANES : 1)
+            .toList();
+    // The reader has a thread of its own, since a silent pipe must not hide a failed request.
+    var _ =
+        CompletableFuture.runAsync(
+                () -> readInto(lanes), Thread.ofPlatform().daemon().name("read-traffic")::start)
+            .whenComplete((_, failure) -> stopped.complete(Optional.ofNullable(failure)));
+    Optional<Throwable> first = stopped.join();
+    Optional<Throwable> failure =
+        CompletableFuture.allOf(
+                lanes.stream().map(TrafficLane::finish).toArray(CompletableFuture<?>[]::new))
+            .handle((_, unsent) -> Optional.ofNullable(unsent).or(() -> first))
+            .join()
+            .map(thrown -> thrown instanceof CompletionException ? thrown.getCause() : thrown);
+    System.out.println(sender.summary());
+    if (failure.isPresent()) {
+      throw failure.get() instanceof RuntimeException known
+          ? known
+          : new IllegalStateException(failure.get());
     }
-    System.out.printf(
-        "Saved %,d rows and rejected %,d%s%s%n",
-        sent - rejected,
-        rejected,
-        warned == 0 ? "" : "; %,d named an edge that was not loaded".formatted(warned),
-        lastRun == 0 ? "" : "; answers include them from run " + lastRun);
-    Throwable failure = readFailure;
-    if (failure != null) {
-      throw failure instanceof RuntimeException known ? known : new IllegalStateException(failure);
-    }
-    return rejected == 0 ? 0 : 1;
+    return sender.anyRejected() ? 1 : 0;
   }
 
-  private void send(ServiceClient client, List<Row> rows) {
-    JsonNode reply = post(client, rows);
-    sent += rows.size();
-    lastRun =
-        reply.path("runs").valueStream().mapToLong(run -> run.asLong(0)).reduce(lastRun, Math::max);
-    rejected = show(reply.path("rejected"), rows, rejected);
-    warned = show(reply.path("warnings"), rows, warned);
-  }
-
-  /** Prints remarks until enough of their kind have been shown, and returns the new count. */
-  private long show(JsonNode remarks, List<Row> rows, long before) {
-    for (int i = 0; i < remarks.size() && before + i < MAX_REMARKS_SHOWN; i++) {
-      long line = rows.get(remarks.get(i).path("row").asInt() - 1).line();
-      System.err.printf("%s, line %d: %s%n", file, line, remarks.get(i).path("reason").asString());
-    }
-    return before + remarks.size();
-  }
-
-  private JsonNode post(ServiceClient client, List<Row> rows) {
-    var body = new StringBuilder();
-    rows.forEach(row -> body.append(row.text()));
-    String target = speeds ? "/v1/speeds" : add ? "/v1/traffic?add=true" : "/v1/traffic";
-    try {
-      return client.post(target, body.toString());
-    } catch (BadInputException e) {
-      throw sent == 0
-          ? e
-          : new BadInputException(
-              file, rows.getFirst().line(), "saved up to here, and then: " + e.reason());
-    }
+  private void readInto(List<TrafficLane> lanes) {
+    read(
+        warning -> System.err.println(file + ": " + warning),
+        (key, line, header, text) ->
+            lanes.get((int) (key / IDS_TOGETHER % lanes.size())).add(line, header, text));
   }
 }

@@ -1,7 +1,7 @@
 package meridian.graph;
 
 /** A user's file, row or flag is wrong. The message says where and why, and is all they see. */
-public final class BadInputException extends RuntimeException {
+public class BadInputException extends RuntimeException {
   public BadInputException(String message) {
     super(message);
   }

@@ -52,6 +52,9 @@ final class Csv {
   private boolean headed;
   private boolean extras;
   private long rowsRead;
+  private String optionalColumn = "";
+  private int optionalPlace = -1;
+  private String optionalValue = "";
 
   /**
    * A reader for one table.
@@ -77,6 +80,17 @@ final class Csv {
   /** Whether the row being handed over has further columns, with no header to say what they are. */
   boolean hasUnnamedExtras() {
     return extras && !headed;
+  }
+
+  /** Also reads a column that only a header can bring in. */
+  Csv withOptional(String column) {
+    optionalColumn = column;
+    return this;
+  }
+
+  /** That column of the row being handed over, or nothing. */
+  String optionalValue() {
+    return optionalValue;
   }
 
   /** Hands over each row as soon as its line has come. */
@@ -235,6 +249,7 @@ final class Csv {
     for (int i = 0; i < places.length; i++) {
       values[i] = places[i] < used ? fields.get(places[i]) : "";
     }
+    optionalValue = optionalPlace >= 0 && optionalPlace < used ? fields.get(optionalPlace) : "";
     rows.accept(List.of(values), line);
     rowsRead++;
   }
@@ -269,7 +284,9 @@ final class Csv {
     }
     places = found;
     width = names.size();
+    optionalPlace = optionalColumn.isEmpty() ? -1 : names.indexOf(optionalColumn);
     IntStream.range(0, width)
+        .filter(i -> i != optionalPlace)
         .filter(i -> !names.get(i).isEmpty() && Arrays.stream(found).noneMatch(place -> place == i))
         .mapToObj(names::get)
         .forEach(ignored);

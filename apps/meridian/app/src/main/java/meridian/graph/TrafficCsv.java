@@ -1,6 +1,7 @@
 package meridian.graph;
 
 import java.io.InputStream;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -16,37 +17,54 @@ public final class TrafficCsv {
   private static final List<List<String>> WEIGHT_COLUMNS = List.of(FROM, TO, List.of("weight"));
 
   /** No name here may suggest another unit. */
-  private static final List<List<String>> SPEED_COLUMNS =
+  private static final List<String> SPEED =
       List.of(
-          FROM,
-          TO,
-          List.of(
-              "km/h",
-              "speed",
-              "kmh",
-              "kph",
-              "speed_kmh",
-              "speed_kph",
-              "speed_km/h",
-              "speed_km_h",
-              "speed_(km/h)",
-              "edge_speed_in_km_h"));
+          "km/h",
+          "speed",
+          "kmh",
+          "kph",
+          "speed_kmh",
+          "speed_kph",
+          "speed_km/h",
+          "speed_km_h",
+          "speed_(km/h)",
+          "edge_speed_in_km_h");
+
+  private static final List<List<String>> SPEED_COLUMNS = List.of(FROM, TO, SPEED);
+  private static final List<List<String>> WAY_COLUMNS =
+      List.of(List.of("way_id", "way", "osm_way_id"), List.of("direction", "dir"), SPEED);
+  private static final String OBSERVED_AT = "observed_at";
 
   /**
-   * A speed for one segment; 0 closes it.
+   * A speed for one segment, or for one direction of a way; 0 closes it.
    *
+   * @param from the segment's first node, or the way
+   * @param to its second node, or else {@link #FORWARD} or {@link #BACKWARD}
    * @param mayBeTurn whether the row also has the form of OSRM's turn penalties, which only the map
    *     can tell from it: three whole numbers and more, under no header
+   * @param observedMillis when it was measured, or 0 if the row does not say
    */
-  public record Speed(long from, long to, double kilometresPerHour, boolean mayBeTurn) {
-    /** A line that reads as this again. */
-    public String toCsv() {
-      return from
-          + ","
-          + to
-          + ","
-          + (mayBeTurn ? (long) kilometresPerHour + ",0" : String.valueOf(kilometresPerHour))
-          + "\n";
+  public record Speed(
+      long from, long to, double kilometresPerHour, boolean mayBeTurn, long observedMillis) {
+    public static final long FORWARD = 1;
+    public static final long BACKWARD = -1;
+
+    /** Adds a line that reads as this again. One with a time needs the {@link #timedHeader}. */
+    public void appendTo(StringBuilder text) {
+      text.append(from).append(',').append(to).append(',');
+      if (mayBeTurn) {
+        text.append((long) kilometresPerHour).append(",0");
+      } else {
+        text.append(kilometresPerHour);
+      }
+      if (observedMillis != 0) {
+        text.append(',').append(BigDecimal.valueOf(observedMillis, 3).toPlainString());
+      }
+      text.append('\n');
+    }
+
+    public static String timedHeader(boolean byWay) {
+      return (byWay ? "way_id,direction" : "from,to") + ",km/h," + OBSERVED_AT + "\n";
     }
   }
 
@@ -72,21 +90,63 @@ public final class TrafficCsv {
                     line));
   }
 
-  /** Likewise for {@code from,to,km/h}. OSRM's optional later columns are ignored. */
+  /**
+   * Likewise for {@code from,to,km/h}, or {@code way_id,direction,km/h}. OSRM's optional later
+   * columns are ignored.
+   */
   public static void readSpeeds(
-      InputStream in, String source, Consumer<String> warnings, ObjLongConsumer<Speed> rows) {
-    var table = new Csv(SPEED_COLUMNS, ID_COLUMNS, true, name -> warnings.accept(ignored(name)));
+      InputStream in,
+      String source,
+      boolean byWay,
+      Consumer<String> warnings,
+      ObjLongConsumer<Speed> rows) {
+    Csv table =
+        new Csv(
+                byWay ? WAY_COLUMNS : SPEED_COLUMNS,
+                byWay ? List.of(0) : ID_COLUMNS,
+                true,
+                name -> warnings.accept(ignored(name)))
+            .withOptional(OBSERVED_AT);
+    var times = new LastTime();
     table.read(
         in,
         source,
-        (values, line) ->
-            rows.accept(
-                new Speed(
-                    Numbers.vertexId(values.get(0)),
-                    Numbers.vertexId(values.get(1)),
-                    speed(values.get(2), table.hasUnnamedExtras()),
-                    table.hasUnnamedExtras() && isDigits(values.get(2))),
-                line));
+        (values, line) -> {
+          boolean hasExtras = !byWay && table.hasUnnamedExtras();
+          rows.accept(
+              new Speed(
+                  Numbers.whole(values.get(0), byWay ? "way id" : "vertex id", 0, Long.MAX_VALUE),
+                  byWay ? direction(values.get(1)) : Numbers.vertexId(values.get(1)),
+                  speed(values.get(2), hasExtras),
+                  hasExtras && isDigits(values.get(2)),
+                  times.read(table.optionalValue())),
+              line);
+        });
+  }
+
+  /** Most rows have the time of the row before, and a date is slow to read. */
+  private static final class LastTime {
+    private String text = "";
+    private long millis;
+
+    long read(String next) {
+      if (!next.equals(text)) {
+        millis = next.isEmpty() ? 0 : Timestamps.observedMillis(next);
+        text = next;
+      }
+      return millis;
+    }
+  }
+
+  private static long direction(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "forward", "+", "1" -> Speed.FORWARD;
+      case "backward", "-", "-1" -> Speed.BACKWARD;
+      default ->
+          throw new BadInputException(
+              "the direction must be forward or backward, not \"%s\""
+                  .formatted(Numbers.shown(text)));
+    };
   }
 
   private static double speed(String text, boolean hasExtras) {
@@ -108,7 +168,7 @@ public final class TrafficCsv {
     if (column.startsWith("via")) {
       throw new BadInputException("the column " + column + " marks turns, which are not supported");
     }
-    return "the column \"%s\" is ignored; a row holds until another changes its edge"
+    return "the column \"%s\" is ignored; a row holds until another changes its edge, or a speed for its request's ttl"
         .formatted(Numbers.shown(column));
   }
 

@@ -58,7 +58,9 @@ import meridian.rules.AddedEdges;
 import meridian.rules.Catalog;
 import meridian.rules.Clique;
 import meridian.rules.Define;
+import meridian.rules.FeedTime;
 import meridian.rules.IdPage;
+import meridian.rules.Incident;
 import meridian.rules.Names;
 import meridian.rules.Outpost;
 import meridian.rules.Places;
@@ -96,6 +98,8 @@ public final class RoadIndex {
           Weights.class,
           Clique.class,
           Places.class,
+          Incident.class,
+          FeedTime.class,
           Streets.class,
           WayPage.class,
           Outpost.class);

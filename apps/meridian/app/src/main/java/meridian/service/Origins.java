@@ -108,7 +108,8 @@ final class Origins implements AutoCloseable {
                 : CompletableFuture.completedFuture(null));
   }
 
-  private static Response receipt(Writer.Outcome outcome) {
+  /** The reply to a change that has one run. */
+  static Response receipt(Writer.Outcome outcome) {
     Map<String, Object> reply = new LinkedHashMap<>();
     reply.put("run", Arrays.stream(outcome.runs()).max().orElseThrow());
     if (!outcome.warnings().isEmpty()) {

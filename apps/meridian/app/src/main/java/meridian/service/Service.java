@@ -197,7 +197,11 @@ public final class Service implements AutoCloseable {
   private Routes routes() {
     Routes routes =
         routes(lookups, traffic)
-            .post("/v1/speeds", Need.WRITE, RouteInput.BODY, traffic::postSpeeds)
+            .post(
+                "/v1/speeds",
+                Need.WRITE,
+                RouteInput.BODY.and("ttl", "observed_at", "by"),
+                traffic::postSpeeds)
             .get("/v1/traffic", Need.READ, AT_A_RUN.and("start", Cursors.MAP), traffic::changes)
             .get(
                 "/v1/reach",
@@ -217,6 +221,7 @@ public final class Service implements AutoCloseable {
             .get("/metrics", Need.MONITOR, _ -> metrics().now());
     var tables = new TableReplies(link);
     TableApi.addTo(routes, tables);
+    Incidents.addTo(routes, AT_A_RUN, link);
     MapPage.addTo(routes, link);
     new OsrmApi(link, tables, lookups.count).addTo(routes);
     return routes.allowing(options.origins());
@@ -258,6 +263,7 @@ public final class Service implements AutoCloseable {
     metrics.counter(
         "meridian_long_searches", "Requests moved to a search thread.", link.longSearchCount());
     metrics.counter("meridian_traffic_rows", "Traffic rows saved.", traffic.savedRows.sum());
+    link.feedAge.addTo(metrics);
     metrics.gauge(
         "meridian_waiting_requests", "Requests waiting for the cluster.", link.waitingCount());
     metrics.gauge(

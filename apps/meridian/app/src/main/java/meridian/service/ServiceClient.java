@@ -28,6 +28,13 @@ public final class ServiceClient {
 
   private static final int TIMEOUT_MILLIS = 90_000;
 
+  /** The request is over a limit, and its halves may not be. */
+  public static final class TooLargeException extends BadInputException {
+    private TooLargeException(String message) {
+      super(message);
+    }
+  }
+
   private record Change(String key, String body) {}
 
   private record Reply(int status, byte[] body) {}
@@ -95,7 +102,9 @@ public final class ServiceClient {
             return json;
           }
           failure = json.path("message").asString("status " + reply.status());
-          if (reply.status() == 429) {
+          if (reply.status() == 413) {
+            throw new TooLargeException(failure);
+          } else if (reply.status() == 429) {
             most = BUSY_ATTEMPTS;
           } else if (reply.status() != 503) {
             break;

@@ -87,6 +87,8 @@ final class SpaceLink implements AutoCloseable {
   private final @Nullable Regions regions;
   private final CacheFit cacheFit;
   private final RulesUpgrade rulesUpgrade;
+  final FeedAge feedAge = new FeedAge();
+  final TimedWrites timedWrites = new TimedWrites(this);
   private volatile Optional<String> cacheWarning = Optional.empty();
   private volatile @Nullable Open open;
   private volatile String trouble = "the graph is being loaded";
@@ -297,6 +299,7 @@ final class SpaceLink implements AutoCloseable {
     }
     now.currency().renew();
     try {
+      feedAge.share(now.space(), now.mirror().latest());
       if (sighting.isDone()) {
         sighting = now.mirror().latest().compute(now.cursors()::note);
       }

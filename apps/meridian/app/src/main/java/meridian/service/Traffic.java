@@ -1,6 +1,7 @@
 package meridian.service;
 
 import blackboard.client.AsyncSpace;
+import blackboard.client.Saved;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import meridian.graph.Timestamps;
 import meridian.graph.TrafficCsv;
 import meridian.graph.TrafficRow;
 import meridian.index.RoadIndex;
@@ -24,6 +26,7 @@ import meridian.index.traffic.ChangePage;
 import meridian.index.traffic.TrafficBatch;
 import meridian.index.traffic.TrafficBatch.Remark;
 import meridian.index.traffic.TrafficRows;
+import meridian.rules.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /** Takes traffic in, and lists what it has changed. */
@@ -76,7 +79,9 @@ final class Traffic {
                 ? null
                 : index.rows(wanted).draft(weights(new ByteArrayInputStream(call.body()), _ -> {}));
           }
-        });
+        },
+        saver,
+        _ -> {});
   }
 
   private static List<TrafficRow> weights(InputStream body, Consumer<String> warnings) {
@@ -86,16 +91,69 @@ final class Traffic {
   }
 
   CompletableFuture<Response> postSpeeds(Call call) {
-    Reader reader =
-        (body, warnings, index, wanted) -> {
-          var speeds = new ArrayList<TrafficCsv.Speed>();
-          TrafficCsv.readSpeeds(body, SOURCE, warnings, (speed, _) -> add(speeds, speed));
-          if (index.bounds().isEmpty()) {
-            throw Place.noCoordinates();
-          }
-          return wanted.speeds(speeds);
-        };
-    return post(call, translator(call, reader));
+    var speeds = new Speeds(call);
+    return post(call, translator(call, speeds), speeds, speeds::noteSaved);
+  }
+
+  /** One request with speeds. */
+  private final class Speeds implements Reader, Writer.Saver {
+    private final Call call;
+    private final boolean byWay;
+    private final OptionalLong ttlSeconds;
+    private final long observedMillis;
+    private volatile long newestMillis;
+
+    Speeds(Call call) {
+      this.call = call;
+      byWay =
+          switch (call.query("by").orElse("nodes")) {
+            case "nodes" -> false;
+            case "way" -> true;
+            default -> throw HttpError.badRequest("by must be nodes or way");
+          };
+      ttlSeconds = call.number("ttl", 1, TimedWrites.LONGEST_TTL_SECONDS);
+      observedMillis = call.query("observed_at").map(Timestamps::observedMillis).orElse(0L);
+    }
+
+    @Override
+    public TrafficBatch read(
+        InputStream body, Consumer<String> warnings, RoadIndex index, TrafficRows rows) {
+      var speeds = new ArrayList<TrafficCsv.Speed>();
+      TrafficCsv.readSpeeds(body, SOURCE, byWay, warnings, (speed, _) -> add(speeds, speed));
+      if (index.bounds().isEmpty()) {
+        throw Place.noCoordinates();
+      }
+      newestMillis =
+          speeds.stream()
+              .mapToLong(TrafficCsv.Speed::observedMillis)
+              .reduce(observedMillis, Math::max);
+      long now = Math.ceilDiv(System.currentTimeMillis(), 1000);
+      var stamp =
+          new Stamp(ttlSeconds.isPresent() ? now + ttlSeconds.getAsLong() : 0, observedMillis);
+      return byWay
+          ? rows.waySpeeds(speeds, stamp, index.ways(), Traffic::requireFewSegments)
+          : rows.speeds(speeds, stamp);
+    }
+
+    @Override
+    public CompletableFuture<Saved> save(AsyncSpace space, List<Record> tuples) {
+      return ttlSeconds.isEmpty() && newestMillis == 0
+          ? saver.save(space, tuples)
+          : link.timedWrites.save(call, "a speed with ttl or observed_at", space, tuples);
+    }
+
+    void noteSaved(Writer.Outcome outcome) {
+      if (outcome.runs().length > outcome.rejections().size()) {
+        link.feedAge.note(newestMillis);
+      }
+    }
+  }
+
+  private static void requireFewSegments(int count) {
+    if (count > MAX_ROWS) {
+      throw HttpError.tooLarge(
+          "the ways of a request have at most " + MAX_ROWS + " segments; send it in parts");
+    }
   }
 
   private static <T> void add(List<T> rows, T row) {
@@ -113,13 +171,20 @@ final class Traffic {
     };
   }
 
-  private static boolean isLarge(Call call) {
+  static boolean isLarge(Call call) {
     return call.body().length >= LARGE_BODY_BYTES;
   }
 
-  private CompletableFuture<Response> post(Call call, Writer.Translator translator) {
+  private CompletableFuture<Response> post(
+      Call call, Writer.Translator translator, Writer.Saver how, Consumer<Writer.Outcome> onSaved) {
     return link.admit(
-        call, () -> link.write(call, isLarge(call), translator, saver).thenApply(this::receipt));
+        call,
+        () ->
+            link.write(call, isLarge(call), translator, how)
+                .thenApply(outcome -> {
+                  onSaved.accept(outcome);
+                  return receipt(outcome);
+                }));
   }
 
   private Response receipt(Writer.Outcome outcome) {

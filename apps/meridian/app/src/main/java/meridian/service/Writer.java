@@ -336,10 +336,10 @@ final class Writer {
       return writeAfter(map);
     }
     long[] all = runs == null ? new long[batch.tupleOfRow().length] : runs;
+    long[] byRow = batch.runOfEachRow(saved.versions());
     for (int row = 0; row < all.length; row++) {
-      int tuple = batch.tupleOfRow()[row];
-      if (all[row] == 0 && (tuple < 0 || saved.versions()[tuple] <= lastRun)) {
-        all[row] = tuple < 0 ? -1 : saved.versions()[tuple];
+      if (all[row] == 0 && byRow[row] <= lastRun) {
+        all[row] = byRow[row];
       }
     }
     runs = all;

@@ -167,8 +167,8 @@ class CsvTest {
   void readsSpeedsFromASpreadsheetWithDecimalCommas() {
     var rows = new ArrayList<TrafficCsv.Speed>();
     var in = new ByteArrayInputStream("From Node;To Node;km/h\n1;2;12,5".getBytes(UTF_8));
-    TrafficCsv.readSpeeds(in, "s.csv", _ -> {}, (row, _) -> rows.add(row));
-    assertThat(rows).containsExactly(new TrafficCsv.Speed(1, 2, 12.5, false));
+    TrafficCsv.readSpeeds(in, "s.csv", false, _ -> {}, (row, _) -> rows.add(row));
+    assertThat(rows).containsExactly(new TrafficCsv.Speed(1, 2, 12.5, false, 0));
   }
 
   @Test
@@ -200,7 +200,16 @@ class CsvTest {
   private static List<String> speeds(String lines) {
     var seen = new ArrayList<String>();
     var in = new ByteArrayInputStream(lines.replace('/', '\n').getBytes(UTF_8));
-    TrafficCsv.readSpeeds(in, "s.csv", seen::add, (row, _) -> seen.add(row.toCsv().strip()));
+    TrafficCsv.readSpeeds(
+        in,
+        "s.csv",
+        false,
+        seen::add,
+        (row, _) -> {
+          var text = new StringBuilder();
+          row.appendTo(text);
+          seen.add(text.toString().strip());
+        });
     return seen;
   }
 

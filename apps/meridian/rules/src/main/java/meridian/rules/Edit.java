@@ -21,6 +21,36 @@ public sealed interface Edit {
      * A map's node may have a hundred copies, too many to list in pairs.
      */
     public static final int SPAN = -6;
+
+    // The rest are rows, and not cases of their own, since a released type may gain no case. They
+    // must also stay in order with the other rows.
+
+    /** Gives the following rows a {@link Stamp}, whose two numbers take the place of the ends. */
+    public static final int STAMP = -8;
+
+    /** Ends the speeds that last until the second in {@code from}, or less long. */
+    static final int EXPIRE = -9;
+
+    /** Says that the following rows are of the incident in {@code from}. */
+    public static final int INCIDENT = -10;
+
+    /** That incident closes this edge. */
+    public static final int BLOCK = -11;
+
+    /** That incident no longer closes this edge. */
+    static final int UNBLOCK = -12;
+
+    /** The incident in {@code from} no longer closes any edge of this cell. */
+    static final int UNBLOCK_ALL = -13;
+
+    static Traffic of(int instruction, long operand) {
+      return new Traffic(new long[] {operand}, new long[1], new int[] {instruction});
+    }
+
+    /** Whether a row with this weight gives one edge a weight, a speed or a closure of its own. */
+    public static boolean isPlain(int weight) {
+      return weight > SPAN;
+    }
   }
 
   /** Some entries of a child's clique have new times: those whose bits are set, in order. */

@@ -1,12 +1,17 @@
 package meridian.rules;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Edges' states on their way from a cell to the next map, as the rows that make them so whatever
@@ -14,51 +19,138 @@ import java.util.function.Consumer;
  * same, the cell that gets them drops those that name no edge of its own.
  */
 final class Forwarding {
+  interface States {
+    EdgeState of(long from, long to);
+  }
+
+  private record Ends(long from, long to) {}
+
   private record Row(long from, long to, int weight) {}
 
   private final Successors successors;
-  private final Map<Long, List<Row>> byCell = new TreeMap<>();
+  private final Shape shape;
+  private final Annotator annotator;
+  private final Set<Ends> changed = new LinkedHashSet<>();
+  private final Batch blocks = new Batch();
+  private final Set<Incident.Carried> carried = new LinkedHashSet<>();
 
-  /** The edges of a map's segment all give the same rows, and it may have dozens. */
-  private final Set<Row> firstRows = new HashSet<>();
-
-  private Forwarding(Successors successors) {
+  Forwarding(Successors successors, Shape shape, Annotator annotator) {
     this.successors = successors;
+    this.shape = shape;
+    this.annotator = annotator;
   }
 
-  static void send(Successors successors, List<EdgeState> edges, Consumer<Change> out) {
-    var live = new Forwarding(successors);
-    var stopped = new Forwarding(successors);
-    var closed = new Forwarding(successors);
-    for (EdgeState edge : edges) {
-      boolean weighed = edge.hasLiveWeight() && edge.live() >= 0;
-      live.add(edge, weighed ? edge.live() : Edit.Traffic.RESET);
-      if (edge.hasLiveWeight() && !weighed) {
-        stopped.add(edge, edge.isShut() ? Edit.Traffic.SHUT : Edit.Traffic.CLOSED);
+  /** Sends all that traffic has made of a cell. */
+  static void handOver(
+      Successors next, Shape shape, Weights weights, Annotator annotator, Consumer<Record> out) {
+    var all = new Forwarding(next, shape, annotator);
+    Map<Ends, EdgeState> touched = new HashMap<>();
+    for (EdgeState edge : EdgeState.touched(shape, weights)) {
+      touched.put(new Ends(edge.from(), edge.to()), edge);
+      all.changed(edge.from(), edge.to());
+    }
+    shape.forEachEdge((slot, from, to) -> {
+      if (annotator.observedMillis(slot) != 0) {
+        all.changed(from, to);
       }
-      if (edge.closed()) {
-        closed.add(edge, Edit.Traffic.CLOSED);
+    });
+    for (Annotations.Block block : annotator.blocks()) {
+      block.incidents().forEach(incident -> all.block(incident, block.from(), block.to()));
+    }
+    all.send(
+        (from, to) -> {
+          int loaded = shape.loaded(from, to);
+          return touched.getOrDefault(
+              new Ends(from, to), new EdgeState(from, to, loaded, loaded, false, false));
+        },
+        out);
+  }
+
+  void changed(long from, long to) {
+    changed.add(new Ends(from, to));
+  }
+
+  void block(long incident, long from, long to) {
+    blocks
+        .add(new Row(incident, 0, Edit.Traffic.INCIDENT), new Ends(from, to), Edit.Traffic.BLOCK)
+        .ifPresent(cell -> carried.add(new Incident.Carried(incident, successors.map(), cell)));
+  }
+
+  void unblock(long incident, long from, long to) {
+    blocks.add(
+        new Row(incident, 0, Edit.Traffic.INCIDENT), new Ends(from, to), Edit.Traffic.UNBLOCK);
+  }
+
+  void send(States states, Consumer<Record> out) {
+    var live = new Batch();
+    var stopped = new Batch();
+    var closed = new Batch();
+    for (Ends ends : changed) {
+      EdgeState edge = states.of(ends.from(), ends.to());
+      Row stamp = stampOf(ends);
+      boolean weighed = edge.hasLiveWeight() && edge.live() >= 0;
+      live.add(stamp, ends, weighed ? edge.live() : Edit.Traffic.RESET);
+      if (edge.hasLiveWeight() && !weighed) {
+        stopped.add(stamp, ends, edge.isShut() ? Edit.Traffic.SHUT : Edit.Traffic.CLOSED);
+      }
+      Annotations.Block block = annotator.block(ends.from(), ends.to());
+      if (block == null ? edge.closed() : block.closedByRow()) {
+        closed.add(null, ends, Edit.Traffic.CLOSED);
       }
     }
     live.send(false, out);
     stopped.send(true, out);
     closed.send(false, out);
+    blocks.send(false, out);
+    carried.forEach(out);
   }
 
-  private void add(EdgeState edge, int weight) {
-    long[] tails = successors.of(edge.from());
-    long[] heads = successors.of(edge.to());
-    if (tails.length == 0
-        || heads.length == 0
-        || tails[0] == heads[0]
-        || !firstRows.add(new Row(tails[0], heads[0], weight))) {
-      return;
+  private @Nullable Row stampOf(Ends edge) {
+    if (annotator.isBlank()) {
+      return null;
     }
-    List<Row> rows =
-        byCell.computeIfAbsent(Names.entry(tails[0], heads[0]), _ -> new ArrayList<>());
-    rows.add(new Row(tails[0], heads[0], weight));
-    if (tails.length > 1 || heads.length > 1) {
-      rows.add(new Row(tails[tails.length - 1], heads[heads.length - 1], Edit.Traffic.SPAN));
+    Stamp stamp = annotator.stamp(shape.slot(edge.from(), edge.to()));
+    return new Row(stamp.endSecond(), stamp.observedMillis(), Edit.Traffic.STAMP);
+  }
+
+  /** The rows of one {@link Change} for each cell. */
+  private final class Batch {
+    private final Map<Long, List<Row>> byCell = new TreeMap<>();
+    private final Map<Long, Row> lastHeadings = new HashMap<>();
+
+    /** The edges of a map's segment all give the same rows, and it may have dozens. */
+    private final Set<List<@Nullable Row>> firstRows = new HashSet<>();
+
+    /**
+     * Returns the cell that gets the row, unless it is left out.
+     *
+     * @param heading the row that must be in force for this one
+     */
+    OptionalLong add(@Nullable Row heading, Ends edge, int weight) {
+      long[] tails = successors.of(edge.from());
+      long[] heads = successors.of(edge.to());
+      if (tails.length == 0 || heads.length == 0 || tails[0] == heads[0]) {
+        return OptionalLong.empty();
+      }
+      var first = new Row(tails[0], heads[0], weight);
+      if (!firstRows.add(Arrays.asList(heading, first))) {
+        return OptionalLong.empty();
+      }
+      long cell = Names.entry(tails[0], heads[0]);
+      List<Row> rows = byCell.computeIfAbsent(cell, _ -> new ArrayList<>());
+      if (heading != null && !heading.equals(lastHeadings.put(cell, heading))) {
+        rows.add(heading);
+      }
+      rows.add(first);
+      if (tails.length > 1 || heads.length > 1) {
+        rows.add(new Row(tails[tails.length - 1], heads[heads.length - 1], Edit.Traffic.SPAN));
+      }
+      return OptionalLong.of(cell);
+    }
+
+    void send(boolean feed, Consumer<Record> out) {
+      byCell.forEach((cell, rows) ->
+          out.accept(new Change(cell, traffic(rows), feed, !successors.isSameGraph())));
     }
   }
 
@@ -80,11 +172,6 @@ final class Forwarding {
       }
     }
     return traffic(rows);
-  }
-
-  private void send(boolean feed, Consumer<Change> out) {
-    byCell.forEach((cell, rows) ->
-        out.accept(new Change(cell, traffic(rows), feed, !successors.isSameGraph())));
   }
 
   private static Edit.Traffic traffic(List<Row> rows) {

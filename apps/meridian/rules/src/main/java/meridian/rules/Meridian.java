@@ -7,6 +7,7 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.api.Slot;
 import blackboard.api.Table;
+import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
@@ -78,9 +79,25 @@ public final class Meridian implements Program {
     var addedEdges = rules.table(AddedEdges.class, placing.sums(), AddedEdges::key);
     var recounts = rules.bag(AddedEdges.Recount.class, placing.sums(), _ -> AddedEdges.KEY);
 
+    var annotations = rules.table(Annotations.class, cells, row -> Names.key(row.cell()));
+    var mail =
+        new CellMail(
+            changes,
+            rules.bag(Expiry.class, cells, due -> Names.key(due.cell())).merge(Expiry::earlier),
+            rules.bag(Incident.Carried.class, numbers, _ -> Catalog.KEY));
+
     var index =
         new Releasing.Index(
-            shapes, weights, cliques, places, changes, origins, catalogs, pages, recounts);
+            shapes,
+            weights,
+            cliques,
+            places,
+            annotations,
+            mail,
+            origins,
+            catalogs,
+            pages,
+            recounts);
     var releasing = new Releasing(rules, placing, index);
 
     rules
@@ -91,19 +108,22 @@ public final class Meridian implements Program {
         .with(shapes.slot())
         .with(weights.slot())
         .with(cliques.rows())
-        .fire((_, waiting, shape, weight, clique, out) -> {
+        .with(annotations.slot())
+        .fire((_, waiting, shape, weight, clique, notes, out) -> {
           int added =
-              Repair.run(
-                  waiting,
-                  shape,
-                  weight,
-                  clique,
-                  change -> out.emit(changes, change),
-                  out::scratch);
+              Repair.run(waiting, shape, weight, clique, notes, mail.through(out), out::scratch);
           if (added != 0) {
             out.emit(recounts, new AddedEdges.Recount(false, added));
           }
         });
+
+    rules
+        .rule("expire speeds", mail.expiries())
+        .at(due -> Instant.ofEpochSecond(due.second()))
+        .fire((due, out) ->
+            out.emit(
+                changes,
+                new Change(due.cell(), Edit.Traffic.of(Edit.Traffic.EXPIRE, due.second()))));
 
     rules
         .rule("count added edges", recounts)
@@ -124,6 +144,8 @@ public final class Meridian implements Program {
         });
 
     releasing.define(rules);
+    new IncidentRules(rules, numbers, catalogs, mail).define(rules);
+    rules.table(FeedTime.class, numbers, _ -> Catalog.KEY, FeedTime::kind);
     rules.table(Outpost.class, numbers, _ -> Outpost.KEY, Outpost::id);
     rules.table(GrowthClaim.class, numbers, _ -> GrowthClaim.KEY, GrowthClaim::id);
     return new Parts(releasing.building, changes);

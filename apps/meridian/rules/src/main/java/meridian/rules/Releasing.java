@@ -83,13 +83,14 @@ public final class Releasing {
    */
   public record StreetClearing(long[] cells) {}
 
-  /** The tables and the bag that hold a map. */
+  /** The tables and the bags that hold a map. */
   record Index(
       Table<Long, Shape> shapes,
       Table<Long, Weights> weights,
       Table<Long, Clique> cliques,
       Table<Long, Places> places,
-      Bag<Long, Change> changes,
+      Table<Long, Annotations> annotations,
+      CellMail mail,
       Table<Long, Standing> origins,
       Table<Long, Catalog> catalogs,
       Table<Long, IdPage> pages,
@@ -174,6 +175,7 @@ public final class Releasing {
         .with(index.weights().slot())
         .with(index.cliques().rows())
         .with(index.places().slot())
+        .with(index.annotations().slot())
         .fire(this::perform);
     rules
         .rule("clear cells", clearings)
@@ -181,8 +183,9 @@ public final class Releasing {
         .with(index.weights().slot())
         .with(index.cliques().rows())
         .with(index.places().slot())
-        .fire((clearing, shape, weights, cliques, places, out) -> {
-          delete(shape, weights, cliques, places);
+        .with(index.annotations().slot())
+        .fire((clearing, shape, weights, cliques, places, notes, out) -> {
+          delete(cliques, shape, weights, places, notes);
           out.emit(streetClearings, new StreetClearing(clearing.cells()));
         });
     rules
@@ -347,9 +350,10 @@ public final class Releasing {
       Slot<Weights> slot,
       Rows<Clique> cliques,
       Slot<Places> places,
+      Slot<Annotations> notes,
       Out out) {
     if (chore.duty() instanceof Chore.Delete) {
-      delete(shape, slot, cliques, places);
+      delete(cliques, shape, slot, places, notes);
       return;
     }
     if (!slot.exists() || slot.get().retired()) {
@@ -362,23 +366,20 @@ public final class Releasing {
         && next.map() > successor
         && out.joint()) {
       slot.set(weights.handedTo(Optional.of(next)));
-      Forwarding.send(
-          next,
-          EdgeState.touched(shape.get(), weights),
-          change -> out.emit(index.changes(), change));
+      Shape cell = shape.get();
+      Forwarding.handOver(
+          next, cell, weights, new Annotator(notes, cell), index.mail().through(out));
     } else if (chore.duty() instanceof Chore.LetGo(long map) && map == successor) {
       slot.set(weights.handedTo(Optional.empty()));
     } else if (chore.duty() instanceof Chore.Retire) {
       slot.set(weights.inRetirement());
+      notes.remove();
       removeAll(cliques);
     }
   }
 
-  private static void delete(
-      Slot<Shape> shape, Slot<Weights> weights, Rows<Clique> cliques, Slot<Places> places) {
-    shape.remove();
-    weights.remove();
-    places.remove();
+  private static void delete(Rows<Clique> cliques, Slot<?>... rows) {
+    Arrays.stream(rows).forEach(Slot::remove);
     removeAll(cliques);
   }
 

@@ -6,8 +6,10 @@ import blackboard.api.Slot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import meridian.rules.Annotations.Block;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,7 @@ final class Repair {
   private final Slot<Shape> shapeSlot;
   private final Slot<Weights> weightsSlot;
   private final CellCliques cliques;
-  private final Consumer<Change> out;
+  private final Consumer<Record> out;
   private final Room room;
   private final Shape shape;
   private final InPlace<Weights> weights;
@@ -27,6 +29,7 @@ final class Repair {
   private final Optional<Successors> successors;
   private final Closures closures;
   private final Stated stated;
+  private final Annotator annotator;
 
   /** The changes to children's entries, and the local ends of each edge that has changed. */
   private final List<Edit.Retimed> news = new ArrayList<>();
@@ -41,7 +44,8 @@ final class Repair {
       Slot<Shape> shape,
       Slot<Weights> weights,
       Rows<Clique> cliques,
-      Consumer<Change> out,
+      Slot<Annotations> annotations,
+      Consumer<Record> out,
       Room room) {
     // A service that has not heard of a release writes to the old map, which may even be deleted.
     if (weights.exists()
@@ -49,7 +53,7 @@ final class Repair {
         : changes.stream().allMatch(Repair::isWritten)) {
       return 0;
     }
-    var repair = new Repair(shape, weights, cliques, out, room);
+    var repair = new Repair(shape, weights, cliques, annotations, out, room);
     repair.run(changes);
     return repair.addedEdges;
   }
@@ -62,7 +66,8 @@ final class Repair {
       Slot<Shape> shape,
       Slot<Weights> weights,
       Rows<Clique> cliques,
-      Consumer<Change> out,
+      Slot<Annotations> annotations,
+      Consumer<Record> out,
       Room room) {
     this.shapeSlot = shape;
     this.weightsSlot = weights;
@@ -75,18 +80,14 @@ final class Repair {
     this.successors = this.weights.outline().successors().flatMap(_ -> weights.get().successors());
     this.closures = new Closures(this.weights.outline().closures());
     this.stated = new Stated(this.weights.ints(Weights::stated));
+    this.annotator = new Annotator(annotations, this.shape);
   }
 
   private void run(List<Change> changes) {
     for (Change change : changes) {
       switch (change.edit()) {
-        case Edit.Traffic sent -> {
-          Edit.Traffic rows = change.carried() ? Forwarding.spelledOut(sent, shape) : sent;
-          for (int i = 0; i < rows.weights().length; i++) {
-            applyRow(change, rows.from()[i], rows.to()[i], rows.weights()[i]);
-          }
-          successors.ifPresent(next -> Forwarding.send(next, statesAfter(rows), out));
-        }
+        case Edit.Traffic sent ->
+            applyRows(change, change.carried() ? Forwarding.spelledOut(sent, shape) : sent);
         case Edit.Retimed entries -> {
           cliques.retime(entries.child(), new Marks(entries.entries()).indexes(), entries.times());
           news.add(entries);
@@ -100,14 +101,16 @@ final class Repair {
       }
     }
     boolean retimed = !news.isEmpty() || !changedEdges.isEmpty();
+    Shape rebuilt = null;
     if (draft != null) {
-      rebuild(draft);
+      rebuilt = rebuild(draft);
     } else if (retimed && !shape.open() && !eliminateInPlace()) {
       tellTimes(eliminate(shape, weightsSlot.get(), cliques.whole(shape.cell()), stale()));
     } else if (closures.changed() || stated.changed()) {
       store(shape, weightsSlot.get());
     }
     cliques.store();
+    annotator.store(rebuilt, out);
   }
 
   private Draft draft() {
@@ -130,10 +133,48 @@ final class Repair {
             stated.toBits(shape, of)));
   }
 
-  private void applyRow(Change change, long from, long to, int weight) {
+  private void applyRows(Change change, Edit.Traffic rows) {
+    Forwarding onward = successors.map(next -> new Forwarding(next, shape, annotator)).orElse(null);
+    Stamp stamp = null;
+    long incident = 0;
+    for (int i = 0; i < rows.weights().length; i++) {
+      long from = rows.from()[i];
+      long to = rows.to()[i];
+      int weight = rows.weights()[i];
+      switch (weight) {
+        case Edit.Traffic.STAMP -> stamp = new Stamp(from, to);
+        case Edit.Traffic.EXPIRE -> expire(from, onward);
+        case Edit.Traffic.INCIDENT -> incident = from;
+        case Edit.Traffic.BLOCK -> {
+          if (takes(change, from, to, shape.loaded(from, to))) {
+            block(incident, from, to, onward);
+          }
+        }
+        case Edit.Traffic.UNBLOCK -> unblock(incident, annotator.block(from, to), onward);
+        case Edit.Traffic.UNBLOCK_ALL ->
+            annotator.blocks().forEach(block -> unblock(from, block, onward));
+        default -> {
+          applyRow(change, stamp, from, to, weight);
+          if (onward != null) {
+            onward.changed(from, to);
+          }
+        }
+      }
+    }
+    if (onward != null) {
+      onward.send(this::state, out);
+    }
+  }
+
+  private static boolean takes(Change change, long from, long to, int loaded) {
+    return from != to && (loaded >= 0 || !change.carried());
+  }
+
+  private void applyRow(Change change, @Nullable Stamp stamp, long from, long to, int weight) {
     int slot = shape.slot(from, to);
     int loaded = slot < 0 ? -1 : shape.edges().loaded()[slot];
-    if (from == to || (change.carried() && loaded < 0)) {
+    if (!takes(change, from, to, loaded)
+        || (loaded >= 0 && !restamp(slot, change.feed(), stamp, weight))) {
       return;
     }
     boolean stops = change.feed() && weight == Edit.Traffic.CLOSED;
@@ -141,34 +182,112 @@ final class Repair {
       stated.set(slot, weight != Edit.Traffic.RESET);
     }
     if (change.feed()) {
-      int live = weight == Edit.Traffic.SHUT ? -1 : weight;
-      if (!closures.cover(from, to, live)) {
-        setEdge(from, to, live);
+      setLive(from, to, weight == Edit.Traffic.SHUT ? -1 : weight);
+      return;
+    }
+    // The row meets the edge as it would be without incidents, which then close it again.
+    Block block = annotator.block(from, to);
+    if (block != null && !block.closedByRow()) {
+      open(from, to);
+    }
+    switch (weight) {
+      case Edit.Traffic.OPEN -> open(from, to);
+      case Edit.Traffic.CLOSED -> close(from, to);
+      case Edit.Traffic.UNLOAD -> draft().unload(from, to);
+      default -> {
+        closures.lift(from, to);
+        setEdge(from, to, weight);
       }
-    } else if (weight == Edit.Traffic.OPEN) {
-      EdgeState edge = state(from, to);
-      closures.lift(from, to);
-      setEdge(from, to, edge.isShut() ? loaded : edge.live());
-    } else if (weight == Edit.Traffic.CLOSED) {
-      int now = weightNow(from, to);
-      if (now >= 0 || loaded >= 0) {
-        closures.close(from, to, now);
+    }
+    if (block != null) {
+      closeFor(block.incidents(), from, to);
+    }
+  }
+
+  /** Notes a row's times, or returns false if it is a speed that a newer one has overtaken. */
+  private boolean restamp(int slot, boolean feed, @Nullable Stamp given, int weight) {
+    boolean resets = weight == Edit.Traffic.RESET;
+    if ((given == null && annotator.isBlank()) || !(feed || resets || weight >= 0)) {
+      return true;
+    }
+    Stamp stamp = Objects.requireNonNullElse(given, Stamp.NONE);
+    // A weight has a stamp only when it is carried over, and that says how things stand.
+    boolean outright = resets || (!feed && given != null);
+    if (outright || stamp.observedMillis() >= annotator.observedMillis(slot)) {
+      annotator.setObserved(slot, stamp.observedMillis());
+    } else if (stamp.observedMillis() != 0) {
+      return false;
+    }
+    annotator.setEnd(slot, stamp.endSecond());
+    return true;
+  }
+
+  private void expire(long second, @Nullable Forwarding onward) {
+    shape.forEachEdge((slot, from, to) -> {
+      long end = annotator.endSecond(slot);
+      if (end != 0 && end <= second) {
+        annotator.setEnd(slot, 0);
+        stated.set(slot, false);
+        setLive(from, to, shape.edges().loaded()[slot]);
+        if (onward != null) {
+          onward.changed(from, to);
+        }
       }
-      setEdge(from, to, weight);
-    } else if (weight == Edit.Traffic.UNLOAD) {
-      draft().unload(from, to);
+    });
+    annotator.setAlarmAgain();
+  }
+
+  private void block(long incident, long from, long to, @Nullable Forwarding onward) {
+    Block block = annotator.block(from, to);
+    if (block == null) {
+      closeFor(List.of(incident), from, to);
     } else {
-      closures.lift(from, to);
+      annotator.put(block.with(incident));
+    }
+    if (onward != null) {
+      onward.block(incident, from, to);
+    }
+  }
+
+  private void closeFor(List<Long> incidents, long from, long to) {
+    EdgeState edge = state(from, to);
+    annotator.put(new Block(from, to, edge.closed() || edge.isShut(), incidents));
+    close(from, to);
+  }
+
+  private void unblock(long incident, @Nullable Block block, @Nullable Forwarding onward) {
+    if (block == null || !block.incidents().contains(incident)) {
+      return;
+    }
+    Block rest = block.without(incident);
+    annotator.put(rest);
+    if (rest.incidents().isEmpty() && !block.closedByRow()) {
+      open(block.from(), block.to());
+    }
+    if (onward != null) {
+      onward.unblock(incident, block.from(), block.to());
+    }
+  }
+
+  /** Sets the weight that an edge has when it is not closed. */
+  private void setLive(long from, long to, int weight) {
+    if (!closures.cover(from, to, weight)) {
       setEdge(from, to, weight);
     }
   }
 
-  private List<EdgeState> statesAfter(Edit.Traffic rows) {
-    List<EdgeState> states = new ArrayList<>();
-    for (int i = 0; i < rows.weights().length; i++) {
-      states.add(state(rows.from()[i], rows.to()[i]));
+  private void open(long from, long to) {
+    EdgeState edge = state(from, to);
+    closures.lift(from, to);
+    setEdge(from, to, edge.isShut() ? edge.loaded() : edge.live());
+  }
+
+  private void close(long from, long to) {
+    int now = weightNow(from, to);
+    if (now >= 0 || shape.loaded(from, to) >= 0) {
+      closures.close(from, to, now);
     }
-    return states;
+    setEdge(from, to, Edit.Traffic.CLOSED);
   }
 
   private EdgeState state(long from, long to) {
@@ -252,7 +371,7 @@ final class Repair {
     }
   }
 
-  private void rebuild(Draft changed) {
+  private Shape rebuild(Draft changed) {
     Draft.Built built = changed.build();
     Shape next = built.shape();
     shapeSlot.set(next);
@@ -272,6 +391,7 @@ final class Repair {
       cliques.set(shape.cell(), clique);
       tellParent(new Edit.Reshaped(shape.cell(), next.boundary(), next.open(), clique));
     }
+    return next;
   }
 
   /** Returns false, having stored nothing, if a time is too long for an int. */

@@ -45,15 +45,12 @@ final class Stated {
       return new int[0];
     }
     int[] bits = new int[Math.ceilDiv(after.edges().loaded().length, Integer.SIZE)];
-    int[] start = before.edges().start();
-    for (int low = 0; low < before.real(); low++) {
-      for (int slot = 2 * start[low]; slot < 2 * start[low + 1]; slot++) {
-        if (has(slot)) {
-          int moved = after.slot(before.tail(low, slot), before.tail(low, slot ^ 1));
-          bits[moved / Integer.SIZE] |= 1 << moved;
-        }
+    before.forEachEdge((slot, from, to) -> {
+      if (has(slot)) {
+        int moved = after.slot(from, to);
+        bits[moved / Integer.SIZE] |= 1 << moved;
       }
-    }
+    });
     return Arrays.stream(bits).anyMatch(word -> word != 0) ? bits : new int[0];
   }
 }

@@ -201,7 +201,7 @@ final class Settlement {
       return List.of();
     }
     return IntStream.range(0, weights.length)
-        .filter(i -> weights[i] != Edit.Traffic.SPAN && tables.standsForSegment(from[i], to[i]))
+        .filter(i -> Edit.Traffic.isPlain(weights[i]) && tables.standsForSegment(from[i], to[i]))
         .mapToObj(i -> new TrafficRow(tables.id(from[i]), tables.id(to[i]), weights[i]))
         .toList();
   }

@@ -12,17 +12,21 @@ import java.util.stream.Stream;
 import meridian.graph.TrafficRow;
 import meridian.rules.Change;
 import meridian.rules.Edit;
+import meridian.rules.Stamp;
 
 /**
- * A request's rows as tuples to write. For one map, equal rows always give equal tuples, rejections
- * and warnings, whatever traffic it has had, so a repeated request gets the first one's reply.
+ * A request's rows as tuples to write. For one map, equal rows and stamps give equal tuples,
+ * rejections and warnings, whatever traffic it has had, so a repeated request gets the first one's
+ * reply.
  *
  * @param tupleOfRow for each row, the index of the tuple that holds it, or -1 if it is left out
+ * @param furtherTuples pairs of a row and a tuple, for rows that enter several cells
  * @param newEnds the two ends of each edge that the rows would add to the map as it is now
  */
 public record TrafficBatch(
     List<Record> tuples,
     int[] tupleOfRow,
+    int[] furtherTuples,
     List<Remark> rejections,
     List<Remark> warnings,
     long[] newEnds) {
@@ -35,13 +39,24 @@ public record TrafficBatch(
     return newEnds.length / 2;
   }
 
+  /** For each row the first run that has all of it, or -1, given the run of each tuple. */
+  public long[] runOfEachRow(long[] runs) {
+    long[] byRow = new long[tupleOfRow.length];
+    Arrays.setAll(byRow, row -> tupleOfRow[row] < 0 ? -1 : runs[tupleOfRow[row]]);
+    for (int i = 0; i < furtherTuples.length; i += 2) {
+      int row = furtherTuples[i];
+      byRow[row] = Math.max(byRow[row], runs[furtherTuples[i + 1]]);
+    }
+    return byRow;
+  }
+
   /** The same, with some warnings about the request as a whole. */
   public TrafficBatch warnedOf(List<String> general) {
     if (general.isEmpty()) {
       return this;
     }
     var all = Stream.concat(general.stream().map(text -> new Remark(0, text)), warnings.stream());
-    return new TrafficBatch(tuples, tupleOfRow, rejections, all.toList(), newEnds);
+    return new TrafficBatch(tuples, tupleOfRow, furtherTuples, rejections, all.toList(), newEnds);
   }
 
   /** Rows that are a tuple each, of which some are wanted. */
@@ -54,7 +69,7 @@ public record TrafficBatch(
         tuples.add(tuple.apply(row));
       }
     }
-    return new TrafficBatch(tuples, tupleOfRow, List.of(), List.of(), NO_ENDS);
+    return new TrafficBatch(tuples, tupleOfRow, new int[0], List.of(), List.of(), NO_ENDS);
   }
 
   /** Sorts rows of loaded edges by cell. */
@@ -72,10 +87,27 @@ public record TrafficBatch(
 
   /** Makes one tuple for each cell that rows enter. It numbers rows from 0. */
   static final class Sorter {
-    private record Rows(long cell, LongArrayList from, LongArrayList to, IntArrayList weights) {}
+    private static final class Rows {
+      final long cell;
+      final LongArrayList from = new LongArrayList();
+      final LongArrayList to = new LongArrayList();
+      final IntArrayList weights = new IntArrayList();
+      Stamp stamp = Stamp.NONE;
+
+      Rows(long cell) {
+        this.cell = cell;
+      }
+
+      void add(long tail, long head, int weight) {
+        from.add(tail);
+        to.add(head);
+        weights.add(weight);
+      }
+    }
 
     private final boolean feed;
     private final int[] tupleOfRow;
+    private final IntArrayList furtherTuples = new IntArrayList();
     private final List<Rows> byCell = new ArrayList<>();
     private final LongIntHashMap indexOfCell = new LongIntHashMap();
     private final List<Remark> rejections = new ArrayList<>();
@@ -88,16 +120,26 @@ public record TrafficBatch(
     }
 
     void add(int row, Segment segment, int weight) {
+      add(row, segment, weight, Stamp.NONE);
+    }
+
+    void add(int row, Segment segment, int weight, Stamp stamp) {
       long cell = segment.cell();
       if (indexOfCell.putIfAbsent(cell, byCell.size())) {
-        byCell.add(new Rows(cell, new LongArrayList(), new LongArrayList(), new IntArrayList()));
+        byCell.add(new Rows(cell));
       }
-      tupleOfRow[row] = indexOfCell.get(cell);
-      Rows here = byCell.get(tupleOfRow[row]);
+      int tuple = indexOfCell.get(cell);
+      if (tupleOfRow[row] >= 0 && tupleOfRow[row] != tuple) {
+        furtherTuples.add(row, tupleOfRow[row]);
+      }
+      tupleOfRow[row] = tuple;
+      Rows here = byCell.get(tuple);
+      if (!stamp.equals(here.stamp)) {
+        here.stamp = stamp;
+        here.add(stamp.endSecond(), stamp.observedMillis(), Edit.Traffic.STAMP);
+      }
       for (int edge = 0; edge < segment.tails().length; edge++) {
-        here.from.add(segment.tails()[edge]);
-        here.to.add(segment.heads()[edge]);
-        here.weights.add(stored(weight));
+        here.add(segment.tails()[edge], segment.heads()[edge], stored(weight));
       }
     }
 
@@ -111,7 +153,8 @@ public record TrafficBatch(
 
     TrafficBatch finish(long[] newEnds) {
       List<Record> tuples = byCell.stream().map(this::toTuple).toList();
-      return new TrafficBatch(tuples, tupleOfRow, rejections, warnings, newEnds);
+      return new TrafficBatch(
+          tuples, tupleOfRow, furtherTuples.toArray(), rejections, warnings, newEnds);
     }
 
     private Record toTuple(Rows rows) {

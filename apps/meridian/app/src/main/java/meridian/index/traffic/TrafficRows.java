@@ -1,13 +1,18 @@
 package meridian.index.traffic;
 
 import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
+import meridian.graph.BadInputException;
 import meridian.graph.Copy;
 import meridian.graph.Earth;
 import meridian.graph.TrafficCsv.Speed;
@@ -18,8 +23,14 @@ import meridian.index.position.Atlas;
 import meridian.index.position.Located;
 import meridian.index.region.Errand.Verdict;
 import meridian.index.region.Far;
+import meridian.index.street.Ways;
+import meridian.rules.Change;
+import meridian.rules.Edit;
+import meridian.rules.Incident;
+import meridian.rules.IncidentReport;
 import meridian.rules.Names;
 import meridian.rules.Shape;
+import meridian.rules.Stamp;
 import org.jspecify.annotations.Nullable;
 
 /** Judges a request's rows against one map, which may be retired, and turns them into tuples. */
@@ -50,7 +61,7 @@ public final class TrafficRows {
       TrafficRow row = rows.get(i);
       Verdict verdict = verdicts[i];
       if (verdict == null) {
-        sorter.reject(i, "unknown vertex " + (nodes.knows(row.from()) ? row.to() : row.from()));
+        sorter.reject(i, unknownVertex(row.from(), row.to()));
         continue;
       }
       Segment segment = verdict.segment();
@@ -136,8 +147,12 @@ public final class TrafficRows {
     }
   }
 
-  /** Unlike a weight, a speed adds no edge: feeds list both directions of one-way streets. */
-  public TrafficBatch speeds(List<Speed> speeds) {
+  /**
+   * Unlike a weight, a speed adds no edge: feeds list both directions of one-way streets.
+   *
+   * @param stamp the request's, whose time of observation a row's own replaces
+   */
+  public TrafficBatch speeds(List<Speed> speeds, Stamp stamp) {
     var sorter = new TrafficBatch.Sorter(speeds.size(), true);
     @Nullable Verdict[] verdicts =
         judge(speeds.size(), i -> speeds.get(i).from(), i -> speeds.get(i).to(), true);
@@ -153,13 +168,114 @@ public final class TrafficRows {
       } else if (speed.mayBeTurn() && isLoaded(nodes.segment(speed.to(), (long) rate))) {
         sorter.reject(
             i, "this reads as a turn penalty, from,via,to,seconds; as a speed, write it " + rate);
-      } else if (rate == 0) {
-        sorter.add(i, verdict.segment(), TrafficRow.CLOSED);
       } else {
-        sorter.add(i, verdict.segment(), Earth.millis(verdict.metres(), rate));
+        add(sorter, i, verdict, speed, stamp);
       }
     }
     return sorter.finish(TrafficBatch.NO_ENDS);
+  }
+
+  private static void add(
+      TrafficBatch.Sorter sorter, int row, Verdict verdict, Speed speed, Stamp stamp) {
+    double rate = speed.kilometresPerHour();
+    sorter.add(
+        row,
+        verdict.segment(),
+        rate == 0 ? TrafficRow.CLOSED : Earth.millis(verdict.metres(), rate),
+        speed.observedMillis() == 0 ? stamp : new Stamp(stamp.endSecond(), speed.observedMillis()));
+  }
+
+  /**
+   * The same for rows that each name one direction of a way.
+   *
+   * @param counted is told how many segments the rows have so far, and may refuse more
+   */
+  public TrafficBatch waySpeeds(List<Speed> speeds, Stamp stamp, Ways ways, IntConsumer counted) {
+    var sorter = new TrafficBatch.Sorter(speeds.size(), true);
+    var ends = new LongArrayList();
+    int[] firstSegment = new int[speeds.size() + 1];
+    ways.prefetch(speeds.stream().mapToLong(Speed::from).toArray());
+    for (int i = 0; i < speeds.size(); i++) {
+      Speed speed = speeds.get(i);
+      firstSegment[i + 1] =
+          firstSegment[i] + ways.segments(speed.from(), speed.to() == Speed.FORWARD, ends::add);
+      counted.accept(firstSegment[i + 1]);
+    }
+    @Nullable Verdict[] verdicts =
+        judge(ends.size() / 2, i -> ends.get(2 * i), i -> ends.get(2 * i + 1), true);
+    for (int i = 0; i < speeds.size(); i++) {
+      if (!wanted.test(i)) {
+        continue;
+      }
+      Speed speed = speeds.get(i);
+      boolean taken = false;
+      for (int segment = firstSegment[i]; segment < firstSegment[i + 1]; segment++) {
+        Verdict verdict = verdicts[segment];
+        if (verdict != null && verdict.loaded()) {
+          add(sorter, i, verdict, speed, stamp);
+          taken = true;
+        }
+      }
+      if (!taken) {
+        String direction = speed.to() == Speed.FORWARD ? "forward" : "backward";
+        sorter.reject(i, "unknown way " + speed.from() + ", or no car drives it " + direction);
+      }
+    }
+    return sorter.finish(TrafficBatch.NO_ENDS);
+  }
+
+  /**
+   * An incident, as one row. It is refused whole if it names a vertex or a map's segment that is
+   * unknown.
+   *
+   * @param ends the two ids of each of its edges
+   */
+  public TrafficBatch incident(long id, String name, long[] ends, long endMillis) {
+    @Nullable Verdict[] verdicts =
+        judge(ends.length / 2, i -> ends[2 * i], i -> ends[2 * i + 1], false);
+    Map<Long, List<Segment>> byCell = new TreeMap<>();
+    List<String> warnings = new ArrayList<>();
+    for (int i = 0; i < verdicts.length; i++) {
+      long from = ends[2 * i];
+      long to = ends[2 * i + 1];
+      Verdict verdict = verdicts[i];
+      if (verdict == null) {
+        throw new BadInputException("edge " + (i + 1) + ": " + unknownVertex(from, to));
+      }
+      if (!verdict.loaded() && nodes.isMap()) {
+        throw new BadInputException("edge " + (i + 1) + ": " + unknownSegment(from, to));
+      }
+      if (!verdict.loaded()) {
+        warnings.add(
+            "no edge from %d to %d was loaded, so the incident closes it only if traffic adds it"
+                .formatted(from, to));
+      }
+      byCell
+          .computeIfAbsent(verdict.segment().cell(), _ -> new ArrayList<>())
+          .add(verdict.segment());
+    }
+    long[] cells = byCell.keySet().stream().mapToLong(cell -> cell).toArray();
+    var report =
+        new IncidentReport(
+            nodes.catalog().map(),
+            new Incident(id, name, ends, endMillis, cells, 0),
+            byCell.entrySet().stream()
+                .map(it -> new Change(it.getKey(), blocks(id, it.getValue())))
+                .toList());
+    return TrafficBatch.ofTuples(1, wanted, _ -> report).warnedOf(warnings);
+  }
+
+  private static Edit.Traffic blocks(long incident, List<Segment> segments) {
+    var tails = LongArrayList.from(incident);
+    var heads = LongArrayList.from(0);
+    for (Segment segment : segments) {
+      tails.add(segment.tails());
+      heads.add(segment.heads());
+    }
+    int[] weights = new int[tails.size()];
+    Arrays.fill(weights, Edit.Traffic.BLOCK);
+    weights[0] = Edit.Traffic.INCIDENT;
+    return new Edit.Traffic(tails.toArray(), heads.toArray(), weights);
   }
 
   /** Null for a row with an unknown vertex. Other regions judge their own rows. */
@@ -208,6 +324,10 @@ public final class TrafficRows {
   private boolean isLoaded(@Nullable Segment segment) {
     return segment != null
         && tables.shape(segment.cell()).loaded(segment.tails()[0], segment.heads()[0]) >= 0;
+  }
+
+  private String unknownVertex(long from, long to) {
+    return "unknown vertex " + (nodes.knows(from) ? to : from);
   }
 
   private static String unknownSegment(long from, long to) {

@@ -1,0 +1,207 @@
+package meridian.service;
+
+import blackboard.client.MirrorView;
+import blackboard.web.Call;
+import blackboard.web.HttpError;
+import blackboard.web.Response;
+import blackboard.web.RouteInput;
+import blackboard.web.Routes;
+import blackboard.wire.Digests;
+import blackboard.wire.access.Need;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import meridian.graph.Numbers;
+import meridian.index.traffic.TrafficBatch;
+import meridian.rules.Catalog;
+import meridian.rules.Incident;
+import meridian.rules.IncidentReport;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Begins, ends and lists incidents. */
+final class Incidents {
+  private static final String ONE = "/v1/incidents/{id}";
+  private static final int LONGEST_NAME = 200;
+  private static final int MOST_EDGES = 100_000;
+  private static final int PAGE_WEIGHT = 100_000;
+
+  /** What an incident adds to a page beside its edges, which count 1 each. */
+  private static final int INCIDENT_WEIGHT = 10;
+
+  private static final String FORM =
+      "the body must be like {\"edges\":[[FROM,TO],..],\"ttl\":SECONDS}, where ttl is optional";
+
+  private static final ObjectReader READER =
+      JsonMapper.shared().reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
+
+  private final SpaceLink link;
+
+  private Incidents(SpaceLink link) {
+    this.link = link;
+  }
+
+  static void addTo(Routes routes, RouteInput atARun, SpaceLink link) {
+    var incidents = new Incidents(link);
+    routes
+        .get("/v1/incidents", Need.READ, atARun.and("start"), incidents::list)
+        .get(ONE, Need.READ, atARun, incidents::show)
+        .put(ONE, Need.WRITE, RouteInput.BODY, incidents::put)
+        .delete(ONE, Need.WRITE, incidents::end);
+  }
+
+  private CompletableFuture<Response> put(Call call) {
+    String name = name(call);
+    return change(
+        call,
+        (index, wanted) -> {
+          JsonNode body = read(call.body());
+          return index.rows(wanted).incident(idOf(name), name, ends(body), endMillis(body));
+        });
+  }
+
+  /** Ending an unknown incident succeeds, since it may just have ended by itself. */
+  private CompletableFuture<Response> end(Call call) {
+    long id = idOf(name(call));
+    return change(
+        call,
+        (index, wanted) ->
+            TrafficBatch.ofTuples(
+                1, wanted, _ -> IncidentReport.ending(index.catalog().map(), id)));
+  }
+
+  private CompletableFuture<Response> change(Call call, Writer.Translator translator) {
+    Writer.Saver saver =
+        (space, tuples) -> link.timedWrites.save(call, "an incident", space, tuples);
+    return link.admit(
+        call,
+        () ->
+            link.write(call, Traffic.isLarge(call), translator, saver).thenApply(Origins::receipt));
+  }
+
+  private static String name(Call call) {
+    String name = call.path("id");
+    if (name.isBlank()
+        || name.length() > LONGEST_NAME
+        || name.chars().anyMatch(it -> Character.isISOControl(it) || it == '\ufffd')) {
+      throw HttpError.badRequest(
+          "an incident's id has 1 to " + LONGEST_NAME + " printable characters, in UTF-8");
+    }
+    return name;
+  }
+
+  /** It is below the largest long, so that a range of rows can have them all. */
+  private static long idOf(String name) {
+    return ByteBuffer.wrap(Digests.sha256().digest(name.getBytes(StandardCharsets.UTF_8))).getLong()
+        >>> 2;
+  }
+
+  private static JsonNode read(byte[] text) {
+    JsonNode body;
+    try {
+      body = READER.readTree(text);
+    } catch (JacksonException e) {
+      throw HttpError.badRequest(FORM + "; this is not JSON: " + e.getOriginalMessage());
+    }
+    for (String field : body.propertyNames()) {
+      if (!field.equals("edges") && !field.equals("ttl")) {
+        throw HttpError.badRequest(FORM + "; it has no field \"" + Numbers.shown(field) + "\"");
+      }
+    }
+    return body;
+  }
+
+  private static long[] ends(JsonNode body) {
+    JsonNode edges = body.path("edges");
+    if (!edges.isArray() || edges.valueStream().anyMatch(it -> !it.isArray() || it.size() != 2)) {
+      throw HttpError.badRequest(FORM);
+    }
+    if (edges.isEmpty()) {
+      throw HttpError.badRequest("an incident needs an edge; DELETE ends one");
+    }
+    if (edges.size() > MOST_EDGES) {
+      throw HttpError.tooLarge("an incident has at most " + MOST_EDGES + " edges");
+    }
+    return edges
+        .valueStream()
+        .flatMap(JsonNode::valueStream)
+        .mapToLong(id -> Numbers.vertexId(text(id)))
+        .toArray();
+  }
+
+  private static long endMillis(JsonNode body) {
+    return body.hasNonNull("ttl")
+        ? System.currentTimeMillis()
+            + 1000
+                * Numbers.whole(text(body.path("ttl")), "ttl", 1, TimedWrites.LONGEST_TTL_SECONDS)
+        : 0;
+  }
+
+  /** A number may be in quotes, since JavaScript cannot hold the largest ids. */
+  private static String text(JsonNode number) {
+    return number.isString() ? number.asString() : number.toString();
+  }
+
+  private CompletableFuture<Response> show(Call call) {
+    String name = name(call);
+    return link.longJob(
+        call,
+        view -> {
+          Incident incident = view.get(Incident.class, Catalog.KEY, idOf(name));
+          if (incident == null) {
+            throw new HttpError(
+                404, "unknown_incident", "there is no incident " + name + ", or it has ended");
+          }
+          Map<String, Object> reply = new LinkedHashMap<>(Map.of("run", view.version()));
+          reply.putAll(fields(incident));
+          return Response.json(reply);
+        });
+  }
+
+  private CompletableFuture<Response> list(Call call) {
+    long start = call.number("start", 0, Long.MAX_VALUE).orElse(0);
+    return link.longJob(call, view -> page(view, start));
+  }
+
+  private static Response page(MirrorView view, long start) {
+    List<Map<String, Object>> listed = new ArrayList<>();
+    Map<String, Object> reply = new LinkedHashMap<>(Map.of("run", view.version()));
+    reply.put("incidents", listed);
+    int weight = 0;
+    for (Incident incident : view.at(Incident.class, Catalog.KEY).range(start, Long.MAX_VALUE)) {
+      if (weight >= PAGE_WEIGHT) {
+        reply.put(
+            "next",
+            "/v1/incidents?start=%d&stale=ok&min_run=%d".formatted(incident.id(), view.version()));
+        break;
+      }
+      listed.add(fields(incident));
+      weight += INCIDENT_WEIGHT + incident.ends().length / 2;
+    }
+    return Response.json(reply);
+  }
+
+  private static Map<String, Object> fields(Incident incident) {
+    long[] ends = incident.ends();
+    Map<String, Object> fields = new LinkedHashMap<>(Map.of("id", incident.name()));
+    fields.put(
+        "edges",
+        IntStream.range(0, ends.length / 2)
+            .mapToObj(i -> Arrays.copyOfRange(ends, 2 * i, 2 * i + 2))
+            .toList());
+    if (incident.endMillis() != 0) {
+      fields.put("ends_at", Instant.ofEpochMilli(incident.endMillis()).toString());
+    }
+    return fields;
+  }
+}

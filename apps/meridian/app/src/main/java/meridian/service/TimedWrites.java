@@ -1,0 +1,86 @@
+package meridian.service;
+
+import blackboard.client.AsyncSpace;
+import blackboard.client.Saved;
+import blackboard.client.Space;
+import blackboard.client.SpaceInfo;
+import blackboard.client.TupleSource;
+import blackboard.program.Schema;
+import blackboard.web.Call;
+import blackboard.wire.Digests;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import meridian.index.MeridianSpace;
+import meridian.rules.IncidentReport;
+import org.jspecify.annotations.Nullable;
+
+/** Saves the requests that 0.4.0's rules would misread: those with stamps or incidents. */
+final class TimedWrites {
+  /** Ten years. */
+  static final long LONGEST_TTL_SECONDS = Duration.ofDays(3650).toSeconds();
+
+  private record Probe(int space, int revision, CompletableFuture<Saved> saved) {}
+
+  private final SpaceLink link;
+  private @Nullable Probe last;
+
+  TimedWrites(SpaceLink link) {
+    this.link = link;
+  }
+
+  /**
+   * @param feature what the request asks for, as the subject of a refusal
+   */
+  CompletableFuture<Saved> save(Call call, String feature, AsyncSpace space, List<Record> tuples) {
+    MeridianSpace.require(link.space(), IncidentReport.class, feature);
+    return rulesRun()
+        .thenCompose(_ ->
+            call.idempotencyKey().isEmpty()
+                ? space.write(tuples)
+                : space.writeMoreFrom(tuples, new Request(call, tuples)));
+  }
+
+  /**
+   * Stamped rows travel in a type that older rules accept too, during a deploy or after a rollback.
+   * A write of a new type waits for the one, and is refused after the other.
+   */
+  private synchronized CompletableFuture<Saved> rulesRun() {
+    Space space = link.space();
+    SpaceInfo spec = space.spec();
+    if (last == null
+        || last.space() != spec.id()
+        || last.revision() != spec.revision()
+        || last.saved().isCompletedExceptionally()) {
+      // The writes that wait for it are encoded by whichever thread ends it.
+      var saved =
+          space
+              .async()
+              .write(IncidentReport.NOTHING)
+              .whenCompleteAsync((_, _) -> {}, Thread::startVirtualThread);
+      last = new Probe(spec.id(), spec.revision(), saved);
+    }
+    return last.saved();
+  }
+
+  /** A repeat's tuples have a later deadline, so it is known by its request instead. */
+  private record Request(Call call, List<Record> tuples) implements TupleSource {
+    @Override
+    public List<Record> under(Schema program) {
+      return tuples;
+    }
+
+    @Override
+    public OptionalLong fingerprint() {
+      MessageDigest digest = Digests.sha256();
+      String target = call.rawPath() + new TreeMap<>(call.parameters()) + "\n";
+      digest.update(target.getBytes(StandardCharsets.UTF_8));
+      return OptionalLong.of(ByteBuffer.wrap(digest.digest(call.body())).getLong());
+    }
+  }
+}

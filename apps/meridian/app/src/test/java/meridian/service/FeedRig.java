@@ -1,0 +1,87 @@
+package meridian.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.client.Deployment;
+import blackboard.client.Space;
+import blackboard.node.Embedded;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import meridian.index.MeridianSpace;
+import meridian.index.load.Loader;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** One node and its services, which a test speaks to as a feed does. */
+final class FeedRig implements AutoCloseable {
+  static final String SPACE = "roads";
+
+  final Embedded node;
+  private final List<Service> services = new ArrayList<>();
+  private final HttpClient http = HttpClient.newHttpClient();
+
+  FeedRig(Embedded node) {
+    this.node = node;
+  }
+
+  Loader loader(int partitions, Consumer<String> progress) {
+    return new Loader(node.client(), SPACE, Deployment.withPartitions(partitions), progress);
+  }
+
+  Space space() {
+    return MeridianSpace.open(node.client(), node.client().find(SPACE).orElseThrow());
+  }
+
+  /** Starts a service, which gets all requests from now on. */
+  Service serve(Consumer<String> log) throws IOException, InterruptedException {
+    services.add(new Service(node.client(), SPACE, Service.Options.privately(false), log));
+    return services.getLast();
+  }
+
+  /** A request is a method and a target. Spaces divide the lines of its body. */
+  HttpResponse<String> send(String request, String body, String... headers) {
+    String[] words = request.split(" ", 2);
+    var builder =
+        HttpRequest.newBuilder(services.getLast().url().resolve(words[1]))
+            .method(words[0], HttpRequest.BodyPublishers.ofString(body.replace(' ', '\n')));
+    if (headers.length > 0) {
+      builder.headers(headers);
+    }
+    return http.sendAsync(builder.build(), HttpResponse.BodyHandlers.ofString()).join();
+  }
+
+  JsonNode ok(String request, String body, String... headers) {
+    HttpResponse<String> reply = send(request, body, headers);
+    assertThat(reply.statusCode()).as("%s: %s", request, reply.body()).isEqualTo(200);
+    return JsonMapper.shared().readTree(reply.body());
+  }
+
+  List<String> changes() {
+    List<String> rows = new ArrayList<>();
+    for (String next = "/v1/traffic"; !next.isEmpty(); ) {
+      JsonNode page = ok("GET " + next, "");
+      page.path("rows").forEach(row -> rows.add(row.toString()));
+      next = page.path("next").asString("");
+    }
+    return rows;
+  }
+
+  List<String> incidents() {
+    return ok("GET /v1/incidents", "")
+        .path("incidents")
+        .valueStream()
+        .map(it -> it.path("id").asString())
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    services.forEach(Service::close);
+    node.close();
+  }
+}

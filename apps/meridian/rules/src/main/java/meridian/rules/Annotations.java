@@ -1,0 +1,36 @@
+package meridian.rules;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What a cell knows of its traffic beside the weights. No lookup reads it, and a cell has none
+ * until a {@link Stamp} or an incident reaches it. Each array is by the slots in {@link
+ * Shape.Edges}, or empty if all would be 0.
+ *
+ * @param endSeconds unsigned
+ * @param observedMillis the latest so far; it outlasts the speed, so that no older one follows
+ * @param alarmSecond when the cell's {@link Expiry} is due, which is no later than any end; or 0
+ */
+public record Annotations(
+    long cell, int[] endSeconds, long[] observedMillis, long alarmSecond, List<Block> blocks) {
+  /**
+   * An edge that incidents close. If it exists, it has a {@link Closure} meanwhile.
+   *
+   * @param closedByRow whether that closure stays once they have all ended
+   */
+  public record Block(long from, long to, boolean closedByRow, List<Long> incidents) {
+    Block with(long incident) {
+      return new Block(
+          from,
+          to,
+          closedByRow,
+          Stream.concat(incidents.stream(), Stream.of(incident)).distinct().toList());
+    }
+
+    Block without(long incident) {
+      return new Block(
+          from, to, closedByRow, incidents.stream().filter(it -> it != incident).toList());
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package meridian.rules;
+
+import java.util.List;
+
+/**
+ * Replaces an incident, or ends it if the new one has no edges. Like a row, it counts only while
+ * the map whose names it uses is served.
+ *
+ * @param blocks one for each of the incident's cells
+ */
+public record IncidentReport(long map, Incident incident, List<Change> blocks) {
+  /** A write that changes nothing, and that only rules with incidents and stamps accept. */
+  public static final IncidentReport NOTHING = ending(-1, 0);
+
+  public static IncidentReport ending(long map, long id) {
+    return new IncidentReport(map, new Incident(id, "", new long[0], 0, new long[0], 0), List.of());
+  }
+}

@@ -1,0 +1,101 @@
+package meridian.rules;
+
+import blackboard.api.Bag;
+import blackboard.api.Keys;
+import blackboard.api.Out;
+import blackboard.api.Rows;
+import blackboard.api.Rules;
+import blackboard.api.Slot;
+import blackboard.api.Table;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/**
+ * The rules that begin and end incidents. They speak only to the served map's cells, which pass
+ * each block on to the next map as they do traffic.
+ */
+final class IncidentRules {
+  private final Table<Long, Catalog> catalogs;
+  private final CellMail mail;
+  private final Table<Long, Incident> incidents;
+  private final Bag<Long, IncidentReport> reports;
+  private final Bag<Long, Incident.Deadline> deadlines;
+
+  IncidentRules(Rules rules, Keys<Long> numbers, Table<Long, Catalog> catalogs, CellMail mail) {
+    this.catalogs = catalogs;
+    this.mail = mail;
+    incidents = rules.table(Incident.class, numbers, _ -> Catalog.KEY, Incident::id);
+    reports = rules.bag(IncidentReport.class, numbers, _ -> Catalog.KEY).inOrder();
+    deadlines =
+        rules
+            .bag(Incident.Deadline.class, numbers, _ -> Catalog.KEY)
+            .merge(Incident.Deadline::id, (_, later) -> later);
+  }
+
+  void define(Rules rules) {
+    rules
+        .rule("report incident", reports)
+        .with(incidents.rows())
+        .with(catalogs.slot())
+        .fire(this::replace);
+    rules
+        .rule("end incident", deadlines)
+        .at(deadline -> Instant.ofEpochMilli(deadline.endMillis()))
+        .with(incidents.rows())
+        .with(catalogs.slot())
+        .fire((deadline, all, served, out) ->
+            all.find(deadline.id())
+                .filter(it -> it.endMillis() != 0 && it.endMillis() == deadline.endMillis())
+                .ifPresent(it -> end(it, all, served.get(), out)));
+    rules
+        .rule("follow incident", mail.carried())
+        .with(mail.carried().gather())
+        .with(incidents.rows())
+        .with(catalogs.slot())
+        .fire((_, news, all, served, _) ->
+            news.stream()
+                .collect(Collectors.groupingBy(Incident.Carried::id))
+                .forEach((id, some) ->
+                    all.find(id).ifPresent(it -> all.put(follow(it, some, served.get())))));
+  }
+
+  private void replace(IncidentReport report, Rows<Incident> all, Slot<Catalog> served, Out out) {
+    if (!served.exists() || served.get().map() != report.map()) {
+      return;
+    }
+    Incident next = report.incident();
+    Optional<Incident> before = all.find(next.id());
+    before.ifPresent(it -> end(it, all, served.get(), out));
+    if (next.ends().length > 0) {
+      all.put(next);
+      report.blocks().forEach(change -> out.emit(mail.changes(), change));
+    }
+    // A deadline of 0 fires at once and ends nothing, so it removes the old timer.
+    if (next.endMillis() != 0 || before.filter(it -> it.endMillis() != 0).isPresent()) {
+      out.emit(deadlines, new Incident.Deadline(next.id(), next.endMillis()));
+    }
+  }
+
+  private void end(Incident incident, Rows<Incident> all, Catalog served, Out out) {
+    all.remove(incident.id());
+    Edit lifting = Edit.Traffic.of(Edit.Traffic.UNBLOCK_ALL, incident.id());
+    LongStream.of(incident.cells())
+        .filter(served::has)
+        .forEach(cell -> out.emit(mail.changes(), new Change(cell, lifting)));
+  }
+
+  /** With the first news of a map, it forgets the cells of those that are gone. */
+  private static Incident follow(Incident it, List<Incident.Carried> news, Catalog served) {
+    long map = news.stream().mapToLong(Incident.Carried::map).reduce(it.nextMap(), Math::max);
+    long[] cells =
+        LongStream.concat(
+                LongStream.of(it.cells()).filter(cell -> map == it.nextMap() || served.has(cell)),
+                news.stream().mapToLong(Incident.Carried::cell))
+            .distinct()
+            .toArray();
+    return new Incident(it.id(), it.name(), it.ends(), it.endMillis(), cells, map);
+  }
+}
