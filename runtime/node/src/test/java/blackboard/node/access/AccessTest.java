@@ -5,6 +5,14 @@ import static java.time.Duration.ZERO;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import blackboard.net.Address;
+import java.nio.ByteBuffer;
+import java.net.Socket;
+import blackboard.core.mesh.Peers;
+import blackboard.core.mesh.Handshake;
+import blackboard.wire.Speaks;
+import blackboard.wire.Envelope;
+import blackboard.wire.codec.Codec;
 import blackboard.client.Access;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
@@ -218,6 +226,29 @@ class AccessTest {
     assertThat(other.node(cluster.address(1), new NodeRequest.GetJar(program)).join())
         .isInstanceOf(NodeReply.Refused.class);
     assertForbidden(catchThrowable(() -> other.control(new ControlRequest.GetJar(program)).join()));
+  }
+
+  @Test
+  void aCallerWithNeitherKeyNorTokenGetsNoAnswer() throws IOException {
+    byte[] question = Codec.of(NodeRequest.class).encode(new NodeRequest.GetMap(0));
+    var peer = cluster.nodes.get(1).diagnosis().join().orElseThrow().status().self();
+    for (byte[] frame :
+        List.of(
+            Codec.of(Envelope.class).encode(new Envelope.ToNode(Speaks.CALL, 0, question)),
+            // It names another cluster, so a member gets a refusal and disturbs no link.
+            new Handshake.Hello(1, peer, 1, Peers.UNKNOWN, 1).frame())) {
+      assertThat(isAnswered(OWNER, frame)).isTrue();
+      assertThat(isAnswered("all", frame)).isFalse();
+    }
+  }
+
+  private static boolean isAnswered(String holder, byte[] frame) throws IOException {
+    try (Socket socket = cluster.credentialsOf(holder).sslContext().getSocketFactory().createSocket()) {
+      socket.connect(Address.parse(cluster.address(1)).resolve());
+      byte[] greeting = socket.getInputStream().readNBytes(8);
+      socket.getOutputStream().write(ByteBuffer.allocate(12 + frame.length).put(greeting).putInt(frame.length).put(frame).array());
+      return socket.getInputStream().read() >= 0;
+    }
   }
 
   @Test
