@@ -5,14 +5,6 @@ import static java.time.Duration.ZERO;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import blackboard.net.Address;
-import java.nio.ByteBuffer;
-import java.net.Socket;
-import blackboard.core.mesh.Peers;
-import blackboard.core.mesh.Handshake;
-import blackboard.wire.Speaks;
-import blackboard.wire.Envelope;
-import blackboard.wire.codec.Codec;
 import blackboard.client.Access;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
@@ -22,6 +14,9 @@ import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.Space;
 import blackboard.client.transport.Futures;
+import blackboard.core.mesh.Handshake;
+import blackboard.core.mesh.Peers;
+import blackboard.net.Address;
 import blackboard.node.Embedded;
 import blackboard.node.Ran;
 import blackboard.node.verbs.Workshop;
@@ -29,11 +24,16 @@ import blackboard.node.verbs.Workshop.Divide;
 import blackboard.node.verbs.Workshop.Note;
 import blackboard.node.verbs.Workshop.Stock;
 import blackboard.node.verbs.Workshop.Total;
+import blackboard.wire.Envelope;
+import blackboard.wire.Speaks;
 import blackboard.wire.access.Role;
+import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -243,10 +243,18 @@ class AccessTest {
   }
 
   private static boolean isAnswered(String holder, byte[] frame) throws IOException {
-    try (Socket socket = cluster.credentialsOf(holder).sslContext().getSocketFactory().createSocket()) {
+    try (Socket socket =
+        cluster.credentialsOf(holder).sslContext().getSocketFactory().createSocket()) {
       socket.connect(Address.parse(cluster.address(1)).resolve());
       byte[] greeting = socket.getInputStream().readNBytes(8);
-      socket.getOutputStream().write(ByteBuffer.allocate(12 + frame.length).put(greeting).putInt(frame.length).put(frame).array());
+      socket
+          .getOutputStream()
+          .write(
+              ByteBuffer.allocate(12 + frame.length)
+                  .put(greeting)
+                  .putInt(frame.length)
+                  .put(frame)
+                  .array());
       return socket.getInputStream().read() >= 0;
     }
   }
