@@ -27,6 +27,7 @@ import meridian.graph.Copy;
 import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
 import meridian.index.Route.Detail;
+import meridian.index.isochrone.Isochrones;
 import meridian.index.position.Atlas;
 import meridian.index.position.Box;
 import meridian.index.position.Line;
@@ -436,6 +437,16 @@ public final class RoadIndex {
                 page.vertices(),
                 to -> best(origin, Snap.node(to), Detail.PATH).path()));
     return page;
+  }
+
+  /** The areas within up to so long of a start or a finish. It is empty without coordinates. */
+  public Optional<Isochrones> isochrones(Snap place, Snap.End end, long longest) {
+    refuseIfDamaged();
+    if (isMap()) {
+      // This also refuses the older maps whose routes through zones could be wrong.
+      requireStreets("an isochrone");
+    }
+    return atlas().map(_ -> new Isochrones(nodes, place, end, aboveGround(), longest));
   }
 
   public TrafficBatch traffic(List<TrafficRow> rows) {

@@ -67,8 +67,12 @@ public record Zones(Nodes nodes) {
   public Networks networks(Snap place) {
     return place.isNode()
         ? networks(nodes.end(place.from()))
-        : Networks.of(
-            IntStream.concat(along(place.from(), place.to()), along(place.to(), place.from())));
+        : networks(place.from(), place.to());
+  }
+
+  /** Those of the points along the segment between two ids. */
+  public Networks networks(long from, long to) {
+    return Networks.of(IntStream.concat(along(from, to), along(to, from)));
   }
 
   /** A segment lies on a network if it leads from one of that network's copies to another. */

@@ -40,13 +40,16 @@ final class RouteReply {
 
   /** Says where one end of the trip was put, unless that end is an origin. */
   void end(String name, Place asked, @Nullable Snap snap) {
-    if (snap == null) {
-      return;
+    if (snap != null) {
+      end(json, name, asked, snap);
     }
+  }
+
+  static void end(JsonBytes json, String name, Place asked, Snap snap) {
     json.raw(",\"").raw(name).raw("\":").number(snap.at().id());
     if (asked instanceof Place.Position) {
       json.raw(",\"").raw(name).raw("_snap\":{\"position\":");
-      position(snap.at().longitude(), snap.at().latitude());
+      position(json, snap.at().longitude(), snap.at().latitude());
       json.raw(",\"distance\":").tenths(Math.round(snap.metres() * 10));
       json.raw(snap.connected() ? ",\"connected\":true" : ",\"connected\":false");
       json.raw(snap.closed() ? ",\"closed\":true}" : "}");
@@ -62,14 +65,13 @@ final class RouteReply {
     if (geometry) {
       json.raw(",\"geometry\":[");
       for (int i = 0; i < line.size(); i++) {
-        json.beforeItem(i);
-        position(line.longitudes()[i], line.latitudes()[i]);
+        position(json.beforeItem(i), line.longitudes()[i], line.latitudes()[i]);
       }
       json.raw(']');
     }
   }
 
-  private void position(int longitude, int latitude) {
+  static void position(JsonBytes json, int longitude, int latitude) {
     json.raw('[').millionths(longitude).raw(',').millionths(latitude).raw(']');
   }
 

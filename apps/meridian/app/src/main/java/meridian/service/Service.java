@@ -222,6 +222,7 @@ public final class Service implements AutoCloseable {
     var tables = new TableReplies(link);
     TableApi.addTo(routes, tables);
     Incidents.addTo(routes, AT_A_RUN, link);
+    IsochroneApi.addTo(routes, link);
     MapPage.addTo(routes, link);
     new OsrmApi(link, tables, lookups.count).addTo(routes);
     return routes.allowing(options.origins());

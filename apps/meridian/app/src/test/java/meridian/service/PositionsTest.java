@@ -2,6 +2,7 @@ package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import blackboard.client.Deployment;
 import blackboard.node.Embedded;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** What replies say of positions on a scrap of road, and on a road that is closed. */
@@ -137,6 +139,40 @@ class PositionsTest {
           """)
   void aBadTableGetsItsReason(String body, String reason) {
     assertThatThrownBy(() -> client.post("/v1/table", body)).hasMessageContaining(reason);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"from", "to"})
+  void anIsochroneIsGeoJsonWithTheLargestAreaFirst(String side) {
+    JsonNode reply = client.get("/v1/isochrone?seconds=32,64&" + side + "=" + SHOP);
+    assertThat(reply.path("type").asString()).isEqualTo("FeatureCollection");
+    assertThat(reply.path(side + "_snap").path("position")).hasToString("[" + SHOP + "]");
+    assertThat(reply.findValues("seconds")).hasToString("[64, 32]");
+    for (JsonNode feature : reply.path("features")) {
+      List<JsonNode> ring = feature.at("/geometry/coordinates/0/0").valueStream().toList();
+      assertThat(ring.getFirst()).isEqualTo(ring.getLast());
+      // A thousandth of a degree takes 16 s.
+      assertThat(ring.stream().mapToDouble(point -> point.get(0).asDouble()).max().orElseThrow())
+          .isCloseTo(0.0025 + feature.at("/properties/seconds").asDouble() / 16_000, within(0.0002));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          seconds=60                              | either from=PLACE or to=PLACE
+          from=1&to=2&seconds=60                  | either from=PLACE or to=PLACE
+          from=1                                  | seconds is missing
+          from=1&seconds=0                        | from 1 to 86400
+          from=1&seconds=60,                      | from 1 to 86400
+          from=1&seconds=1,2,3,4,5,6,7,8,9,10,11  | at most 10 limits
+          from=99&seconds=60                      | unknown vertex 99
+          to=5,5&seconds=60                       | beyond the radius
+          """)
+  void aBadIsochroneGetsItsReason(String query, String reason) {
+    assertThatThrownBy(() -> client.get("/v1/isochrone?" + query)).hasMessageContaining(reason);
   }
 
   @Test

@@ -86,6 +86,10 @@ public record Trips(Tables tables, Nodes nodes) {
     return stop(snap, end, this::nominalWeight);
   }
 
+  public Terminal terminal(Snap snap, Snap.End end) {
+    return stop(snap, end).terminal;
+  }
+
   Stop stop(Snap snap, Snap.End end) {
     return stop(snap, end, this::liveWeight);
   }
@@ -104,11 +108,10 @@ public record Trips(Tables tables, Nodes nodes) {
       side(snap.to(), snap.from(), 1 - snap.share(), weights).ifPresent(sides::add);
     }
     return new Stop(
-        snap, sides, sides.isEmpty() ? Terminal.NONE : terminal(snap.at(), sides, end, weights));
+        snap, sides, sides.isEmpty() ? Terminal.NONE : legs(snap.at(), sides, end, weights));
   }
 
-  private Terminal terminal(
-      Located at, List<Side> sides, Snap.End end, LongBinaryOperator weights) {
+  private Terminal legs(Located at, List<Side> sides, Snap.End end, LongBinaryOperator weights) {
     var homes = new Homes(tables);
     var vertices = new LongArrayList();
     var times = new LongArrayList();

@@ -1,0 +1,5 @@
+/** The areas that lie within some time of a place. */
+@NullMarked
+package meridian.index.isochrone;
+
+import org.jspecify.annotations.NullMarked;
