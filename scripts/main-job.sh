@@ -8,6 +8,7 @@
 #   PARTITIONS      the loader's choice by default
 #   GENERATE        more flags for `meridian generate`, such as --shuffle or --grid
 #   GRAPH, COORDS   files to use in place of a generated graph
+#   MAP=1           generate an OpenStreetMap map, on which --positions can be given
 #   RELEASE_AT      load the graph again with --replace, this many seconds after the driver starts
 #   TMPDIR          where the graph and the nodes' data go; it should be a real disk
 set -euo pipefail
@@ -47,6 +48,10 @@ watch_room() {
 }
 
 echo "Seed $seed, in $work" >&2
+if [[ -n ${MAP:-} ]]; then
+  "$home/meridian" generate --map --out "$work" --seed "$seed" --edges "${EDGES:-50000000}" >&2
+  GRAPH=$work/map.osm.pbf
+fi
 if [[ -n ${GRAPH:-} ]]; then
   graph=("$GRAPH" ${COORDS:+--coords "$COORDS"})
   source=(--graph "${graph[@]}")

@@ -19,12 +19,12 @@ final class RoutesBody {
       JsonMapper.shared().writer().with(JsonWriteFeature.ESCAPE_NON_ASCII);
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
-  private record Asked(@Nullable String origin, @Nullable Long from, long to, boolean path) {
+  private record Asked(@Nullable String origin, @Nullable String from, String to, boolean path) {
     static Asked of(Lookup lookup) {
       Origin origin = lookup.origin();
       return origin == null
-          ? new Asked(null, lookup.from(), lookup.to(), lookup.path())
-          : new Asked(origin.name(), null, lookup.to(), lookup.path());
+          ? new Asked(null, lookup.fromPlace(), lookup.toPlace(), lookup.path())
+          : new Asked(origin.name(), null, lookup.toPlace(), lookup.path());
     }
   }
 

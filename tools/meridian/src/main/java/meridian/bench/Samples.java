@@ -9,6 +9,8 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 import meridian.check.Answer;
 import meridian.generate.Lookup;
+import meridian.generate.Position;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -74,6 +76,14 @@ final class Samples {
         json.path("reachable").asBoolean() ? json.path("time").asLong() : -1,
         lookup.path()
             ? json.path("path").valueStream().mapToLong(JsonNode::asLong).toArray()
-            : null);
+            : null,
+        asked(lookup.fromAt(), json.path("from_snap")),
+        asked(lookup.toAt(), json.path("to_snap")));
+  }
+
+  private static Answer.@Nullable Asked asked(@Nullable Position at, JsonNode snap) {
+    return at == null
+        ? null
+        : new Answer.Asked(at.longitude(), at.latitude(), snap.path("distance").asDouble(0));
   }
 }

@@ -1,7 +1,9 @@
 package meridian.check;
 
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import meridian.graph.Origin;
 import org.jspecify.annotations.Nullable;
 
@@ -11,9 +13,29 @@ import org.jspecify.annotations.Nullable;
  * @param origin where it starts, if not at the vertex with the id {@code from}
  * @param time negative if the reply says unreachable
  * @param path null if none was asked for
+ * @param fromAt the position that was asked for in place of {@code from}, if one was
+ * @param toAt the same for {@code to}
  */
 public record Answer(
-    @Nullable Origin origin, long from, long to, long run, long time, long @Nullable [] path) {
+    @Nullable Origin origin,
+    long from,
+    long to,
+    long run,
+    long time,
+    long @Nullable [] path,
+    @Nullable Asked fromAt,
+    @Nullable Asked toAt) {
+  /** A position in millionths of a degree, and how far the reply says that it was moved. */
+  public record Asked(int longitude, int latitude, double snapMetres) {}
+
+  public Answer(
+      @Nullable Origin origin, long from, long to, long run, long time, long @Nullable [] path) {
+    this(origin, from, to, run, time, path, null, null);
+  }
+
+  Stream<Asked> positions() {
+    return Stream.concat(Stream.ofNullable(fromAt), Stream.ofNullable(toAt));
+  }
 
   long[] starts() {
     return origin == null ? new long[] {from} : origin.vertices();
@@ -57,6 +79,7 @@ public record Answer(
   }
 
   String describe() {
-    return "%s to %d at run %d".formatted(origin == null ? from : origin.name(), to, run);
+    Object start = origin == null ? Objects.requireNonNullElse(fromAt, from) : origin.name();
+    return "%s to %s at run %d".formatted(start, Objects.requireNonNullElse(toAt, to), run);
   }
 }

@@ -2,9 +2,11 @@ package meridian.check;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import meridian.graph.Copy;
 import meridian.graph.Graph;
@@ -94,12 +96,17 @@ public final class Dijkstra {
    * @param weights each edge's weight, negative if it is closed
    */
   public int search(int start, int[] weights, IntPredicate goal) {
+    return search(Map.of(start, 0L), weights, _ -> true, goal);
+  }
+
+  /** The same from several vertices, each with its time, over only the times that pass a test. */
+  int search(Map<Integer, Long> starts, int[] weights, LongPredicate isWanted, IntPredicate goal) {
     for (int i = 0; i < reached.size(); i++) {
       times[reached.get(i)] = UNREACHED;
     }
     reached.elementsCount = 0;
     var queue = new PriorityQueue<Entry>();
-    reach(start, 0, -1, queue);
+    starts.forEach((start, time) -> reach(start, time, -1, queue));
     while (!queue.isEmpty()) {
       Entry next = queue.remove();
       int vertex = next.vertex();
@@ -112,8 +119,9 @@ public final class Dijkstra {
       for (int arc = firstArc[vertex]; arc < firstArc[vertex + 1]; arc++) {
         int edge = edges[arc];
         long weight = edge >= 0 ? weights[edge] : edge == SplitMap.CROSSING ? PER_CROSSING : 0;
-        if (weight >= 0 && next.time() + weight < times[ends[arc]]) {
-          reach(ends[arc], next.time() + weight, vertex, queue);
+        long time = next.time() + weight;
+        if (weight >= 0 && time < times[ends[arc]] && isWanted.test(time)) {
+          reach(ends[arc], time, vertex, queue);
         }
       }
     }

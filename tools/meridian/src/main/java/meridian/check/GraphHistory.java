@@ -1,20 +1,17 @@
 package meridian.check;
 
 import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.IntHashSet;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import meridian.graph.Graph;
-import meridian.graph.Networks;
 import meridian.graph.SplitMap;
 import meridian.graph.TrafficRow;
+import org.jspecify.annotations.Nullable;
 
 /** The history of a graph that is held whole. It names an edge by its number. */
 public final class GraphHistory implements TrafficHistory {
@@ -57,10 +54,11 @@ public final class GraphHistory implements TrafficHistory {
     Dijkstra backward = split == null ? Dijkstra.backward(graph) : Dijkstra.backward(graph, split);
     long threadBytes = 4L * graph.edgeCount() + 24L * graph.vertexCount();
     long threads = Runtime.getRuntime().maxMemory() / 4 / threadBytes;
+    var nearby = new NearbyRoads(graph, answers.stream().flatMap(Answer::positions).toList());
     var next = new AtomicInteger();
     return IntStream.range(0, Math.clamp(threads, 1, MAX_THREADS))
         .parallel()
-        .mapToObj(_ -> new Replay(backward.fork()).check(byRun, next))
+        .mapToObj(_ -> new Replay(backward.fork(), nearby).check(byRun, next))
         .flatMap(List::stream)
         .toList();
   }
@@ -68,11 +66,15 @@ public final class GraphHistory implements TrafficHistory {
   /** One thread's walk forward through the runs. */
   private final class Replay {
     private final Dijkstra backward;
+    private final @Nullable MapCheck onMap;
     private final int[] weights = graph.weights().clone();
     private long run = -1;
 
-    Replay(Dijkstra backward) {
+    Replay(Dijkstra backward, NearbyRoads nearby) {
       this.backward = backward;
+      SplitMap split = graph.split();
+      onMap =
+          split == null ? null : new MapCheck(graph, new MapRoutes(graph, split, backward), nearby);
     }
 
     List<String> check(List<Answer> byRun, AtomicInteger next) {
@@ -94,11 +96,11 @@ public final class GraphHistory implements TrafficHistory {
     }
 
     private String fault(Answer answer) {
+      if (onMap != null) {
+        return onMap.fault(answer, weights, this::pathFault);
+      }
       int[] sources = Arrays.stream(answer.starts()).mapToInt(graph::vertexOf).sorted().toArray();
-      int end = graph.vertexOf(answer.to());
-      SplitMap split = graph.split();
-      long time =
-          split == null ? leastTime(sources, end, answer.limit()) : leastTime(sources, end, split);
+      long time = leastTime(sources, graph.vertexOf(answer.to()), answer.limit());
       return answer.fault(time > answer.limit() ? -1 : time, path -> pathFault(answer, path));
     }
 
@@ -108,23 +110,6 @@ public final class GraphHistory implements TrafficHistory {
           backward.search(
               end, weights, v -> backward.time(v) > limit || Arrays.binarySearch(sources, v) >= 0);
       return found < 0 ? -1 : backward.time(found);
-    }
-
-    /** The same on a map, where the starts on the main network count as one. */
-    private long leastTime(int[] sources, int end, SplitMap split) {
-      long[] labels = split.graph().ids();
-      var waiting = IntHashSet.from(Arrays.stream(sources).map(split::start).toArray());
-      var _ = backward.search(split.end(end), weights, v -> waiting.remove(v) && waiting.isEmpty());
-      Networks atEnd = Networks.at(labels, split.end(end));
-      Map<Integer, Long> costs = new HashMap<>();
-      for (int start : Arrays.stream(sources).map(split::start).toArray()) {
-        long cost = backward.time(start);
-        boolean banned = cost >= Dijkstra.PER_CROSSING && Networks.at(labels, start).meet(atEnd);
-        if (cost != Dijkstra.UNREACHED && !banned) {
-          costs.merge(Networks.startsOnMain(labels, start) ? -1 : start, cost, Math::min);
-        }
-      }
-      return costs.values().stream().mapToLong(it -> it % Dijkstra.PER_CROSSING).min().orElse(-1);
     }
 
     private String pathFault(Answer answer, long[] path) {

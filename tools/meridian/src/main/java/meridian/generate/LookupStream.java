@@ -2,7 +2,9 @@ package meridian.generate;
 
 import java.util.List;
 import meridian.generate.Lookup.Kind;
+import meridian.graph.Graph;
 import meridian.graph.Origin;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Endless lookups: half from origins, each as likely as another, and half between two vertices (85%
@@ -13,13 +15,21 @@ public final class LookupStream {
   private final List<Origin> origins;
   private final Dice dice;
 
-  LookupStream(Terrain terrain, List<Origin> origins, Dice dice) {
+  /** The map, if lookups give positions on it in place of ids. */
+  private final @Nullable Graph positioned;
+
+  LookupStream(Terrain terrain, List<Origin> origins, Dice dice, @Nullable Graph positioned) {
+    this.positioned = positioned;
     this.terrain = terrain;
     this.origins = List.copyOf(origins);
     this.dice = dice;
   }
 
   public Lookup next() {
+    return positioned == null ? nextByIds() : nextByIds().byPosition(positioned, dice);
+  }
+
+  private Lookup nextByIds() {
     boolean path = dice.chance(0.1);
     if (!origins.isEmpty() && dice.chance(0.5)) {
       Origin origin = origins.get(dice.below(origins.size()));

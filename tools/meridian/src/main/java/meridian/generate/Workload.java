@@ -8,6 +8,7 @@ import java.util.stream.LongStream;
 import meridian.generate.Terrain.Road;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
+import org.jspecify.annotations.Nullable;
 
 /** The main job's origins, traffic and lookups, for any graph. Safe to share between threads. */
 public final class Workload {
@@ -22,6 +23,9 @@ public final class Workload {
   /** The stretches that take a quarter of all updates. They are drawn with the first traffic. */
   private final List<List<Road>> busiest = new ArrayList<>();
 
+  /** The map, if lookups give positions on it in place of ids. */
+  private @Nullable Graph positioned;
+
   private Workload(Terrain terrain, long edges, long seed) {
     this.terrain = terrain;
     this.seed = seed;
@@ -31,6 +35,13 @@ public final class Workload {
   /** The seed decides which places are busy. */
   public static Workload of(Graph graph, long seed) {
     return new Workload(new GraphTerrain(graph, new Dice(seed)), graph.edgeCount(), seed);
+  }
+
+  /** The same on a map, but its lookups give positions near their nodes. */
+  public static Workload byPosition(Graph map, long seed) {
+    Workload workload = of(map, seed);
+    workload.positioned = map;
+    return workload;
   }
 
   public static Workload of(CountryParts country, long seed) {
@@ -72,6 +83,6 @@ public final class Workload {
   }
 
   public LookupStream lookups(List<Origin> origins, long streamSeed) {
-    return new LookupStream(terrain, origins, new Dice(streamSeed));
+    return new LookupStream(terrain, origins, new Dice(streamSeed), positioned);
   }
 }

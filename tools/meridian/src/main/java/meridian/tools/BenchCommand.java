@@ -35,6 +35,7 @@ import meridian.generate.Lookup;
 import meridian.generate.Workload;
 import meridian.graph.BadInputException;
 import meridian.graph.Graph;
+import meridian.osm.OpenStreetMap;
 import meridian.service.ServiceClient;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -183,6 +184,11 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Send lookups as the driver there says, and leave the report to it.")
   private @Nullable URI first;
 
+  @Option(
+      names = "--positions",
+      description = "On a map, look up positions near its nodes in place of their ids.")
+  private boolean positions;
+
   @Option(names = "--reset", description = "Undo earlier traffic first.")
   private boolean reset;
 
@@ -206,6 +212,10 @@ public final class BenchCommand implements Callable<Integer> {
             .map(CommandedCluster::new);
     if (local.isEmpty() && kills.size() + joins.size() > 0) {
       throw new BadInputException("--kill-at and --join-at need --cluster, as a folder");
+    }
+    if (positions && !OpenStreetMap.isMap(file)) {
+      throw new BadInputException(
+          "--positions needs an OpenStreetMap map, such as meridian generate --map writes");
     }
     List<LoadPlan> plans = rates.stream().map(this::plan).toList();
     var services = urls.stream().map(url -> new ServiceClient(url, cluster.credentials())).toList();
@@ -272,7 +282,8 @@ public final class BenchCommand implements Callable<Integer> {
     }
     Graph graph = graphs.read(file, progress);
     OldCollections.prepare(graph.edgeCount() * 30L + rowBytes);
-    return Subject.of(graph, Workload.of(graph, seed));
+    return Subject.of(
+        graph, positions ? Workload.byPosition(graph, seed) : Workload.of(graph, seed));
   }
 
   private void awaitStart() throws InterruptedException {

@@ -65,9 +65,7 @@ public record Zones(Nodes nodes) {
   }
 
   public Networks networks(Snap place) {
-    return place.isNode()
-        ? networks(nodes.end(place.from()))
-        : networks(place.from(), place.to());
+    return place.isNode() ? networks(nodes.end(place.from())) : networks(place.from(), place.to());
   }
 
   /** Those of the points along the segment between two ids. */

@@ -28,6 +28,7 @@ import javax.net.SocketFactory;
 import meridian.graph.TrafficCsv;
 import meridian.graph.TrafficRow;
 import meridian.index.RoadIndex;
+import meridian.index.position.Located;
 
 /**
  * Sends made-up requests to a private copy of the service, which saves nothing, so that the JVM has
@@ -169,11 +170,14 @@ final class ServiceWarmup {
     int closures = random.nextInt(8) == 0 ? 1 : LOOKUPS_PER_ROUND;
     for (int i = 0; i < LOOKUPS_PER_ROUND; i++) {
       long[] pair = index.randomPair(random, stage, i == 0 ? Integer.MAX_VALUE : random.nextInt(4));
-      String from =
-          random.nextInt(4) == 0 && !origins.isEmpty() ? origin(random) : "from=" + pair[0];
+      boolean byPosition = index.isMap() && random.nextBoolean();
+      String start = "from=" + (byPosition ? near(index, pair[0], random) : pair[0]);
+      String to = "&to=" + (byPosition ? near(index, pair[1], random) : pair[1]);
+      String from = random.nextInt(4) == 0 && !origins.isEmpty() ? origin(random) : start;
       String run = random.nextInt(LOOKUPS_PER_FRESH_ONE) == 0 ? "&wait_ms=20" : "&stale=ok";
       String path = random.nextInt(8) == 0 ? "&path=true" : "";
-      requests.add("GET /v1/route?" + from + "&to=" + pair[1] + run + path + headers + "\r\n");
+      String geometry = byPosition && random.nextBoolean() ? "&geometry=true" : "";
+      requests.add("GET /v1/route?" + from + to + run + path + geometry + headers + "\r\n");
       int weight =
           i == 0 ? TrafficRow.RESET : i <= closures ? TrafficRow.CLOSED : random.nextInt(100_000);
       for (int repeat = random.nextInt(3); repeat > 0; repeat--) {
@@ -187,6 +191,13 @@ final class ServiceWarmup {
         "POST /v1/traffic%sIdempotency-Key: %d\r\nContent-Length: %d\r\n\r\n%s"
             .formatted(headers, random.nextLong(), rows.length(), rows));
     return requests;
+  }
+
+  private static String near(RoadIndex index, long node, RandomGenerator random) {
+    Located spot = index.spot(node).orElseThrow();
+    return (spot.longitude() + random.nextInt(-300, 300)) / 1e6
+        + ","
+        + (spot.latitude() + random.nextInt(-300, 300)) / 1e6;
   }
 
   private String origin(RandomGenerator random) {

@@ -50,12 +50,19 @@ class IsochronesTest {
           Snap.End other = end == Snap.End.START ? Snap.End.FINISH : Snap.End.START;
           Snap snap = index.snap(longitude(west, east), (int) (north * 1000), other).orElseThrow();
           Route route =
-              end == Snap.End.START ? index.route(centre, snap, false) : index.route(snap, centre, false);
+              end == Snap.End.START
+                  ? index.route(centre, snap, false)
+                  : index.route(snap, centre, false);
           if (snap.metres() < 1
-              && (route.reachable() ? Math.abs(route.time() - limit) > BLUR_MILLIS : snap.connected())) {
-            Point point = area.getFactory().createPoint(new Coordinate((west + east) / 1000, north / 1000));
+              && (route.reachable()
+                  ? Math.abs(route.time() - limit) > BLUR_MILLIS
+                  : snap.connected())) {
+            Point point =
+                area.getFactory().createPoint(new Coordinate((west + east) / 1000, north / 1000));
             boolean isWithin = route.reachable() && route.time() <= limit;
-            assertThat(area.contains(point)).as("seed %d: %s, %s", seed, snap, route).isEqualTo(isWithin);
+            assertThat(area.contains(point))
+                .as("seed %d: %s, %s", seed, snap, route)
+                .isEqualTo(isWithin);
             seen.merge(isWithin, 1, Integer::sum);
           }
         }
@@ -77,7 +84,9 @@ class IsochronesTest {
       map.node(node, longitude(west, node % SIDE) / 1000.0, Math.floorDiv(node, SIDE), "");
       for (int other : new int[] {node % SIDE == 0 ? -1 : node - 1, node - SIDE}) {
         if (other >= 0 && random.nextInt(6) > 0) {
-          String tag = List.of("oneway=yes", "oneway=-1", "access=destination", "").get(Math.min(3, random.nextInt(10)));
+          String tag =
+              List.of("oneway=yes", "oneway=-1", "access=destination", "")
+                  .get(Math.min(3, random.nextInt(10)));
           map.way(++way, "highway=road," + tag, node, other);
           if (random.nextInt(12) == 0) {
             closures.add(new TrafficRow(node, other, TrafficRow.CLOSED));
@@ -86,7 +95,8 @@ class IsochronesTest {
       }
     }
     var space = new Interpreter();
-    space.load(map.read(folder), List.of(), new CellTree.Sizes(6, 2, random.nextInt(3) == 0 ? 8 : 1000));
+    space.load(
+        map.read(folder), List.of(), new CellTree.Sizes(6, 2, random.nextInt(3) == 0 ? 8 : 1000));
     var index = new RoadIndex(space);
     index.traffic(closures).tuples().forEach(space::write);
     space.runInStages();

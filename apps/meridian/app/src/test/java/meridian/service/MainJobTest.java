@@ -41,6 +41,21 @@ class MainJobTest {
   }
 
   @Test
+  void lookupsByPositionAreExactOnAGeneratedMap(@TempDir Path folder) throws IOException {
+    try (var shell = new Shell(folder)) {
+      shell.succeed("generate --map --out . --edges 30000");
+      shell.succeed("generate --graph map.osm.pbf --out .");
+      shell.succeed("load --cluster c map.osm.pbf --origins origins.csv");
+      Shell.Result result =
+          shell.run(
+              "bench map.osm.pbf --positions --rate 300 --warm-up 1 --seconds 2 --url "
+                  + shell.serve("--threads 2").url());
+      assertThat(result.exit()).as("%s", result).isIn(0, 3);
+      assertThat(result.out()).contains(": 0 wrong").containsPattern("pair lookups +\\d+ +0 ");
+    }
+  }
+
+  @Test
   void longSearchesOfAGraphWithoutSmallCutsAreExactOnTheirOwnThreads(@TempDir Path folder)
       throws IOException {
     var random = new SplittableRandom(1);

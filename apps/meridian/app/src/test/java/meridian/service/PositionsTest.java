@@ -153,7 +153,8 @@ class PositionsTest {
       assertThat(ring.getFirst()).isEqualTo(ring.getLast());
       // A thousandth of a degree takes 16 s.
       assertThat(ring.stream().mapToDouble(point -> point.get(0).asDouble()).max().orElseThrow())
-          .isCloseTo(0.0025 + feature.at("/properties/seconds").asDouble() / 16_000, within(0.0002));
+          .isCloseTo(
+              0.0025 + feature.at("/properties/seconds").asDouble() / 16_000, within(0.0002));
     }
   }
 

@@ -16,7 +16,9 @@ final class CostGrid implements RoadWalk.Canvas {
   private static final int MOST_SQUARES_ACROSS = 500;
   private static final double LEAST_SQUARE_METRES = 10;
 
-  /** Land counts as its nearest road does up to so far from it, or this share of the whole width. */
+  /**
+   * Land counts as its nearest road does up to so far from it, or this share of the whole width.
+   */
   private static final double LEAST_MARGIN_METRES = 200;
 
   private static final double MARGIN_SHARE = 0.02;
@@ -62,7 +64,8 @@ final class CostGrid implements RoadWalk.Canvas {
       if (area.contains(x, y)) {
         int row = (int) ((y - area.getMinY()) / squareMetres);
         int square = row * columns + (int) ((x - area.getMinX()) / squareMetres);
-        costs[square] = Math.min(costs[square], fromCost + (long) (share * (double) (toCost - fromCost)));
+        costs[square] =
+            Math.min(costs[square], fromCost + (long) (share * (double) (toCost - fromCost)));
       }
     }
   }

@@ -82,7 +82,10 @@ final class Outline {
     return squares.get(row * columns + column);
   }
 
-  /** A hole is a face too. Each point of a ring lies between a square that is in and one that is out. */
+  /**
+   * A hole is a face too. Each point of a ring lies between a square that is in and one that is
+   * out.
+   */
   private boolean isFilled(Polygon face) {
     Coordinate[] ring = face.getExteriorRing().getCoordinates();
     var beside = new Coordinate(Math.floor(ring[0].x), Math.floor(ring[0].y));

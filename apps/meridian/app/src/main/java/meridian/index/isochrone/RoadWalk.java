@@ -71,7 +71,8 @@ final class RoadWalk implements Descent.Visitor {
 
   @Override
   public boolean enters(SettledCell parent, int child, boolean isNear) {
-    return isNear || canvas.wantsAllIn(Box.at(nodes.tables().places(parent.rows.cell).boxes(), child));
+    return isNear
+        || canvas.wantsAllIn(Box.at(nodes.tables().places(parent.rows.cell).boxes(), child));
   }
 
   @Override
@@ -120,7 +121,9 @@ final class RoadWalk implements Descent.Visitor {
     int near = centre.forward ? tail : head;
     int far = centre.forward ? head : tail;
     long cost = cell.costs[near];
-    if (weight >= 0 && cost < Times.NEVER && !isBanned(cost, names[tail], spots[tail], spots[head])) {
+    if (weight >= 0
+        && cost < Times.NEVER
+        && !isBanned(cost, names[tail], spots[tail], spots[head])) {
       canvas.draw(spots[near], cost, spots[far], cost + weight);
     } else if (!isScrap(tailLabel, headLabel)) {
       canvas.draw(spots[near], Times.NEVER, spots[far], Times.NEVER);

@@ -3,7 +3,7 @@ package meridian.index.position;
 import meridian.graph.Earth;
 
 /** Finds the point of a segment that is nearest to one position, in millionths of a degree. */
-final class Projection {
+public final class Projection {
   /** Positions are kept to about a tenth of a metre, so a point this near a node is that node. */
   private static final double AT_NODE_METRES = 0.2;
 
@@ -11,14 +11,14 @@ final class Projection {
   private final int latitude;
   private final double eastScale;
 
-  Projection(int longitude, int latitude) {
+  public Projection(int longitude, int latitude) {
     this.longitude = longitude;
     this.latitude = latitude;
     this.eastScale = Earth.eastScale(latitude);
   }
 
   /** Gives the same point for both directions. Its share is 0 or 1 just if it lies at a node. */
-  Snap onto(Located one, Located other) {
+  public Snap onto(Located one, Located other) {
     Located from = one.id() < other.id() ? one : other;
     Located to = one.id() < other.id() ? other : one;
     double east = Earth.shortWay(to.longitude() - from.longitude());

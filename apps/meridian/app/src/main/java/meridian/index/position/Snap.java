@@ -1,5 +1,7 @@
 package meridian.index.position;
 
+import java.util.Comparator;
+
 /**
  * The point of the graph that stands for a position: a node, or a point along a map's segment.
  *
@@ -21,6 +23,12 @@ public record Snap(
     boolean connected,
     boolean closed,
     Direction direction) {
+  /** Ties go by ids, so that a position has one nearest point for both ends and at every run. */
+  public static final Comparator<Snap> NEAREST_FIRST =
+      Comparator.comparingDouble(Snap::metres)
+          .thenComparingLong(Snap::from)
+          .thenComparingLong(Snap::to);
+
   public Snap(Located at, double metres, long from, long to, double share, boolean connected) {
     this(at, metres, from, to, share, connected, false, Direction.EITHER);
   }
@@ -59,7 +67,7 @@ public record Snap(
   }
 
   /** The node, if it lies at an end of its segment. */
-  Snap orItsNode() {
+  public Snap orItsNode() {
     return share == 0 || share == 1 ? new Snap(at, metres, at.id(), at.id(), 0, connected) : this;
   }
 
@@ -68,7 +76,7 @@ public record Snap(
     return (from == other.from && to == other.to) || (from == other.to && to == other.from);
   }
 
-  boolean isAt(Snap other) {
+  public boolean isAt(Snap other) {
     return from == other.from && to == other.to && share == other.share;
   }
 

@@ -1,7 +1,6 @@
 package meridian.index.position;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import meridian.graph.Copy;
 import meridian.index.Tables;
@@ -12,12 +11,6 @@ import meridian.rules.Shape;
  * moved off one could end up with a shorter trip.
  */
 final class Snapper extends OutwardSearch {
-  /** Ties go by ids, so that a position has one nearest point for both ends and at every run. */
-  private static final Comparator<Snap> BEST_FIRST =
-      Comparator.comparingDouble(Snap::metres)
-          .thenComparingLong(Snap::from)
-          .thenComparingLong(Snap::to);
-
   /** A point, and what the edges through it have said of it. */
   private static final class Found {
     final Snap snap;
@@ -107,7 +100,7 @@ final class Snapper extends OutwardSearch {
   /** The entry for a point. It is not kept if enough others are better. */
   private Found rank(Snap snap) {
     int rank = found.size();
-    while (rank > 0 && BEST_FIRST.compare(snap, found.get(rank - 1).snap) <= 0) {
+    while (rank > 0 && Snap.NEAREST_FIRST.compare(snap, found.get(rank - 1).snap) <= 0) {
       rank--;
     }
     if (rank < found.size() && found.get(rank).snap.isAt(snap)) {
