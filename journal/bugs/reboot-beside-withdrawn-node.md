@@ -22,7 +22,7 @@ if those are a majority. The abstention ends when the leader names the voter ane
 |---|---|
 | Withdraw only where the replicas can be rebuilt | One small or full node of three would stop all writes again. A node can also be outgrown while it is away. |
 | Demote the outgrown voter to a learner | Then it could not help after being given room, if one of the other two had died. Every reader of a group's members would need a case for it. |
-| A proof of a clean stop | The rebooted node here was killed. It may also have been wiped. |
+| [A proof of a clean stop](../proving-a-clean-stop.md) | The rebooted node here was killed. It may also have been wiped. |
 | Confirm the term, and stay sure | The abstainer lacks the entry that names the new folder, so it and the old folder could elect a leader without the newer commits. `RestartRuleTest` shows that. |
 | A new message between replicas | It would close a link to 0.4.0. A call to the node is refused harmlessly, so it works before `cluster finalize`, and its reply cannot be a stale one. |
 

@@ -1,5 +1,7 @@
 package blackboard.core;
 
+import blackboard.core.agent.Redemption;
+import blackboard.core.agent.Lineage;
 import blackboard.core.agent.Agent;
 import blackboard.core.agent.Dismissal;
 import blackboard.core.agent.Enrolment;
@@ -30,6 +32,8 @@ public final class Node implements Network.Receiver, AutoCloseable {
   private final NodeConfig config;
   private final NodeParts parts;
   private final Enrolment enrolment;
+  private final Lineage lineage;
+  private final Redemption redemption;
   private volatile @Nullable Agent agent;
   private boolean closed;
 
@@ -38,12 +42,14 @@ public final class Node implements Network.Receiver, AutoCloseable {
     this.config = config;
     this.parts = parts;
     enrolment = new Enrolment(config, parts, this::serve);
-    parts.network().execute(enrolment::start);
+    lineage = new Lineage(parts.storage());
+    redemption = new Redemption(parts, lineage, () -> Optional.ofNullable(agent));
+    parts.network().execute(() -> redemption.start(enrolment::start));
   }
 
   private void serve(Incarnation self, ClusterMap map) {
     if (!closed) {
-      agent = new Agent(self, map, config, parts, this::dismissed);
+      agent = new Agent(self, map, config, parts, lineage, this::dismissed);
       agent.start();
       parts.events().serving(self.node());
     }
@@ -115,12 +121,17 @@ public final class Node implements Network.Receiver, AutoCloseable {
     }
   }
 
-  /** Hands over what the node leads, so that its stop costs no election. */
-  public void prepareToStop(Runnable done) {
+  /**
+   * Hands over what the node leads, so that its stop costs no election, and prepares the proof that
+   * its folder is the latest. The node may serve no more afterwards.
+   *
+   * @param losesWitness whether the witness is known not to last until the next start
+   */
+  public void prepareToStop(boolean losesWitness, Runnable done) {
     if (agent == null || closed) {
       done.run();
     } else {
-      agent.prepareToStop(done);
+      agent.prepareToStop(losesWitness, done);
     }
   }
 
@@ -129,6 +140,7 @@ public final class Node implements Network.Receiver, AutoCloseable {
   public void close() {
     closed = true;
     enrolment.close();
+    redemption.close();
     if (agent != null) {
       agent.close();
     }

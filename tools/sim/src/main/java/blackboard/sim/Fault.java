@@ -3,7 +3,7 @@ package blackboard.sim;
 /** The large faults that {@link Nemesis} injects. {@link Weather} has the small ones. */
 enum Fault {
   KILL,
-  /** A node hands over what it leads, ends, and is started again. */
+  /** A node hands over what it leads, ends, and is started again, perhaps after a reboot. */
   PLANNED_STOP,
   POWER_CUT,
   CRASH_MID_STEP,

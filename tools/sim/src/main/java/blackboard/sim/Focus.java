@@ -33,6 +33,8 @@ enum Focus {
   BIRTH,
   /** Disks go back in time, or fill, while replicas move. */
   DISKS,
+  /** Nodes stop cleanly while others are down, and copies of the stopped folders come back. */
+  REBOOTS,
   /** Many nodes, and every storm ends in a partial cut that work must get round. */
   CUTS,
   /** Every storm is followed by two faults that last; see {@link Endurance}. */
@@ -92,6 +94,9 @@ enum Focus {
                   POWER_CUT_ALL,
                   PASSING_SPACE,
                   CRASH_MID_STEP));
+      case REBOOTS ->
+          lean(drawn, dice, dice.nextInt(3, 6), false,
+              List.of(Fault.PLANNED_STOP, Fault.PLANNED_STOP, OLD_DISK, OTHER_FOLDER, POWER_CUT, Fault.ISOLATE, CRASH_MID_STEP));
       case CUTS ->
           lean(drawn, dice, dice.nextInt(5, 9), false, List.of(Fault.PARTIAL_CUT, POWER_CUT_ALL));
       case LASTING -> lean(drawn, dice, dice.nextInt(3, 8), false, List.of(POWER_CUT_ALL));

@@ -1,5 +1,7 @@
 package blackboard.sim;
 
+import java.util.HashSet;
+import java.util.Set;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 
@@ -42,6 +44,7 @@ final class Nemesis {
 
   private final Map<Integer, Map<String, byte[]>> backups = new HashMap<>();
   private final Map<Integer, SimDisk.Folder> otherFolders = new HashMap<>();
+  private final Set<Integer> mayClaimWrongly = new HashSet<>();
   private long longestFaultNanos;
   private @Nullable SimNode spoilt;
   private int leastNodes = 3;
@@ -233,10 +236,10 @@ final class Nemesis {
     return isReplicated() && (spoilt == null || spoilt.equals(node) || isRepaired(spoilt));
   }
 
-  /** A folder that was left intact takes itself for sure until it has heard otherwise. */
+  /** A folder that was left intact, or with a token, takes itself for sure until it has heard otherwise. */
   private boolean isRepaired(SimNode node) {
     return cluster.isSound(node)
-        && (!otherFolders.containsKey(node.id()) || cluster.isCurrentEverywhere(node));
+        && (!mayClaimWrongly.contains(node.id()) || cluster.isCurrentEverywhere(node));
   }
 
   /** Whether every group has had three voters. Only {@link #leastNodes} lets one fall below. */
@@ -282,9 +285,15 @@ final class Nemesis {
 
   private void restartAsPlanned(SimNode node) {
     world.coverage().count("node: was asked to stop");
-    Runnable end = node.terminate();
+    Runnable end = node.terminate(dice.nextBoolean());
     later(() -> {
       end.run();
+      if (!node.isRunning()) {
+        // The most dangerous copy is one that holds a token.
+        backUp(node);
+        mayClaimWrongly.add(node.id());
+        dice.pick(List.<Runnable>of(node::kill, node::dropCache, node::cutPower)).run();
+      }
       node.start();
     });
   }
@@ -329,6 +338,7 @@ final class Nemesis {
       world.coverage().count(WENT_BACK);
       node.noteEarlierFolder();
     }
+    mayClaimWrongly.add(node.id());
     otherFolders.put(node.id(), node.disk.exchange(next));
   }
 

@@ -140,9 +140,13 @@ final class SimDisk {
   /** A folder that no node is using, with the witness that it had. */
   record Folder(Map<String, byte[]> files, byte[] witness) {}
 
+  Folder folder() {
+    return new Folder(copy(), witness);
+  }
+
   /** Takes another folder in place of this one, which it returns. */
   Folder exchange(Folder other) {
-    var own = new Folder(copy(), witness);
+    Folder own = folder();
     restore(other.files);
     witness = other.witness;
     return own;

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine with one disk, on which a real {@link Node} is started again and again. */
 final class SimNode {
+  static final String REDEEMED = "node: redeemed the token of a clean stop";
+  static final String NOT_REDEEMED = "node: found its token spent or forgotten";
+
   /** A program takes real nodes long to load, so a slow one is late to each new revision. */
   private static final long LOADING_NANOS = 50 * Timeline.MILLIS;
 
@@ -306,6 +309,11 @@ final class SimNode {
 
   /** As SIGTERM: it hands over its leads, and then ends. Running the result ends it at once. */
   Runnable terminate() {
+    return terminate(false);
+  }
+
+  /** The same, saying whether the node knows that its machine is going down. */
+  Runnable terminate(boolean losesWitness) {
     SimProcess self = process();
     Runnable end =
         () -> {
@@ -315,7 +323,7 @@ final class SimNode {
         };
     self.execute(() ->
         Optional.ofNullable(node)
-            .ifPresent(it -> it.prepareToStop(() -> world.timeline().after(0, end))));
+            .ifPresent(it -> it.prepareToStop(losesWitness, () -> world.timeline().after(0, end))));
     return end;
   }
 
@@ -504,6 +512,10 @@ final class SimNode {
       world.note(SimNode.this + ": " + message);
       if (message.startsWith("this node is slow")) {
         world.coverage().count("node: limped");
+      } else if (message.contains("has vouched")) {
+        world.coverage().count(REDEEMED);
+      } else if (message.contains("cannot vouch")) {
+        world.coverage().count(NOT_REDEEMED);
       } else if (message.startsWith("this node is unfit")) {
         world.coverage().count("node: withdrew");
       }

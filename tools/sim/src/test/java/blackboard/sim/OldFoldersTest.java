@@ -46,6 +46,25 @@ class OldFoldersTest {
     assertThat(script.readAll(Note.class)).hasSize(4);
   }
 
+  @Test
+  void theWitnessOfAFolderThatWasLeftDoesNotCoverACopyOfItsSuccessor() {
+    Script script = new Script(3, 4, new TreeSum(false));
+    SimNode moved = script.cluster.node(3);
+    moved.kill();
+    SimDisk.Folder first = moved.disk.exchange(new SimDisk.Folder(moved.disk.copy(), new byte[0]));
+    moved.start();
+    script.rest();
+    script.runFor(SECONDS);
+    Map<String, byte[]> copy = moved.disk.copy();
+    script.await(script.space.write(script.onePerPartition()));
+
+    script.cluster.nodes().forEach(SimNode::kill);
+    moved.disk.exchange(new SimDisk.Folder(copy, first.witness()));
+    moved.start();
+    script.runFor(5 * SECONDS);
+    assertThat(replicas(moved)).hasSize(5).noneMatch(it -> it.sure());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 300})
   void aCopyOfTheOnceLoneNodeLeadsNothingThoughOnlyOneMemberAnswers(int diskSlowdown) {

@@ -92,6 +92,11 @@ class ThemedStormsTest {
   }
 
   @Test
+  void noCopyOfACleanlyStoppedFolderPassesForTheLatest() {
+    storm(3, _ -> new Jobs(3), List.of(Fault.PLANNED_STOP, OLD_DISK, KILL), SimNode.REDEEMED, SimNode.NOT_REDEEMED);
+  }
+
+  @Test
   void powerCutsAndDamageLoseNoSavedTuple() {
     storm(
         3,

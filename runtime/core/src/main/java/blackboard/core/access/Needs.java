@@ -144,11 +144,13 @@ public final class Needs {
           anywhere(Need.ANY_TOKEN);
       case NodeRequest.Reserve it -> new ById(Need.ADMIN, it.space());
       case NodeRequest.TryProgram _ -> anywhere(Need.ANY_ADMIN);
-      case NodeRequest.Abandon _ -> anywhere(Need.CLUSTER_ADMIN);
+      case NodeRequest.Abandon _, NodeRequest.GetIntact _ -> anywhere(Need.CLUSTER_ADMIN);
       case NodeRequest.Follow _,
           NodeRequest.Introduce _,
           NodeRequest.Forward _,
           NodeRequest.Abstain _,
+          NodeRequest.IssueStopToken _,
+          NodeRequest.RedeemStopToken _,
           NodeRequest.WantLead _ ->
           anywhere(Need.NODE);
     };

@@ -56,6 +56,8 @@ public final class Agent implements Owner {
   private final Replicas replicas;
   private final PartnerSurvey partners;
   private final Withdrawal withdrawal;
+  private final Lineage lineage;
+  private final TokenKeeper keeper;
 
   /** Addresses that nodes have announced and the map lacks; it cannot change without a majority. */
   private final Map<Integer, String> announced = new HashMap<>();
@@ -68,6 +70,7 @@ public final class Agent implements Owner {
   private boolean joining;
   private boolean draining;
   private String joinProblem = "";
+  private boolean stopping;
   private boolean dismissed;
   private boolean closed;
 
@@ -81,12 +84,15 @@ public final class Agent implements Owner {
       ClusterMap map,
       NodeConfig config,
       NodeParts parts,
+      Lineage lineage,
       Consumer<Dismissal> whenDismissed) {
     self = incarnation.node();
     this.incarnation = incarnation;
     this.whenDismissed = whenDismissed;
     this.config = config;
     this.parts = parts;
+    this.lineage = lineage;
+    keeper = new TokenKeeper(parts.storage(), parts.random());
     saved = map;
     history = new MapHistory(map);
     grid = new Grid(map, self);
@@ -114,6 +120,9 @@ public final class Agent implements Owner {
   }
 
   public void start() {
+    if (level().isAtLeast(FormatLevel.V5)) {
+      lineage.save();
+    }
     draining = map().member(self).map(Member::draining).orElse(false);
     jars.want(saved);
     replicas.match(saved);
@@ -130,9 +139,11 @@ public final class Agent implements Owner {
     parts.network().schedule(1 + parts.random().nextLong(config.tuning().beatMillis()), this::beat);
   }
 
-  /** Hands over what this node leads, within a few seconds at most. */
-  public void prepareToStop(Runnable done) {
-    Farewell.begin(self, host, parts.network(), done);
+  /** Hands over what this node leads and may leave a {@link Pledge}, within a few seconds. */
+  public void prepareToStop(boolean losesWitness, Runnable done) {
+    stopping = true;
+    Runnable pledge = () -> new Pledging(this, parts, lineage, losesWitness).begin(done);
+    Farewell.begin(self, host, parts.network(), level().isAtLeast(FormatLevel.V5) ? pledge : done);
   }
 
   public void close() {
@@ -558,6 +569,12 @@ public final class Agent implements Owner {
           answer(caller, new NodeReply.Refused("node " + self + " is unfit"));
       case NodeRequest.Forward(int hops, ControlRequest report) ->
           calls.forward(hops, report, reply -> answer(caller, new NodeReply.Forwarded(reply)));
+      case NodeRequest.IssueStopToken _ when stopping || caller.isClient() ->
+          answer(caller, new NodeReply.Refused("node " + self + " issues no token"));
+      case NodeRequest.IssueStopToken(int node) ->
+          keeper.issue(node, map(), reply -> answer(caller, reply));
+      case NodeRequest.RedeemStopToken claim -> keeper.redeem(claim, reply -> answer(caller, reply));
+      case NodeRequest.GetIntact _ -> answer(caller, new NodeReply.Intact(lineage.intactGroups()));
       case NodeRequest.Abstain plea -> {
         if (!caller.isClient() && host.abstain(plea)) {
           parts.storage().sync(() -> answer(caller, new NodeReply.Noted()));

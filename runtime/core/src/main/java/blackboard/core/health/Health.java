@@ -1,5 +1,6 @@
 package blackboard.core.health;
 
+import java.util.function.IntPredicate;
 import blackboard.core.control.ReplicaSpread;
 import blackboard.core.host.GroupStatus;
 import blackboard.wire.Group;
@@ -99,6 +100,14 @@ public record Health(
           && Stream.concat(learners.stream(), placement.holders().stream())
               .filter(node -> !voters.contains(node))
               .anyMatch(node -> gone.contains(node) || !sure.contains(node));
+    }
+
+    /** The same, as if these of its replicas were sure too. */
+    GroupHealth trusting(IntPredicate intact) {
+      List<Integer> trusted =
+          answering.stream().filter(node -> sure.contains(node) || intact.test(node)).toList();
+      return new GroupHealth(group, placement, leader, bestLog, blank, voters, learners, consulted,
+          answering, trusted, current, problem);
     }
 
     private int sureVoters(Collection<Integer> gone) {

@@ -1,5 +1,6 @@
 package blackboard.core.health;
 
+import java.util.Map;
 import blackboard.core.health.Health.GroupHealth;
 import blackboard.wire.Group;
 import blackboard.wire.control.Member;
@@ -23,6 +24,16 @@ public record Removal(
     List<BestLog> waiting, List<Integer> survivors, List<Group> risky, List<String> obstacles) {
 
   public static Removal plan(Health health, Collection<Integer> gone) {
+    return plan(health, gone, Map.of());
+  }
+
+  /**
+   * Plans on an operator's word that no disk was restored.
+   *
+   * @param intact by node, the unsure replicas that then hold all that they have acknowledged
+   */
+  public static Removal plan(
+      Health health, Collection<Integer> gone, Map<Integer, List<Group>> intact) {
     List<BestLog> waiting = new ArrayList<>();
     TreeSet<Integer> survivors = new TreeSet<>();
     List<Group> risky = new ArrayList<>();
@@ -63,8 +74,10 @@ public record Removal(
         // A voter that has yet to open its replica would not hear. The next plan has its group.
         waiting.add(group.bestLog());
         survivors.addAll(group.answering());
-        if (group.couldLoseDataWithout(gone)
-            || group.mayHaveGrownWithout(gone)
+        GroupHealth trusted =
+            group.trusting(node -> intact.getOrDefault(node, List.of()).contains(group.group()));
+        if (trusted.couldLoseDataWithout(gone)
+            || trusted.mayHaveGrownWithout(gone)
             || (outnumbered && !group.placement().replicas().containsAll(rest))) {
           risky.add(group.group());
         }

@@ -245,6 +245,11 @@ public final class Host implements Network.Receiver {
     return replica != null && replica.headroom.isOutgrown();
   }
 
+  /** See {@link Raft#reinstate}. */
+  public void reinstate(Group group, long sureBootId) {
+    withReplica(group, replica -> replica.raft.reinstate(sureBootId));
+  }
+
   /** See {@link Raft#abstain}. */
   public boolean abstain(NodeRequest.Abstain request) {
     Replica replica = replica(request.group());

@@ -30,6 +30,11 @@ record StoredLog(Storage storage, GroupLog log) implements Log {
   }
 
   @Override
+  public void reinstate(long sureBootId) {
+    log.reinstate(sureBootId);
+  }
+
+  @Override
   public byte[] state() {
     return log.state();
   }

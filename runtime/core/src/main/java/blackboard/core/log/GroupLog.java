@@ -17,6 +17,9 @@ public final class GroupLog {
   /** A group that has let this many requests for a checkpoint pass cannot write one. */
   private static final int PATIENCE_REQUESTS = 30;
 
+  /** One of a replica's boot ids, and whether it was sure under that. */
+  public record Boot(long id, boolean sure) {}
+
   private record Writing(long index, ImageWriter.Copy copy) {}
 
   private final Storage storage;
@@ -36,6 +39,8 @@ public final class GroupLog {
 
   /** About the size that a new checkpoint would have, if that has been said. */
   long stateBytes = Long.MAX_VALUE;
+
+  Optional<Boot> beforeReboot = Optional.empty();
 
   private boolean removed;
 
@@ -75,6 +80,17 @@ public final class GroupLog {
     bootId = storage.newBootId();
     sure = false;
     save();
+  }
+
+  /** Makes it sure under an earlier boot id, given that no other folder has used that since. */
+  public void reinstate(long sureBootId) {
+    bootId = sureBootId;
+    markSure();
+  }
+
+  /** What it was, if this start has made it unsure only for want of a witness. */
+  public Optional<Boot> beforeReboot() {
+    return beforeReboot;
   }
 
   /** What {@link #saveState} was last given; no bytes at first. */

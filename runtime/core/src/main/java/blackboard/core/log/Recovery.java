@@ -39,7 +39,6 @@ public final class Recovery {
 
   private final Disk disk;
   private final List<String> names;
-  private final Optional<Mark> witness;
   private final Map<Segment, Long> segments = new LinkedHashMap<>();
   private final List<String> damage = new ArrayList<>();
   private TreeMap<Group, Found> groups = new TreeMap<>();
@@ -47,6 +46,7 @@ public final class Recovery {
   private long bootId;
   private long lastNumber;
   private Mark end = Mark.START;
+  private Optional<Mark> witness;
   private boolean witnessed;
 
   /** The position after the last good frame. */
@@ -267,6 +267,11 @@ public final class Recovery {
       gap = endPosition == 0 ? "" : ", as " + describeGapBefore(opening.segment() - 1);
       groups.clear();
       segments.clear();
+      witnessed = false;
+    }
+    if (witnessed && opening.bootId() != bootId) {
+      // That start voided its own folder's witness, so these files have come from another folder.
+      witness = Optional.empty();
       witnessed = false;
     }
     bootId = opening.bootId();

@@ -372,7 +372,12 @@ public final class Storage implements AutoCloseable {
             new LogRecord.Replica(
                 replica.group(), newBootId(), false, replica.state(), replica.checkpoint(), 0);
       }
-      groups.put(replica.group(), new GroupLog(this, replica, found.entries));
+      var group = new GroupLog(this, replica, found.entries);
+      if (doubt.isPresent() && recovered.loss().isEmpty()) {
+        group.beforeReboot =
+            Optional.of(new GroupLog.Boot(found.replica.bootId(), found.replica.sure()));
+      }
+      groups.put(replica.group(), group);
     }
     // This opening makes every replica unsure in one frame, before any witness is written.
     log.begin(recovered.end());

@@ -14,6 +14,9 @@ public interface Log {
   /** Takes a new boot id, under which it is not sure. */
   void doubt();
 
+  /** Takes an earlier boot id again, under which it is sure. */
+  void reinstate(long sureBootId);
+
   /** The last state saved, or no bytes. */
   byte[] state();
 

@@ -348,6 +348,18 @@ public final class Raft {
   }
 
   /**
+   * Becomes sure again under an earlier boot id, on proof that no other folder has used that since.
+   * It does not if a leader has named a later one, or may be about to.
+   */
+  public void reinstate(long sureBootId) {
+    if (leader() == 0 && !Seat.isSupplanted(sureBootId, members().bootIdOf(self))) {
+      log.reinstate(sureBootId);
+      elections.countAfresh();
+      reviewMembers();
+    }
+  }
+
+  /**
    * Lets a leader commit without this replica where it would need every voter, and says whether it
    * did. The replica becomes unsure, or else it could make a majority with some folder that those
    * commits supplant. Its term shows that it has used no vote which another has forgotten.

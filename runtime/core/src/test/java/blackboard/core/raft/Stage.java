@@ -194,6 +194,12 @@ final class Stage {
     }
 
     @Override
+    public void reinstate(long sureBootId) {
+      bootId = sureBootId;
+      sure = true;
+    }
+
+    @Override
     public byte[] state() {
       return state;
     }

@@ -169,10 +169,16 @@ public final class ClusterCommand {
               names = "--accept-data-loss",
               description = "Go on even where saved data may be only on those nodes.")
           boolean acceptLoss,
+      @Option(
+              names = "--no-disk-restored",
+              description =
+                  "State that no running node's data folder is an old copy. Those that have only"
+                      + " been through a reboot then count as whole.")
+          boolean noDiskRestored,
       @Parameters(paramLabel = "NODE", arity = "1..*", split = ",", description = "Node ids.")
           List<Integer> nodes) {
     try (Target target = where.open()) {
-      Leavers removed = new Moves(target.probe(), where::progress).remove(nodes, acceptLoss);
+      Leavers removed = new Moves(target.probe(), where::progress).trustingDisks(noDiskRestored).remove(nodes, acceptLoss);
       target.local().ifPresent(cluster -> cluster.forget(removed));
       where.result("Removed " + Health.name(nodes) + ".");
     }

@@ -1,5 +1,8 @@
 package blackboard.node.cluster;
 
+import blackboard.wire.control.NodeRequest;
+import java.util.HashMap;
+import java.util.Map;
 import blackboard.core.health.Health;
 import blackboard.core.health.Removal;
 import blackboard.node.command.CommandException;
@@ -32,6 +35,9 @@ final class Moves {
   private final Consumer<String> progress;
   private final Set<Group> told = new HashSet<>();
 
+  /** Whether the operator has said that no disk was restored. */
+  private boolean trustsDisks;
+
   /** The partitions that a removal leaves without a replica, and so cannot move. */
   private List<Group> lost = List.of();
 
@@ -41,6 +47,11 @@ final class Moves {
   Moves(Probe probe, Consumer<String> progress) {
     this.probe = probe;
     this.progress = progress;
+  }
+
+  Moves trustingDisks(boolean noneWasRestored) {
+    trustsDisks = noneWasRestored;
+    return this;
   }
 
   void await() {
@@ -242,6 +253,18 @@ final class Moves {
                   + " %s instead; otherwise add --accept-data-loss, then drop and restore each such space")
               .formatted(ifRefused, health.describe(lost), Health.name(silent)));
     }
+    if (!removal.risky().isEmpty() && (trustsDisks || !acceptLoss)) {
+      Removal trusting = Removal.plan(health, silent, intactAmong(removal.survivors(), health));
+      if (trustsDisks) {
+        removal = trusting;
+      } else if (trusting.risky().isEmpty()) {
+        throw new CommandException(
+            ("%s: removing %s could lose saved data of %s, but only if another node's data folder"
+                    + " is an old copy. If none was restored or cloned, add --no-disk-restored;"
+                    + " otherwise start the node, or add --accept-data-loss")
+                .formatted(ifRefused, Health.name(silent), health.describe(removal.risky())));
+      }
+    }
     if (!removal.risky().isEmpty() && !acceptLoss) {
       throw new CommandException(
           ("%s: removing %s could lose saved data of %s. If the data folder can be had at all, start"
@@ -255,13 +278,31 @@ final class Moves {
     }
   }
 
+  private Map<Integer, List<Group>> intactAmong(List<Integer> nodes, Health health) {
+    Map<Integer, List<Group>> intact = new HashMap<>();
+    for (int node : nodes) {
+      if (ask(health, node, new NodeRequest.GetIntact()) instanceof NodeReply.Intact reply) {
+        intact.put(node, reply.groups());
+      }
+    }
+    return intact;
+  }
+
+  private NodeReply ask(Health health, int node, NodeRequest request) {
+    String address = health.map().member(node).orElseThrow().address();
+    return probe.node(address, request, 10_000).join().orElseThrow(() -> unanswered(node));
+  }
+
+  private static CommandException unanswered(int node) {
+    return new CommandException("node " + node + " did not answer; run this command again");
+  }
+
   private void tell(Health health, List<Integer> nodes, Removal removal) {
     told.addAll(removal.waitingGroups());
     var abandon = removal.word(health, nodes);
     for (int node : removal.survivors()) {
-      String address = health.map().member(node).orElseThrow().address();
-      if (!(probe.node(address, abandon, 10_000).join().orElse(null) instanceof NodeReply.Status)) {
-        throw new CommandException("node " + node + " did not answer; run this command again");
+      if (!(ask(health, node, abandon) instanceof NodeReply.Status)) {
+        throw unanswered(node);
       }
     }
     if (!removal.waiting().isEmpty()) {

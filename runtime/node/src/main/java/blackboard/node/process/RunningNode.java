@@ -221,7 +221,8 @@ public final class RunningNode implements AutoCloseable {
     Node started = node;
     if (started != null && !ended.isDone()) {
       var prepared = new CompletableFuture<Boolean>();
-      network.execute(() -> started.prepareToStop(() -> prepared.complete(true)));
+      boolean losesWitness = !disk.hasWitness() || Shutdown.isUnderWay();
+      network.execute(() -> started.prepareToStop(losesWitness, () -> prepared.complete(true)));
       // The loop itself may be what hangs.
       prepared.completeOnTimeout(false, MOST_PREPARING_SECONDS, TimeUnit.SECONDS).join();
     }

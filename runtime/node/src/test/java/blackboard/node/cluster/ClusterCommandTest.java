@@ -335,6 +335,27 @@ class ClusterCommandTest {
   }
 
   @Test
+  void afterAPowerCutTheOperatorsWordOnTheDisksEndsTheWait() throws IOException {
+    start(3);
+    cluster.awaitHealthy(PATIENCE);
+    send();
+    cluster.kill(List.of(1, 2, 3));
+    for (int node : List.of(1, 2)) {
+      // A witness is tied to its folder's lock file.
+      Files.move(cluster.data(node).resolve("lock"), folder.resolve("old-lock-" + node));
+      cluster.start(node);
+    }
+    Deadline deadline = Deadline.inSeconds(PATIENCE.toSeconds());
+    while (cluster.probe().health().filter(it -> it.nodes().size() == 2).isEmpty()) {
+      assertThat(deadline.pause(100)).isTrue();
+    }
+    assertThat(fail("remove", "3")).contains("--no-disk-restored");
+    succeed("remove", "3", "--no-disk-restored");
+    send();
+    assertEachArrivedOnce();
+  }
+
+  @Test
   void aRemovedNodesDataStaysEvenWhenItsIdIsUsedAgain() throws IOException {
     start(3);
     cluster.awaitHealthy(PATIENCE);

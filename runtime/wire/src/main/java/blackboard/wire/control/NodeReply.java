@@ -1,5 +1,6 @@
 package blackboard.wire.control;
 
+import blackboard.wire.Group;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Since;
 import java.util.List;
@@ -99,6 +100,17 @@ public sealed interface NodeReply {
    */
   @Since(value = 5, anyLevel = true)
   record Security(long savedVersion, List<String> warnings) implements NodeReply {}
+
+  @Since(5)
+  record StopToken(long token) implements NodeReply {}
+
+  /** Whether the caller is the one process that has redeemed that token. */
+  @Since(5)
+  record Redeemed(boolean isGranted) implements NodeReply {}
+
+  /** The node's unsure replicas that have lost nothing, unless its folder is an old copy. */
+  @Since(value = 5, anyLevel = true)
+  record Intact(List<Group> groups) implements NodeReply {}
 
   /** The caller's map after this reply, if the reply makes it newer. */
   default Optional<ClusterMap> advance(Optional<ClusterMap> had) {

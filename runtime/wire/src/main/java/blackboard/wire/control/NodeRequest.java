@@ -119,4 +119,20 @@ public sealed interface NodeRequest {
    */
   @Since(value = 5, anyLevel = true)
   record Abstain(Group group, int leader, long term, long reachedEpoch) implements NodeRequest {}
+
+  /** From a node that is stopping. Gets {@link NodeReply.StopToken}. */
+  @Since(5)
+  record IssueStopToken(int node) implements NodeRequest {}
+
+  /**
+   * From a node that has found a token in its folder. Gets {@link NodeReply.Redeemed}.
+   *
+   * @param claim names the asking process
+   */
+  @Since(5)
+  record RedeemStopToken(int node, long token, long claim) implements NodeRequest {}
+
+  /** Gets {@link NodeReply.Intact}, or a refusal from a node of 0.4.0. */
+  @Since(value = 5, anyLevel = true)
+  record GetIntact() implements NodeRequest {}
 }

@@ -1,0 +1,89 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.core.health.Removal;
+import blackboard.core.limits.Eras;
+import blackboard.sim.TreeSum.Note;
+import blackboard.wire.FormatLevel;
+import blackboard.wire.Group;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All machines lose power, node 3 never returns, and the operator vouches for the other disks. */
+class NoDiskRestoredTest {
+  private static final List<Integer> GONE = List.of(3);
+
+  @ParameterizedTest
+  @CsvSource({"4,1", "5,1", "5,3"})
+  void theSurvivorsGoOnWithEveryWriteThoughOnlyOneHadIt(int level, int powerCuts) {
+    Script script = writeWithoutFirst(new FormatLevel(level));
+    for (int i = 0; i < powerCuts; i++) {
+      rebootSurvivors(script);
+    }
+    assertThat(Removal.plan(script.health(), GONE).risky()).hasSize(5);
+
+    Removal removal = planTrusting(script);
+    assertThat(removal.risky()).isEmpty();
+    var word = removal.word(script.health(), GONE);
+    removal.survivors().forEach(node -> ask(script, node, word));
+
+    assertThat(script.readAll(Note.class)).hasSize(4);
+    assertThat(script.cluster.node(1).status().orElseThrow().replicas())
+        .allMatch(it -> Eras.of(it.term()) == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theWordDoesNotCoverADiskThatHasLostSomething(boolean isEmptied) {
+    Script script = writeWithoutFirst(FormatLevel.V5);
+    SimNode second = script.cluster.node(2);
+    second.kill();
+    Map<String, byte[]> files = second.disk.copy();
+    files.forEach((name, bytes) -> {
+      if (name.startsWith("log-")) {
+        bytes[2000] ^= 1;
+      }
+    });
+    second.disk.restore(isEmptied ? Map.of() : files);
+
+    for (int i = 0; i < 3; i++) {
+      rebootSurvivors(script);
+      assertThat(planTrusting(script).risky()).hasSize(5);
+    }
+  }
+
+  private static Script writeWithoutFirst(FormatLevel level) {
+    Script script = new Script(3, 4, new TreeSum(false), level);
+    script.runFor(SECONDS);
+    script.cluster.node(1).cutPower();
+    script.await(script.space.write(script.onePerPartition()));
+    script.cluster.node(3).destroy();
+    return script;
+  }
+
+  private static void rebootSurvivors(Script script) {
+    script.cluster.nodes().forEach(SimNode::cutPower);
+    script.cluster.nodes().forEach(SimNode::start);
+    script.runFor(20 * SECONDS);
+  }
+
+  private static Removal planTrusting(Script script) {
+    Map<Integer, List<Group>> intact = new HashMap<>();
+    for (int node : List.of(1, 2)) {
+      intact.put(node, ((NodeReply.Intact) ask(script, node, new NodeRequest.GetIntact())).groups());
+    }
+    return Removal.plan(script.health(), GONE, intact);
+  }
+
+  private static NodeReply ask(Script script, int node, NodeRequest request) {
+    return script.await(script.clients.operator().node(script.cluster.node(node).address(), request));
+  }
+}
