@@ -189,7 +189,7 @@ public final class Blackboard implements AutoCloseable {
       byte[] layout = check(jar, null).layout().encode();
       Futures.await(RevisionWait.tryOnNodes(client, currentMap(), jar, layout));
       int partitions = options.partitions().orElse(0);
-      int replicas = options.replicas().orElse(ClusterMap.USUAL_REPLICAS);
+      int replicas = options.replicas().orElseGet(() -> currentMap().defaultReplicas());
       Futures.await(NodeRoom.forPartitions(client, partitions, replicas));
       return revise(token ->
           new ControlRequest.CreateSpace(

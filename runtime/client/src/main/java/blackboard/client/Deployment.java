@@ -7,8 +7,8 @@ import java.util.OptionalInt;
  *
  * @param partitions empty for a count that suits the cluster
  * @param traced whether each task's inputs and outputs are recorded
- * @param replicas 3, or 5 to outlive any two nodes; empty for 3 in a new space, and no change in an
- *     old one
+ * @param replicas 3, or 5 to outlive any two nodes; empty for no change in an old space, and in a
+ *     new one for 3, or for 5 on 50 hosts or more
  */
 public record Deployment(OptionalInt partitions, boolean traced, OptionalInt replicas) {
   public static final Deployment DEFAULT = new Deployment(OptionalInt.empty(), false);

@@ -1,12 +1,12 @@
 package blackboard.core;
 
-import blackboard.core.agent.Redemption;
-import blackboard.core.agent.Lineage;
 import blackboard.core.agent.Agent;
 import blackboard.core.agent.Dismissal;
 import blackboard.core.agent.Enrolment;
+import blackboard.core.agent.Lineage;
 import blackboard.core.agent.NodeConfig;
 import blackboard.core.agent.NodeParts;
+import blackboard.core.agent.Redemption;
 import blackboard.core.mesh.Handshake;
 import blackboard.wire.Envelope;
 import blackboard.wire.Network;

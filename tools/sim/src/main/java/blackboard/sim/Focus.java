@@ -95,8 +95,19 @@ enum Focus {
                   PASSING_SPACE,
                   CRASH_MID_STEP));
       case REBOOTS ->
-          lean(drawn, dice, dice.nextInt(3, 6), false,
-              List.of(Fault.PLANNED_STOP, Fault.PLANNED_STOP, OLD_DISK, OTHER_FOLDER, POWER_CUT, Fault.ISOLATE, CRASH_MID_STEP));
+          lean(
+              drawn,
+              dice,
+              dice.nextInt(3, 6),
+              false,
+              List.of(
+                  Fault.PLANNED_STOP,
+                  Fault.PLANNED_STOP,
+                  OLD_DISK,
+                  OTHER_FOLDER,
+                  POWER_CUT,
+                  Fault.ISOLATE,
+                  CRASH_MID_STEP));
       case CUTS ->
           lean(drawn, dice, dice.nextInt(5, 9), false, List.of(Fault.PARTIAL_CUT, POWER_CUT_ALL));
       case LASTING -> lean(drawn, dice, dice.nextInt(3, 8), false, List.of(POWER_CUT_ALL));

@@ -1,7 +1,5 @@
 package blackboard.sim;
 
-import java.util.HashSet;
-import java.util.Set;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 
@@ -9,9 +7,11 @@ import blackboard.check.History.Span;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -236,7 +236,10 @@ final class Nemesis {
     return isReplicated() && (spoilt == null || spoilt.equals(node) || isRepaired(spoilt));
   }
 
-  /** A folder that was left intact, or with a token, takes itself for sure until it has heard otherwise. */
+  /**
+   * A folder that was left intact, or with a token, takes itself for sure until it has heard
+   * otherwise.
+   */
   private boolean isRepaired(SimNode node) {
     return cluster.isSound(node)
         && (!mayClaimWrongly.contains(node.id()) || cluster.isCurrentEverywhere(node));

@@ -1,11 +1,11 @@
 package blackboard.sim;
 
-import blackboard.wire.control.ControlRequest;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.sim.TreeSum.Note;
 import blackboard.wire.FormatLevel;
+import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.NodeStatus;
 import java.util.List;
 import java.util.Map;
@@ -113,7 +113,9 @@ class CleanStopTest {
     node(2).slowDownDisk(50);
     node(1).start();
     var coverage = script.world.coverage();
-    assertThat(script.world.timeline().runUntil(() -> coverage.of(SimNode.REDEEMED) > 0, 9 * SECONDS)).isTrue();
+    assertThat(
+            script.world.timeline().runUntil(() -> coverage.of(SimNode.REDEEMED) > 0, 9 * SECONDS))
+        .isTrue();
     node(2).dropCache();
     node(2).start();
     node(2).mendDisk();
@@ -134,7 +136,8 @@ class CleanStopTest {
     List.of(3, 4, 5).forEach(id -> node(id).start());
     assertServes();
     node(1).start();
-    assertThat(script.world.timeline().runUntil(() -> script.cluster.isSound(node(1)), 9 * SECONDS)).isTrue();
+    assertThat(script.world.timeline().runUntil(() -> script.cluster.isSound(node(1)), 9 * SECONDS))
+        .isTrue();
     script.runFor(SECONDS / 50);
     Map<String, byte[]> copy = node(1).disk.copy();
     assertServes();
@@ -165,7 +168,8 @@ class CleanStopTest {
   @Test
   void aFolderThatWasDamagedAfterItsStopIsUnsure() {
     for (int i = 0; i < 100; i++) {
-      script.await(script.space.write(new Note(noteCount++, script.world.dice().longs(1000).toArray())));
+      script.await(
+          script.space.write(new Note(noteCount++, script.world.dice().longs(1000).toArray())));
     }
     script.runFor(2 * SECONDS);
     Map<String, byte[]> files = stopBesideDeadThird();
@@ -211,7 +215,9 @@ class CleanStopTest {
 
   private void assertUnsure(SimNode node) {
     script.runFor(10 * SECONDS);
-    assertThat(node.status().orElseThrow().replicas()).hasSize(3).noneMatch(NodeStatus.Replica::sure);
+    assertThat(node.status().orElseThrow().replicas())
+        .hasSize(3)
+        .noneMatch(NodeStatus.Replica::sure);
   }
 
   private SimNode node(int id) {

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.sim.TreeSum.Part;
 import blackboard.sim.TreeSum.Subtotal;
 import blackboard.wire.Group;
+import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.MapDelta;
+import blackboard.wire.control.Member;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -51,5 +54,22 @@ class FiveReplicasTest {
     script.await(script.space.write(leaves));
     script.finish();
     assertThat(script.readAll(Subtotal.class)).contains(new Subtotal(TreeSum.ROOT, sum));
+  }
+
+  @Test
+  void aNewSpaceGetsFiveFromFiftyStayingHostsOn() {
+    ClusterMap map = script.cluster.map().orElseThrow();
+    for (int id = 7; id <= 100; id++) {
+      map = with(map, id, Math.min(id, 49), false);
+    }
+    assertThat(map.defaultReplicas()).isEqualTo(3);
+    assertThat(with(map, 101, 50, true).defaultReplicas()).isEqualTo(3);
+    assertThat(with(map, 101, 50, false).defaultReplicas()).isEqualTo(5);
+  }
+
+  private static ClusterMap with(ClusterMap map, int id, int host, boolean draining) {
+    var profile = new Member.Profile(SimNode.addressOf(id), "", "host" + host, "", 1, 1);
+    var joined = new MapDelta.PutMember(new Member(id, profile, id, true, draining));
+    return map.apply(new MapDelta(map.version() + 1, List.of(joined)));
   }
 }

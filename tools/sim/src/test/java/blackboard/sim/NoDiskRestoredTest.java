@@ -78,12 +78,14 @@ class NoDiskRestoredTest {
   private static Removal planTrusting(Script script) {
     Map<Integer, List<Group>> intact = new HashMap<>();
     for (int node : List.of(1, 2)) {
-      intact.put(node, ((NodeReply.Intact) ask(script, node, new NodeRequest.GetIntact())).groups());
+      intact.put(
+          node, ((NodeReply.Intact) ask(script, node, new NodeRequest.GetIntact())).groups());
     }
     return Removal.plan(script.health(), GONE, intact);
   }
 
   private static NodeReply ask(Script script, int node, NodeRequest request) {
-    return script.await(script.clients.operator().node(script.cluster.node(node).address(), request));
+    return script.await(
+        script.clients.operator().node(script.cluster.node(node).address(), request));
   }
 }

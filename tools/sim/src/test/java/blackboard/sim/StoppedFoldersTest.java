@@ -30,7 +30,8 @@ class StoppedFoldersTest {
 
   @Test
   void aKeeperThatForgetsARedemptionIsCaught() {
-    assertThat(failures(200, true).findFirst().orElseThrow()).containsAnyOf("two leaders", "commit", "to contain");
+    assertThat(failures(200, true).findFirst().orElseThrow())
+        .containsAnyOf("two leaders", "commit", "to contain");
   }
 
   private static Stream<String> failures(int seeds, boolean keepersForget) {
@@ -106,7 +107,10 @@ class StoppedFoldersTest {
       SimDisk.Folder before = present.disk.folder();
       long count = script.world.coverage().of(SimNode.REDEEMED);
       suspect.start();
-      if (script.world.timeline().runUntil(() -> script.world.coverage().of(SimNode.REDEEMED) > count, SECONDS)) {
+      if (script
+          .world
+          .timeline()
+          .runUntil(() -> script.world.coverage().of(SimNode.REDEEMED) > count, SECONDS)) {
         present.kill();
         present.disk.exchange(before);
         present.start();

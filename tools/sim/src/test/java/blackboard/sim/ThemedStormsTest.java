@@ -93,7 +93,12 @@ class ThemedStormsTest {
 
   @Test
   void noCopyOfACleanlyStoppedFolderPassesForTheLatest() {
-    storm(3, _ -> new Jobs(3), List.of(Fault.PLANNED_STOP, OLD_DISK, KILL), SimNode.REDEEMED, SimNode.NOT_REDEEMED);
+    storm(
+        3,
+        _ -> new Jobs(3),
+        List.of(Fault.PLANNED_STOP, OLD_DISK, KILL),
+        SimNode.REDEEMED,
+        SimNode.NOT_REDEEMED);
   }
 
   @Test

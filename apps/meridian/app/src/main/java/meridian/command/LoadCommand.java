@@ -50,7 +50,7 @@ public final class LoadCommand implements Runnable {
   @Option(
       names = "--replicas",
       paramLabel = "N",
-      description = "3, or 5 to outlive any two nodes. Default: 3.")
+      description = "3, or 5 to outlive any two nodes. Default: 3, or 5 on 50 hosts or more.")
   private @Nullable Integer replicas;
 
   @Option(

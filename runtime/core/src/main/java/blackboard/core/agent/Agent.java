@@ -573,7 +573,8 @@ public final class Agent implements Owner {
           answer(caller, new NodeReply.Refused("node " + self + " issues no token"));
       case NodeRequest.IssueStopToken(int node) ->
           keeper.issue(node, map(), reply -> answer(caller, reply));
-      case NodeRequest.RedeemStopToken claim -> keeper.redeem(claim, reply -> answer(caller, reply));
+      case NodeRequest.RedeemStopToken claim ->
+          keeper.redeem(claim, reply -> answer(caller, reply));
       case NodeRequest.GetIntact _ -> answer(caller, new NodeReply.Intact(lineage.intactGroups()));
       case NodeRequest.Abstain plea -> {
         if (!caller.isClient() && host.abstain(plea)) {

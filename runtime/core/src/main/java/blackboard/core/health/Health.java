@@ -1,6 +1,5 @@
 package blackboard.core.health;
 
-import java.util.function.IntPredicate;
 import blackboard.core.control.ReplicaSpread;
 import blackboard.core.host.GroupStatus;
 import blackboard.wire.Group;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -106,8 +106,9 @@ public record Health(
     GroupHealth trusting(IntPredicate intact) {
       List<Integer> trusted =
           answering.stream().filter(node -> sure.contains(node) || intact.test(node)).toList();
-      return new GroupHealth(group, placement, leader, bestLog, blank, voters, learners, consulted,
-          answering, trusted, current, problem);
+      return new GroupHealth(
+          group, placement, leader, bestLog, blank, voters, learners, consulted, answering, trusted,
+          current, problem);
     }
 
     private int sureVoters(Collection<Integer> gone) {

@@ -1,6 +1,5 @@
 package blackboard.core.health;
 
-import java.util.Map;
 import blackboard.core.health.Health.GroupHealth;
 import blackboard.wire.Group;
 import blackboard.wire.control.Member;
@@ -9,6 +8,7 @@ import blackboard.wire.control.NodeRequest.BestLog;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 
 /**

@@ -178,7 +178,10 @@ public final class ClusterCommand {
       @Parameters(paramLabel = "NODE", arity = "1..*", split = ",", description = "Node ids.")
           List<Integer> nodes) {
     try (Target target = where.open()) {
-      Leavers removed = new Moves(target.probe(), where::progress).trustingDisks(noDiskRestored).remove(nodes, acceptLoss);
+      Leavers removed =
+          new Moves(target.probe(), where::progress)
+              .trustingDisks(noDiskRestored)
+              .remove(nodes, acceptLoss);
       target.local().ifPresent(cluster -> cluster.forget(removed));
       where.result("Removed " + Health.name(nodes) + ".");
     }

@@ -1,8 +1,5 @@
 package blackboard.node.cluster;
 
-import blackboard.wire.control.NodeRequest;
-import java.util.HashMap;
-import java.util.Map;
 import blackboard.core.health.Health;
 import blackboard.core.health.Removal;
 import blackboard.node.command.CommandException;
@@ -12,10 +9,13 @@ import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;

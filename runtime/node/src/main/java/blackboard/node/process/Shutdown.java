@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 
-/** Guesses whether this process's container or machine is stopping with it. A wrong guess is safe. */
+/**
+ * Guesses whether this process's container or machine is stopping with it. A wrong guess is safe.
+ */
 final class Shutdown {
   private static final long ANSWER_MILLIS = 500;
 

@@ -36,7 +36,8 @@ public final class DeployCommand implements Runnable {
   @Option(
       names = "--replicas",
       paramLabel = "N",
-      description = "3, or 5 to outlive any two nodes. Default: 3, or what the space has.")
+      description =
+          "3, or 5 to outlive any two nodes. Default: what the space has, or else 3, or 5 on 50 hosts or more.")
   private @Nullable Integer replicas;
 
   @Option(

@@ -41,10 +41,13 @@ public record ClusterMap(
   /** After an accepted loss, and only then, the version goes on from a multiple of this. */
   public static final long LEAP = 1_000_000_000;
 
-  /** The replicas of each partition, unless its space asks for more. */
+  /** The replicas of each partition, unless its space has more. */
   public static final int USUAL_REPLICAS = 3;
 
   public static final int MOST_REPLICAS = 5;
+
+  /** See journal/five-replicas-by-default.md. */
+  private static final int MANY_HOSTS = 50;
 
   /**
    * No space has this id. A row of the replications holds the level under it, since many of 0.4.0's
@@ -175,6 +178,17 @@ public record ClusterMap(
   /** How many nodes are not draining. */
   public int staying() {
     return (int) members().stream().filter(member -> !member.draining()).count();
+  }
+
+  /** What a new space gets unasked. Hosts count, since nodes that share one fail together. */
+  public int defaultReplicas() {
+    long hosts =
+        members.stream()
+            .filter(it -> !it.draining())
+            .map(it -> it.profile().host())
+            .distinct()
+            .count();
+    return hosts >= MANY_HOSTS ? MOST_REPLICAS : USUAL_REPLICAS;
   }
 
   /** Why a space cannot be given so many replicas, if it cannot. */

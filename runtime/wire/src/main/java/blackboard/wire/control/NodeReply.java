@@ -1,7 +1,7 @@
 package blackboard.wire.control;
 
-import blackboard.wire.Group;
 import blackboard.wire.FormatLevel;
+import blackboard.wire.Group;
 import blackboard.wire.codec.Since;
 import java.util.List;
 import java.util.Optional;
