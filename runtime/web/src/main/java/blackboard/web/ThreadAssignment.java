@@ -22,18 +22,22 @@ final class ThreadAssignment {
   private final AtomicInteger seats = new AtomicInteger();
   private final ScheduledExecutorService timer;
   private final Staffing staffing;
+  private final List<BatchingSelect> selects;
   private final long[] usedNanos;
+  private final long[] busyNanos;
   private long lookedNanos = System.nanoTime();
 
   /** How many of the threads, from the first, serve busy connections. */
   volatile int working;
 
-  ThreadAssignment(EventLoopGroup workers, ScheduledExecutorService timer) {
+  ThreadAssignment(EventLoopGroup workers, List<BatchingSelect> selects, ScheduledExecutorService timer) {
     workers.forEach(thread -> threads.add((EventLoop) thread));
+    this.selects = selects;
     this.timer = timer;
     working = threads.size();
     staffing = new Staffing(working);
     usedNanos = new long[working];
+    busyNanos = new long[working];
     threadIds = new AtomicLongArray(working);
     lookLater();
   }
@@ -59,8 +63,11 @@ final class ThreadAssignment {
     for (int i = 0; i < busy.length; i++) {
       long id = threadIds.get(i);
       long used = id == 0 ? 0 : ManagementFactory.getThreadMXBean().getThreadCpuTime(id);
-      busy[i] = (double) (used - usedNanos[i]) / (double) (now - lookedNanos);
+      // By its processor time alone, a thread that waits for a core would seem to have room.
+      long inRounds = selects.get(i).busyNanos();
+      busy[i] = (double) Math.max(used - usedNanos[i], inRounds - busyNanos[i]) / (double) (now - lookedNanos);
       usedNanos[i] = used;
+      busyNanos[i] = inRounds;
     }
     lookedNanos = now;
     working = staffing.after(busy);

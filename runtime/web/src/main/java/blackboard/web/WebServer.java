@@ -23,6 +23,10 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.stream.Stream;
+import java.nio.channels.spi.SelectorProvider;
+import io.netty.channel.SelectStrategyFactory;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import java.util.Optional;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -100,9 +104,10 @@ public final class WebServer implements AutoCloseable {
     Threads(int workerCount, Capacity capacity, LongSupplier clock) {
       this.clock = clock;
       this.capacity = capacity;
-      workers = group(workerCount, "http");
-      greeters = group(Math.max(1, workerCount / 2), "http-accept");
-      crew = new ThreadAssignment(workers, greeters.next());
+      List<BatchingSelect> selects = Stream.generate(BatchingSelect::new).limit(workerCount).toList();
+      workers = group(workerCount, "http", selects.iterator()::next);
+      greeters = group(Math.max(1, workerCount / 2), "http-accept", DefaultSelectStrategyFactory.INSTANCE);
+      crew = new ThreadAssignment(workers, selects, greeters.next());
     }
 
     /** How many of the threads serve busy connections now. */
@@ -111,7 +116,7 @@ public final class WebServer implements AutoCloseable {
     }
 
     /** Netty only logs the death of a thread, whose connections would then hang for good. */
-    private EventLoopGroup group(int count, String name) {
+    private EventLoopGroup group(int count, String name, SelectStrategyFactory selects) {
       var threads = new DefaultThreadFactory(name, true);
       var ended = new IllegalStateException("an HTTP thread has ended");
       ThreadFactory watched =
@@ -120,7 +125,7 @@ public final class WebServer implements AutoCloseable {
                 loop.run();
                 if (!closed) Fatal.failed(ended);
               });
-      return new MultiThreadIoEventLoopGroup(count, watched, NioIoHandler.newFactory());
+      return new MultiThreadIoEventLoopGroup(count, watched, NioIoHandler.newFactory(SelectorProvider.provider(), selects));
     }
 
     @Override
