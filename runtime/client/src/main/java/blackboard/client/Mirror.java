@@ -48,10 +48,17 @@ public final class Mirror implements AutoCloseable {
   /** How long a key that is held in passing stays unread. */
   private static final int GUEST_SECONDS = 10;
 
+  private static final int ROOMY_TICK_SECONDS = 30;
   private static final long RETRY_MILLIS = 20;
 
   /** A coarse clock for the order of eviction, which costs a hit less than a real one. */
   volatile int second;
+
+  /**
+   * The clock for reads through digests. To mark a digest's rows as read costs several waits for
+   * memory, so this one moves seldom while nothing is about to be evicted.
+   */
+  volatile int digestSecond;
 
   final AsyncSpace space;
   final MirrorTable[] tables;
@@ -72,6 +79,7 @@ public final class Mirror implements AutoCloseable {
   private final Object publishing = new Object();
   private Consumer<MirrorView> viewListener = _ -> {};
   private volatile BiPredicate<Class<?>, Long> passing = (_, _) -> false;
+  private volatile boolean hasEvicted;
   private volatile String trouble = "";
   private volatile Reply.Version announced = new Reply.Version(-1, 0);
   private volatile @Nullable Following following;
@@ -324,8 +332,9 @@ public final class Mirror implements AutoCloseable {
     return bytes;
   }
 
+  /** However full it is, a mirror that has never had to evict has room for all that is read. */
   boolean isCrowded() {
-    return sizeBytes() - guestBytes() > maxBytes / 4 * 3;
+    return hasEvicted && sizeBytes() - guestBytes() > maxBytes / 4 * 3;
   }
 
   private long guestBytes() {
@@ -348,6 +357,9 @@ public final class Mirror implements AutoCloseable {
       });
     }
     second = now;
+    if (now - digestSecond >= ROOMY_TICK_SECONDS || guestBytes() > 0 || sizeBytes() > maxBytes / 2) {
+      digestSecond = now;
+    }
     following().adoptDeployedTables();
     Futures.when(
         Futures.guarded(() -> after(announced.version())),
@@ -448,6 +460,7 @@ public final class Mirror implements AutoCloseable {
     keepGuestsWithinBound();
     while (sizeBytes() > maxBytes && evicting.compareAndSet(false, true)) {
       try {
+        hasEvicted = true;
         var bytesBySecond = new TreeMap<Integer, Long>();
         for (MirrorTable table : tables) table.tally(bytesBySecond);
         long excess = sizeBytes() - maxBytes / 10 * 9;

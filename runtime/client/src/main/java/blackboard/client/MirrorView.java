@@ -126,7 +126,7 @@ public final class MirrorView {
   @SuppressWarnings("unchecked") // The shelf holds only what this recipe has made.
   public <D extends Digest> @Nullable D digest(Digest.Recipe<D> recipe, long key) {
     DigestCache shelf = mirror.shelf(recipe);
-    Digest kept = shelf.find(key, version(), mirror.second);
+    Digest kept = shelf.find(key, version(), mirror.digestSecond);
     return (D) (kept != null ? kept : makeDigest(shelf, key));
   }
 

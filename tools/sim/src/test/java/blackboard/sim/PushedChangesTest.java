@@ -190,6 +190,14 @@ class PushedChangesTest {
   }
 
   @Test
+  void aNearlyFullMirrorKeepsUnreadRowsThatChangeAsLongAsAllFit() {
+    var scene = new Scene(3, true, 5L * SHELVES * SLOTS * Integer.BYTES / 4);
+    scene.script.runFor(130 * SECONDS);
+    scene.change();
+    scene.assertCurrentWithoutAMiss();
+  }
+
+  @Test
   void whatOldViewsFetchTakesASixthOfTheCacheAtMost() {
     var scene = new Scene(3, true, 2L * SHELVES * SLOTS * Integer.BYTES);
     scene.mirror.releaseViewsAfter(Duration.ZERO);
