@@ -357,7 +357,9 @@ public final class Mirror implements AutoCloseable {
       });
     }
     second = now;
-    if (now - digestSecond >= ROOMY_TICK_SECONDS || guestBytes() > 0 || sizeBytes() > maxBytes / 2) {
+    if (now - digestSecond >= ROOMY_TICK_SECONDS
+        || guestBytes() > 0
+        || sizeBytes() > maxBytes / 2) {
       digestSecond = now;
     }
     following().adoptDeployedTables();

@@ -30,7 +30,8 @@ final class ThreadAssignment {
   /** How many of the threads, from the first, serve busy connections. */
   volatile int working;
 
-  ThreadAssignment(EventLoopGroup workers, List<BatchingSelect> selects, ScheduledExecutorService timer) {
+  ThreadAssignment(
+      EventLoopGroup workers, List<BatchingSelect> selects, ScheduledExecutorService timer) {
     workers.forEach(thread -> threads.add((EventLoop) thread));
     this.selects = selects;
     this.timer = timer;
@@ -65,7 +66,9 @@ final class ThreadAssignment {
       long used = id == 0 ? 0 : ManagementFactory.getThreadMXBean().getThreadCpuTime(id);
       // By its processor time alone, a thread that waits for a core would seem to have room.
       long inRounds = selects.get(i).busyNanos();
-      busy[i] = (double) Math.max(used - usedNanos[i], inRounds - busyNanos[i]) / (double) (now - lookedNanos);
+      busy[i] =
+          (double) Math.max(used - usedNanos[i], inRounds - busyNanos[i])
+              / (double) (now - lookedNanos);
       usedNanos[i] = used;
       busyNanos[i] = inRounds;
     }

@@ -8,8 +8,10 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
@@ -22,17 +24,15 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.List;
-import java.util.stream.Stream;
 import java.nio.channels.spi.SelectorProvider;
-import io.netty.channel.SelectStrategyFactory;
-import io.netty.channel.DefaultSelectStrategyFactory;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 
 /** A running HTTP/1.1 server. */
@@ -104,9 +104,11 @@ public final class WebServer implements AutoCloseable {
     Threads(int workerCount, Capacity capacity, LongSupplier clock) {
       this.clock = clock;
       this.capacity = capacity;
-      List<BatchingSelect> selects = Stream.generate(BatchingSelect::new).limit(workerCount).toList();
+      List<BatchingSelect> selects =
+          Stream.generate(BatchingSelect::new).limit(workerCount).toList();
       workers = group(workerCount, "http", selects.iterator()::next);
-      greeters = group(Math.max(1, workerCount / 2), "http-accept", DefaultSelectStrategyFactory.INSTANCE);
+      greeters =
+          group(Math.max(1, workerCount / 2), "http-accept", DefaultSelectStrategyFactory.INSTANCE);
       crew = new ThreadAssignment(workers, selects, greeters.next());
     }
 
@@ -125,7 +127,8 @@ public final class WebServer implements AutoCloseable {
                 loop.run();
                 if (!closed) Fatal.failed(ended);
               });
-      return new MultiThreadIoEventLoopGroup(count, watched, NioIoHandler.newFactory(SelectorProvider.provider(), selects));
+      return new MultiThreadIoEventLoopGroup(
+          count, watched, NioIoHandler.newFactory(SelectorProvider.provider(), selects));
     }
 
     @Override

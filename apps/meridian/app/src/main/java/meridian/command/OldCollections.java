@@ -1,5 +1,6 @@
 package meridian.command;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.util.concurrent.Executors;
@@ -16,6 +17,10 @@ public final class OldCollections {
   private static final long USUAL_ROOM_BYTES = 1L << 30;
   private static final long FILL_STEP_BYTES = 256L << 20;
   private static final long WIDE_CELLS_FROM_BYTES = 4L << 30;
+
+  /** What a core that serves lookups and traffic allocates in a second. */
+  private static final long BYTES_PER_CORE_SECOND = 80L << 20;
+
   private static final int BLOCK_BYTES = 64 << 10;
   private static final int LOOK_MILLIS = 200;
 
@@ -98,7 +103,18 @@ public final class OldCollections {
    * gigabytes also has wide cells, whose rows are replaced in every run.
    */
   private static long garbageBytes(long liveBytes) {
-    return Math.max(room(liveBytes) + liveBytes / 3, 2 * (liveBytes - WIDE_CELLS_FROM_BYTES));
+    long young = Math.max(room(liveBytes), Math.min(2 * liveBytes, mostYoungBytes()));
+    return Math.max(young + liveBytes / 2, 2 * (liveBytes - WIDE_CELLS_FROM_BYTES));
+  }
+
+  /** What this machine can allocate between two of the timer's collections. */
+  private static long mostYoungBytes() {
+    String seconds =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+            .getVMOption("ZCollectionIntervalMinor")
+            .getValue();
+    int cores = Runtime.getRuntime().availableProcessors();
+    return (long) (Double.parseDouble(seconds) * cores * BYTES_PER_CORE_SECOND);
   }
 
   private static long room(long liveBytes) {
