@@ -56,6 +56,35 @@ class MapPageTest {
     }
   }
 
+  @Test
+  void thePageGivesDirectionsShadesIsochronesAndClosesRoadsWithIncidents() throws Exception {
+    Browser.assumeInstalled();
+    String incidents = "fetch('/v1/incidents').then((reply) => reply.text())";
+    String shaded = "document.querySelector('canvas').getContext('2d').getImageData(innerWidth / 2, innerHeight / 2 + 25, 1, 1).data[3]";
+    try (var service = new MapService("map-page", Cluster.HOME.resolve("examples/tests/osrm/town.osm"));
+        var page = new Browser(service.url + "/?from=7.001,45&to=7.006,45.003#7.0035,45,1e5")) {
+      page.awaitText("#directions", "At the roundabout, take exit 3 onto North Road");
+      page.await(shaded + " === 0");
+      page.run(choose("reach", "1,2,3") + choose("ttl", "3600"));
+      page.await(shaded + " > 0");
+
+      page.run("document.querySelector('canvas').setPointerCapture = () => {}");
+      page.run(press("shiftKey: true"));
+      page.awaitText("#answer", "No route");
+      assertThat(page.text("#directions")).isEmpty();
+      assertThat(page.run(incidents).asString()).contains("map-2-3", "[2,3]", "[3,2]", "ends_at");
+      // The page marks the closure in red once it has fetched the roads again.
+      page.await(shaded.replace("+ 25", "+ 7").replace("[3]", "[0]") + " === 0xd3");
+      page.run(press("shiftKey: true"));
+      page.awaitText("#directions", "North Road");
+      assertThat(page.run(incidents).asString()).doesNotContain("map-2-3");
+    }
+  }
+
+  private static String choose(String id, String value) {
+    return "Object.assign(document.getElementById('%s'), {value: '%s'}).dispatchEvent(new Event('change'));".formatted(id, value);
+  }
+
   /** A press and a release in the middle of the map. */
   private static String press(String options) {
     return """

@@ -21,9 +21,9 @@ final class MapPage {
 
   static void addTo(Routes routes, SpaceLink link) {
     serve(routes, "/", "map.html");
-    serve(routes, "/map.css", "map.css");
-    serve(routes, "/map.js", "map.js");
-    serve(routes, "/directions.js", "directions.js");
+    for (String file : List.of("map.css", "map.js", "closures.js", "directions.js", "service.js")) {
+      serve(routes, "/" + file, file);
+    }
     routes.get(
         "/v1/roads", Need.READ, Service.AT_A_RUN.and("box", "most"), call -> roads(call, link));
   }

@@ -1,5 +1,7 @@
-// Draws the loaded graph on a canvas, and keeps one route up to date with the runs.
+// Draws the loaded graph on a canvas, and keeps one route and its isochrones up to date with the runs.
+import { close, reopen } from "./closures.js";
 import { describeSteps } from "./directions.js";
+import { call, isSilence, mayPass } from "./service.js";
 
 const MOST_ROADS = 60000;
 const POLL_MS = 200;
@@ -8,12 +10,11 @@ const HUB_DEGREE = 100;
 const CLICK_PIXELS = 14;
 const DOUBLE_CLICK_MS = 250;
 const STATUS_TIMEOUT_MS = 3000;
-const WRITE_TIMEOUT_MS = 8000;
-const LOOKUP_TIMEOUT_MS = 20000;
 // After this long without a new run, the page asks whether the cluster can still finish one.
 const QUIET_MS = 4000;
 // An end this far from its road is worth a mention.
 const NOTABLE_METRES = 30;
+const AREAS_REST_MS = 1000;
 const JUNCTION_SCALE = 300000;
 
 const element = (id) => document.getElementById(id);
@@ -34,6 +35,8 @@ const state = {
   ends: [],
   route: null,
   before: null,
+  areas: null,
+  areasDue: 0,
 };
 
 const squeeze = () => Math.cos((view.lat * Math.PI) / 180);
@@ -46,17 +49,6 @@ const toDegrees = (x, y) => [
   Math.max(-90, Math.min(90, view.lat - (y - innerHeight / 2) / view.scale)),
 ];
 const metres = (a, b) => Math.hypot((a[0] - b[0]) * squeeze(), a[1] - b[1]) * METRES_PER_DEGREE;
-
-async function call(target, timeoutMs = LOOKUP_TIMEOUT_MS, options = {}) {
-  const signal = AbortSignal.timeout(timeoutMs);
-  const response = await fetch(new URL(target, location.origin), { ...options, signal });
-  const reply = await response.json();
-  if (!response.ok) throw new Error(reply.message, { cause: response.status });
-  return reply;
-}
-
-// Only a refusal has a cause, which is its status.
-const isSilence = (error) => error instanceof TypeError || error instanceof DOMException;
 
 function complain(error) {
   element("problem").textContent = isSilence(error)
@@ -80,15 +72,27 @@ function coalesced(task) {
   };
 }
 
-function stroke(lines, name, width) {
-  pen.beginPath();
+function trace(lines) {
   for (const line of lines) {
     pen.moveTo(...toScreen(line[0]));
     for (let i = 1; i < line.length; i++) pen.lineTo(...toScreen(line[i]));
   }
+}
+
+function stroke(lines, name, width) {
+  pen.beginPath();
+  trace(lines);
   pen.strokeStyle = colour(name);
   pen.lineWidth = width;
   pen.stroke();
+}
+
+// The areas lie within one another, so the nearer ones come out darker.
+function shade({ geometry }) {
+  pen.beginPath();
+  trace(geometry.coordinates.flat());
+  pen.fillStyle = colour("area");
+  pen.fill("evenodd");
 }
 
 function mark(point, name, label) {
@@ -108,6 +112,7 @@ const draw = coalesced(async () => {
   pen.scale(devicePixelRatio, devicePixelRatio);
   Object.assign(pen, { lineJoin: "round", textAlign: "center", textBaseline: "middle" });
   pen.font = "bold 13px system-ui, sans-serif";
+  state.areas?.features.forEach(shade);
   const linesOf = (kind) => state.roads.filter((r) => r.kind === kind).map((r) => r.line);
   stroke(linesOf("street"), "street", 1);
   stroke(linesOf("main"), "main", 1.6);
@@ -249,6 +254,33 @@ const loadRoute = coalesced(async () => {
   draw();
 });
 
+const loadAreas = coalesced(async () => {
+  const [start, minutes] = [state.ends[0], element("reach").value];
+  if (!start || !minutes) return;
+  const began = performance.now();
+  state.areasDue = Number.POSITIVE_INFINITY;
+  const seconds = minutes.split(",").map((each) => each * 60);
+  const areas = await call(`/v1/isochrone?from=${start}&seconds=${seconds}&${knownRun()}`)
+    .catch((error) => {
+      if (mayPass(error)) throw error;
+      return { run: state.run, features: [], refusal: `No areas: ${error.message}.` };
+    })
+    .finally(() => {
+      state.areasDue = 2 * performance.now() - began + AREAS_REST_MS;
+    });
+  if (start !== state.ends[0] || minutes !== element("reach").value) return;
+  state.areas = areas;
+  element("areas").textContent = areas.refusal ?? "";
+  draw();
+});
+
+function changeAreas() {
+  state.areas = null;
+  element("areas").textContent = "";
+  draw();
+  loadAreas();
+}
+
 function pickEnd(x, y) {
   const ends = [...(state.ends.length === 1 ? state.ends : []), toDegrees(x, y)];
   Object.assign(state, { ends, route: null, before: null });
@@ -261,6 +293,7 @@ function pickEnd(x, y) {
     "",
     `?${ends.length === 2 ? `from=${ends[0]}&to=${ends[1]}` : ""}${location.hash}`,
   );
+  if (ends.length === 1) changeAreas();
   draw();
   loadRoute();
 }
@@ -296,26 +329,31 @@ async function toggleRoad(x, y) {
   const roads = [...near.roads, ...state.roads];
   const road = roadAt(x, y, roads);
   if (!road) return;
-  const both = roads.filter((r) => r === road || (r.from === road.to && r.to === road.from));
-  const [word, done] = road.weight < 0 ? ["open", "reopened"] : ["closed", "closed"];
-  const body = [...new Set(both.map((r) => `${r.from},${r.to},${word}`))].join("\n");
+  const edges = [[road.from, road.to]];
+  if (roads.some((r) => r.from === road.to && r.to === road.from)) edges.push([road.to, road.from]);
+  const opening = road.weight < 0;
+  const done = opening ? "reopened" : "closed";
   // Polling leaves this message alone: it stands until the next write.
-  const tell = (text) => {
-    element("write").textContent = text;
-  };
-  tell(`The road is not ${done} yet…`);
-  const reply = await call("/v1/traffic", WRITE_TIMEOUT_MS, { method: "POST", body }).catch(
-    (error) => {
-      const unknown = isSilence(error) || error.cause === 429 || error.cause === 503;
-      const why = isSilence(error) ? "no answer came" : error.message;
-      tell(`The road ${unknown ? "may not have been" : "was not"} ${done}: ${why}.`);
-    },
-  );
-  if (!reply) return;
-  tell(reply.rejected.length > 0 ? `The road was not ${done}: ${reply.rejected[0].reason}.` : "");
-  state.run = Math.max(state.run, ...reply.runs);
+  const message = element("write");
+  message.textContent = `The road is not ${done} yet…`;
+  try {
+    const run = await (opening ? reopen(edges) : close(edges, Number(element("ttl").value)));
+    state.run = Math.max(state.run, run);
+  } catch (error) {
+    const why = isSilence(error) ? "no answer came" : error.message;
+    message.textContent = `The road ${mayPass(error) ? "may not have been" : "was not"} ${done}: ${why}.`;
+    return;
+  }
   loadRoute();
   loadRoads();
+  message.textContent =
+    opening && (await isClosed(road)) ? "The road is still closed for another reason." : "";
+}
+
+async function isClosed({ from, to, line }) {
+  const [x, y] = toScreen(line[0]);
+  const { roads } = await roadsIn(x - 2, y - 2, x + 2, y + 2);
+  return roads.some((road) => road.from === from && road.to === to && road.weight < 0);
 }
 
 let settling;
@@ -394,6 +432,8 @@ async function poll() {
     if (status.run !== state.route?.run) loadRoute();
     const due = !document.hidden && performance.now() > state.roadsDue;
     if (status.run !== state.roadsRun && due) loadRoads();
+    const rested = !document.hidden && performance.now() > state.areasDue;
+    if (status.run !== state.areas?.run && rested) loadAreas();
   } catch (error) {
     complain(error);
   }
@@ -444,6 +484,7 @@ canvas.addEventListener("wheel", (event) => {
   event.preventDefault();
   zoom(Math.exp(-event.deltaY / 400), event.x, event.y);
 });
+element("reach").addEventListener("change", changeAreas);
 element("zoom-in").addEventListener("click", () => zoom(2));
 element("zoom-out").addEventListener("click", () => zoom(0.5));
 for (const [target, type, show] of [
