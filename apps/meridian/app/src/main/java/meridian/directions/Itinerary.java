@@ -18,6 +18,18 @@ import org.jspecify.annotations.Nullable;
  * the best way to each passage of a stop, and chooses only at the end.
  */
 public final class Itinerary {
+  /** A route is held whole while its reply is written, at some hundreds of bytes a segment. */
+  private static final int MOST_SEGMENTS = 250_000;
+
+  /** The route has too many segments to be held. */
+  public static final class TooLongException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    TooLongException() {
+      super("the route has over %d segments; ask for it in parts".formatted(MOST_SEGMENTS));
+    }
+  }
+
   /** One way to come to a stop, and to leave it. */
   private record Passage(Snap point, Snap arrival, Snap departure, boolean turnsRound) {
     static Passage through(Snap point, Snap facing) {
@@ -32,7 +44,8 @@ public final class Itinerary {
       @Nullable Drive drive,
       int turnsRound,
       int crossings,
-      long millis) {
+      long millis,
+      int segments) {
     Plan then(Drive next, Passage reached) {
       return new Plan(
           reached,
@@ -40,7 +53,8 @@ public final class Itinerary {
           next,
           turnsRound + (reached.turnsRound ? 1 : 0) + (next.swingsRound() ? 1 : 0),
           crossings + next.route().zoneCrossings(),
-          millis + next.route().time());
+          millis + next.route().time(),
+          segments + next.route().path().length);
     }
 
     List<Drive> drives() {
@@ -81,7 +95,7 @@ public final class Itinerary {
 
   private Optional<List<Drive>> search(List<Snap> stops, boolean straight) {
     Snap first = stops.getFirst();
-    List<Plan> plans = List.of(new Plan(Passage.through(first, first), null, null, 0, 0, 0));
+    List<Plan> plans = List.of(new Plan(Passage.through(first, first), null, null, 0, 0, 0, 0));
     for (int stop = 1; stop < stops.size(); stop++) {
       List<Plan> before = plans;
       known.clear();
@@ -91,6 +105,9 @@ public final class Itinerary {
               : passages(stops.get(stop), straight && stop < stops.size() - 1)
                   .flatMap(passage -> best(before, passage).stream())
                   .toList();
+      if (plans.stream().anyMatch(plan -> plan.segments > MOST_SEGMENTS)) {
+        throw new TooLongException();
+      }
     }
     return plans.stream().min(BEST_FIRST).map(Plan::drives);
   }

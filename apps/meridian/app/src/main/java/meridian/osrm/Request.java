@@ -62,6 +62,10 @@ public final class Request {
     return options.call();
   }
 
+  public int stopCount() {
+    return stops.size();
+  }
+
   /** Snapping is too quick to need a hint, so that is empty. */
   Waypoint waypoint(Stop stop, Located snapped, Street street) {
     return new Waypoint(

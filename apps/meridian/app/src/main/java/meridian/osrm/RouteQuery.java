@@ -22,9 +22,6 @@ public final class RouteQuery implements Query {
   private static final int MOST_STOPS = 500;
   private static final int FEW_STOPS = 3;
 
-  /** A route is held whole while its reply is written, at some hundreds of bytes a segment. */
-  private static final int MOST_SEGMENTS = 250_000;
-
   private static final List<String> OPTIONS =
       List.of(
           "steps",
@@ -114,11 +111,11 @@ public final class RouteQuery implements Query {
 
   private List<Leg> legs(RoadIndex index) {
     List<Snap> points = points(index);
-    List<Drive> drives =
-        Itinerary.through(index, points, straight).orElseThrow(() -> noRoute(points));
-    if (drives.stream().mapToLong(drive -> drive.route().path().length).sum() > MOST_SEGMENTS) {
-      throw Refusal.TOO_BIG.because(
-          "the route has over %d segments; ask for it in parts".formatted(MOST_SEGMENTS));
+    List<Drive> drives;
+    try {
+      drives = Itinerary.through(index, points, straight).orElseThrow(() -> noRoute(points));
+    } catch (Itinerary.TooLongException e) {
+      throw Refusal.TOO_BIG.because(String.valueOf(e.getMessage()));
     }
     return IntStream.range(1, waypoints.length)
         .mapToObj(i ->

@@ -21,6 +21,9 @@ final class OsrmApi {
   private static final List<String> SERVICES =
       List.of("route", "table", "nearest", "match", "trip", "tile");
 
+  /** A leg of a thousand segments takes about this much, with its steps and its text. */
+  private static final long BYTES_PER_LEG = 400 << 10;
+
   private final SpaceLink link;
   private final TableReplies tables;
   private final LongAdder lookups;
@@ -83,9 +86,11 @@ final class OsrmApi {
 
   private CompletableFuture<Response> run(Query query) {
     Call call = query.request().call();
-    return query.isLong()
-        ? link.lookUpAside(call, query::answer)
-        : link.lookUp(call, query::answer);
+    if (!query.isLong()) {
+      return link.lookUp(call, query::answer);
+    }
+    long bytes = Math.min(LongJobs.JOB_BYTES, BYTES_PER_LEG * query.request().stopCount());
+    return call.reserve(bytes, LongJobs.PATIENCE).thenComposeAsync(_ -> link.lookUpAside(call, query::answer), call.executor());
   }
 
   private static Throwable coded(Throwable failure) {
