@@ -60,6 +60,8 @@ class OsrmTest {
     map.node(34, 9, 2, "").way(11, "highway=motorway_link,oneway=yes", 25, 34, 31);
     map.node(35, 22, 2, "").node(36, 26, 2, "").node(37, 26, 0, "");
     map.way(12, "highway=motorway_link,oneway=yes,destination=Port", 32, 35, 36);
+    // The slip road beside this one leads only off the map, and this one comes only from there.
+    map.node(38, 10, 2, "").way(14, "highway=road,oneway=yes", 38, 26);
     return map.way(13, "highway=motorway_link,oneway=yes", 35, 37);
   }
 
