@@ -60,8 +60,10 @@ class MapPageTest {
   void thePageGivesDirectionsShadesIsochronesAndClosesRoadsWithIncidents() throws Exception {
     Browser.assumeInstalled();
     String incidents = "fetch('/v1/incidents').then((reply) => reply.text())";
-    String shaded = "document.querySelector('canvas').getContext('2d').getImageData(innerWidth / 2, innerHeight / 2 + 25, 1, 1).data[3]";
-    try (var service = new MapService("map-page", Cluster.HOME.resolve("examples/tests/osrm/town.osm"));
+    String shaded =
+        "document.querySelector('canvas').getContext('2d').getImageData(innerWidth / 2, innerHeight / 2 + 25, 1, 1).data[3]";
+    try (var service =
+            new MapService("map-page", Cluster.HOME.resolve("examples/tests/osrm/town.osm"));
         var page = new Browser(service.url + "/?from=7.001,45&to=7.006,45.003#7.0035,45,1e5")) {
       page.awaitText("#directions", "At the roundabout, take exit 3 onto North Road");
       page.await(shaded + " === 0");
@@ -82,7 +84,8 @@ class MapPageTest {
   }
 
   private static String choose(String id, String value) {
-    return "Object.assign(document.getElementById('%s'), {value: '%s'}).dispatchEvent(new Event('change'));".formatted(id, value);
+    return "Object.assign(document.getElementById('%s'), {value: '%s'}).dispatchEvent(new Event('change'));"
+        .formatted(id, value);
   }
 
   /** A press and a release in the middle of the map. */

@@ -90,7 +90,8 @@ final class OsrmApi {
       return link.lookUp(call, query::answer);
     }
     long bytes = Math.min(LongJobs.JOB_BYTES, BYTES_PER_LEG * query.request().stopCount());
-    return call.reserve(bytes, LongJobs.PATIENCE).thenComposeAsync(_ -> link.lookUpAside(call, query::answer), call.executor());
+    return call.reserve(bytes, LongJobs.PATIENCE)
+        .thenComposeAsync(_ -> link.lookUpAside(call, query::answer), call.executor());
   }
 
   private static Throwable coded(Throwable failure) {

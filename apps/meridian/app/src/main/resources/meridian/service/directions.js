@@ -46,7 +46,7 @@ function sentence(step) {
 }
 
 const distance = (metres) =>
-  metres < 1000 ? `${Math.round(metres)} m` : `${(metres / 1000).toFixed(1)} km`;
+  metres < 1000 ? `${Math.round(metres)}\u00a0m` : `${(metres / 1000).toFixed(1)}\u00a0km`;
 
 // Gives a line of text and a position for each step. A roundabout and its exit make one.
 export function describeSteps(steps) {

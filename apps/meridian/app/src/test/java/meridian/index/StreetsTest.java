@@ -117,6 +117,20 @@ class StreetsTest {
   }
 
   @Test
+  void carsKeepLeftNearARoundaboutThatRunsClockwise() {
+    var map = new MapText();
+    for (int west : new int[] {0, 1000}) {
+      map.node(west + 1, west + 1, 1, "").node(west + 2, west + 3, 1, "");
+      map.node(west + 3, west + 2, west == 0 ? 0 : 2, "").node(west + 4, west + 5, 1, "");
+      map.way(west + 1, "highway=road,junction=roundabout", west + 1, west + 2, west + 3, west + 1);
+      map.way(west + 2, "highway=road", west + 2, west + 4);
+    }
+    RoadIndex index = load(map, CellTree.Sizes.USUAL);
+    assertThat(street(index, 2, 4).is(Street.KEEP_LEFT)).isTrue();
+    assertThat(street(index, 1002, 1004).is(Street.KEEP_LEFT)).isFalse();
+  }
+
+  @Test
   @Timeout(120)
   void releasesBringTheirOwnStreetsAndLeaveNoneBehind() {
     try (var node = Embedded.start()) {

@@ -50,6 +50,7 @@ class OsrmTest {
     map.way(3, "highway=residential,name=Große Straße", 2, 10, 11);
     map.way(4, "highway=residential,name=Top Road", 12, 11, 13);
     map.node(14, -3, 2, "").way(5, "route=ferry,name=Ferry", 12, 14);
+    map.node(15, -4, 2, "").way(15, "highway=road,name=Quay", 14, 15);
     map.node(20, 6, -1, "").node(21, 7, 0, "").node(22, 6, 1, "");
     map.way(6, "highway=primary,junction=roundabout", 5, 20, 21, 22, 5);
     map.node(23, 6, -3, "").way(7, "highway=road,name=South Road,tunnel=yes", 20, 23);
@@ -111,6 +112,7 @@ class OsrmTest {
           0.001,0;0.006,0.002 > depart High Street B1, new name straight East Road, roundabout slight right 3 North Road, exit roundabout slight right 3 North Road, arrive North Road
           0.004,0;0.0065,-0.0005 > depart East Road, roundabout slight right, arrive
           0.008,0;0.026,0 > depart Far Road, on ramp left, merge slight left M1, off ramp slight right Port, fork slight right, arrive
+          0.0015,0.002;-0.0035,0.002 > depart Top Road, notification straight Ferry, notification straight Quay, arrive Quay
           0.009,0.003;0.023,0.003 > depart M1, arrive M1
           0.0005,0;0,0&bearings=90,20; > depart High Street B1, continue uturn High Street B1, arrive High Street B1
           0.004,0;0.004,0 > depart East Road, arrive East Road
