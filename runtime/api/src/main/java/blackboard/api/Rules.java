@@ -1,5 +1,6 @@
 package blackboard.api;
 
+import java.time.Duration;
 import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 
@@ -37,6 +38,13 @@ public interface Rules {
    *     its work to the right tiers, and removes this table's rows
    */
   void inTiersInPlace(Table<?, ?> joinWhile, int... shares);
+
+  /**
+   * Saves CPU under a steady stream of writes, by letting a run start up to this long after the
+   * start of the one before. A write to an idle space, a take, an await and a fresh read do not wait
+   * for that. The space must work in runs, and the pace is from 1 ms to 1 s.
+   */
+  void pace(Duration most);
 
   /** A multiset of tuples. */
   <K, T extends Record> Bag<K, T> bag(Class<T> type, Keys<K> keys, Field<T, K> key);

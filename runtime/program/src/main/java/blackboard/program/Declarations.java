@@ -33,6 +33,7 @@ final class Declarations implements Rules {
   private final List<QueryDef> queries = new ArrayList<>();
   private int nextId;
   private boolean inRuns;
+  private long paceMillis;
   private List<Integer> shares = PartitionTable.ONE_TIER;
   private List<Integer> sharesInPlace = List.of();
   private boolean madeKeys;
@@ -59,7 +60,7 @@ final class Declarations implements Rules {
     closed = true;
     var types = new ArrayList<>(typeLines.keySet());
     types.sort(Comparator.comparingInt(TupleType::id));
-    return new Schema(program, layout(types), types, rules(), queries, joiners);
+    return new Schema(program, layout(types), types, rules(), queries, joiners, paceMillis);
   }
 
   private List<RuleDef> rules() {
@@ -172,6 +173,15 @@ final class Declarations implements Rules {
   public void inRuns() {
     require(true, "");
     inRuns = true;
+  }
+
+  @Override
+  public void pace(Duration most) {
+    require(inRuns, "only runs can be paced; call inRuns() or inTiers() first");
+    require(
+        most.compareTo(Duration.ofMillis(1)) >= 0 && most.compareTo(Duration.ofSeconds(1)) <= 0,
+        "a pace is from 1 ms to 1 s, not " + most);
+    paceMillis = most.toMillis();
   }
 
   @Override

@@ -22,6 +22,7 @@ public final class Schema {
   private final List<RuleDef> rules;
   private final List<QueryDef> queries;
   private final List<TupleType> joiners;
+  private final long paceMillis;
   private final @Nullable TupleType[] byId;
   private final @Nullable AddedFields[] addedFields;
   private final Map<String, TupleType> byName = new HashMap<>();
@@ -33,7 +34,8 @@ public final class Schema {
       List<TupleType> types,
       List<RuleDef> rules,
       List<QueryDef> queries,
-      List<TupleType> joiners) {
+      List<TupleType> joiners, long paceMillis) {
+    this.paceMillis = paceMillis;
     this.joiners = List.copyOf(joiners);
     this.program = program;
     this.layout = layout;
@@ -73,6 +75,11 @@ public final class Schema {
 
   public boolean inRuns() {
     return layout.inRuns();
+  }
+
+  /** How long after the start of one run the next may be made to wait. */
+  public long paceMillis() {
+    return paceMillis;
   }
 
   public boolean hasMerge() {

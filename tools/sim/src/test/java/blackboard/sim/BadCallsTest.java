@@ -128,9 +128,11 @@ class BadCallsTest {
             new byte[1],
             new byte[1],
             List.of());
+    for (ControlRequest request : List.of(new ControlRequest.GetReceipt(huge.token()), huge)) {
     control.send(
         new Envelope.ToLeader(
-            1, script.clusterId(), Group.CONTROL, Codec.of(ControlRequest.class).encode(huge)));
+            1, script.clusterId(), Group.CONTROL, Codec.of(ControlRequest.class).encode(request)));
+    }
     Line line = line(script, 0);
     var write =
         new Request.Write(
@@ -140,7 +142,7 @@ class BadCallsTest {
         new Envelope.ToLeader(1, script.clusterId(), script.partition(0), REQUESTS.encode(write)));
     script.runFor(SECONDS);
 
-    assertThat(Codec.of(ControlReply.class).decode(control.answers().getFirst()))
+    assertThat(Codec.of(ControlReply.class).decode(control.answers().getLast()))
         .asString()
         .contains("partitions for each node");
     assertThat(REPLIES.decode(line.answers().getFirst()))

@@ -1,5 +1,6 @@
 package meridian.rules;
 
+import java.time.Duration;
 import blackboard.api.Bag;
 import blackboard.api.Keys;
 import blackboard.api.Out;
@@ -21,6 +22,9 @@ import java.util.function.IntUnaryOperator;
  * run once, after its children: any order of tasks ends in the same times.
  */
 public final class Meridian implements Program {
+  /** With its run, a row then shows within half a second (journal/paced-runs.md). */
+  private static final long PACE_MILLIS = 250;
+
   /**
    * Where tuples lie.
    *
@@ -61,6 +65,7 @@ public final class Meridian implements Program {
   record Parts(Table<?, ?> joiner, Bag<Long, Change> changes) {}
 
   static Parts define(Rules rules, Placing placing) {
+    rules.pace(Duration.ofMillis(PACE_MILLIS));
     Keys<Long> cells = placing.cells();
     IntUnaryOperator stage = placing.stage();
     var shapes = rules.table(Shape.class, cells, shape -> Names.key(shape.cell()));

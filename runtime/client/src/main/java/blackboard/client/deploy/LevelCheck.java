@@ -14,6 +14,7 @@ public final class LevelCheck {
 
   public static void require(FormatLevel level, Schema program) {
     if (level.isAtLeast(FormatLevel.V5)) return;
+    refuseIf(program.paceMillis() > 0, "the program uses pace()");
     for (RuleDef rule : program.rules()) {
       refuseIf(rule.epochMillis() != null, "the rule \"" + rule.name() + "\" uses at()");
       refuseIf(rule.inputs().size() > 4, "the rule \"" + rule.name() + "\" has five inputs");

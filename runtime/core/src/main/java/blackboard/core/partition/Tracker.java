@@ -45,6 +45,7 @@ final class Tracker {
   private @Nullable Coordinator coordinator;
   private Standing heard;
   private long parkedNow;
+  private long hurriedRun = -1;
   private boolean hasNews;
   private Supplier<String> waitsFor = () -> "";
 
@@ -121,6 +122,8 @@ final class Tracker {
       if (coordinator != null) {
         coordinator.heard(answer.dues());
       }
+    } else if (signal instanceof Signal.Hurry(long run)) {
+      hurry(run);
     } else if (signal instanceof Signal.Probe probe) {
       // A deposed coordinator's may begin a run that a new revision has since given more to do.
       if (!theirs.hasOlderProgram(heard.first())) {
@@ -176,6 +179,18 @@ final class Tracker {
             ? asked.end(ledger.standing())
             : asked.fresh(ledger.standing());
     waiters.add(caller, request, goal, deadline(Math.max(waitMillis, MIN_WAIT_MILLIS)));
+  }
+
+  /** Has a run start without regard to the pace. If the signal is lost, the run is only later. */
+  void hurry(long run) {
+    if (coordinates()) {
+      if (coordinator != null && run == ledger.standing().first().nextRun()) {
+        Goal _ = coordinator.fresh(ledger.standing());
+      }
+    } else if (run > hurriedRun) {
+      hurriedRun = run;
+      outgoing.signal(0, ledger.phase(), new Signal.Hurry(run));
+    }
   }
 
   private long deadline(long waitMillis) {
@@ -244,6 +259,7 @@ final class Tracker {
   private long coordinate(Reporter.Heard own, Loaded loaded) {
     Coordinator deciding = coordinator(loaded);
     Standing standing = ledger.standing();
+    deciding.pace(loaded.schema().paceMillis());
     deciding.heard(own.dues());
     var reports = new ArrayList<Report>(reporters.size());
     reports.add(reporters.getFirst().gather(standing.first(), own));

@@ -87,6 +87,11 @@ public final class Coordinator {
     return protocol.end(standing);
   }
 
+  /** Sets the pace that the program allows. */
+  public void pace(long mostMillis) {
+    protocol.pace(mostMillis);
+  }
+
   /** Notes the dues that came with a report. */
   public void heard(List<Due> dues) {
     protocol.heard(dues);

@@ -16,8 +16,12 @@ import java.util.Optional;
  */
 final class InRuns implements SpaceProtocol {
   private final Spacing spacing;
+  private final RunPace pace = new RunPace();
   private final Openings openings;
+
+  /** The newest run that somebody waits for. It starts without regard to the pace. */
   private long wantedRun;
+
   private long dueMillis = Long.MAX_VALUE;
 
   /** The first run needs no asking, so that a new space has a version to read. */
@@ -37,6 +41,11 @@ final class InRuns implements SpaceProtocol {
   @Override
   public Goal end(Standing standing) {
     return fresh(standing);
+  }
+
+  @Override
+  public void pace(long mostMillis) {
+    pace.allow(mostMillis);
   }
 
   @Override
@@ -79,7 +88,11 @@ final class InRuns implements SpaceProtocol {
     // A partition that still waits for its program cannot say whether the run must be joint.
     boolean ready =
         next.tiers() > 1 ? reports.getFirst().isSettledWithinTier() : reports.getFirst().current();
-    boolean mayCut = ready && !next.first().isAdmitted() && isWanted(standing, reports);
+    boolean isWanted = isWanted(standing, reports);
+    boolean mayCut = ready && !next.first().isAdmitted() && isWanted;
+    if (ready && !next.first().isAdmitted() && next.first().closed() == next.last().closed()) {
+      pace.betweenRuns(isWanted, nowMillis);
+    }
     spacing.note(standing, next, nowMillis);
     if (!mayCut) {
       return next;
@@ -135,12 +148,16 @@ final class InRuns implements SpaceProtocol {
 
   private Standing cut(Standing standing, long nowMillis) {
     long earliestMillis = spacing.nextCutMillis(standing);
+    if (wantedRun < standing.first().nextRun()) {
+      earliestMillis = Math.max(earliestMillis, pace.nextRunMillis());
+    }
     if (nowMillis < earliestMillis) {
       dueMillis = earliestMillis;
       return standing;
     }
     Standing next = standing.with(0, standing.first().atStage(0));
     spacing.note(standing, next, nowMillis);
+    pace.runBegins(nowMillis);
     return next;
   }
 

@@ -1,5 +1,6 @@
 package blackboard.core.progress;
 
+import blackboard.wire.codec.Since;
 import java.util.List;
 import java.util.Optional;
 
@@ -43,4 +44,8 @@ public sealed interface Signal {
    */
   record Answer(long question, long term, boolean first, Report report, List<Due> dues)
       implements Signal {}
+
+  /** Goes straight to the coordinator of a paced space: this run should not wait for the pace. */
+  @Since(5)
+  record Hurry(long run) implements Signal {}
 }

@@ -37,4 +37,6 @@ sealed interface SpaceProtocol permits FreeRunning, InRuns {
 
   /** Says where a tier stands, before a reason why it waits. */
   String describe(Phase phase);
+
+  default void pace(long mostMillis) {}
 }

@@ -311,6 +311,11 @@ public final class Calls implements Audience {
     return waiting.anyForRun();
   }
 
+  /** Whether a client waits for the next run, or writers would soon have to. */
+  public boolean needsRunSoon() {
+    return wantsRun() || inbox.isFilling();
+  }
+
   public long nextLeaseEndMillis() {
     return leases.nextEndMillis();
   }

@@ -30,6 +30,10 @@ final class Inbox {
     return store.sizeBytes(Trees.INBOX) > limits.inboxBytes();
   }
 
+  boolean isFilling() {
+    return store.sizeBytes(Trees.INBOX) > limits.inboxBytes() / 4;
+  }
+
   boolean hasRoomForWrites(Engine engine) {
     if (growthBytes == UNKNOWN || store.isEmpty(Trees.INBOX)) {
       growthBytes = 0;

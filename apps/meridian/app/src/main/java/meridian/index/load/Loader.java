@@ -285,7 +285,7 @@ public final class Loader {
     if (sizes.level(job.graph().vertexCount()) >= TallMeridian.LEAST_LEVEL) {
       return TallMeridian.class;
     }
-    return suitsTiers() && suitsDoors() ? MeridianWithDoors.class : TieredMeridian.class;
+    return suitsDoors() ? MeridianWithDoors.class : TieredMeridian.class;
   }
 
   /** Where most partitions are idle, doors only add a stage (journal/doors.md). */
