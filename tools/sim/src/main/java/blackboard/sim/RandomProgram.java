@@ -217,6 +217,7 @@ record RandomProgram(
   public void define(Rules rules) {
     if (tiers > 1) {
       Tiers declared = rules.inTiers(IntStream.range(0, tiers).map(_ -> 1).toArray());
+      pace(rules);
       var draft = new Draft(rules, declared.across(keyCount));
       draft.declareRules();
       if (seed % 2 == 0) {
@@ -227,6 +228,7 @@ record RandomProgram(
     Keys<Long> keys = isHashed() ? rules.hashed(Long.class) : rules.ranged(keyCount);
     if (inRuns) {
       rules.inRuns();
+      pace(rules);
     }
     new Draft(rules, keys).declareRules();
     if (gain != null) {
@@ -234,6 +236,12 @@ record RandomProgram(
       if (!precedesGain()) {
         rules.inTiersInPlace(joined, gain.shares().stream().mapToInt(it -> it).toArray());
       }
+    }
+  }
+
+  private void pace(Rules rules) {
+    if (mix(seed, 3) % 2 == 0) {
+      rules.pace(Duration.ofMillis(250));
     }
   }
 

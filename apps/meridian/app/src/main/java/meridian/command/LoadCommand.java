@@ -56,7 +56,7 @@ public final class LoadCommand implements Runnable {
   @Option(
       names = "--tiers",
       negatable = true,
-      description = "Let runs overlap. Default: in a new space with 16 nodes or 64 partitions.")
+      description = "Let runs overlap. Default: in a new space, unless it has under 12 partitions.")
   private Optional<Boolean> tiers = Optional.empty();
 
   @Option(

@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.wire.FormatLevel;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.tuples.Context;
@@ -187,7 +188,7 @@ final class Tracker {
       if (coordinator != null && run == ledger.standing().first().nextRun()) {
         Goal _ = coordinator.fresh(ledger.standing());
       }
-    } else if (run > hurriedRun) {
+    } else if (run > hurriedRun && context.level().isAtLeast(FormatLevel.V5)) {
       hurriedRun = run;
       outgoing.signal(0, ledger.phase(), new Signal.Hurry(run));
     }

@@ -1,5 +1,6 @@
 package meridian.index.load;
 
+import blackboard.wire.control.DefaultPartitions;
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
@@ -57,8 +58,8 @@ public final class Loader {
 
   private static final Duration LOOK_INTERVAL = Duration.ofSeconds(1);
 
-  private static final int LEAST_PARTITIONS_FOR_TIERS = 64;
-  private static final int LEAST_NODES_FOR_TIERS = 16;
+  private static final int LEAST_PARTITIONS_FOR_TIERS = 12;
+  private static final int LEAST_PARTITIONS_FOR_SIX_TIERS = 64;
   private static final int MOST_PARTITIONS_FOR_DOORS = 256;
   private static final int MOST_NODES_FOR_DOORS = 128;
 
@@ -279,27 +280,22 @@ public final class Loader {
   }
 
   private Class<? extends Program> rules(Job job, CellTree.Sizes sizes) {
-    if (!job.tiers().orElseGet(this::suitsTiers)) {
+    int nodes = cluster.client().map().join().members().size();
+    int partitions = deployment.partitions().orElse(DefaultPartitions.on(nodes));
+    if (!job.tiers().orElse(partitions >= LEAST_PARTITIONS_FOR_TIERS)) {
       return Meridian.class;
     }
-    if (sizes.level(job.graph().vertexCount()) >= TallMeridian.LEAST_LEVEL) {
+    if (sizes.level(job.graph().vertexCount()) >= TallMeridian.LEAST_LEVEL && job.tiers().orElse(partitions >= LEAST_PARTITIONS_FOR_SIX_TIERS)) {
       return TallMeridian.class;
     }
-    return suitsDoors() ? MeridianWithDoors.class : TieredMeridian.class;
+    return suitsDoors(nodes) ? MeridianWithDoors.class : TieredMeridian.class;
   }
 
   /** Where most partitions are idle, doors only add a stage (journal/doors.md). */
-  private boolean suitsDoors() {
+  private boolean suitsDoors(int nodes) {
     return deployment.partitions().isPresent()
         ? deployment.partitions().getAsInt() <= MOST_PARTITIONS_FOR_DOORS
-        : cluster.client().map().join().members().size() <= MOST_NODES_FOR_DOORS;
-  }
-
-  /** Fewer machines have no idle time for a second run to fill (journal/runs-in-tiers.md). */
-  private boolean suitsTiers() {
-    return deployment.partitions().isPresent()
-        ? deployment.partitions().getAsInt() >= LEAST_PARTITIONS_FOR_TIERS
-        : cluster.client().map().join().members().size() >= LEAST_NODES_FOR_TIERS;
+        : nodes <= MOST_NODES_FOR_DOORS;
   }
 
   private Space awaitSpace(long[] fingerprint) {
