@@ -47,7 +47,13 @@ class SampleBytesTest {
 
   /** The parts of the API that are new, each of which {@code LevelCheck} refuses. */
   private static final List<String> REFUSED_AT_LEVEL_4 =
-      List.of("Rules.pace(", "Rule.at(", "Rule$With4.with(", "Rule$With5.", "Rule$Body5.", "Rule$Guard5.");
+      List.of(
+          "Rules.pace(",
+          "Rule.at(",
+          "Rule$With4.with(",
+          "Rule$With5.",
+          "Rule$Body5.",
+          "Rule$Guard5.");
 
   private record Narrow(int a, long b, String c, List<Long> d, Map<String, Double> e) {}
 

@@ -41,8 +41,8 @@ public interface Rules {
 
   /**
    * Saves CPU under a steady stream of writes, by letting a run start up to this long after the
-   * start of the one before. A write to an idle space, a take, an await and a fresh read do not wait
-   * for that. The space must work in runs, and the pace is from 1 ms to 1 s.
+   * start of the one before. A write to an idle space, a take, an await and a fresh read do not
+   * wait for that. The space must work in runs, and the pace is from 1 ms to 1 s.
    */
   void pace(Duration most);
 

@@ -34,7 +34,8 @@ public final class Schema {
       List<TupleType> types,
       List<RuleDef> rules,
       List<QueryDef> queries,
-      List<TupleType> joiners, long paceMillis) {
+      List<TupleType> joiners,
+      long paceMillis) {
     this.paceMillis = paceMillis;
     this.joiners = List.copyOf(joiners);
     this.program = program;

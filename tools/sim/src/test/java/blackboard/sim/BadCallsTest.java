@@ -129,9 +129,12 @@ class BadCallsTest {
             new byte[1],
             List.of());
     for (ControlRequest request : List.of(new ControlRequest.GetReceipt(huge.token()), huge)) {
-    control.send(
-        new Envelope.ToLeader(
-            1, script.clusterId(), Group.CONTROL, Codec.of(ControlRequest.class).encode(request)));
+      control.send(
+          new Envelope.ToLeader(
+              1,
+              script.clusterId(),
+              Group.CONTROL,
+              Codec.of(ControlRequest.class).encode(request)));
     }
     Line line = line(script, 0);
     var write =

@@ -22,6 +22,7 @@ import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Meridian;
 import meridian.rules.MeridianInPlace;
+import meridian.rules.MeridianInPlaceWithDoors;
 import meridian.rules.MeridianWithDoors;
 import meridian.rules.Releasing;
 import meridian.rules.Shape;
@@ -30,6 +31,12 @@ import meridian.rules.TieredMeridian;
 
 /** Opens a space of Meridian's, whichever version loaded it. */
 public final class MeridianSpace {
+  /** With fewer, the cells cannot spare a partition. */
+  public static final int LEAST_PARTITIONS_FOR_DOORS = 12;
+
+  /** Where most partitions are idle, doors only add a stage (journal/doors.md). */
+  public static final int MOST_PARTITIONS_FOR_DOORS = 256;
+
   private static final int MOST_DEPLOYS = 5;
 
   private MeridianSpace() {}
@@ -87,9 +94,11 @@ public final class MeridianSpace {
     }
   }
 
-  /** Whether its traffic must be written as deliveries. That never changes for a space. */
+  /**
+   * Whether it was made with doors, so that all its maps' traffic must be written as deliveries.
+   */
   public static boolean hasDoors(SpaceInfo spec) {
-    return table(spec).shares().size() == MeridianWithDoors.TIERS;
+    return rules(spec) instanceof MeridianWithDoors;
   }
 
   public static PartitionTable table(SpaceInfo spec) {
@@ -100,7 +109,8 @@ public final class MeridianSpace {
     PartitionTable table = table(spec);
     return switch (table.shares().size()) {
       case 1 -> new Meridian();
-      case MeridianWithDoors.TIERS -> new MeridianWithDoors();
+      case MeridianWithDoors.TIERS ->
+          table.inPlace() ? new MeridianInPlaceWithDoors() : new MeridianWithDoors();
       case TallMeridian.TIERS -> new TallMeridian();
       default -> table.inPlace() ? new MeridianInPlace() : new TieredMeridian();
     };
@@ -125,7 +135,7 @@ public final class MeridianSpace {
           Program rules = choice.apply(seen);
           byte[] jar = ProgramJar.of(rules.getClass());
           // A restore on other partitions keeps these rules, but takes their tiers away.
-          boolean addsTiers = rules instanceof MeridianInPlace && !hasTiers(seen);
+          boolean addsTiers = !(rules instanceof Meridian) && !hasTiers(seen);
           if (addsTiers
               || !HexFormat.of().formatHex(Digests.sha256().digest(jar)).equals(seen.program())) {
             cluster.deployIfUnchanged(seen, jar);

@@ -82,6 +82,9 @@ public final class RoadIndex {
   /** The first tier has at least one in so many of the partitions. */
   private static final int FIRST_PART = 8;
 
+  /** The same for a tier of doors. */
+  private static final int DOORS_PART = 32;
+
   /** A brief lookup searches singly for no more of a set's members than this. */
   private static final int FEW_MEMBERS = 8;
 
@@ -685,7 +688,8 @@ public final class RoadIndex {
   private static long source(String name, long map) {
     UUID digest = UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
     long hash = digest.getMostSignificantBits() ^ digest.getLeastSignificantBits() ^ (map << 2);
-    while (map != 0 && PartitionTable.spread(Names.source(hash), FIRST_PART) != 0) {
+    int part = map < Catalog.FIRST_MAP_BEHIND_NEW_DOORS ? FIRST_PART : DOORS_PART;
+    while (map != 0 && PartitionTable.spread(Names.source(hash), part) != 0) {
       hash += 1L << 34;
     }
     return Names.source(hash);

@@ -22,10 +22,12 @@ final class Recall {
 
   private final SpaceLink.Open open;
   private final AsyncSpace keyed;
+  private final boolean hasDoors;
 
-  Recall(SpaceLink.Open open, AsyncSpace keyed) {
+  Recall(SpaceLink.Open open, AsyncSpace keyed, boolean hasDoors) {
     this.open = open;
     this.keyed = keyed;
+    this.hasDoors = hasDoors;
   }
 
   /** Fails with the refusal if no tuple was saved before, and saves the rest if only some were. */
@@ -35,7 +37,7 @@ final class Recall {
       return failedFuture(refusal);
     }
     Writer.Saver fenced = (space, all) -> space.writeUpTo(PAST_REVISION, all);
-    return (open.hasDoors() ? new Doors(fenced) : fenced)
+    return (hasDoors ? new Doors(fenced) : fenced)
         .save(keyed, tuples)
         .exceptionallyCompose(error ->
             !isInvalid(error)

@@ -25,6 +25,7 @@ import meridian.index.RoadIndex;
 import meridian.index.traffic.IndexGrowth;
 import meridian.index.traffic.TrafficBatch;
 import meridian.index.traffic.TrafficBatch.Remark;
+import meridian.rules.Catalog;
 import meridian.rules.GrowthClaim;
 import meridian.rules.Releases;
 import meridian.rules.Steer;
@@ -120,7 +121,7 @@ final class Writer {
     this.key = key;
     this.translator = translator;
     this.runner = runner;
-    this.saver = open.hasDoors() ? new Doors(saver) : saver;
+    this.saver = saver;
   }
 
   CompletableFuture<Outcome> write() {
@@ -178,6 +179,14 @@ final class Writer {
     } catch (BadInputException | NotFoundException | HttpError _) {
       return null;
     }
+  }
+
+  private boolean hasDoors(long map) {
+    return open.hasDoors() || map >= Catalog.FIRST_MAP_BEHIND_NEW_DOORS;
+  }
+
+  private Saver saverFor(long map) {
+    return hasDoors(map) ? new Doors(saver) : saver;
   }
 
   private boolean isLeft(int row) {
@@ -277,7 +286,8 @@ final class Writer {
         throw refusal;
       }
       // A repeat needs no room: its edges were added when there was some.
-      return new Recall(open, keyed).firstReply(tuples, refusal, () -> saver.save(keyed, tuples));
+      return new Recall(open, keyed, hasDoors(attempt.map()))
+          .firstReply(tuples, refusal, () -> saverFor(attempt.map()).save(keyed, tuples));
     }
     if (held != null && held.hasLapsed()) {
       room.shownIn(0);
@@ -303,11 +313,12 @@ final class Writer {
   }
 
   private CompletableFuture<Saved> saveOnce(AsyncSpace keyed, List<Record> tuples, long map) {
-    CompletableFuture<Saved> saving = saver.save(keyed, tuples);
+    CompletableFuture<Saved> saving = saverFor(map).save(keyed, tuples);
     return key.isEmpty() || map != 0
         ? saving
-        : saving.exceptionallyCompose(
-            error -> new Recall(open, keyed).fromEarlierRelease(tuples, error, saver));
+        : saving.exceptionallyCompose(error ->
+            new Recall(open, keyed, hasDoors(map))
+                .fromEarlierRelease(tuples, error, saverFor(map)));
   }
 
   /** The last run in which writes for a map count, or any such run that is at least this one. */

@@ -106,7 +106,7 @@ class LoaderTest {
   }
 
   private static Space space(String name) {
-    return node.client().space(name, new Meridian());
+    return MeridianSpace.open(node.client(), node.client().find(name).orElseThrow());
   }
 
   private static long endToEnd(String space) {

@@ -138,7 +138,7 @@ class TieredIndexTest {
 
         load(name, served, List.of(), trial.sizes, true, partitions);
         assertThat(MeridianSpace.table(node.client().find(name).orElseThrow()).tiers())
-            .isEqualTo(3);
+            .isEqualTo(partitions < 12 ? 3 : 4);
         assertThat(space.count(Match.of(Releasing.Building.class))).isZero();
         space.write(late);
         for (int round = 0; round < 8; round++) {

@@ -29,13 +29,12 @@ import meridian.rules.Catalog;
 import meridian.rules.Expiry;
 import meridian.rules.Incident;
 import meridian.rules.Meridian;
-import meridian.rules.MeridianWithDoors;
 import meridian.rules.TallMeridian;
 import meridian.service.FeedModel.Edge;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 /** Random speeds, rows, incidents, releases and lapses of time, judged by the {@link FeedModel}. */
@@ -64,10 +63,14 @@ class RandomFeedsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(classes = {Meridian.class, MeridianWithDoors.class, TallMeridian.class})
-  void everyEdgeIsAsTheManualSays(Class<?> rules) throws Exception {
+  @CsvSource({
+    "meridian.rules.Meridian, 8",
+    "meridian.rules.Meridian, 12",
+    "meridian.rules.MeridianWithDoors, 64",
+    "meridian.rules.TallMeridian, 64"
+  })
+  void everyEdgeIsAsTheManualSays(Class<?> rules, int partitions) throws Exception {
     width = rules == TallMeridian.class ? 1 : 30;
-    int partitions = rules == Meridian.class ? 8 : 64;
     CellTree.Sizes sizes = rules == TallMeridian.class ? TALL : CellTree.Sizes.USUAL;
     var grid = StoredParts.of(grid(), sizes.blockSize(), Columns.TEMPORARY);
     rig.loader(partitions, _ -> {})
@@ -78,7 +81,7 @@ class RandomFeedsTest {
       sendSome(25);
       check();
       if (round % 3 == 1) {
-        // The first of these moves a space without tiers to MeridianInPlace.
+        // The first of these gives tiers to a space without, and on 12 partitions doors too.
         rig.loader(partitions, _ -> sendSome(4, busy.subList(0, busy.size() - 3)))
             .reload(served ->
                 job(

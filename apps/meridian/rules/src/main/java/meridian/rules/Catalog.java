@@ -18,6 +18,12 @@ public record Catalog(
     int firstCell) {
   public static final long KEY = 0;
 
+  /**
+   * A space that gains doors numbers its maps from here on. The way of a row then depends on its
+   * map alone, so all services send it the same way, and no row can overtake an earlier one.
+   */
+  public static final long FIRST_MAP_BEHIND_NEW_DOORS = 1L << 30;
+
   /** Where a map's catalog is before it is served, and after. */
   public static long spareKey(long map) {
     return ~map;

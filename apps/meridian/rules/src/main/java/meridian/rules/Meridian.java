@@ -1,6 +1,5 @@
 package meridian.rules;
 
-import java.time.Duration;
 import blackboard.api.Bag;
 import blackboard.api.Keys;
 import blackboard.api.Out;
@@ -8,6 +7,7 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.api.Slot;
 import blackboard.api.Table;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.TreeMap;
@@ -54,8 +54,15 @@ public final class Meridian implements Program {
 
   @Override
   public void define(Rules rules) {
+    defineWithoutTiers(rules, Names::stageOf);
+  }
+
+  static Parts defineWithoutTiers(Rules rules, IntUnaryOperator stage) {
     rules.inRuns();
-    define(rules, Placing.withoutTiers(rules, Names::stageOf));
+    Parts parts = define(rules, Placing.withoutTiers(rules, stage));
+    // Doors take only the start of their range, which is in the first tier once there are tiers.
+    MeridianWithDoors.defineDoors(rules, rules.ranged(32L * Delivery.KEY_END), parts.changes());
+    return parts;
   }
 
   /**

@@ -10,8 +10,11 @@ import blackboard.api.Rules;
 public final class MeridianInPlace implements Program {
   @Override
   public void define(Rules rules) {
-    var placing =
-        Meridian.Placing.withoutTiers(rules, TieredMeridian.stage(TieredMeridian.shares().length));
-    rules.inTiersInPlace(Meridian.define(rules, placing).joiner(), TieredMeridian.shares());
+    define(rules, TieredMeridian.shares());
+  }
+
+  static void define(Rules rules, int[] shares) {
+    Meridian.Parts parts = Meridian.defineWithoutTiers(rules, TieredMeridian.stage(shares.length));
+    rules.inTiersInPlace(parts.joiner(), shares);
   }
 }

@@ -1,6 +1,7 @@
 package meridian.rules;
 
 import blackboard.api.Bag;
+import blackboard.api.Keys;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 
@@ -11,11 +12,18 @@ import blackboard.api.Rules;
 public final class MeridianWithDoors implements Program {
   public static final int TIERS = 4;
 
+  public static int[] shares() {
+    return new int[] {1, 10, 4, 1};
+  }
+
   @Override
   public void define(Rules rules) {
-    Bag<Long, Change> changes = TieredMeridian.define(rules, new int[] {1, 10, 4, 1});
-    var deliveries =
-        rules.bag(Delivery.class, rules.ranged(Delivery.KEY_END), Delivery::door).inOrder();
+    Bag<Long, Change> changes = TieredMeridian.define(rules, shares());
+    defineDoors(rules, rules.ranged(Delivery.KEY_END), changes);
+  }
+
+  static void defineDoors(Rules rules, Keys<Long> doors, Bag<Long, Change> changes) {
+    var deliveries = rules.bag(Delivery.class, doors, Delivery::door).inOrder();
     rules
         .rule("open door", deliveries)
         .fire((delivery, out) -> delivery.changes().forEach(change -> out.emit(changes, change)));

@@ -377,7 +377,10 @@ final class Leader {
     if (parts.isInRuns() && phase.revision() > 0) {
       runClock.note(ledger.standing(), own.wantsRun(), surroundings.nanos());
     }
-    if (loaded.isPresent() && loaded.get().schema().paceMillis() > 0 && !phase.isAdmitted() && calls.needsRunSoon()) {
+    if (loaded.isPresent()
+        && loaded.get().schema().paceMillis() > 0
+        && !phase.isAdmitted()
+        && calls.needsRunSoon()) {
       tracker.hurry(phase.nextRun());
     }
     long dueMillis = tracker.report(own, asks, loaded);

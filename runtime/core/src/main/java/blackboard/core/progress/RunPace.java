@@ -40,6 +40,7 @@ final class RunPace {
     if (hasBeenIdle) {
       return Long.MIN_VALUE;
     }
-    return beganMillis + (isRunning ? mostMillis : Math.min(mostMillis, LENGTHS_APART * tookMillis));
+    return beganMillis
+        + (isRunning ? mostMillis : Math.min(mostMillis, LENGTHS_APART * tookMillis));
   }
 }

@@ -1,6 +1,5 @@
 package meridian.index.load;
 
-import blackboard.wire.control.DefaultPartitions;
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
@@ -8,6 +7,7 @@ import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
+import blackboard.wire.control.DefaultPartitions;
 import java.io.File;
 import java.io.IOException;
 import java.net.URISyntaxException;
@@ -58,9 +58,7 @@ public final class Loader {
 
   private static final Duration LOOK_INTERVAL = Duration.ofSeconds(1);
 
-  private static final int LEAST_PARTITIONS_FOR_TIERS = 12;
   private static final int LEAST_PARTITIONS_FOR_SIX_TIERS = 64;
-  private static final int MOST_PARTITIONS_FOR_DOORS = 256;
   private static final int MOST_NODES_FOR_DOORS = 128;
 
   /**
@@ -282,19 +280,21 @@ public final class Loader {
   private Class<? extends Program> rules(Job job, CellTree.Sizes sizes) {
     int nodes = cluster.client().map().join().members().size();
     int partitions = deployment.partitions().orElse(DefaultPartitions.on(nodes));
-    if (!job.tiers().orElse(partitions >= LEAST_PARTITIONS_FOR_TIERS)) {
+    if (!job.tiers().orElse(partitions >= MeridianSpace.LEAST_PARTITIONS_FOR_DOORS)) {
       return Meridian.class;
     }
-    if (sizes.level(job.graph().vertexCount()) >= TallMeridian.LEAST_LEVEL && job.tiers().orElse(partitions >= LEAST_PARTITIONS_FOR_SIX_TIERS)) {
+    if (sizes.level(job.graph().vertexCount()) >= TallMeridian.LEAST_LEVEL
+        && job.tiers().orElse(partitions >= LEAST_PARTITIONS_FOR_SIX_TIERS)) {
       return TallMeridian.class;
     }
-    return suitsDoors(nodes) ? MeridianWithDoors.class : TieredMeridian.class;
+    return partitions >= MeridianSpace.LEAST_PARTITIONS_FOR_DOORS && isSmallEnoughForDoors(nodes)
+        ? MeridianWithDoors.class
+        : TieredMeridian.class;
   }
 
-  /** Where most partitions are idle, doors only add a stage (journal/doors.md). */
-  private boolean suitsDoors(int nodes) {
+  private boolean isSmallEnoughForDoors(int nodes) {
     return deployment.partitions().isPresent()
-        ? deployment.partitions().getAsInt() <= MOST_PARTITIONS_FOR_DOORS
+        ? deployment.partitions().getAsInt() <= MeridianSpace.MOST_PARTITIONS_FOR_DOORS
         : nodes <= MOST_NODES_FOR_DOORS;
   }
 

@@ -138,12 +138,13 @@ public final class Release {
         throw new SourceReplaced();
       }
       var numbers = MapNumbers.at(before.run(), before.releases(), space.spec().firstVersion());
+      long wanted = Math.max(numbers.map(), settings.leastMap());
       int end = numbers.firstCell(plan.cellCount(), keptMaps(before)) + plan.cellCount();
       // An earlier release's rules would misread the new map, or could not store it.
       settings.deployRules();
-      space.write(new Steer(new Steer.Begin(numbers.map(), loader, end), turn));
+      space.write(new Steer(new Steer.Begin(wanted, loader, end), turn));
       after = state();
-      if (after.releases().lastMap() < numbers.map()
+      if (after.releases().lastMap() < wanted
           && !after.releases().hasOvertaken(turn, after.run())) {
         throw new BadInputException("this load could not begin; 'blackboard parked' says why");
       }

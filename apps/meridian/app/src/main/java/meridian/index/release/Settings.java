@@ -1,5 +1,6 @@
 package meridian.index.release;
 
+import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.SpaceInfo;
 import blackboard.wire.space.PartitionTable;
@@ -9,7 +10,10 @@ import java.util.OptionalInt;
 import java.util.function.Consumer;
 import meridian.graph.BadInputException;
 import meridian.index.MeridianSpace;
+import meridian.rules.Catalog;
 import meridian.rules.MeridianInPlace;
+import meridian.rules.MeridianInPlaceWithDoors;
+import meridian.rules.MeridianWithDoors;
 import meridian.rules.Names;
 import meridian.rules.TieredMeridian;
 
@@ -54,8 +58,29 @@ public final class Settings {
   public PartitionTable table() {
     return addsTiers
         ? new PartitionTable(
-            Arrays.stream(TieredMeridian.shares()).boxed().toList(), spec.partitions(), true)
+            Arrays.stream(addsDoors() ? MeridianWithDoors.shares() : TieredMeridian.shares())
+                .boxed()
+                .toList(),
+            spec.partitions(),
+            true)
         : MeridianSpace.table(spec);
+  }
+
+  private boolean addsDoors() {
+    return addsTiers
+        && spec.partitions() >= MeridianSpace.LEAST_PARTITIONS_FOR_DOORS
+        && spec.partitions() <= MeridianSpace.MOST_PARTITIONS_FOR_DOORS;
+  }
+
+  private Program tieredRules() {
+    return addsDoors() ? new MeridianInPlaceWithDoors() : new MeridianInPlace();
+  }
+
+  /** The new map's number says whether its traffic goes through doors that the space has gained. */
+  long leastMap() {
+    return table().inPlace() && table().tiers() == MeridianWithDoors.TIERS
+        ? Catalog.FIRST_MAP_BEHIND_NEW_DOORS
+        : 0;
   }
 
   ReleaseRoom headroom() {
@@ -78,7 +103,7 @@ public final class Settings {
           spec,
           now -> {
             check.run();
-            return MeridianSpace.hasTiers(now) ? MeridianSpace.rules(now) : new MeridianInPlace();
+            return MeridianSpace.hasTiers(now) ? MeridianSpace.rules(now) : tieredRules();
           });
     }
     replicas.ifPresent(count -> MeridianSpace.replicate(cluster, spec, count, check));
