@@ -35,9 +35,7 @@ import picocli.CommandLine.Parameters;
 public final class TrafficCommand implements Callable<Integer> {
   private static final int ROWS_PER_REQUEST = 10_000;
 
-  /** Together these keep a cluster busy while each request is on its way (journal/dumps.md). */
-  private static final int DUMP_LANES = 8;
-
+  private static final int MOST_CONNECTIONS = 64;
   private static final int DUMP_ROWS_PER_REQUEST = 50_000;
 
   /** So many neighbouring ids share a lane, so that a cell's rows tend to share a request. */
@@ -71,6 +69,12 @@ public final class TrafficCommand implements Callable<Integer> {
       description = "When the speeds were measured; none replaces a newer one.")
   private @Nullable String observedAt;
 
+  @Option(
+      names = "--connections",
+      paramLabel = "N",
+      description = "How many requests a file of speeds has under way. Default: ${DEFAULT-VALUE}.")
+  private int connections = 4;
+
   /** Takes a row that a file has on some line. Rows with one key must stay in order. */
   private interface Rows {
     void add(long key, long line, String header, Consumer<StringBuilder> text);
@@ -79,6 +83,7 @@ public final class TrafficCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     speeds |= ways;
+    Flags.within("--connections", connections, 1, MOST_CONNECTIONS);
     String target = target();
     boolean isFile =
         !file.equals("-") && (Files.isRegularFile(Path.of(file)) || Files.notExists(Path.of(file)));
@@ -157,7 +162,7 @@ public final class TrafficCommand implements Callable<Integer> {
         };
     List<TrafficLane> lanes =
         Stream.generate(() -> new TrafficLane(isDump ? most : 1, most, post))
-            .limit(isDump ? DUMP_LANES : 1)
+            .limit(isDump ? connections : 1)
             .toList();
     // The reader has a thread of its own, since a silent pipe must not hide a failed request.
     var _ =

@@ -16,6 +16,7 @@ import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -119,6 +120,7 @@ final class Csv {
             .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
             .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
             .ofCsvRecord(lines);
+    List<String> plain = new ArrayList<>();
     for (CsvRecord record : reader) {
       List<String> fields = stripped(record.getFields());
       try {
@@ -131,6 +133,10 @@ final class Csv {
                     .formatted(e.reason(), String.join(",", columns)));
       }
       lines.endRecord();
+      while (hasBegun() && lines.takePlain(separator, plain)) {
+        accept(plain, lines.recordStart(), rows);
+        lines.endRecord();
+      }
     }
   }
 
@@ -250,7 +256,7 @@ final class Csv {
       values[i] = places[i] < used ? fields.get(places[i]) : "";
     }
     optionalValue = optionalPlace >= 0 && optionalPlace < used ? fields.get(optionalPlace) : "";
-    rows.accept(List.of(values), line);
+    rows.accept(Arrays.asList(values), line);
     rowsRead++;
   }
 

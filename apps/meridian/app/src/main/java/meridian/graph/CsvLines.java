@@ -83,6 +83,37 @@ final class CsvLines extends Reader {
     rowsInRecord = 0;
   }
 
+  /**
+   * Between records, takes the next line past the parser if it is all here and plain: printable
+   * ASCII, with no quote and no space. That is several times quicker (journal/dumps.md).
+   *
+   * @return whether it has put that line's cells into the list
+   */
+  boolean takePlain(char separator, List<String> cells) {
+    cells.clear();
+    if (!peeked.isEmpty() || given < line.length()) {
+      return false;
+    }
+    int start = afterReturn && used < filled && buffer[used] == '\n' ? used + 1 : used;
+    for (int at = start; at < filled; at++) {
+      char character = buffer[at];
+      boolean endsLine = character == '\n' || character == '\r';
+      if (endsLine || character == separator) {
+        cells.add(new String(buffer, start, at - start));
+        start = at + 1;
+      } else if (character <= '"' || character > '~') {
+        return false;
+      }
+      if (endsLine) {
+        used = start;
+        afterReturn = character == '\r';
+        linesGiven++;
+        return true;
+      }
+    }
+    return false;
+  }
+
   @Override
   public int read(char[] into, int offset, int length) throws IOException {
     if (given == line.length()) {

@@ -22,6 +22,10 @@ public final class Numbers {
   }
 
   public static long whole(String text, String what, long least, long most) {
+    long plain = digits(text, 0, text.length());
+    if (plain >= 0 && plain >= least && plain <= most) {
+      return plain;
+    }
     try {
       boolean pointed = text.endsWith(".0") && WHOLE_WITH_POINT.matcher(text).matches();
       long value = Long.parseLong(text, 0, text.length() - (pointed ? 2 : 0), 10);
@@ -37,6 +41,10 @@ public final class Numbers {
   }
 
   public static double decimal(String text, String what, int least, int most) {
+    double plain = plainDecimal(text);
+    if (plain >= least && plain <= most) {
+      return plain;
+    }
     try {
       boolean comma = text.contains(",") && DECIMAL_COMMA.matcher(text).matches();
       double value = Double.parseDouble(comma ? text.replace(',', '.') : text);
@@ -49,6 +57,34 @@ public final class Numbers {
     throw new BadInputException(
         "the %s must be a number from %d to %d, not \"%s\""
             .formatted(what, least, most, shown(text)));
+  }
+
+  /** Negative unless the span has 1 to 18 digits, and nothing else. */
+  private static long digits(String text, int start, int end) {
+    if (end == start || end - start > 18) {
+      return -1;
+    }
+    long value = 0;
+    for (int i = start; i < end; i++) {
+      int digit = text.charAt(i) - '0';
+      if (digit < 0 || digit > 9) {
+        return -1;
+      }
+      value = 10 * value + digit;
+    }
+    return value;
+  }
+
+  /** NaN unless it is short, and digits with at most a point. Then one division is exact. */
+  private static double plainDecimal(String text) {
+    int point = text.indexOf('.');
+    long whole = digits(text, 0, point < 0 ? text.length() : point);
+    long fraction = point < 0 ? 0 : digits(text, point + 1, text.length());
+    if (whole < 0 || fraction < 0 || text.length() > 15) {
+      return Double.NaN;
+    }
+    long scale = point < 0 ? 1 : Math.powExact(10L, text.length() - point - 1);
+    return (double) (whole * scale + fraction) / (double) scale;
   }
 
   /** A user's text, made short and safe to print. */

@@ -18,8 +18,12 @@ final class LongJobs implements AutoCloseable {
 
   static final Duration PATIENCE = Duration.ofSeconds(15);
 
-  private final ExecutorService threads =
-      Executors.newFixedThreadPool(2, Thread.ofPlatform().daemon().name("long-job").factory());
+  private final ExecutorService threads;
+
+  LongJobs(String name, int count) {
+    threads =
+        Executors.newFixedThreadPool(count, Thread.ofPlatform().daemon().name(name).factory());
+  }
 
   <T> CompletableFuture<T> run(Call call, MirrorView view, Function<MirrorView, T> body) {
     return view.hold(

@@ -82,7 +82,12 @@ final class SpaceLink implements AutoCloseable {
   private final Account memory;
   private final Charge cache;
   private final Admission admission;
-  private final LongJobs longJobs = new LongJobs();
+  private final LongJobs longJobs = new LongJobs("long-job", 2);
+
+  /** They have threads of their own, so that a dump and a large read do not hold each other up. */
+  private final LongJobs largeWrites =
+      new LongJobs("large-write", Math.max(2, Runtime.getRuntime().availableProcessors() / 8));
+
   private final Searchers searchers;
   private final @Nullable Regions regions;
   private final CacheFit cacheFit;
@@ -352,7 +357,7 @@ final class SpaceLink implements AutoCloseable {
         new Writer.Runner() {
           @Override
           public <T> CompletableFuture<T> run(MirrorView view, Function<MirrorView, T> body) {
-            return large ? longJobs.run(call, view, body) : view.compute(body);
+            return large ? largeWrites.run(call, view, body) : view.compute(body);
           }
         };
     Writer.Saver timely =
@@ -455,6 +460,7 @@ final class SpaceLink implements AutoCloseable {
     closed = true;
     follower.interrupt();
     longJobs.close();
+    largeWrites.close();
     searchers.close();
     forget();
     if (regions != null) {

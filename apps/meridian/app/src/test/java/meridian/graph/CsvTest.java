@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -169,6 +171,30 @@ class CsvTest {
     var in = new ByteArrayInputStream("From Node;To Node;km/h\n1;2;12,5".getBytes(UTF_8));
     TrafficCsv.readSpeeds(in, "s.csv", false, _ -> {}, (row, _) -> rows.add(row));
     assertThat(rows).containsExactly(new TrafficCsv.Speed(1, 2, 12.5, false, 0));
+  }
+
+  @Test
+  void plainLinesReadJustAsPaddedOnesDo() {
+    var random = new Random(1);
+    var text = new StringBuilder();
+    for (int i = 0; i < 5000; i++) {
+      String speed =
+          BigDecimal.valueOf(random.nextInt(1_000_000_000), 6 + random.nextInt(12)).toPlainString();
+      text.append("%d,%d,%s".formatted(random.nextLong() >>> (1 + random.nextInt(60)), i, speed));
+      text.append(List.of("\n", "\r\n", "\r", "\n\n", ",\n").get(random.nextInt(5)));
+    }
+    List<List<String>> readings = new ArrayList<>();
+    for (String form : List.of(text.toString(), text.toString().replaceAll(",(?=\\d)", " ,+"))) {
+      List<String> rows = new ArrayList<>();
+      TrafficCsv.readSpeeds(
+          new ByteArrayInputStream(form.getBytes(UTF_8)),
+          "s.csv",
+          false,
+          _ -> {},
+          (row, line) -> rows.add(line + ": " + row));
+      readings.add(rows);
+    }
+    assertThat(readings.getFirst()).hasSize(5000).isEqualTo(readings.getLast());
   }
 
   @Test

@@ -29,6 +29,7 @@ import meridian.rules.Edit;
 import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
 import meridian.rules.Names;
+import meridian.rules.Places;
 import meridian.rules.Shape;
 import meridian.rules.Stamp;
 import org.jspecify.annotations.Nullable;
@@ -306,6 +307,9 @@ public final class TrafficRows {
       }
     }
     tables.prefetch(Shape.class, Arrays.copyOf(keys, count));
+    if (measured) {
+      tables.prefetch(Places.class, Arrays.copyOf(keys, count));
+    }
     for (int i = 0; i < verdicts.length; i++) {
       Segment segment = segments[i];
       if (segment != null) {
