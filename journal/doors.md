@@ -44,6 +44,22 @@ record of a run's stages added up to 560 ms with doors, and 370 without.
 Doors are the default for 64 to 256 partitions, and not above: where few rows come, there is nothing for them to gather. Both programs stay. A graph of six tiers has none, since its chain is
 long already; that was not measured. Nor was a light load on 16 to 64 machines, where doors probably cost their stage too.
 
+## Later: doors on small clusters, and for existing spaces
+
+Once [runs were paced](paced-runs.md), one door paid on three nodes too, and that file has the figures. Doors are now the default from 12 partitions.
+
+A space's tiers are fixed, so one that was made without gains four *in place*, by `load --replace --tiers`. The hard part is order: a row that passes a door reaches its cell
+after a later row that another service wrote directly in the same run. So all services must change their way at one moment.
+
+| Option | Result |
+|---|---|
+| Each service changes when it sees the new rules | Loses the order. |
+| Fence direct writes by the program's revision | A repeat under an idempotency key would then have other tuples than its first attempt. Not built. |
+| A row for each map says that it has doors | Built, and the tests passed but one. Origins are hashed into the first eighth of the partitions, which a tier of doors does not cover, so their rule was parked. Their keys are computed where no row can be read. |
+| **The map's number says it** | Chosen. Such a space numbers its maps from 2^30. The switch of maps already separates old rows from new, keys already name the map, and origins of those maps lie in the first 32nd. |
+
+A space that already has three tiers cannot gain doors.
+
 ## The wrong guess
 
 Doors were expected to help most among 1,000 idle partitions, by letting leaves sleep. But a partition of a later tier [still logs each run](what-a-stage-waits-for.md), so nothing slept.

@@ -30,7 +30,7 @@ record Faults(CommandedCluster cluster, LoadPlan plan, Clock clock, Consumer<Str
         cluster.scale(count);
         progress.accept("The new node has its share");
       }
-      case BURST, STORM, FLOOD, MARK -> {}
+      case BURST, STORM, SHUTDOWN, SURGE, FLOOD, MARK -> {}
     }
   }
 

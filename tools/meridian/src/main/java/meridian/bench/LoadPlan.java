@@ -26,6 +26,8 @@ public record LoadPlan(
     boolean reset) {
   private static final int BURST_FACTOR = 5;
   private static final int STORM_SECONDS = 5;
+  private static final int CLOSING_SECONDS = 2;
+  private static final int SURGE_SECONDS = 2;
 
   /** A disturbance, which gets figures of its own. */
   public record Event(Kind kind, int second) {
@@ -34,6 +36,10 @@ public record LoadPlan(
       BURST,
       /** Five seconds in which every update is on an edge of the hub. */
       STORM,
+      /** Two seconds in which every update closes an edge of the hub. The next ones reopen them. */
+      SHUTDOWN,
+      /** The updates of the two seconds before, all at once. */
+      SURGE,
       /** Ten thousand new connections in one second. */
       FLOOD,
       KILL,
@@ -101,6 +107,20 @@ public record LoadPlan(
 
   boolean stormAt(double second) {
     return during(Event.Kind.STORM, STORM_SECONDS, second);
+  }
+
+  boolean hubClosesAt(double second) {
+    return during(Event.Kind.SHUTDOWN, CLOSING_SECONDS, second);
+  }
+
+  /** When the feed hands over the updates of a moment. Their delays count from then. */
+  double handedOverAt(double second) {
+    return events.stream()
+        .filter(e -> e.kind() == Event.Kind.SURGE)
+        .mapToDouble(Event::second)
+        .filter(surge -> second >= surge - SURGE_SECONDS && second < surge)
+        .min()
+        .orElse(second);
   }
 
   private boolean during(Event.Kind kind, int length, double second) {

@@ -3,12 +3,15 @@ package meridian.bench;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import io.netty.channel.EventLoop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import meridian.generate.TrafficStream;
 import meridian.graph.TrafficCsv;
+import meridian.graph.TrafficRow;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -48,6 +51,7 @@ final class TrafficLane {
   private final boolean checked;
 
   private final String keyPrefix = UUID.randomUUID() + "-";
+  private final Queue<TrafficStream.Update> reopenings = new ArrayDeque<>();
   private int open;
   private volatile double due;
   private volatile long lastRun;
@@ -71,7 +75,12 @@ final class TrafficLane {
 
   void sendDue() {
     double now = shared.clock.now();
-    for (int i = 0; i < MAX_SENDS_AT_ONCE && open < MAX_OPEN && due <= now && hasMore(); i++) {
+    for (int i = 0;
+        i < MAX_SENDS_AT_ONCE
+            && open < MAX_OPEN
+            && shared.plan.handedOverAt(due) <= now
+            && hasMore();
+        i++) {
       var body = new StringBuilder(rowsPerRequest * 24);
       TrafficRequest request = draw(body);
       requests.add(request);
@@ -97,17 +106,35 @@ final class TrafficLane {
     var edges = new LongArrayList(rowsPerRequest);
     var weights = new IntArrayList(rowsPerRequest);
     boolean storm = shared.plan.stormAt(due);
+    boolean closes = shared.plan.hubClosesAt(due);
     int draws = rowsPerRequest * DRAWS_PER_ROW;
     while (edges.size() < rowsPerRequest && draws-- > 0) {
-      TrafficStream.Update update = storm ? updates.nextAtHub() : updates.next();
+      boolean reopens = !closes && !reopenings.isEmpty();
+      TrafficStream.Update update;
+      if (closes) {
+        update = updates.nextAtHub().withWeight(TrafficRow.CLOSED);
+      } else if (reopens) {
+        update = reopenings.remove();
+      } else {
+        update = storm ? updates.nextAtHub() : updates.next();
+      }
       if (!checked || shared.openEdges.claim(update.edge())) {
         edges.add(update.edge());
         weights.add(update.row().weight());
         TrafficCsv.append(body, update.row());
+        if (closes) {
+          reopenings.add(update.withWeight(TrafficRow.RESET));
+        }
+      } else if (reopens) {
+        reopenings.add(update);
       }
     }
     return new TrafficRequest(
-        shared.openEdges.nextNumber(), due, runBefore, edges.toArray(), weights.toArray());
+        shared.openEdges.nextNumber(),
+        shared.plan.handedOverAt(due),
+        runBefore,
+        edges.toArray(),
+        weights.toArray());
   }
 
   private void send(TrafficRequest request, String body, long turn) {

@@ -10,7 +10,11 @@ import meridian.graph.TrafficRow;
  */
 public final class TrafficStream {
   /** A row, and its edge as a history names it. */
-  public record Update(long edge, TrafficRow row) {}
+  public record Update(long edge, TrafficRow row) {
+    public Update withWeight(int weight) {
+      return new Update(edge, new TrafficRow(row.from(), row.to(), weight));
+    }
+  }
 
   private final Terrain terrain;
   private final List<List<Road>> busiest;

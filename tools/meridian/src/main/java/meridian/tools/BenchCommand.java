@@ -125,6 +125,18 @@ public final class BenchCommand implements Callable<Integer> {
   private List<Integer> storms = new ArrayList<>();
 
   @Option(
+      names = "--shutdown-at",
+      paramLabel = "SECOND",
+      description = "Close the hub's edges for two seconds, and then reopen them.")
+  private List<Integer> shutdowns = new ArrayList<>();
+
+  @Option(
+      names = "--surge-at",
+      paramLabel = "SECOND",
+      description = "Send the last two seconds' updates at once.")
+  private List<Integer> surges = new ArrayList<>();
+
+  @Option(
       names = "--flood-at",
       paramLabel = "SECOND",
       description = "Open 10,000 more connections in one second.")
@@ -315,6 +327,8 @@ public final class BenchCommand implements Callable<Integer> {
     var events = new ArrayList<Event>();
     add(events, Event.Kind.BURST, "--burst-at", bursts);
     add(events, Event.Kind.STORM, "--storm-at", storms);
+    add(events, Event.Kind.SHUTDOWN, "--shutdown-at", shutdowns);
+    add(events, Event.Kind.SURGE, "--surge-at", surges);
     add(events, Event.Kind.FLOOD, "--flood-at", floods);
     add(events, Event.Kind.KILL, "--kill-at", kills);
     add(events, Event.Kind.JOIN, "--join-at", joins);

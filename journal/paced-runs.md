@@ -1,0 +1,44 @@
+# Paced runs
+
+## The problem
+
+A run started as soon as the last had ended, and each repaired the upper cells again. So the nodes took 2.7 cores for 5,000 updates a second, 7.3 for 40,000 and only 10.7 for 200,000.
+Any saving bought more runs, and not idle cores.
+
+## The design
+
+A program says how much freshness it can spare, with `rules.pace`. The runtime cannot guess that, so other programs are not paced.
+
+Three kinds of caller must not wait for the pace.
+
+- **Whoever asks the coordinator for a run:** a fresh read, an `await`, a deploy. It already noted the newest run that was asked for.
+- **A take, and writers whose inbox is filling.** Only their own partition knows, and a report says only that it wants a run. Reports are frozen, so the leader sends a new signal, `Hurry`, straight to the coordinator.
+  If that is lost, the run is merely paced.
+- **A lone write.** A least time between two starts would delay the second of two closures that an operator makes one after the other. A bucket of tokens only moves that to the ninth.
+  Instead a run is paced only if it was already wanted when the last one ended. A writer that waits for each run is never paced, and a stream always is.
+
+## Figures
+
+50 million edges, three nodes on a quiet machine of 32 cores, 20,000 lookups a second, 12 s at each rate, before [the journal of patches](a-journal-of-patches.md). Each cell is the nodes' cores, the freshness p99 and the acknowledgement p99 in ms,
+for each of two runs. The 40,000 came first, on cold nodes, which later proved to cost about a core more than warm ones.
+
+| Layout | Pace | 5,000 a second | 40,000 | 200,000 |
+|---|---|---|---|---|
+| no tiers | none | 2.7, 50, 14; 2.8, 63, 17 | 7.4, 196, 48; 7.2, 185, 45 | 10.4, 444, 95; 11.1, 582, 103 |
+| no tiers | 8 lengths, at most 400 ms | 1.4, 465, 23; 1.1, 442, 22 | 5.4, 606, 69; 5.2, 590, 68 | 9.8, 979, 167; 7.9, 725, 86 |
+| a door | none | 2.6, 49, 12 | 7.4, 216, 32 | 9.5, 807, 103 |
+| a door | always 400 ms | 0.9, 483, 14 | 3.8, 631, 36 | 7.6, 913, 50 |
+| a door | 8 lengths, at most 400 ms | 0.9, 479, 17; 0.8, 475, 15 | 3.6, 623, 34; 3.8, 643, 38 | 7.5, 930, 79; 7.7, 934, 57 |
+| a door, 18 partitions | the same | 0.9, 479, 15; 1.0, 473, 17 | 4.4, 614, 40; 4.4, 610, 50 | 8.2, 799, 64; 8.3, 823, 57 |
+
+Two rows have one run here, because during the other the virtual machine waited 1,020 s for its host's CPUs. Those had, at 40,000 and 200,000: 6.2, 1,081, 330 and 7.6, 2,081, 247 without a pace;
+5.0, 1,720, 266 and 8.8, 2,343, 614 with the fixed one.
+
+- A pace alone saves two cores at 40,000, and makes acknowledgements worse, since each run is longer.
+- A door alone saves nothing. With the pace it saves 1.6 cores more, and halves the acknowledgements' tail.
+- A pace of 400 ms misses the aim of half a second, so Meridian says 250.
+
+## The wrong guess
+
+A pace of eight times the last run's length was meant to keep a light load fresh. It behaved just like the fixed one, even at 5,000 a second: a longer wait gathers a longer run, which asks for a longer wait,
+until the limit ends that. The factor is now four. Both variants are `RunPace.LENGTHS_APART`; a large value gives the fixed pace.
