@@ -11,7 +11,9 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -19,7 +21,9 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.buffer.Unpooled;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,6 +59,7 @@ final class HttpPool {
   private static final int CONNECTIONS_PER_REGULAR = 4;
 
   private static final int MAX_WAITING = 100_000;
+  private static final int BUFFER_BYTES = 64 << 10;
   private static final int MAX_REPLY_BYTES = 64 << 20;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final byte[] NOTHING = {};
@@ -88,10 +93,11 @@ final class HttpPool {
     missingRegulars = Math.ceilDiv(firstConnections, CONNECTIONS_PER_REGULAR);
     URI url = service.url();
     commonHeaders = commonHeaders(service);
+    var buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
     bootstrap =
         new Bootstrap()
             .group(loop)
-            .channel(NioSocketChannel.class)
+            .channelFactory(() -> new DirectChannel(buffer))
             .remoteAddress(url.getHost(), port(service))
             .handler(new Setup());
     var _ = loop.scheduleAtFixedRate(this::expire, 1, 1, TimeUnit.SECONDS);
@@ -151,12 +157,12 @@ final class HttpPool {
         attempt.addListener(_ -> {
           connecting--;
           if (attempt.isSuccess()) {
-            var connection = new Connection(attempt.channel());
+            var connection = new Connection((DirectChannel) attempt.channel());
             attempt
                 .channel()
                 .pipeline()
                 .addLast(
-                    connection.new Shortcut(),
+                    
                     new HttpResponseDecoder(),
                     new HttpObjectAggregator(MAX_REPLY_BYTES),
                     connection);
@@ -195,13 +201,13 @@ final class HttpPool {
   }
 
   private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
-    private final Channel channel;
+    private final DirectChannel channel;
     private final boolean regular = missingRegulars > 0;
     private final ArrayDeque<Connection> idle = regular ? idleRegulars : idleSpares;
     private @Nullable Request request;
     private boolean replyHasBegun;
 
-    Connection(Channel channel) {
+    Connection(DirectChannel channel) {
       this.channel = channel;
       if (regular) {
         missingRegulars--;
@@ -209,20 +215,15 @@ final class HttpPool {
     }
 
     /** Takes a {@link WholeReply}, and leaves any other to the decoder. */
-    final class Shortcut extends ChannelInboundHandlerAdapter {
-      @Override
-      public void channelRead(ChannelHandlerContext context, Object message) {
-        var bytes = (ByteBuf) message;
-        Request answered = request;
-        byte[] body = replyHasBegun ? null : WholeReply.body(bytes);
-        replyHasBegun = true;
-        if (answered == null || body == null) {
-          context.fireChannelRead(bytes);
-        } else {
-          bytes.release();
-          becomeFree();
-          answered.listener().replied(200, body);
-        }
+    private void read(byte[] bytes) {
+      Request answered = request;
+      byte[] body = replyHasBegun ? null : WholeReply.body(bytes);
+      replyHasBegun = true;
+      if (answered == null || body == null) {
+        channel.pipeline().fireChannelRead(Unpooled.wrappedBuffer(bytes));
+      } else {
+        becomeFree();
+        answered.listener().replied(200, body);
       }
     }
 
@@ -230,6 +231,7 @@ final class HttpPool {
     void greet() {
       SslHandler tls = channel.pipeline().get(SslHandler.class);
       if (tls == null) {
+        channel.bypassPipeline(this::read);
         becomeFree();
       } else {
         var _ =
@@ -244,9 +246,7 @@ final class HttpPool {
       request = next;
       replyHasBegun = false;
       next.listener().sent();
-      ByteBuf bytes = channel.alloc().ioBuffer(next.text().length());
-      bytes.writeCharSequence(next.text(), US_ASCII);
-      var _ = channel.writeAndFlush(bytes, channel.voidPromise());
+      channel.send(next.text());
     }
 
     void becomeFree() {

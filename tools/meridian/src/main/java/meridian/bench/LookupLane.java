@@ -2,6 +2,7 @@ package meridian.bench;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,9 +14,12 @@ import meridian.generate.LookupStream;
 final class LookupLane {
   private static final byte[] BEFORE_RUN = "{\"run\":".getBytes(US_ASCII);
 
+  private static final int DRAWN_TOGETHER = 32;
+
   private record Due(Lookup lookup, double second) {}
 
   private final List<Due> gathered = new ArrayList<>();
+  private final ArrayDeque<Lookup> drawn = new ArrayDeque<>();
   private final Shared shared;
   private final List<HttpPool> services;
   private final LookupStream lookups;
@@ -38,7 +42,7 @@ final class LookupLane {
   void sendDue() {
     double now = shared.clock.now();
     while (due <= now && due < shared.plan.seconds()) {
-      Lookup lookup = lookups.next();
+      Lookup lookup = next();
       if (!shared.plan.skipped().contains(lookup.kind())) {
         send(lookup, due);
       }
@@ -47,6 +51,14 @@ final class LookupLane {
     if (due >= shared.plan.seconds() && !gathered.isEmpty()) {
       sendGathered();
     }
+  }
+
+  /** To draw one means waits for memory, which overlap if many are drawn together. */
+  private Lookup next() {
+    for (int i = drawn.isEmpty() ? DRAWN_TOGETHER : 0; i > 0; i--) {
+      drawn.add(lookups.next());
+    }
+    return drawn.remove();
   }
 
   private void send(Lookup lookup, double scheduled) {

@@ -4,9 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the usual reply without parsing its headers, which would cost a third of a lookup. */
+/** Reads the usual reply without parsing its headers. */
 final class WholeReply {
   private static final int MOST_HEAD_BYTES = 256;
   private static final String SUCCESS = "HTTP/1.1 200 ";
@@ -15,15 +16,15 @@ final class WholeReply {
   private WholeReply() {}
 
   /** The body, if these bytes are exactly one successful reply as Meridian writes it. */
-  static byte @Nullable [] body(ByteBuf bytes) {
-    int length = bytes.readableBytes();
+  static byte @Nullable [] body(byte[] bytes) {
+    int length = bytes.length;
     String head =
-        bytes.toString(bytes.readerIndex(), Math.min(length, MOST_HEAD_BYTES), ISO_8859_1);
+        new String(bytes, 0, Math.min(length, MOST_HEAD_BYTES), ISO_8859_1);
     int end = head.indexOf(END_OF_HEAD);
     int bodyBytes = length - end - END_OF_HEAD.length();
     int header = head.indexOf("\r\ncontent-length: " + bodyBytes + "\r\n");
     return head.startsWith(SUCCESS) && header >= 0 && header < end
-        ? ByteBufUtil.getBytes(bytes, bytes.writerIndex() - bodyBytes, bodyBytes)
+        ? Arrays.copyOfRange(bytes, length - bodyBytes, length)
         : null;
   }
 }
