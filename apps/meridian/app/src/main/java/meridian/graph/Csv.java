@@ -205,7 +205,9 @@ final class Csv {
   }
 
   private boolean hasIds(List<String> cells) {
-    return idColumns.stream().allMatch(i -> places[i] < cells.size() && isId(cells.get(places[i])));
+    // A wrong separator gives too few cells, which is far cheaper to find than a malformed id.
+    return idColumns.stream().allMatch(i -> places[i] < cells.size())
+        && idColumns.stream().allMatch(i -> isId(cells.get(places[i])));
   }
 
   private static boolean isId(String cell) {
