@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  * has just worked, and never between the requests of a few clients that wait for each reply.
  */
 final class BatchingSelect implements SelectStrategy {
-  private static final int MANY_SOCKETS = 4;
+  private static final int MANY_SOCKETS = 3;
   static final long LONGEST_NAP_NANOS = 500_000;
 
   private final LongSupplier clock;

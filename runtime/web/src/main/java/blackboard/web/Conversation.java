@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -423,13 +424,13 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     boolean keepAlive =
         exchange.keepAlive && !StreamedReply.endsConnection(exchange.request, reply);
     closing |= !keepAlive;
-    var response = HttpRules.reply(exchange.request, reply, keepAlive);
     Charge charge = exchange.caller.charge();
     CompletableFuture<Boolean> sent = exchange.caller.sent();
     if (keepAlive && rest == null && charge.bytes() == 0 && sent.getNumberOfDependents() == 0) {
-      var _ = context.write(response, context.voidPromise());
+      writeUnwatched(context, exchange.request, reply);
       return;
     }
+    var response = HttpRules.reply(exchange.request, reply, keepAlive);
     unsent++;
     var mayEnd = exchange.caller.lastWord().get();
     boolean isInParts = mayEnd != null || rest != null;
@@ -451,6 +452,17 @@ final class Conversation extends ChannelInboundHandlerAdapter {
           if (!keepAlive) closeInStages(context);
           if (isInParts) goOnAfterEnding(context);
         });
+  }
+
+  private static void writeUnwatched(
+      ChannelHandlerContext context, HttpRequest request, Response reply) {
+    var _ =
+        PlainReplies.isPlain(request, reply)
+            ? context
+                .pipeline()
+                .context(HttpResponseEncoder.class)
+                .write(PlainReplies.encode(request, reply, context.alloc()), context.voidPromise())
+            : context.write(HttpRules.reply(request, reply, true), context.voidPromise());
   }
 
   private void goOnAfterEnding(ChannelHandlerContext context) {

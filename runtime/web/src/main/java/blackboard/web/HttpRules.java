@@ -127,7 +127,7 @@ final class HttpRules {
     return new HttpError(status, "too_large", subject + " at most " + limit + " bytes");
   }
 
-  private static AsciiString date() {
+  static AsciiString date() {
     long second = System.currentTimeMillis() / 1000;
     Stamp last = stamp;
     if (last.second() != second) {

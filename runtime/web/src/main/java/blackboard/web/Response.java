@@ -19,7 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public record Response(
     int status, String contentType, byte[] body, Map<String, String> headers, @Nullable Rest rest) {
-  private static final String JSON = "application/json";
+  static final String JSON = "application/json";
 
   /** Gives the further pieces of a body as its client reads them, one at a time. */
   public interface Rest {

@@ -8,9 +8,9 @@ import java.util.Arrays;
  */
 final class Staffing {
   /** The share of its time that a thread is to be busy, at most, on average. */
-  private static final double AIM = 0.6;
+  private static final double AIM = 0.7;
 
-  private static final double OVERWORKED = 0.9;
+  private static final double OVERWORKED = 0.95;
 
   /** Below so many cores there is nothing to save, and a load that begins needs every thread. */
   private static final double LEAST_CORES = 0.25;

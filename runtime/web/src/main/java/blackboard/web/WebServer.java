@@ -17,7 +17,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -190,6 +189,7 @@ public final class WebServer implements AutoCloseable {
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1))
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, new ReadBuffers())
             .handler(new ConnectionLimit(threads.capacity, threads.clock))
             .childHandler(pipeline(options, routes, threads))
             .bind(address)
@@ -216,7 +216,7 @@ public final class WebServer implements AutoCloseable {
             channel
                 .pipeline()
                 .addLast(
-                    new HttpRequestDecoder(decoding),
+                    new RepeatedHeadersDecoder(decoding),
                     new HttpResponseEncoder(),
                     new Conversation(
                         routes,

@@ -22,7 +22,7 @@ class BatchingSelectTest {
 
   @Test
   void aFewClientsNeverWaitForANap() throws Exception {
-    for (int i = 0; i < 100; i++) round(i % 4, false);
+    for (int i = 0; i < 100; i++) round(i % 3, false);
     assertThat(round(0, false)).isEqualTo(SelectStrategy.SELECT);
     assertThat(naps).isEmpty();
   }

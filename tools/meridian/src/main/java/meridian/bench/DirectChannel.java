@@ -35,14 +35,17 @@ final class DirectChannel extends NioSocketChannel {
     byte[] bytes = text.getBytes(ISO_8859_1);
     int sent = 0;
     try {
-      if (reader != null && bytes.length <= buffer.capacity() && bytesBeforeUnwritable() > config().getWriteBufferHighWaterMark()) {
+      if (reader != null
+          && bytes.length <= buffer.capacity()
+          && bytesBeforeUnwritable() > config().getWriteBufferHighWaterMark()) {
         sent = javaChannel().write(buffer.clear().put(bytes).flip());
       }
     } catch (IOException _) {
       // Netty's write fails in the same way, and closes the channel.
     }
     if (sent < bytes.length) {
-      var _ = writeAndFlush(Unpooled.wrappedBuffer(bytes, sent, bytes.length - sent), voidPromise());
+      var _ =
+          writeAndFlush(Unpooled.wrappedBuffer(bytes, sent, bytes.length - sent), voidPromise());
     }
   }
 
@@ -65,7 +68,9 @@ final class DirectChannel extends NioSocketChannel {
     return new NioByteUnsafe() {
       @Override
       public void handle(IoRegistration registration, IoEvent event) {
-        if (reader == null || !((NioIoEvent) event).ops().equals(NioIoOps.READ) || !readDirectly(reader)) {
+        if (reader == null
+            || !((NioIoEvent) event).ops().equals(NioIoOps.READ)
+            || !readDirectly(reader)) {
           super.handle(registration, event);
         }
       }

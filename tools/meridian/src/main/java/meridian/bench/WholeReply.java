@@ -2,8 +2,6 @@ package meridian.bench;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +16,7 @@ final class WholeReply {
   /** The body, if these bytes are exactly one successful reply as Meridian writes it. */
   static byte @Nullable [] body(byte[] bytes) {
     int length = bytes.length;
-    String head =
-        new String(bytes, 0, Math.min(length, MOST_HEAD_BYTES), ISO_8859_1);
+    String head = new String(bytes, 0, Math.min(length, MOST_HEAD_BYTES), ISO_8859_1);
     int end = head.indexOf(END_OF_HEAD);
     int bodyBytes = length - end - END_OF_HEAD.length();
     int header = head.indexOf("\r\ncontent-length: " + bodyBytes + "\r\n");
