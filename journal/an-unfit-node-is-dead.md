@@ -77,6 +77,7 @@ A node that returns to groups which had outgrown it asks for images, since the l
 | A cut, a slow disk | With one partner left, the node was not judged. Its handover then waited for its own disk. | One partner is enough to judge a disk, and a successor with the whole log waits only 0.4 s for the commit. |
 | A hung disk, among many small nodes | We had given those 10 s, and had deleted the leader's own watch. | They get 3 s. |
 | A cut, a full leader | The leader counted the follower behind the cut as one without room, and refused at once. | It counts any that the map has as up. |
+| A full disk, while its replicas were rebuilt elsewhere | The node took replicas that had moved away for groups that had shrunk, returned to catch up, and had a write refused. | It compares only the replicas that stay. |
 | A long absence, after an accepted loss | The forgotten node judged itself by the map of its start, and never joined anew. That bug is older. | It goes by the last map in which it was a member. |
 
 The rule leaves out slow disks and bad links in clusters that count as large. It fails there, as the manual says it may: small nodes are not judged slow, and a detour can take 20 s to find.

@@ -1,5 +1,7 @@
 package blackboard.sim;
 
+import blackboard.wire.control.NodeStatus;
+import blackboard.core.health.Capacities;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -65,6 +67,18 @@ class FullNodeTest {
       }
       assertThat(script.await(script.space.take(Match.of(Box.class)))).isPresent();
     }
+  }
+
+  @Test
+  void replicasThatHaveMovedAwayAreNoReasonToReturnToAFullDisk() {
+    Script script = new Script(4, 4, STORE);
+    write(script, 0, 20);
+    SimNode node = script.cluster.node(4);
+    NodeStatus before = node.status().orElseThrow();
+    node.kill();
+    script.runFor(45 * SECONDS);
+
+    assertThat(new Capacities(script.health(), before).wouldShrink()).isFalse();
   }
 
   @Test

@@ -47,7 +47,7 @@ public final class Capacities {
 
   /** Whether catching up would free much of the node's disk, since its groups have shrunk. */
   public boolean wouldShrink() {
-    long heldBytes = own.replicas().stream().mapToLong(NodeStatus.Replica::sizeBytes).sum();
+    long heldBytes = staying(own).mapToLong(NodeStatus.Replica::sizeBytes).sum();
     return fits(own) && 2 * neededBytes(own) < heldBytes;
   }
 
@@ -103,11 +103,13 @@ public final class Capacities {
 
   /** What a node will hold once it has caught up, and has deleted what has moved away. */
   private long neededBytes(NodeStatus node) {
+    return staying(node).mapToLong(it -> leadersBytes.getOrDefault(it.group(), it.sizeBytes())).sum();
+  }
+
+  private Stream<NodeStatus.Replica> staying(NodeStatus node) {
     return node.replicas().stream()
         .filter(it ->
-            health.map().placement(it.group()).filter(at -> at.holds(node.node())).isPresent())
-        .mapToLong(it -> leadersBytes.getOrDefault(it.group(), it.sizeBytes()))
-        .sum();
+            health.map().placement(it.group()).filter(at -> at.holds(node.node())).isPresent());
   }
 
   private static long capacityBytes(NodeStatus node) {
