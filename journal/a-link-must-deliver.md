@@ -26,6 +26,12 @@ At level 4 a beat has no room for a count, so until `cluster finalize` this part
 A client's scouts now carry a ping of 12 KiB, which the node sends back. That one change mends both the search for a way and the return to the direct one. A node that is pushing back still answers a new connection's first frame.
 A 0.4.0 node refuses the request with a small reply, so only the way towards it is tested.
 
+That left a connection which dies silently while new ones work. The scout was answered, so the client took the silence for push-back and waited 6 s. The echo now says whether the node has paused any client in the last second.
+If not, the scout's connection takes over, and `DeadConnectionTest` gets its answer within a second.
+
+A slow uplink looks the same, and replacing its connection loses what was on the way. We first estimated the link's rate from the scout's 12 KiB, and `SlowUplinkTest` failed: so few bytes say little of a rate.
+The client now assumes 2 Mbit/s, and does not replace a connection again until it has carried as much as the last one lost.
+
 ## A lossy node
 
 | How a link's round trip is judged | Longest stall in 120 s at 20% loss | At the end |
@@ -51,6 +57,4 @@ It was not made unfit, as a node with a hung disk is. A lossy follower delays no
 ## Left
 
 - A loss of 5% is below the quartile, and still costs acknowledgements their limit.
-- A client still cannot tell a dead connection from a node that pushes back, and waits 6 s for it.
 - Status names a slow node, but not a cut link. Only the two nodes' logs do.
-- A detour has one node in the middle, so two halves that a single link joins still finish no run.

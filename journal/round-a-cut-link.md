@@ -69,3 +69,18 @@ made again; that was not traced. Each row is one run.
 
 The commands used to look for the control group's leader by themselves, and so did nodes. The commands now use a client, and nodes and clients share `Pursuit`.
 `cluster status` still asks every node directly, and turns to the client for one that the map has as up and that is silent for 0.8 s.
+
+## Two nodes in between
+
+Two halves that one link joined finished no run for as long as the cut lasted, since the nodes away from that link need both of its ends.
+
+| Option | |
+|---|---|
+| Put the whole path in the message | It needs a new message, and a search over pairs of nodes. |
+| Exchange tables of links | That is a routing protocol, for a rare fault. |
+| **The first node in between may use a detour of its own** | Chosen. The bytes are the same, and 0.4.0 only drops what it would not pass on. The second node sends only directly, so nothing circles. |
+
+The first node seeks on another's behalf only while the map has the target as up. Otherwise two nodes would keep each other looking for a dead one for ever.
+A client's tunnels could already be nested, so it now also tries a helper that it reaches through one other node.
+
+All six rotations of that cut in `PartialCutTest` stalled before, and pass now. A way that needs three nodes in between is still not found, and two were not tried among more than 80 nodes.

@@ -1,7 +1,5 @@
 package blackboard.sim;
 
-import blackboard.wire.control.NodeStatus;
-import blackboard.core.health.Capacities;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,8 @@ import blackboard.api.Program;
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.Match;
+import blackboard.core.health.Capacities;
+import blackboard.wire.control.NodeStatus;
 import blackboard.wire.memory.Use;
 import java.time.Duration;
 import java.util.List;

@@ -92,6 +92,31 @@ class PartialCutTest {
     assertThat(script.world.timeline().nanos() - startNanos).isLessThan(SECONDS / 10);
   }
 
+  /** The client stands in one half. Only that half's last node reaches the other's first. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void workGoesOnBetweenHalvesThatOneLinkJoins(int first) {
+    Script script = new Script(6, 12, new TreeSum(first % 3 != 0));
+    long sum = addUp(script, 0, 1);
+    List<String> all =
+        IntStream.range(0, 6).mapToObj(i -> SimNode.addressOf(1 + (first + i) % 6)).toList();
+    List<String> inner = List.of(all.get(0), all.get(1), script.clients.process.address());
+    cutBothWays(script, inner, all.subList(3, 6));
+    cutBothWays(script, all.subList(2, 3), all.subList(4, 6));
+
+    sum = addUp(script, sum, 5);
+    for (int round = 0; round < 15; round++) {
+      script.runFor(3 * SECONDS);
+      sum = addUp(script, sum, 1);
+    }
+    assertThat(script.moves()).as("nobody is taken for dead").isEmpty();
+  }
+
+  private static void cutBothWays(Script script, List<String> these, List<String> those) {
+    script.world.network().cut(these, those);
+    script.world.network().cut(those, these);
+  }
+
   private static long addUp(Script script, long before, int withinSeconds) {
     long startNanos = script.world.timeline().nanos();
     List<Part> leaves = TreeSum.leaves(1000, 100);

@@ -3,8 +3,10 @@ package blackboard.client.transport;
 import blackboard.wire.Envelope;
 import blackboard.wire.Network;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeReply;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,17 +17,20 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a way to a node that this client cannot reach, through another node that can. A way is a
- * connection of its own which the node in between passes on, so calls, pushes and back-pressure
- * need to know nothing of it. On the loop thread.
+ * Finds a way to a node that this client cannot reach, through another node that can, and through a
+ * second if that one is out of reach too. A way is a connection of its own which the node in
+ * between passes on, so calls, pushes and back-pressure need to know nothing of it. On the loop
+ * thread.
  *
  * <p>A node that pushes back is silent too, yet answers a new connection's first ping. So a search
- * first tries the present way afresh, and goes no further if that answers.
+ * first tries the present way afresh, and goes no further if that answers. The answer says whether
+ * the node is pushing back. If it is not, the old connection is dead, and the new one takes its
+ * place.
  */
 final class ClientDetours {
   /** The way that leads through no other node. Any other is named by that node's id. */
@@ -48,7 +53,8 @@ final class ClientDetours {
   /** However many nodes fall silent at once, the others are not swamped with handshakes. */
   private static final int MOST_SCOUTS = 64;
 
-  private static final byte[] STRANGER = Codec.of(Envelope.class).encode(new Envelope.Stranger());
+  private static final Codec<Envelope> ENVELOPES = Codec.of(Envelope.class);
+  private static final byte[] STRANGER = ENVELOPES.encode(new Envelope.Stranger());
 
   /** The link to one node. */
   interface Traveller extends Network.Receiver {
@@ -59,6 +65,9 @@ final class ClientDetours {
     /** Whether it has a connection that has been answered. */
     boolean isOpen();
 
+    /** Whether a slow way could explain its silence, since its ping waits behind much else. */
+    boolean mayStillBeSending();
+
     /** Takes over a connection that has just answered a ping. */
     void adopt(Network.Connection connection, int way);
   }
@@ -66,7 +75,7 @@ final class ClientDetours {
   private final Network network;
   private final long tickMillis;
   private final Supplier<byte[]> ping;
-  private final Predicate<String> isNear;
+  private final Function<String, Optional<Integer>> workingWay;
   private @Nullable ClusterMap map;
   private int lastWay = DIRECT;
   private int scoutCount;
@@ -74,13 +83,17 @@ final class ClientDetours {
   /**
    * Makes the searches of one client.
    *
-   * @param isNear whether a node answers directly, as far as is known
+   * @param workingWay the way by which the node at an address answers, as far as is known
    */
-  ClientDetours(Network network, long tickMillis, Supplier<byte[]> ping, Predicate<String> isNear) {
+  ClientDetours(
+      Network network,
+      long tickMillis,
+      Supplier<byte[]> ping,
+      Function<String, Optional<Integer>> workingWay) {
     this.network = network;
     this.tickMillis = tickMillis;
     this.ping = ping;
-    this.isNear = isNear;
+    this.workingWay = workingWay;
   }
 
   void learn(ClusterMap newer) {
@@ -108,12 +121,34 @@ final class ClientDetours {
     return map == null ? Optional.empty() : map.member(node);
   }
 
+  private Optional<Integer> wayTo(int node) {
+    return member(node).map(Member::address).flatMap(workingWay);
+  }
+
+  /** Whether a node answers directly, or through one that does. */
+  private boolean canHelp(int node) {
+    return wayTo(node)
+        .filter(way -> way == DIRECT || wayTo(way).equals(Optional.of(DIRECT)))
+        .isPresent();
+  }
+
   /** A node that the control group has given up is not looked for. */
   private Optional<Member> soughtAt(String address) {
     if (map == null) return Optional.empty();
     return map.members().stream()
         .filter(member -> member.up() && member.address().equals(address))
         .findFirst();
+  }
+
+  /** A node of 0.4.0 does not say. */
+  private static boolean saysItReadsAll(ByteBuffer frame) {
+    try {
+      return ENVELOPES.decode(frame) instanceof Envelope.Answer answer
+          && Codec.of(NodeReply.class).decode(answer.body()) instanceof NodeReply.Echoed echo
+          && !echo.pushesBack();
+    } catch (MalformedException _) {
+      return false;
+    }
   }
 
   /** Passes over all the ways to one node, with longer and longer rests between. */
@@ -185,7 +220,7 @@ final class ClientDetours {
       others.removeIf(other -> other.id() == sought.id() || !other.up());
       Set<Integer> ways = new LinkedHashSet<>(List.of(link.way(), DIRECT));
       others.forEach(other -> ways.add(other.id()));
-      if (!others.isEmpty()) untried.addAll(ways);
+      untried.addAll(ways);
     }
 
     /** A node that is silent itself is passed over for as long as the others may still answer. */
@@ -194,9 +229,7 @@ final class ClientDetours {
           present == null
               ? untried.stream().findFirst()
               : untried.stream()
-                  .filter(each ->
-                      each == DIRECT
-                          || member(each).map(Member::address).filter(isNear).isPresent())
+                  .filter(each -> each == DIRECT || canHelp(each))
                   .min(Comparator.comparing(each -> each != DIRECT && each != lastWay));
       if (way.isEmpty()) {
         if (scouts.stream().allMatch(scout -> scout.closed)) endPass();
@@ -213,10 +246,11 @@ final class ClientDetours {
     private void heard(Scout scout) {
       if (scout.closed) {
         if (scout.equals(found)) found = null;
-      } else if (scout.equals(present)) {
-        if (link.isOpen()) endPass();
-        else take(scout);
-      } else if (found == null) {
+      } else if (scout.equals(present) && !link.isOpen()) {
+        take(scout);
+      } else if (scout.equals(present) && (!scout.isReadingAll || link.mayStillBeSending())) {
+        endPass();
+      } else if (found == null || scout.equals(present)) {
         found = scout;
         foundTicks = 0;
       }
@@ -254,6 +288,7 @@ final class ClientDetours {
     private final int way;
     private final Consumer<Scout> news;
     private Network.@Nullable Connection connection;
+    private boolean isReadingAll;
     private boolean answered;
     private boolean closed;
     private boolean adopted;
@@ -275,9 +310,11 @@ final class ClientDetours {
           close();
           return;
         }
-        connection = network.connect(between.get().address(), this);
-        connection.send(
-            Codec.of(Envelope.class).encode(new Envelope.Onward(map.cluster(), sought.get().id())));
+        Optional<Member> nearer = wayTo(way).flatMap(ClientDetours.this::member);
+        connection = network.connect(nearer.orElseGet(between::get).address(), this);
+        if (nearer.isPresent())
+          connection.send(ENVELOPES.encode(new Envelope.Onward(map.cluster(), way)));
+        connection.send(ENVELOPES.encode(new Envelope.Onward(map.cluster(), sought.get().id())));
       }
       connection.discardOnClose();
       connection.send(ping.get());
@@ -296,6 +333,7 @@ final class ClientDetours {
         fail();
       } else if (!closed && !answered) {
         answered = true;
+        isReadingAll = saysItReadsAll(frame);
         news.accept(this);
       }
     }

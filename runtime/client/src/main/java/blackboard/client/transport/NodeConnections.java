@@ -83,6 +83,9 @@ public final class NodeConnections {
   /** How often a link on a detour tries the direct way again. */
   private static final int HOMING_TICKS = 40;
 
+  /** What a slow way carries in a tick: 2 Mbit/s. */
+  private static final long SLOW_BYTES_PER_TICK = 12_500;
+
   private static final int IDLE_TICKS = 6000;
   private static final long REOPEN_NANOS = 100_000_000;
   private static final long PING = Speaks.CALL;
@@ -103,6 +106,9 @@ public final class NodeConnections {
     final @Nullable Impatience impatience;
     boolean doubted;
     boolean told;
+
+    /** The link's count of sent bytes, at this call's end. */
+    long sentBytes;
 
     Open(
         Envelope envelope,
@@ -138,7 +144,7 @@ public final class NodeConnections {
   public NodeConnections(Network network, long silenceMillis) {
     this.network = network;
     this.tickMillis = Math.max(1, silenceMillis / SILENT_TICKS);
-    this.detours = new ClientDetours(network, tickMillis, () -> ping(LARGE_ECHO), this::isNear);
+    this.detours = new ClientDetours(network, tickMillis, () -> ping(LARGE_ECHO), this::workingWay);
   }
 
   private byte[] ping(byte[] request) {
@@ -267,10 +273,10 @@ public final class NodeConnections {
     return longFrameTicks;
   }
 
-  private boolean isNear(String address) {
+  private Optional<Integer> workingWay(String address) {
     Link link = links.get(address);
-    return link == null
-        || (link.way == ClientDetours.DIRECT && link.failure == null && link.search == null);
+    if (link == null) return Optional.of(ClientDetours.DIRECT);
+    return link.failure == null && link.search == null ? Optional.of(link.way) : Optional.empty();
   }
 
   public void close() {
@@ -307,6 +313,13 @@ public final class NodeConnections {
     private int idleTicks;
     private long queuedBytes;
     private long receivedBytes;
+    private long sentBytes;
+    private long sentBytesAtPing;
+    private long confirmedBytes;
+
+    /** A new connection must first confirm what the last did not, or a slower way would never. */
+    private long owedBytes;
+
     private long openedNanos;
 
     /** Why the node was last given up, until it is heard again. */
@@ -332,9 +345,16 @@ public final class NodeConnections {
     }
 
     @Override
+    public boolean mayStillBeSending() {
+      return sentBytes - confirmedBytes > silentTicks * SLOW_BYTES_PER_TICK
+          || confirmedBytes < owedBytes;
+    }
+
+    @Override
     public void adopt(Network.Connection other, int through) {
       List<Open> sent = proven ? List.copyOf(open.values()) : List.of();
       if (proven) open.clear();
+      owedBytes = sentBytes + (sentBytes - confirmedBytes);
       disconnect();
       connection = other;
       way = through;
@@ -383,8 +403,15 @@ public final class NodeConnections {
     void add(long number, Open call) {
       open.put(number, call);
       idleTicks = 0;
-      if (proven && connection != null) connection.send(ENVELOPES.encode(call.envelope));
+      if (proven && connection != null) send(call, connection);
       keepTicking();
+    }
+
+    private void send(Open call, Network.Connection on) {
+      byte[] frame = ENVELOPES.encode(call.envelope);
+      sentBytes += frame.length;
+      call.sentBytes = sentBytes;
+      on.send(frame);
     }
 
     @Override
@@ -434,14 +461,19 @@ public final class NodeConnections {
       endSearch();
       if (!proven) {
         proven = true;
-        for (Open held : open.values()) from.send(ENVELOPES.encode(held.envelope));
+        for (Open held : open.values()) send(held, from);
       }
     }
 
     private void end(long number, Outcome outcome) {
-      if (number == PING) pinging = false;
+      if (number == PING) {
+        pinging = false;
+        confirmedBytes = Math.max(confirmedBytes, sentBytesAtPing);
+      }
       Open call = open.remove(number);
-      if (call != null) call.then.accept(outcome);
+      if (call == null) return;
+      confirmedBytes = Math.max(confirmedBytes, call.sentBytes);
+      call.then.accept(outcome);
     }
 
     @Override
@@ -474,6 +506,7 @@ public final class NodeConnections {
       silentTicks = moving ? Math.min(silentTicks + 1, pingTicks) : silentTicks + 1;
       if (silentTicks >= pingTicks && !pinging) {
         pinging = true;
+        sentBytesAtPing = sentBytes;
         connection.send(ping(NOTHING_NEWER));
       }
       if (silentTicks >= DEAD_TICKS) {
@@ -525,6 +558,7 @@ public final class NodeConnections {
       silentTicks = 0;
       queuedBytes = 0;
       receivedBytes = 0;
+      confirmedBytes = sentBytes;
       if (old != null) old.close();
     }
 

@@ -519,7 +519,8 @@ public final class Agent implements Owner {
     }
     switch (request) {
       case NodeRequest.GetMap(long have) -> answer(caller, history.since(have));
-      case NodeRequest.Echo(byte[] padding) -> answer(caller, new NodeReply.Echoed(padding));
+      case NodeRequest.Echo(byte[] padding) ->
+          answer(caller, new NodeReply.Echoed(padding, host.pushesBackClients()));
       case NodeRequest.GetStatus _ -> answer(caller, new NodeReply.Status(status()));
       case NodeRequest.Diagnose _ -> answer(caller, diagnosis());
       case NodeRequest.GetLevels _ ->

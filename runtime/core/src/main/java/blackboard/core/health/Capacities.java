@@ -103,7 +103,9 @@ public final class Capacities {
 
   /** What a node will hold once it has caught up, and has deleted what has moved away. */
   private long neededBytes(NodeStatus node) {
-    return staying(node).mapToLong(it -> leadersBytes.getOrDefault(it.group(), it.sizeBytes())).sum();
+    return staying(node)
+        .mapToLong(it -> leadersBytes.getOrDefault(it.group(), it.sizeBytes()))
+        .sum();
   }
 
   private Stream<NodeStatus.Replica> staying(NodeStatus node) {

@@ -31,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 final class Clients {
   private static final Codec<Envelope> CODEC = Codec.of(Envelope.class);
   private static final int RECHECK_MILLIS = 2;
+
+  /** A connection that is read again may take this long to get through what has waited. */
+  private static final long AFTER_PAUSE_NANOS = 1_000_000_000;
+
   private static final int MOST_NAMED = 10;
   private static final int LARGE_CALL_BYTES = 64 << 10;
   private static final String BUSY = "its node has too many large calls waiting";
@@ -52,6 +56,8 @@ final class Clients {
   /** The large answers that leaders have read, and that wait for their groups' word. */
   private final AtomicLong reservedBytes = new AtomicLong();
 
+  private long pausedNanos;
+
   Clients(
       long cluster,
       int self,
@@ -69,6 +75,7 @@ final class Clients {
     this.owner = owner;
     this.waitingBytes = waitingBytes;
     this.server = server;
+    pausedNanos = loop.nanos() - AFTER_PAUSE_NANOS;
     logins = new Logins(cluster, loop, owner, this::closed);
     tunnels = new Tunnels(loop, limits, logins::closed);
   }
@@ -151,6 +158,11 @@ final class Clients {
   void review() {
     logins.review();
     readingLessThan(owner.level()).toList().forEach(Client::close);
+  }
+
+  boolean havePausedLately() {
+    return loop.nanos() - pausedNanos < AFTER_PAUSE_NANOS
+        || clients.values().stream().anyMatch(client -> client.paused);
   }
 
   List<String> ofEarlierReleases() {
@@ -352,6 +364,7 @@ final class Clients {
         loop.schedule(RECHECK_MILLIS, this::recheck);
       } else if (open) {
         paused = false;
+        pausedNanos = loop.nanos();
         connection.setReading(true);
       }
     }

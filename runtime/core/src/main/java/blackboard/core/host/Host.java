@@ -355,6 +355,11 @@ public final class Host implements Network.Receiver {
     clients.review();
   }
 
+  /** Whether it has lately left some client's connection unread on purpose. */
+  public boolean pushesBackClients() {
+    return clients.havePausedLately();
+  }
+
   /** Where some clients of an earlier release have connected from. */
   public List<String> oldClients() {
     return clients.ofEarlierReleases();

@@ -11,8 +11,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Ways round a link that is cut, through a node that reaches both of its ends. Posts and calls take
- * them, so a partial cut stops nothing that has its majority. Consensus never does.
+ * Ways round a link that is cut, through one or two other nodes. Posts and calls take them, so a
+ * partial cut stops nothing that has its majority. Consensus never does.
  *
  * <p>A way counts only while messages come back along it, so a dead node has none. In a large
  * cluster one node may be the only bridge among hundreds, so whoever finds it tells its neighbours.
@@ -99,18 +99,10 @@ public final class Detours {
    */
   public boolean receive(int neighbour, Detoured detoured) {
     if (detoured.to() != self) {
-      if (detoured.from() == neighbour && mayPassOn(detoured)) {
-        direct.send(detoured.to(), detoured);
-      }
+      passOn(neighbour, detoured);
       return false;
     }
-    Way way = way(detoured.from());
-    // Keeping to one way keeps a channel's chunks in order.
-    if (!isOpen(way) || way.through == neighbour) {
-      way.through = neighbour;
-      way.heardTick = tick;
-      used = new Lead(neighbour, tick);
-    }
+    heard(detoured.from(), neighbour);
     if (!(detoured.message() instanceof Knock(boolean answer, boolean _))) {
       return true;
     }
@@ -118,6 +110,37 @@ public final class Detours {
       knock(detoured.from(), neighbour, new Knock(true, false));
     }
     return false;
+  }
+
+  private void heard(int node, int neighbour) {
+    Way way = way(node);
+    // Keeping to one way keeps a channel's chunks in order.
+    if (!isOpen(way) || way.through == neighbour) {
+      way.through = neighbour;
+      way.heardTick = tick;
+      used = new Lead(neighbour, tick);
+    }
+  }
+
+  /** Only the first node in between may take a detour of its own, so no message goes in circles. */
+  private void passOn(int neighbour, Detoured detoured) {
+    int to = detoured.to();
+    boolean isFirst = detoured.from() == neighbour;
+    if (!isFirst && detoured.from() != self && !direct.reachable(detoured.from())) {
+      // The answer will need this way.
+      heard(detoured.from(), neighbour);
+    }
+    if (isFirst && isWorthSeekingFor(detoured) && leadTo(to)) {
+      direct.send(way(to).through, detoured);
+    } else if (mayPassOn(detoured)) {
+      direct.send(to, detoured);
+    }
+  }
+
+  /** Two nodes would otherwise keep each other looking for a dead one, by their own knocks. */
+  private boolean isWorthSeekingFor(Detoured detoured) {
+    Way known = ways.get(detoured.to());
+    return (known != null && isOpen(known)) || (peers.isUp(detoured.to()) && mayPassOn(detoured));
   }
 
   /** Takes a neighbour's word for a node that bridges a cut. */

@@ -89,8 +89,13 @@ public sealed interface NodeReply {
     public static final Levels OF_0_4 = new Levels(FormatLevel.V4, FormatLevel.V4, List.of());
   }
 
+  /**
+   * The caller's own bytes.
+   *
+   * @param pushesBack whether the node has lately left some client's connection unread on purpose
+   */
   @Since(value = 5, anyLevel = true)
-  record Echoed(byte[] padding) implements NodeReply {}
+  record Echoed(byte[] padding, boolean pushesBack) implements NodeReply {}
 
   /**
    * How a node's tokens and certificates stand.
