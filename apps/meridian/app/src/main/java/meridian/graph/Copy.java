@@ -97,11 +97,17 @@ public final class Copy {
     while (isCopy(labels[own])) {
       own--;
     }
+    int last = own + countAfter(labels, own);
+    return IntStream.rangeClosed(Math.min(own + 1, last), last);
+  }
+
+  /** How many copies follow a node's own vertex. */
+  public static int countAfter(long[] labels, int own) {
     int last = own;
     while (last + 1 < labels.length && isCopy(labels[last + 1])) {
       last++;
     }
-    return IntStream.rangeClosed(Math.min(own + 1, last), last);
+    return last - own;
   }
 
   /** What a copy's label holds besides its flags. */

@@ -85,9 +85,12 @@ public record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
 
   /** A node's copies, or else its own vertex. */
   long[] copies(long vertex) {
-    long[] labels = tables.places(Names.home(vertex)).ids();
-    int own = Names.index(vertex);
-    return Copy.places(labels, own).mapToLong(place -> vertex - own + place).toArray();
+    int count = Copy.countAfter(tables.places(Names.home(vertex)).ids(), Names.index(vertex));
+    long[] copies = new long[Math.max(1, count)];
+    for (int i = 0; i < copies.length; i++) {
+      copies[i] = vertex + Math.min(i + 1, count);
+    }
+    return copies;
   }
 
   /** The number of the page that would hold an id, or -1 if it is below them all. */

@@ -20,7 +20,6 @@ import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
-import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import meridian.graph.BadInputException;
 import meridian.graph.Copy;
@@ -30,6 +29,7 @@ import meridian.index.Route.Detail;
 import meridian.index.isochrone.Isochrones;
 import meridian.index.position.Atlas;
 import meridian.index.position.Box;
+import meridian.index.position.EachPlace;
 import meridian.index.position.Line;
 import meridian.index.position.Located;
 import meridian.index.position.PointTable;
@@ -87,8 +87,6 @@ public final class RoadIndex {
 
   /** A brief lookup searches singly for no more of a set's members than this. */
   private static final int FEW_MEMBERS = 8;
-
-  private static final int PLACES_AT_ONCE = 32;
 
   /** The tables that a mirror must follow. */
   public static final List<Class<? extends Record>> TABLES =
@@ -400,15 +398,9 @@ public final class RoadIndex {
     return times;
   }
 
-  /**
-   * Works something out for each place of a table. A regional service may have to fetch rows for
-   * each, and so does many at once.
-   */
+  /** Works something out for each place of a table, for several at once. */
   public <T, R> List<R> forEachPlace(List<T> places, Function<T, R> work) {
-    Far far = far();
-    return far == null || !far.mayWait()
-        ? places.stream().map(work).toList()
-        : places.stream().gather(Gatherers.mapConcurrent(PLACES_AT_ONCE, work)).toList();
+    return EachPlace.map(nodes, places, work);
   }
 
   /** Its rows are worked out as they are asked for. Only a graph with coordinates has lengths. */

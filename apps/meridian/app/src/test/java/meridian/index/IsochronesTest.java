@@ -44,6 +44,7 @@ class IsochronesTest {
       for (long limit : LIMITS) {
         MultiPolygon area = areas.within(limit);
         assertThat(area.isValid()).isTrue();
+        assertThat(area.equalsExact(areas.within(limit))).isTrue();
         for (int i = 0; i < 2 * SIDE * SIDE; i++) {
           double east = Math.floorDiv(i, 2) % SIDE + (i % 2 == 0 ? 0.5 : 0);
           double north = Math.floorDiv(i, 2 * SIDE) + (i % 2 == 0 ? 0 : 0.5);

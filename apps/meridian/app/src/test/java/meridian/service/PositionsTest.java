@@ -115,6 +115,19 @@ class PositionsTest {
     }
   }
 
+  @Test
+  void thousandsOfVehiclesKeepTheirOrderAndTheFirstBadOneIsNamed() {
+    String pair = "[%s],[%s],".formatted(GATE, SHOP);
+    String form = "{\"from\":[%s%s],\"to\":[5]}";
+    JsonNode few = client.post("/v1/table", form.formatted(pair, 1)).path("times");
+    JsonNode many = client.post("/v1/table", form.formatted(pair.repeat(1500), 1)).path("times");
+    for (int i = 0; i <= 3000; i++) {
+      assertThat(many.path(i)).isEqualTo(few.path(i == 3000 ? 2 : i % 2));
+    }
+    String twoBad = form.formatted(pair.repeat(400) + "98," + pair.repeat(600), 99);
+    assertThatThrownBy(() -> client.post("/v1/table", twoBad)).hasMessageContaining("vertex 98");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -96,8 +96,6 @@ class RolesTest {
           read    | 200 | GET /v1/table?from=1&to=2
           read    | 400 | POST /v1/table nonsense
           read    | 400 | GET /v1/isochrone
-          read    | 400 | POST /v1/table nonsense
-          read    | 400 | GET /v1/isochrone
           read    | 400 | GET /route/v1/driving/nonsense
           read    | 404 | GET /v1/reach?origin=none
           read    | 200 | GET /v1/traffic

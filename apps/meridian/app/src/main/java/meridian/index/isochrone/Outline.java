@@ -53,6 +53,7 @@ final class Outline {
             .map(Polygon.class::cast)
             .filter(outline::isFilled)
             .map(Outline::withOnlyCorners)
+            .sorted()
             .toArray(Polygon[]::new));
   }
 
@@ -92,8 +93,9 @@ final class Outline {
     return PointLocation.isInRing(beside, ring) == has((int) beside.x, (int) beside.y);
   }
 
+  /** The polygonizer begins its rings anywhere, but equal areas should give equal replies. */
   private static Polygon withOnlyCorners(Polygon polygon) {
-    var simplifier = new DouglasPeuckerSimplifier(polygon);
+    var simplifier = new DouglasPeuckerSimplifier(polygon.norm());
     simplifier.setDistanceTolerance(0);
     simplifier.setEnsureValid(false);
     return (Polygon) simplifier.getResultGeometry();

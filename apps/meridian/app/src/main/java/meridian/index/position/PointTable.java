@@ -33,8 +33,8 @@ public final class PointTable {
   public PointTable(Trips trips, List<Snap> from, List<Snap> to) {
     this.trips = trips;
     zones = new Zones(trips.nodes());
-    starts = from.stream().map(point -> trips.stop(point, Snap.End.START)).toList();
-    finishes = to.stream().map(point -> trips.stop(point, Snap.End.FINISH)).toList();
+    starts = EachPlace.map(trips.nodes(), from, point -> trips.stop(point, Snap.End.START));
+    finishes = EachPlace.map(trips.nodes(), to, point -> trips.stop(point, Snap.End.FINISH));
     search =
         new ManyToMany(
             trips.nodes(), terminals(starts), terminals(finishes), ManyToMany.MATRIX_BYTES);

@@ -60,17 +60,17 @@ public final class Descent {
     for (int child = 0; child < children.length; child++) {
       if (visitor.enters(cell, child, isNear(cell, child, placeCell))) {
         if (tables.cellAtHand(children[child]) == null) {
-          tables.prefetchCells(nearChildren(cell, child, placeCell));
+          tables.prefetchCells(wantedChildren(cell, child, placeCell, visitor));
         }
         descend(cell.enter(child, tables.cell(children[child])), placeCell, visitor);
       }
     }
   }
 
-  /** One child, and the later ones that are likely to be wanted too. */
-  private long[] nearChildren(SettledCell cell, int first, long placeCell) {
+  /** Those from one on that the visitor would enter now. */
+  private long[] wantedChildren(SettledCell cell, int first, long placeCell, Visitor visitor) {
     return IntStream.range(first, cell.rows.childCells.length)
-        .filter(child -> child == first || isNear(cell, child, placeCell))
+        .filter(child -> visitor.enters(cell, child, isNear(cell, child, placeCell)))
         .mapToLong(child -> cell.rows.childCells[child])
         .toArray();
   }

@@ -64,11 +64,13 @@ final class TargetCell {
       next++;
     }
     end = next;
-    tables.prefetchCells(wanted.toArray());
     double ownWork = CELL_WORK + VERTEX_WORK * rows.size + rows.arcCount;
     double settling = ownWork;
     double climbing = CLIMBED_SHARE * ownWork * size();
     for (long below : wanted.toArray()) {
+      if (tables.cellAtHand(below) == null) {
+        tables.prefetchCells(wanted.toArray());
+      }
       int from = children.isEmpty() ? first : children.getLast().end;
       children.add(new TargetCell(tables, below, childAbove(below), cells, from));
       settling += Math.min(children.getLast().settlingWork, children.getLast().productWork());
