@@ -33,4 +33,9 @@ public abstract class Digest {
   List<KeyRows<Object>> sources = List.of();
 
   protected Digest() {}
+
+  /** Its rows have been the same from this version to that of the view which gave it. */
+  public final long fromVersion() {
+    return fromVersion;
+  }
 }

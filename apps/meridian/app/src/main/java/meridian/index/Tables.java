@@ -34,7 +34,16 @@ public interface Tables {
   /** May be shared for as long as the rows stay the same. */
   KeptClimbs climbs();
 
-  /** The same holds for these. */
+  /** Tables that share their {@link #lengths} between runs must tell those apart by this. */
+  default long run() {
+    return 0;
+  }
+
+  /** Whether a cell's shape and weights are known to be those of an earlier run. */
+  default boolean isUnchangedSince(long run, long cell) {
+    return false;
+  }
+
   default KeptLengths lengths() {
     return new KeptLengths();
   }
@@ -163,7 +172,19 @@ public interface Tables {
 
     @Override
     public KeptLengths lengths() {
-      return view.shared(KeptLengths.class, KeptLengths::new);
+      KeptLengths kept = view.digest(KeptLengths.RECIPE, Catalog.KEY);
+      return kept != null ? kept : Tables.super.lengths();
+    }
+
+    @Override
+    public long run() {
+      return view.version();
+    }
+
+    @Override
+    public boolean isUnchangedSince(long run, long cell) {
+      CellRows rows = cellAtHand(cell);
+      return rows != null && rows.fromVersion() <= run && run <= view.version();
     }
 
     @Override

@@ -9,7 +9,9 @@ import java.util.stream.Gatherers;
 import meridian.index.Nodes;
 import meridian.index.region.Far;
 
-/** Works something out for each place of a table. If several fail, the first one's failure counts. */
+/**
+ * Works something out for each place of a table. If several fail, the first one's failure counts.
+ */
 public final class EachPlace {
   /** A regional service may have to fetch rows for each place, and so waits for many at once. */
   private static final int FETCHING_AT_ONCE = 32;
@@ -33,7 +35,8 @@ public final class EachPlace {
     Executor threads = shares.size() > 1 ? Thread::startVirtualThread : Runnable::run;
     List<CompletableFuture<List<R>>> results =
         shares.stream()
-            .map(some -> CompletableFuture.supplyAsync(() -> some.stream().map(work).toList(), threads))
+            .map(some ->
+                CompletableFuture.supplyAsync(() -> some.stream().map(work).toList(), threads))
             .toList();
     return results.stream().map(EachPlace::await).flatMap(List::stream).toList();
   }

@@ -1,72 +1,73 @@
 package meridian.index.search;
 
+import blackboard.client.Digest;
 import com.carrotsearch.hppc.BitMixer;
-import java.lang.ref.SoftReference;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLongArray;
-import meridian.rules.Names;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import meridian.rules.Catalog;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The lengths of the arcs that one run's lookups have measured, as far as they fit. Any thread may
- * use it. Two that race find the same, so neither waits.
+ * The lengths of some routes that lookups have measured. A mirror keeps it for as long as it serves
+ * one map. Each route has one slot, and displaces whatever is there. Any thread may use it.
  */
-public final class KeptLengths {
-  static final double UNKNOWN = Double.NaN;
+public final class KeptLengths extends Digest {
+  public static final Recipe<KeptLengths> RECIPE =
+      new Recipe<>(List.of(Catalog.class), _ -> 0, _ -> new KeptLengths());
 
-  private static final int ENTRY_BYTES = 2 * Long.BYTES;
-  private static final int FIRST_ENTRIES = 1 << 10;
-  private static final int GROWTH = 8;
-  private static final long MOST_BYTES = Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 128);
-  private static final int MOST_ENTRIES = Integer.highestOneBit((int) (MOST_BYTES / ENTRY_BYTES));
+  /** The mean, with its cells. */
+  private static final int ENTRY_BYTES = 160;
 
-  /** A hash table that only gains entries. It holds keys and lengths inverted, so 0 is none. */
-  private record Table(AtomicLongArray slots, AtomicInteger room) {
-    Table(int entries) {
-      this(new AtomicLongArray(2 * entries), new AtomicInteger(entries / 2));
-    }
+  private static final int PAGE_SIZE = 1024;
+  private static final int PAGES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 48 / ENTRY_BYTES / PAGE_SIZE, 1, 2048);
 
-    /** The slot that has this key, or else the free one that would get it. */
-    int find(long key) {
-      int mask = slots.length() - 2;
-      int slot = (int) BitMixer.mix64(key) & mask;
-      for (long held = slots.get(slot); held != 0 && held != ~key; held = slots.get(slot)) {
-        slot = (slot + 2) & mask;
-      }
-      return slot;
+  /** A route between two vertices. It keeps its time until one of its edges' cells changes. */
+  static final class Entry {
+    final long tail;
+    final long head;
+    final long time;
+    final double metres;
+    final long[] cells;
+
+    /** A run at which it had that time. */
+    volatile long run;
+
+    Entry(long tail, long head, long time, double metres, long[] cells, long run) {
+      this.tail = tail;
+      this.head = head;
+      this.time = time;
+      this.metres = metres;
+      this.cells = cells;
+      this.run = run;
     }
   }
 
-  /** Any number of old runs may be in use, so the collector may take it. */
-  private volatile SoftReference<Table> kept = new SoftReference<>(new Table(FIRST_ENTRIES));
+  private final AtomicReferenceArray<@Nullable AtomicReferenceArray<@Nullable Entry>> pages =
+      new AtomicReferenceArray<>(PAGES);
 
-  /** A cell that has arcs has far fewer than 2^20 vertices. */
-  static long key(long cell, int from, int to) {
-    return (long) Names.number(cell) << 40 | (long) from << 20 | to;
+  private static int slot(long tail, long head) {
+    return Math.floorMod(BitMixer.mix64(BitMixer.mix64(tail) + head), PAGES * PAGE_SIZE);
   }
 
-  double get(long key) {
-    Table table = kept.get();
-    if (table == null) {
-      return UNKNOWN;
-    }
-    int slot = table.find(key);
-    return table.slots.get(slot) == ~key
-        ? Double.longBitsToDouble(~table.slots.get(slot + 1))
-        : UNKNOWN;
+  /** A route that had this time at some run. */
+  @Nullable Entry find(long tail, long head, long time) {
+    int slot = slot(tail, head);
+    AtomicReferenceArray<@Nullable Entry> page = pages.get(slot / PAGE_SIZE);
+    Entry entry = page == null ? null : page.get(slot % PAGE_SIZE);
+    return entry != null && entry.tail == tail && entry.head == head && entry.time == time
+        ? entry
+        : null;
   }
 
-  /** A full table gives way to an empty one, which is larger if it may be. */
-  void put(long key, double metres) {
-    Table table = kept.get();
-    int room = table == null ? 0 : table.room.decrementAndGet();
-    if (table != null && room > 0) {
-      int slot = table.find(key);
-      if (table.slots.compareAndSet(slot, 0, ~key)) {
-        table.slots.setRelease(slot + 1, ~Double.doubleToRawLongBits(metres));
-      }
-    } else if (room == 0) {
-      int entries = table == null ? FIRST_ENTRIES : GROWTH * table.slots.length() / 2;
-      kept = new SoftReference<>(new Table(Math.min(entries, MOST_ENTRIES)));
+  void keep(Entry entry) {
+    int slot = slot(entry.tail, entry.head);
+    AtomicReferenceArray<@Nullable Entry> page = pages.get(slot / PAGE_SIZE);
+    if (page == null) {
+      // A race loses the other thread's entries, which are only measured again.
+      page = new AtomicReferenceArray<>(PAGE_SIZE);
+      pages.set(slot / PAGE_SIZE, page);
     }
+    page.setRelease(slot % PAGE_SIZE, entry);
   }
 }

@@ -105,7 +105,7 @@ final class Spread {
 
   static double[] unknownLengths(int count) {
     double[] lengths = new double[count];
-    Arrays.fill(lengths, KeptLengths.UNKNOWN);
+    Arrays.fill(lengths, Double.NaN);
     return lengths;
   }
 }
