@@ -36,7 +36,7 @@ public final class Bench {
   private static final int UPDATES_PER_THREAD = 200_000;
 
   /** The rates, a second, for each connection that is opened before the load begins. */
-  private static final int LOOKUPS_PER_CONNECTION = 100;
+  private static final int LOOKUPS_PER_CONNECTION = 64;
 
   private static final int UPDATES_PER_CONNECTION = 4000;
   private static final int TICK_MICROS = 1000;

@@ -47,8 +47,11 @@ final class HttpPool {
    */
   private static final long CONNECT_EVERY_NANOS = 10_000_000;
 
+  /** Even without TLS, to open hundreds at once would turn a stall of 10 ms into one of 100. */
+  private static final int MAX_CONNECTING = 2;
+
   /** One in so many of the first connections is a regular one. */
-  private static final int CONNECTIONS_PER_REGULAR = 4;
+  private static final int CONNECTIONS_PER_REGULAR = 6;
 
   private static final int MAX_WAITING = 100_000;
   private static final int BUFFER_BYTES = 64 << 10;
@@ -136,7 +139,7 @@ final class HttpPool {
   private void growIfDue() {
     int count = connections.size() + connecting;
     boolean due = count == 0 || System.nanoTime() - connectedNanos >= connectEveryNanos;
-    if (due && connecting < waiting.size() && count < MAX_CONNECTIONS) {
+    if (due && connecting < Math.min(waiting.size(), MAX_CONNECTING) && count < MAX_CONNECTIONS) {
       connectedNanos = System.nanoTime();
       connect();
     }
@@ -159,6 +162,7 @@ final class HttpPool {
                     connection);
             connections.add(connection);
             connection.greet();
+            growIfDue();
           } else if (!waiting.isEmpty()) {
             waiting.remove().listener().replied(NO_REPLY, NOTHING);
             growIfDue();
