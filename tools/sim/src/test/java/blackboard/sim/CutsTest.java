@@ -298,6 +298,8 @@ class CutsTest {
 
   /** Makes the leaders patient by two slow cuts, and then begins one of five seconds. */
   private void beginALongCut() {
+    // The cut ends at the first probe after five seconds, which a call's usual time does not cover.
+    other = other.within(Duration.ofSeconds(6));
     for (long millis : List.of(2500L, 3300L)) {
       deafenFor(millis * MILLIS);
       script.await(script.space.freshVersion());
