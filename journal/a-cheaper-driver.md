@@ -24,3 +24,16 @@ One node and one service ran unchanged, on 20 million edges and seven cores of a
 | New | 0.8, 0.9 | 9.4, 12.7 | 27, 21 | 0.3, 3.6 | 2.2, 2.3 | 0.8, 0.9 |
 
 So the driver halves the measured tail, and figures from the two drivers must not be compared.
+
+## The second round
+
+At 250,000 lookups a second the driver still took 6.3 of 32 cores, and [the machine was full](the-services-tail-and-cost.md). Its profile was 55% kernel and 27% Netty.
+
+| Change | Alone, at 50,000 lookups a second on seven busy cores |
+|---|---|
+| Without TLS, `DirectChannel` reads and writes the socket itself. A lane also draws 32 lookups together. | 1.4 and 1.4 cores became 1.2 to 1.3, in five runs. |
+| A lane opens nearly all its connections beforehand, and at most two at once later. | Before, three runs of five had a p99.9 of 115 to 167 ms, at the same moment on two separate services. Two runs since had 27 and 36. |
+
+The second fault fed itself. After a stall each waiting lookup opened a connection, on the thread that was already late. We had taken those spikes for the service's collections.
+
+Pipelining would halve the kernel's work on both sides. It was not built, since the job's clients send one request at a time.
