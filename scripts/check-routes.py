@@ -68,7 +68,9 @@ def use_of(tags, direction):
         or (tags.get("service") == "emergency_access" and not invited)
     ):
         return "none"
-    return (said or "free") if is_road else said if said and invited else "none"
+    use = (said or "free") if is_road else said if said and invited else "none"
+    in_car_park = tags.get("service") in ("parking_aisle", "drive-through")
+    return "local" if use == "free" and in_car_park else use
 
 
 def blocks(tags):
