@@ -207,8 +207,10 @@ public final class Store {
     }
     PatchedRow patched = leaf.patchedRow(index);
     if (patched != null && cursor.journal.takes(patched)) {
-      putBytes += patched.bytes.length;
+      long start = cursor.position();
       patchInPlace(key, patched, in);
+      int length = patched.bytes.length;
+      putBytes += Patch.suits(length, length) ? cursor.position() - start : length;
       return true;
     }
     byte[] bytes = leaf.look(index, cursor, byte[]::clone);
@@ -421,7 +423,7 @@ public final class Store {
     return generation;
   }
 
-  /** The bytes ever put, here or before a fork. Their growth bounds the size of a delta. */
+  /** The bytes of all rows and patches so far. Their growth roughly bounds the size of a delta. */
   public long putBytes() {
     return putBytes;
   }
