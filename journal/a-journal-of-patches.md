@@ -40,3 +40,15 @@ Three nodes, 10 million edges and 100,000 updates a second, on eight busy cores,
 | Acknowledgements' p50 and p99, ms | 42, 115 | 37, 152 |
 
 The p99 was worse in that run, on cores that other work shared.
+
+On 32 cores, with 50 million edges, 18 partitions, doors, paced runs and 20,000 lookups a second. Each run had 25 s at 200,000 updates a second and 25 s at 250,000, and all 144 checked answers were exact.
+The host took cores away during four of the six runs, so compare the shares of the profile before the delays. Samples are of 10 ms, in 15 s at 200,000.
+
+| Run | Cores' wait for the host, s | Nodes' cores | Acks' p99, ms | Freshness p99 | Samples: collector, followers, the rule | Nodes' median pauses, ms |
+|---|--:|---|---|---|---|---|
+| Chains | 133 | 11.5, 11.9 | 93, 108 | 741, 856 | 3,356, 1,744, 5,070 | 26 to 30 |
+| Journal | 2 | 8.0, 9.1 | 46, 58 | 582, 684 | 799, 956, 4,245 | 17 to 18 |
+| With [longer entries](after-the-journal.md) | 3 | 7.1, 7.7 | 43, 45 | 533, 586 | 701, 902, 4,093 | 15 to 17 |
+| The same again | 154 | 9.2, 8.9 | 66, 107 | 692, 778 | 893, 1,085, 4,941 | 18 to 19 |
+| And a log twice as long; not kept | 116 | 7.9, 7.9 | 270, 43 | 1,802, 602 | 1,061, 1,292, 5,102 | 17 |
+| Or survivors never copied; not kept | 98 | 7.8, 8.5 | 58, 56 | 651, 668 | 761, 945, 4,371 | 11 to 16 |
