@@ -1,5 +1,6 @@
 package blackboard.sim;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.api.Program;
@@ -45,6 +46,22 @@ final class Reviser {
         .rest(dice.nextLong(stormMillis / (programs.size() + 1)))
         .thenCompose(_ -> revise(spec))
         .thenCompose(this::run);
+  }
+
+  /** After an accepted loss, status may ask for a deploy, and the operator then makes one. */
+  void deployWhenAsked(int space, BooleanSupplier isAsked) {
+    world.timeline().after(5 * Timeline.SECONDS, () ->
+        world.demand(
+            isAsked.getAsBoolean() ? deployAgain(space) : completedFuture(true),
+            _ -> deployWhenAsked(space, isAsked)));
+  }
+
+  private CompletableFuture<Boolean> deployAgain(int space) {
+    world.note("the operator deploys again, as status asks");
+    int index = current;
+    return clients
+        .upgradeJudged(space, programs.get(index).program())
+        .thenCompose(_ -> index == current ? completedFuture(true) : deployAgain(space));
   }
 
   private CompletableFuture<SpaceSpec> revise(SpaceSpec spec) {

@@ -254,6 +254,14 @@ final class Simulation {
     return isAlarmed ? Optional.of(health.symptoms().toString()) : Optional.empty();
   }
 
+  private boolean needsDeploy(SpaceSpec space) {
+    return cluster.map().flatMap(map -> map.space(space.id())).isPresent()
+        && cluster.nodes().stream()
+            .flatMap(node -> node.status().stream())
+            .flatMap(status -> status.problems().stream())
+            .anyMatch(it -> it.startsWith("space " + space.name() + " ") && it.contains(SpaceSpec.UNCHECKED));
+  }
+
   private void finalizeUpgrade() {
     world.note("the operator finalizes the upgrade");
     world.demand(
@@ -357,10 +365,9 @@ final class Simulation {
                   if (world.dice().chance(0.5)) {
                     mirror.start();
                   }
-                  var revised =
-                      new Reviser(
-                              world, clients, session, trial.revisions(), plan.stormNanos / MILLIS)
-                          .run(spec);
+                  var reviser = new Reviser(world, clients, session, trial.revisions(), plan.stormNanos / MILLIS);
+reviser.deployWhenAsked(spec.id(), () -> needsDeploy(spec));
+var revised = reviser.run(spec);
                   return new Running(
                       spec,
                       session,
