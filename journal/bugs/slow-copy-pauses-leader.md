@@ -22,5 +22,7 @@ so such a copy is given up if the disk fills.
 A follower whose link is slower than the writes cannot catch up until they ease; only pausing the leader had ever let it.
 
 **A wrong guess.** In the simulator a write still waited 0.7 s, on a fast link too. The guess was that a hurried checkpoint first sleeps out its pace. Waking it changed no figure, so that was left out.
+The test later failed at 1.12 s. The leader was waiting for its own checkpoint, whose small pieces each made a trip through the loop and the disk's queue.
+A hurried checkpoint now writes up to 1 MiB in each trip.
 
 **Test.** `SlowCheckpointTest.aLeaderDoesNotWaitForACopyOverASlowLink`. Without the fix, its writes are refused.

@@ -1,6 +1,5 @@
 package blackboard.sim;
 
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.api.Program;
@@ -10,6 +9,7 @@ import blackboard.program.Schema;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Pauses rules, upgrades, gains tiers and rolls back during a storm, and ends on the workload's
@@ -50,10 +50,14 @@ final class Reviser {
 
   /** After an accepted loss, status may ask for a deploy, and the operator then makes one. */
   void deployWhenAsked(int space, BooleanSupplier isAsked) {
-    world.timeline().after(5 * Timeline.SECONDS, () ->
-        world.demand(
-            isAsked.getAsBoolean() ? deployAgain(space) : completedFuture(true),
-            _ -> deployWhenAsked(space, isAsked)));
+    world
+        .timeline()
+        .after(
+            5 * Timeline.SECONDS,
+            () ->
+                world.demand(
+                    isAsked.getAsBoolean() ? deployAgain(space) : completedFuture(true),
+                    _ -> deployWhenAsked(space, isAsked)));
   }
 
   private CompletableFuture<Boolean> deployAgain(int space) {

@@ -259,7 +259,8 @@ final class Simulation {
         && cluster.nodes().stream()
             .flatMap(node -> node.status().stream())
             .flatMap(status -> status.problems().stream())
-            .anyMatch(it -> it.startsWith("space " + space.name() + " ") && it.contains(SpaceSpec.UNCHECKED));
+            .anyMatch(it ->
+                it.startsWith("space " + space.name() + " ") && it.contains(SpaceSpec.UNCHECKED));
   }
 
   private void finalizeUpgrade() {
@@ -365,9 +366,11 @@ final class Simulation {
                   if (world.dice().chance(0.5)) {
                     mirror.start();
                   }
-                  var reviser = new Reviser(world, clients, session, trial.revisions(), plan.stormNanos / MILLIS);
-reviser.deployWhenAsked(spec.id(), () -> needsDeploy(spec));
-var revised = reviser.run(spec);
+                  var reviser =
+                      new Reviser(
+                          world, clients, session, trial.revisions(), plan.stormNanos / MILLIS);
+                  reviser.deployWhenAsked(spec.id(), () -> needsDeploy(spec));
+                  var revised = reviser.run(spec);
                   return new Running(
                       spec,
                       session,

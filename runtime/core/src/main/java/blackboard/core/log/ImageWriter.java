@@ -18,6 +18,11 @@ final class ImageWriter {
   /** Past this, the log grows faster than checkpoints at any set rate let it be trimmed. */
   private static final double UNLIMITED_URGENCY = 1.5;
 
+  /** A machine waits for a hurried image, so small pieces share one trip through the loop. */
+  private static final int MOST_HURRIED_PIECES = 16;
+
+  private static final int HURRIED_STEP_BYTES = 1 << 20;
+
   private final Network loop;
   private final Chores chores;
   private final long bytesPerSecond;
@@ -67,7 +72,7 @@ final class ImageWriter {
     private @Nullable Image image;
     private final CheckpointWriter target;
     private final Consumer<Boolean> done;
-    private int pieceBytes;
+    private int stepBytes;
     private boolean more;
     private boolean hurried;
 
@@ -97,15 +102,19 @@ final class ImageWriter {
     }
 
     private void step() {
-      chores.run(this::writePiece, this::written);
+      int count = hurried ? MOST_HURRIED_PIECES : 1;
+      chores.run(() -> writePieces(count), this::written);
     }
 
     /** Runs in the background, where making the piece holds up nothing else. */
-    private void writePiece() {
+    private void writePieces(int count) {
       Iterator<byte[]> source = pieces;
-      if (source != null && source.hasNext()) {
+      stepBytes = 0;
+      for (int i = 0;
+          i < count && stepBytes < HURRIED_STEP_BYTES && source != null && source.hasNext();
+          i++) {
         byte[] piece = source.next();
-        pieceBytes = piece.length;
+        stepBytes += piece.length;
         target.write(piece);
       }
       more = source != null && source.hasNext();
@@ -127,7 +136,7 @@ final class ImageWriter {
       }
       long now = loop.nanos();
       double rate = bytesPerSecond * Math.min(urgency, 1);
-      long costNanos = urgency > UNLIMITED_URGENCY ? 0 : (long) (pieceBytes * 1e9 / rate);
+      long costNanos = urgency > UNLIMITED_URGENCY ? 0 : (long) (stepBytes * 1e9 / rate);
       // The piece's own time counts towards its share.
       nextWriteNanos = now + Math.max(nextWriteNanos - now + costNanos, 0);
       long waitMillis = (nextWriteNanos - now) / NANOS_PER_MILLI;
