@@ -60,3 +60,10 @@ The workload is derived from the graph file alone, so the same code drives New Y
 (length over weight), or without coordinates from how many vertices lie behind an edge in a few breadth-first trees. Towns
 are breadth-first districts of about 20,000 vertices, and are busy by Zipf's law with exponent 3/4. New York's weights are
 not milliseconds, so an origin's "minute" is the weight of 500 m of side street where that is far from 60,000.
+
+## The same country as a map
+
+`generate --map` writes the roads as OpenStreetMap, since the DIMACS graph has none of what makes positions costly. Half of the streets' segments get a bend, 1.5% of the junctions a lane behind a private drive,
+and up to 3% a turn restriction. There is a zone for each 1,000 junctions. These shares are guesses, and were not fitted to a real map.
+
+A file lists all nodes before any way, so each tile is drawn three times, and none is held. Twelve million edges took 11 s in a heap of 128 MB, and 43 MB of disk. osmium finds the file ordered.
