@@ -22,6 +22,7 @@ import blackboard.program.ProgramJar;
 import blackboard.program.Programs;
 import blackboard.program.RuleDef;
 import blackboard.program.Schema;
+import blackboard.wire.access.Need;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
@@ -64,9 +65,11 @@ public final class Blackboard implements AutoCloseable {
       pool("blackboard-client-work", Runtime.getRuntime().availableProcessors());
   private final ExecutorService queries = pool("blackboard-query", QUERY_THREADS);
   private final Client client;
+  private final Optional<Credentials> credentials;
 
   private Blackboard(
       List<String> seeds, Optional<Credentials> credentials, Client.Settings settings) {
+    this.credentials = credentials;
     network = NioNetwork.start("blackboard-client", credentials, this::failed);
     client =
         new Client(
@@ -370,6 +373,16 @@ public final class Blackboard implements AutoCloseable {
    */
   public SpaceInfo fence(SpaceInfo space) {
     return revise(token -> new ControlRequest.Revise(token, space.id()));
+  }
+
+  /** Refuses a job before it begins, if this connection's token lacks the role for it. */
+  @Internal
+  public void requireRole(Need need, String space) {
+    credentials
+        .flatMap(it -> it.refusal(Futures.await(client.currentMap()).grants(), need, space))
+        .ifPresent(refusal -> {
+          throw new Refused(Reason.FORBIDDEN, refusal);
+        });
   }
 
   /**

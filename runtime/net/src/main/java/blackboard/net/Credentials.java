@@ -1,5 +1,8 @@
 package blackboard.net;
 
+import blackboard.wire.access.Grant;
+import blackboard.wire.access.Grants;
+import blackboard.wire.access.Need;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,6 +80,17 @@ public final class Credentials {
   /** Whether they have a member's key. Otherwise nodes are shown the token. */
   public boolean isMember() {
     return isMember;
+  }
+
+  /**
+   * Why a node with these tokens would refuse the holder a call for want of a role, if it would.
+   */
+  public Optional<String> refusal(Grants grants, Need need, String space) {
+    return !isMember
+            && grants.judge(token) instanceof Grants.Admitted(Grant grant)
+            && !grant.allows(need, space)
+        ? Optional.of(grant.refusal(need, space))
+        : Optional.empty();
   }
 
   /** For the calling end of HTTPS, and after {@link #prepareToServeHttps} for the other too. */

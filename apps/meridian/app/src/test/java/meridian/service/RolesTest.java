@@ -37,6 +37,7 @@ class RolesTest {
   private static final Map<String, String> tokens = new LinkedHashMap<>();
 
   @TempDir private static Path folder;
+  private static String node;
   private static Blackboard owner;
   private static Access access;
   private static HttpClient http;
@@ -46,7 +47,7 @@ class RolesTest {
   static void start() throws IOException {
     Authority.issue(folder.resolve("owner"), List.of());
     Credentials own = Credentials.load(folder.resolve("owner"));
-    String node =
+    node =
         textAfter(
             "is serving on ",
             launch(
@@ -105,6 +106,10 @@ class RolesTest {
           write   | 400 | POST /v1/speeds nonsense
           write   | 400 | POST /v1/origins nonsense
           write   | 200 | DELETE /v1/origins/none
+          read    | 200 | GET /v1/incidents
+          read    | 404 | GET /v1/incidents/none
+          write   | 400 | PUT /v1/incidents/none nonsense
+          write   | 200 | DELETE /v1/incidents/none
           monitor | 200 | GET /v1/status
           monitor | 200 | GET /v1/regions
           monitor | 200 | GET /metrics
@@ -116,6 +121,14 @@ class RolesTest {
       assertThat(send(tokens.get(holder), request)).as(holder).isEqualTo(403);
     }
     assertThat(send(tokens.get(least), request)).isEqualTo(status);
+  }
+
+  @Test
+  void aTokenForTrafficCannotReleaseAMap() throws IOException {
+    Process load =
+        launch("meridian load g.gr --coords g.co --replace --credentials write --cluster " + node);
+    assertThat(load.inputReader().readAllAsString()).contains("needs the role admin for meridian");
+    assertThat(load.onExit().join().exitValue()).isOne();
   }
 
   @Test

@@ -12,8 +12,6 @@ import blackboard.net.Greeting;
 import blackboard.net.NioNetwork;
 import blackboard.node.command.CommandException;
 import blackboard.wire.Envelope;
-import blackboard.wire.access.Grant;
-import blackboard.wire.access.Grants;
 import blackboard.wire.access.Need;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
@@ -154,14 +152,11 @@ final class Probe implements AutoCloseable {
 
   /** A node's refusal looks like silence here, so a token that would get one is told first. */
   void requireClusterAdmin(ClusterMap map) {
-    if (credentials
-                .filter(it -> !it.isMember())
-                .map(it -> map.grants().judge(it.token()))
-                .orElse(null)
-            instanceof Grants.Admitted(Grant grant)
-        && !grant.allows(Need.CLUSTER_ADMIN, "")) {
-      throw new CommandException(grant.refusal(Need.CLUSTER_ADMIN, ""));
-    }
+    credentials
+        .flatMap(it -> it.refusal(map.grants(), Need.CLUSTER_ADMIN, ""))
+        .ifPresent(refusal -> {
+          throw new CommandException(refusal);
+        });
   }
 
   private <T> Map<Integer, T> askEach(

@@ -7,6 +7,7 @@ import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
+import blackboard.wire.access.Need;
 import blackboard.wire.control.DefaultPartitions;
 import java.io.File;
 import java.io.IOException;
@@ -109,6 +110,8 @@ public final class Loader {
     this.deployment = deployment;
     this.progress = progress;
     MeridianSpace.requireFinalized(cluster);
+    // A release that keeps the rules is only writes to the nodes, so they would not refuse it.
+    cluster.requireRole(Need.ADMIN, space);
   }
 
   /** Fixes the next load's place among rival releases, before its graph takes minutes to read. */
