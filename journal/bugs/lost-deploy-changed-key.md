@@ -22,6 +22,13 @@ No format changes, so this works at level 4. A leader of 0.4.0 still goes back u
 
 **Cost.** After such a loss the space is down until its operator deploys, even if all its tuples would have passed.
 
-**What is left.** A leader refuses only once its node has loaded both programs. Until it has heard of the loss, a client that has can miss such a row by its key field. If no node can load the lost program, the space goes back unchecked.
+**Two gaps in that fix.** A leader objected only once its node had loaded both programs. Both gaps showed on six real nodes.
+
+- The partition's nodes were paused during the loss. As they woke, a read and a count by the key field found nothing, since the client had heard of the loss and they had not.
+  A change names its client's revision, so the leader now refuses one that is a leap ahead of its own. A read names none, so the client distrusts a version or an empty peek that is a leap behind.
+- No node had the lost jar, and the space went back unchecked. Always refusing would have locked a space for good whenever that jar is gone, since a deploy's hold needs the running program.
+  But without its program the space stands still anyway. So each leader tries the keys itself, and only a space with a misplaced tuple waits for the lost program.
+
+**What is left.** Without the lost jar, only keys are checked. A mirror that is already open can still fetch from its last version; that is from reading.
 
 **Test.** `LostLayoutsTest`.

@@ -163,6 +163,52 @@ class LostLayoutsTest {
     assertThat(rows()).containsExactly(row);
   }
 
+  @Test
+  void aClientThatHearsOfTheLossBeforeTheLeaderMissesNoRow() {
+    loseADeploy(new OtherKey(), new First.Row(4711));
+    List<String> unaware = others.stream().map(SimNode::address).toList();
+    List<String> aware =
+        script.cluster.nodes().stream().filter(SimNode::isRunning).map(SimNode::address).toList();
+    var _ = script.world.network().cut(aware, unaware);
+    var _ = script.world.network().cut(unaware, aware);
+    startOthers();
+    assertKeyedCallsAreRefused("accepted loss");
+  }
+
+  @Test
+  void aLostProgramThatNoNodeCanLoadStopsTheSpaceUntilItIsDeployed() {
+    var row = new First.Row(4711);
+    loseADeploy(new OtherKey(), row);
+    others.forEach(node -> node.cannotLoad = new OtherKey()::equals);
+    startOthers();
+    assertKeyedCallsAreRefused("needs a deploy");
+    assertThatThrownBy(() -> script.await(space().write(row)))
+        .hasMessageContaining("needs a deploy");
+
+    others.forEach(node -> node.cannotLoad = _ -> false);
+    deploy(new OtherKey());
+    script.await(space().write(row));
+    assertThat(rows()).containsExactly(row);
+  }
+
+  @Test
+  void aSpaceWhoseTuplesFitGoesOnWithoutALostProgramThatNoNodeCanLoad() {
+    var row = new First.Row(1);
+    loseADeploy(new OtherKey(), row);
+    others.forEach(node -> node.cannotLoad = new OtherKey()::equals);
+    startOthers();
+    script.await(space().write(row));
+    assertThat(rows()).containsExactly(row);
+  }
+
+  private void assertKeyedCallsAreRefused(String why) {
+    var byKey = Match.of(First.Row.class).where(First.Row::id, 4711L);
+    AsyncSpace space = space();
+    assertThatThrownBy(() -> script.await(space.read(byKey))).hasMessageContaining(why);
+    assertThatThrownBy(() -> script.await(space.count(byKey))).hasMessageContaining(why);
+    assertThatThrownBy(() -> script.await(space.remove(byKey, 0))).hasMessageContaining(why);
+  }
+
   /** The control group keeps the deploy, and a partition gets back a row that was in its way. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})

@@ -170,7 +170,13 @@ public final class Partitions {
     var group = new Group(space, partition);
     return router.send(
         new Router.Errand<>(
-            group, target, _ -> body, REPLIES, this::judgeRead, Optional.empty(), waitMillis),
+            group,
+            target,
+            _ -> body,
+            REPLIES,
+            reply -> judgeRead(request, reply),
+            Optional.empty(),
+            waitMillis),
         timeoutMillis);
   }
 
@@ -359,9 +365,28 @@ public final class Partitions {
         patience(timeoutMillis));
   }
 
-  private Optional<Router.Setback> judgeRead(Reply reply) {
+  private Optional<Router.Setback> judgeRead(Request request, Reply reply) {
     noteRevision(reply);
+    if (mayHideTuples(request, reply)) {
+      String why =
+          "after an accepted loss, the space still runs revision %d; see cluster status"
+              .formatted(reply.revision());
+      return judge(new Reply.Refused(Reply.Why.NOT_YET, why));
+    }
     return judge(reply);
+  }
+
+  /**
+   * A leader that has yet to hear of an accepted loss may run a lost program, whose keys no deploy
+   * has compared with this client's. A read names no revision, so only the client can notice.
+   */
+  private boolean mayHideTuples(Request request, Reply reply) {
+    boolean couldMiss =
+        reply instanceof Reply.Version
+            || (request instanceof Request.Peek
+                && reply instanceof Reply.Page page
+                && page.found().isEmpty());
+    return couldMiss && reply.revision() > 0 && SpaceSpec.isLeap(reply.revision(), savedRevision());
   }
 
   private void noteRevision(Reply reply) {

@@ -8,7 +8,6 @@ import blackboard.core.verbs.Refusal;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.WritePlan;
-import java.util.Optional;
 import java.util.function.LongSupplier;
 
 /** Hands each call that reaches a leader to the part that answers it. */
@@ -67,10 +66,8 @@ final class CallDispatcher {
     if (parts.regrouper.stall().isPresent()) {
       throw new Refusal(Reply.Why.NOT_YET, parts.regrouper.stall().get());
     }
-    Optional<String> objection = parts.revisions.objection();
-    if (objection.isPresent()
-        && !(request instanceof Request.GetStats || request instanceof Request.Forgo)) {
-      throw new Refusal(Reply.Why.NOT_YET, objection.get());
+    if (!(request instanceof Request.GetStats || request instanceof Request.Forgo)) {
+      parts.revisions.refuseAfterLoss(request);
     }
     int mostBytes =
         switch (request) {

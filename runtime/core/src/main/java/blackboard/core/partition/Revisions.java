@@ -122,9 +122,48 @@ final class Revisions {
   Optional<String> objection() {
     SpaceSpec spec = present();
     Loaded newest = surroundings.program().orElse(null);
+    SpaceSpec lost = lostAndUnloadable();
+    if (lost != null && newest != null) {
+      return unchecked.objectionWithout(lost, context.store, newest);
+    }
     return chosen == null || spec == null || newest == null
         ? Optional.empty()
         : unchecked.objection(chosen, pledges.sealed == spec.revision(), newest);
+  }
+
+  /** Refuses a call whose keys may be of another program than that which placed the tuples. */
+  void refuseAfterLoss(Request request) {
+    Optional<String> objection = objection();
+    if (objection.isPresent()) {
+      throw new Refusal(Reply.Why.NOT_YET, objection.get());
+    }
+    if (lostAndUnloadable() != null
+        || (request instanceof Request.Change change && isNewsOfLoss(change.id().revision()))) {
+      throw new Refusal(
+          Reply.Why.NOT_YET,
+          "after an accepted loss, partition %d has yet to enter the newest revision; see cluster status"
+              .formatted(context.partition));
+    }
+  }
+
+  private boolean isNewsOfLoss(int callersRevision) {
+    Loaded newest = surroundings.program().orElse(null);
+    return newest != null && SpaceSpec.isLeap(newest.spec().revision(), callersRevision);
+  }
+
+  /** The present revision, if a loss has replaced its program and this node cannot load that. */
+  private @Nullable SpaceSpec lostAndUnloadable() {
+    int revision = ledger.phase().revision();
+    if (chosen == null || chosen.spec().revision() <= revision) {
+      return null;
+    }
+    SpaceSpec newest = surroundings.program().orElseThrow().spec();
+    return stored != null
+            && stored.revision() == revision
+            && newest.hasLeaptSince(revision)
+            && !newest.program().equals(stored.program())
+        ? stored
+        : null;
   }
 
   /** Brings the store in line with the phase of a batch, and returns when to do so again. */
@@ -197,7 +236,7 @@ final class Revisions {
 
   /** Takes a call at the coordinator, which has decided on the given phase. */
   Reply forgo(Request.Forgo forgo, Phase decided) {
-    SpaceSpec spec = present();
+    SpaceSpec spec = present() == null && objection().isPresent() ? stored : present();
     if (spec == null || decided.revision() != spec.revision()) {
       throw Refusal.noProgram();
     }

@@ -1,7 +1,10 @@
 package blackboard.core.partition;
 
+import blackboard.core.engine.tuples.Trees;
 import blackboard.core.room.Surroundings.Code;
 import blackboard.core.room.Surroundings.Loaded;
+import blackboard.core.store.Store;
+import blackboard.core.verbs.Misplaced;
 import blackboard.program.ProgramChange;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Optional;
@@ -15,7 +18,12 @@ import java.util.Optional;
 final class UncheckedRevision {
   private record Step(int from, int to, boolean isSealed) {}
 
+  /** Tuples that were on their way may still arrive, and each of those adds to the count. */
+  private record Trial(int revision, long tupleCount) {}
+
   private final boolean hasGoneBack;
+  private Trial tried = new Trial(0, 0);
+  private boolean foundMisplaced;
   private Step judged = new Step(0, 0, false);
   private Optional<String> verdict = Optional.empty();
 
@@ -41,6 +49,28 @@ final class UncheckedRevision {
               : Optional.empty();
     }
     return verdict;
+  }
+
+  /**
+   * The same if the running program cannot be loaded. No deploy can then hold the space for its
+   * checks, but no task or client changes it either, so the leader tries the keys itself.
+   */
+  Optional<String> objectionWithout(SpaceSpec running, Store store, Loaded newest) {
+    long tupleCount =
+        newest.schema().types().stream()
+            .mapToLong(type -> store.rowCount(Trees.tuples(type.id())))
+            .sum();
+    var trial = new Trial(newest.spec().revision(), tupleCount + store.rowCount(Trees.INBOX));
+    if (!trial.equals(tried)) {
+      tried = trial;
+      foundMisplaced = Misplaced.anyIn(store, newest.schema());
+    }
+    return foundMisplaced
+        ? Optional.of(
+            ("%s: the program of revision %d would give a tuple another key. Deploy that of"
+                    + " revision %d again, which this node cannot load")
+                .formatted(SpaceSpec.UNCHECKED, trial.revision, running.revision()))
+        : Optional.empty();
   }
 
   private boolean isUnchecked(Code running, Step step, Loaded newest) {

@@ -3,27 +3,38 @@ package blackboard.core.verbs;
 import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
+import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
+import java.util.Arrays;
 import java.util.List;
 
-/**
- * Removes, from a partition that has gone back to before a deploy which the rest of its space has
- * entered, the tuples that the deployed program would look for elsewhere. That deploy found none,
- * so the lost history had removed them already.
- */
+/** Finds the tuples that a program would look for elsewhere than where they lie. */
 public final class Misplaced {
   private Misplaced() {}
 
-  /** Changes a store that is a fork of {@code frozen}. */
+  public static boolean anyIn(Store store, Schema program) {
+    for (TupleType type : program.types()) {
+      if (!store.scan(Trees.tuples(type.id()), row -> !isOne(parcel(type, row), program))) {
+        return true;
+      }
+    }
+    return !store.scan(Trees.INBOX, row -> Arrays.equals(row.bytes(), without(row, program)));
+  }
+
+  /**
+   * Removes them from a partition that has gone back to before a deploy which the rest of its space
+   * has entered. That deploy found none, so the lost history had removed them already.
+   *
+   * @param store a fork of {@code frozen}
+   */
   public static void remove(Store frozen, Store store, Schema deployed) {
     for (TupleType type : deployed.types()) {
       frozen.scan(
           Trees.tuples(type.id()),
           row -> {
-            var tuple = new Parcel(type.id(), row.high(), row.low(), row.row(), row.bytes());
-            if (isOne(tuple, deployed)) {
+            if (isOne(parcel(type, row), deployed)) {
               Tuples.remove(store, type.id(), row.high(), row.low(), row.row());
             }
             return true;
@@ -32,16 +43,25 @@ public final class Misplaced {
     frozen.scan(
         Trees.INBOX,
         row -> {
-          Edit edit = Edit.CODEC.decode(row.bytes());
-          Edit rest =
-              switch (edit) {
-                case Edit.Add add -> new Edit.Add(others(add.parcels(), deployed));
-                case Edit.Arrive sent -> new Edit.Arrive(others(sent.parcels(), deployed));
-                default -> edit;
-              };
-          store.put(Trees.INBOX, row.high(), row.low(), row.row(), Edit.CODEC.encode(rest));
+          store.put(Trees.INBOX, row.high(), row.low(), row.row(), without(row, deployed));
           return true;
         });
+  }
+
+  private static Parcel parcel(TupleType type, Row row) {
+    return new Parcel(type.id(), row.high(), row.low(), row.row(), row.bytes());
+  }
+
+  /** An edit from the inbox, less its misplaced tuples. */
+  private static byte[] without(Row row, Schema deployed) {
+    Edit edit = Edit.CODEC.decode(row.bytes());
+    Edit rest =
+        switch (edit) {
+          case Edit.Add add -> new Edit.Add(others(add.parcels(), deployed));
+          case Edit.Arrive sent -> new Edit.Arrive(others(sent.parcels(), deployed));
+          default -> edit;
+        };
+    return Edit.CODEC.encode(rest);
   }
 
   private static List<Parcel> others(List<Parcel> parcels, Schema deployed) {

@@ -32,7 +32,12 @@ public record SpaceSpec(
 
   /** Whether a loss of the control group was accepted after an earlier revision was made. */
   public boolean hasLeaptSince(int earlier) {
-    return revision - earlier > LEAP / 2;
+    return isLeap(earlier, revision);
+  }
+
+  /** The same between any two revisions. */
+  public static boolean isLeap(int earlier, int later) {
+    return later - earlier > LEAP / 2;
   }
 
   /** Its name once any restore has finished. */
