@@ -106,6 +106,16 @@ public final class NodeRooms {
     return rooms.values().stream().mapToLong(Room::bytes).min();
   }
 
+  /** Why the nodes could not hold so many more bytes, spread over all the partitions. */
+  public Optional<String> shortageOf(long spreadBytes) {
+    long[] bytes = new long[table.partitions()];
+    Arrays.fill(bytes, spreadBytes / bytes.length);
+    return rooms.values().stream()
+        .flatMap(room -> shortage(room, bytes, new long[bytes.length]).stream())
+        .map(Shortage::reason)
+        .findAny();
+  }
+
   /** Why the run that makes some growth might not finish. A lasting reason comes first. */
   public Optional<Shortage> shortage(IndexGrowth growth) {
     if (growth.overgrowsACell()) {

@@ -368,6 +368,10 @@ final class SpaceLink implements AutoCloseable {
         .whenTrusted(new Writer(now, call.idempotencyKey(), translator, runner, timely)::write);
   }
 
+  NodeRooms nodeRooms() {
+    return new NodeRooms(cluster.client(), space().spec());
+  }
+
   Cursors cursors() {
     return opened().cursors();
   }

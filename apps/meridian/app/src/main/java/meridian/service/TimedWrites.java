@@ -1,5 +1,13 @@
 package meridian.service;
 
+import java.util.Optional;
+import meridian.rules.FeedTime;
+import meridian.rules.Annotations;
+import meridian.rules.Catalog;
+import meridian.index.RoadIndex;
+import meridian.index.NodeRooms;
+import blackboard.client.MirrorView;
+import blackboard.web.HttpError;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Saved;
 import blackboard.client.Space;
@@ -44,6 +52,44 @@ final class TimedWrites {
             call.idempotencyKey().isEmpty()
                 ? space.write(tuples)
                 : space.writeMoreFrom(tuples, new Request(call, tuples)));
+  }
+
+  /** The same for speeds. A space takes its first only if it has room to keep every edge's times. */
+  CompletableFuture<Saved> saveSpeeds(Call call, AsyncSpace space, List<Record> tuples) {
+    String feature = "a speed with ttl or observed_at";
+    MeridianSpace.require(link.space(), FeedTime.class, feature);
+    return link.mirror()
+        .latest()
+        .compute(TimedWrites::bytesToCome)
+        .thenCompose(bytes -> bytes == 0 ? CompletableFuture.completedFuture(true) : claimRoom(bytes))
+        .thenCompose(_ -> save(call, feature, space, tuples));
+  }
+
+  private static long bytesToCome(MirrorView view) {
+    return view.get(FeedTime.class, Catalog.KEY, FeedTime.ANNOTATED) != null
+        ? 0
+        : RoadIndex.of(view).edgeCount() * Annotations.BYTES_PER_EDGE;
+  }
+
+  /** A run that stopped for lack of room would hold up every later one. */
+  private CompletableFuture<Boolean> claimRoom(long bytes) {
+    Space space = link.space();
+    NodeRooms nodes = link.nodeRooms();
+    return nodes
+        .refresh()
+        .thenCompose(answered -> {
+          if (!answered) {
+            throw HttpError.unavailable("no node has said what room it has");
+          }
+          Optional<String> shortage = nodes.shortageOf(bytes);
+          if (shortage.isPresent()) {
+            throw HttpError.tooLarge(
+                "there is no room for the times of this map's speeds: %s. Add nodes or memory, or leave out ttl and observed_at"
+                    .formatted(shortage.get()));
+          }
+          return space.async().write(new FeedTime(FeedTime.ANNOTATED, System.currentTimeMillis()));
+        })
+        .thenApplyAsync(_ -> true, Thread::startVirtualThread);
   }
 
   /**

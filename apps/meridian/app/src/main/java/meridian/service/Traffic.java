@@ -139,7 +139,7 @@ final class Traffic {
     public CompletableFuture<Saved> save(AsyncSpace space, List<Record> tuples) {
       return ttlSeconds.isEmpty() && newestMillis == 0
           ? saver.save(space, tuples)
-          : link.timedWrites.save(call, "a speed with ttl or observed_at", space, tuples);
+          : link.timedWrites.saveSpeeds(call, space, tuples);
     }
 
     void noteSaved(Writer.Outcome outcome) {

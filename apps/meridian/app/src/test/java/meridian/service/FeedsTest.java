@@ -1,5 +1,7 @@
 package meridian.service;
 
+import meridian.rules.Catalog;
+import blackboard.client.Match;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.node.Embedded;
@@ -102,6 +104,21 @@ class FeedsTest {
       assertThat(rig.ok("POST /v1/speeds?ttl=5000", "2,3,10", KEY)).isEqualTo(speed);
       assertThat(rig.ok("PUT /v1/incidents/a", incident, otherKey)).isEqualTo(closure);
       assertThat(rig.changes()).isEmpty();
+    }
+  }
+
+  @Test
+  void aMapWhoseTimesWouldNotFitTakesNone() throws Exception {
+    try (FeedRig rig = servedTown()) {
+      Catalog it = rig.space().read(Match.of(Catalog.class).at(Catalog.KEY)).orElseThrow();
+      rig.space().write(new Catalog(it.key(), it.vertexCount(), 1L << 40, it.root(), it.firstIds(), it.map(), it.firstCell()));
+      assertThat(rig.changes()).isEmpty();
+
+      HttpResponse<String> reply = rig.send("POST /v1/speeds?ttl=5000", "3,4,10");
+
+      assertThat(reply.statusCode() + reply.body()).startsWith("413").contains("no room");
+      rig.ok("POST /v1/speeds", "2,3,10");
+      assertThat(rig.changes()).containsExactly("[2,3,40030]");
     }
   }
 

@@ -14,6 +14,9 @@ import java.util.stream.Stream;
  */
 public record Annotations(
     long cell, int[] endSeconds, long[] observedMillis, long alarmSecond, List<Block> blocks) {
+  /** The most that the two arrays take. */
+  public static final int BYTES_PER_EDGE = Integer.BYTES + Long.BYTES;
+
   /**
    * An edge that incidents close. If it exists, it has a {@link Closure} meanwhile.
    *

@@ -3,9 +3,12 @@ package meridian.rules;
 /**
  * A time that services note for each other, so that each can give the feed's age. No rule reads it.
  *
- * @param kind {@link #SAVED} or {@link #OBSERVED}
+ * @param kind one of the constants
  */
 public record FeedTime(long kind, long epochMillis) {
   public static final long SAVED = 0;
   public static final long OBSERVED = 1;
+
+  /** When the nodes were found to have room for {@link Annotations} of every edge. */
+  public static final long ANNOTATED = 2;
 }

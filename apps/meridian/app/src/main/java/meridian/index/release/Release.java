@@ -1,5 +1,6 @@
 package meridian.index.release;
 
+import meridian.rules.FeedTime;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
@@ -195,7 +196,8 @@ public final class Release {
       Graph whole = job.graph().map();
       SplitMap split = whole == null ? null : whole.split();
       headroom.requireRoomFor(
-          split == null ? plan.overview().edgeCount() : split.graph().edgeCount());
+          split == null ? plan.overview().edgeCount() : split.graph().edgeCount(),
+ space.readAll(Match.of(FeedTime.class).at(Catalog.KEY)).stream().anyMatch(it -> it.kind() == FeedTime.ANNOTATED));
       listOldMap(succession);
       Catalog catalog = upload(next);
       long warmNanos = System.nanoTime() + warmingNanos();

@@ -1,5 +1,6 @@
 package meridian.index.release;
 
+import meridian.rules.Annotations;
 import blackboard.client.Client;
 import blackboard.client.SpaceInfo;
 import blackboard.wire.Group;
@@ -64,8 +65,8 @@ public final class ReleaseRoom {
   }
 
   /** Refuses a graph whose index is not likely to fit. */
-  public void requireRoomFor(long edges) {
-    long bytes = BYTES_PER_EDGE * edges;
+  public void requireRoomFor(long edges, boolean annotated) {
+    long bytes = (BYTES_PER_EDGE + (annotated ? Annotations.BYTES_PER_EDGE : 0)) * edges;
     for (int look = 1;
         look < LOOKS && fullest(bytes).filter(fill -> fill.spare() < 0).isPresent();
         look++) {
