@@ -1,30 +1,30 @@
 package meridian.service;
 
-import java.util.Optional;
-import meridian.rules.FeedTime;
-import meridian.rules.Annotations;
-import meridian.rules.Catalog;
-import meridian.index.RoadIndex;
-import meridian.index.NodeRooms;
-import blackboard.client.MirrorView;
-import blackboard.web.HttpError;
 import blackboard.client.AsyncSpace;
+import blackboard.client.MirrorView;
 import blackboard.client.Saved;
 import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
 import blackboard.client.TupleSource;
 import blackboard.program.Schema;
 import blackboard.web.Call;
+import blackboard.web.HttpError;
 import blackboard.wire.Digests;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import meridian.index.MeridianSpace;
+import meridian.index.NodeRooms;
+import meridian.index.RoadIndex;
+import meridian.rules.Annotations;
+import meridian.rules.Catalog;
+import meridian.rules.FeedTime;
 import meridian.rules.IncidentReport;
 import org.jspecify.annotations.Nullable;
 
@@ -54,14 +54,17 @@ final class TimedWrites {
                 : space.writeMoreFrom(tuples, new Request(call, tuples)));
   }
 
-  /** The same for speeds. A space takes its first only if it has room to keep every edge's times. */
+  /**
+   * The same for speeds. A space takes its first only if it has room to keep every edge's times.
+   */
   CompletableFuture<Saved> saveSpeeds(Call call, AsyncSpace space, List<Record> tuples) {
     String feature = "a speed with ttl or observed_at";
     MeridianSpace.require(link.space(), FeedTime.class, feature);
     return link.mirror()
         .latest()
         .compute(TimedWrites::bytesToCome)
-        .thenCompose(bytes -> bytes == 0 ? CompletableFuture.completedFuture(true) : claimRoom(bytes))
+        .thenCompose(
+            bytes -> bytes == 0 ? CompletableFuture.completedFuture(true) : claimRoom(bytes))
         .thenCompose(_ -> save(call, feature, space, tuples));
   }
 

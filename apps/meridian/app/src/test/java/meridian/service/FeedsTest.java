@@ -1,9 +1,8 @@
 package meridian.service;
 
-import meridian.rules.Catalog;
-import blackboard.client.Match;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.client.Match;
 import blackboard.node.Embedded;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
@@ -20,6 +19,7 @@ import meridian.command.TrafficCommand;
 import meridian.graph.Graph;
 import meridian.index.MeridianSpace;
 import meridian.osm.MapText;
+import meridian.rules.Catalog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,7 +111,16 @@ class FeedsTest {
   void aMapWhoseTimesWouldNotFitTakesNone() throws Exception {
     try (FeedRig rig = servedTown()) {
       Catalog it = rig.space().read(Match.of(Catalog.class).at(Catalog.KEY)).orElseThrow();
-      rig.space().write(new Catalog(it.key(), it.vertexCount(), 1L << 40, it.root(), it.firstIds(), it.map(), it.firstCell()));
+      rig.space()
+          .write(
+              new Catalog(
+                  it.key(),
+                  it.vertexCount(),
+                  1L << 40,
+                  it.root(),
+                  it.firstIds(),
+                  it.map(),
+                  it.firstCell()));
       assertThat(rig.changes()).isEmpty();
 
       HttpResponse<String> reply = rig.send("POST /v1/speeds?ttl=5000", "3,4,10");

@@ -1,6 +1,5 @@
 package meridian.index.release;
 
-import meridian.rules.FeedTime;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
@@ -40,6 +39,7 @@ import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Chore;
 import meridian.rules.Define;
+import meridian.rules.FeedTime;
 import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Releases;
@@ -197,7 +197,8 @@ public final class Release {
       SplitMap split = whole == null ? null : whole.split();
       headroom.requireRoomFor(
           split == null ? plan.overview().edgeCount() : split.graph().edgeCount(),
- space.readAll(Match.of(FeedTime.class).at(Catalog.KEY)).stream().anyMatch(it -> it.kind() == FeedTime.ANNOTATED));
+          space.readAll(Match.of(FeedTime.class).at(Catalog.KEY)).stream()
+              .anyMatch(it -> it.kind() == FeedTime.ANNOTATED));
       listOldMap(succession);
       Catalog catalog = upload(next);
       long warmNanos = System.nanoTime() + warmingNanos();

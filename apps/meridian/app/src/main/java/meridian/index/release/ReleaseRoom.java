@@ -1,6 +1,5 @@
 package meridian.index.release;
 
-import meridian.rules.Annotations;
 import blackboard.client.Client;
 import blackboard.client.SpaceInfo;
 import blackboard.wire.Group;
@@ -20,6 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import meridian.graph.BadInputException;
 import meridian.index.NodeRooms;
+import meridian.rules.Annotations;
 
 /**
  * Stops a release before it fills a node. A full node would refuse the served map's traffic too,
