@@ -59,6 +59,10 @@ final class Delivery {
     return Optional.empty();
   }
 
+  boolean isLossy() {
+    return hasFailed || pauses.areFrequent();
+  }
+
   boolean isResting() {
     return hasFailed && sinceChangeMillis < restMillis;
   }
