@@ -60,25 +60,6 @@ class NarrowLinkTest {
     assertThat(timeOfARun()).isLessThan(3 * SECONDS);
   }
 
-  /** As a few lost packets in a hundred do, these pauses leave most round trips alone. */
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void aNodeLeadsNothingIfTwoOfItsLinksKeepPausing(int lossyLinks) {
-    script.runFor(10 * SECONDS);
-    List<String> far = others.stream().limit(lossyLinks).map(SimNode::address).toList();
-    for (int round = 0; round < 6; round++) {
-      List<Runnable> mends = far.stream().map(it -> narrow(coordinator.address(), it)).toList();
-      var written = script.space.write(TreeSum.leaves(10_000, 3000));
-      script.runFor(300 * MILLIS);
-      mends.forEach(Runnable::run);
-      script.await(written);
-      script.runFor(1500 * MILLIS);
-    }
-
-    assertThat(script.health().slowNodes())
-        .isEqualTo(lossyLinks == 2 ? List.of(coordinator.id()) : List.of());
-  }
-
   private Runnable narrow(String from, String to) {
     return script.world.network().narrow(from, to);
   }

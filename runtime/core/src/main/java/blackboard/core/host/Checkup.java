@@ -39,9 +39,6 @@ final class Checkup {
    */
   private static final int BUSY_PERCENT = 70;
 
-  /** Linux waits at least this long before it sends a lost packet again. */
-  private static final int RETRANSMISSION_MILLIS = 200;
-
   private final Loop loop;
   private final Links links;
   private final Storage storage;
@@ -115,11 +112,6 @@ final class Checkup {
             .skip(Math.max(0, partners.size() - 1) / 2)
             .findFirst()
             .orElse(0);
-    // A few lost packets leave most round trips alone, but nearly every run waits for one. With
-    // only one such link, the fault may be at its other end.
-    if (links.countLossy() > 1) {
-      roundTrip = Math.max(roundTrip, RETRANSMISSION_MILLIS);
-    }
     int sync = syncs.takeMedian().orElse(0);
     // Late ticks show what the system's count of waiting does not: a throttled or stopped process.
     int stretch =

@@ -59,10 +59,6 @@ final class Delivery {
     return Optional.empty();
   }
 
-  boolean isLossy() {
-    return hasFailed || pauses.areFrequent();
-  }
-
   boolean isResting() {
     return hasFailed && sinceChangeMillis < restMillis;
   }

@@ -75,12 +75,8 @@ public final class Detours {
     if (direct.reachable(node)) {
       return false;
     }
-    boolean isNew = !ways.containsKey(node);
     Way way = way(node);
     way.wantedTick = tick;
-    if (isNew && !peers.isLargeCluster()) {
-      seek(node, way, 0);
-    }
     return isOpen(way);
   }
 

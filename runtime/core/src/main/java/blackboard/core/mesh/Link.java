@@ -137,11 +137,6 @@ final class Link implements Network.Receiver {
     return outbound == null ? OptionalInt.empty() : roundTrips.takeMillis();
   }
 
-  /** Whether what is sent on it keeps being held up, or has stopped arriving. */
-  boolean isLossy() {
-    return outbound != null && sinceHeardMillis < HostTimings.CLOSING_MILLIS && delivery.isLossy();
-  }
-
   boolean isOpening() {
     return outbound != null && !welcomed && !down;
   }

@@ -148,10 +148,6 @@ public final class Links implements Detours.Direct {
     return partners;
   }
 
-  public long countLossy() {
-    return byNode.values().stream().filter(Link::isLossy).count();
-  }
-
   public Vitals vitalsOf(int node) {
     Link link = byNode.get(node);
     return link == null ? Vitals.UNKNOWN : link.vitals();

@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 
 /**
  * Counts how often a link has lately stopped delivering for a moment. TCP hides a lost packet, but
- * not the time that it waits before sending it again.
+ * not the time that it waits before sending it again. The count is only shown to operators.
  */
 final class Pauses {
   /** Linux waits at least 200 ms, of which two receipts may see a beat less. */
