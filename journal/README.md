@@ -21,6 +21,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A made-up tuple that is refused proves nothing](what-a-probe-proves.md)
 - [A layout's types are compared as trees, and a program settles what a text cannot](kinds-in-layouts.md)
 - [No record outlives the program that made it](records-made-from-text.md)
+- [Timers at an instant](timers-at-an-instant.md)
 
 ## Partitions
 
@@ -33,6 +34,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [What a tiny task costs, and where relay and hot stop](cost-of-a-tiny-task.md)
 - [Writes that share an entry](writes-that-share-an-entry.md)
 - [A leader's modes, and what holds up a version](the-leaders-modes.md)
+- [A journal of patches](a-journal-of-patches.md)
+- [What is left of an update's cost, and of a hot task's](after-the-journal.md)
 
 ## Runs and versions
 
@@ -43,6 +46,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Letting runs overlap](runs-in-tiers.md)
 - [What a stage waits for](what-a-stage-waits-for.md)
 - [Moving a served space to tiers](gaining-tiers.md)
+- [Paced runs](paced-runs.md)
 
 ## Replication and failover
 
@@ -65,6 +69,9 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A leap past the lost map](a-leap-past-the-lost-map.md)
 - [What a start may trust after a failed sync](after-a-failed-sync.md)
 - [An unfit node is a dead node](an-unfit-node-is-dead.md)
+- [Proving that a folder is the latest](proving-a-clean-stop.md)
+- [Five replicas from 50 hosts on](five-replicas-by-default.md)
+- [The fault table, and two cures that failed](the-fault-table.md)
 
 ## Memory and overload
 
@@ -97,6 +104,9 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Fewer packets for small machines](small-machines.md)
 - [Doors that take all traffic](doors.md)
 - [Rolling upgrades from a release that knows nothing of them](rolling-upgrades.md)
+- [Status names bad links and stalled runs](status-tells-the-truth.md)
+- [Named tokens](named-tokens.md)
+- [Reloading certificates](reloading-certificates.md)
 
 ## Clients
 
@@ -132,6 +142,10 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Positions that stay put](positions-that-stay-put.md)
 - [A map's identity](a-maps-identity.md)
 - [The fewest zones](fewest-zones.md)
+- [Expiry and incidents](expiry-and-incidents.md)
+- [Streets beside the index](streets-beside-the-index.md)
+- [Speaking OSRM](speaking-osrm.md)
+- [Drawing isochrones](drawing-isochrones.md)
 
 ## Meridian's speed
 
@@ -142,6 +156,10 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [The path of an acknowledgement](the-path-of-an-acknowledgement.md)
 - [A service on 32 cores](a-service-on-32-cores.md)
 - [The cost of an update](the-cost-of-an-update.md)
+- [The service's tail and cost](the-services-tail-and-cost.md)
+- [The cost of a position](the-cost-of-a-position.md)
+- [Tables by cell](tables-by-cell.md)
+- [Whole dumps](dumps.md)
 
 ## Measuring
 
@@ -149,6 +167,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [How the main job is measured](measuring-the-main-job.md)
 - [The figures of 0.3.0, beside those of 0.2.0](figures-of-0.3.0.md)
 - [A generated country that does not flatter the index](generated-roads.md)
+- [A cheaper driver](a-cheaper-driver.md)
 
 ## Checking
 

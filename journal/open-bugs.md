@@ -20,10 +20,6 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | Bug | Cause, and an idea |
 |---|---|
 | Keyed calls need the control group | [For 16 minutes after a deploy that holds the space](bugs/jar-from-one-node.md), if the key's home is lost too. |
-| Two halves that one link joins finish no run | [A detour has only one node in the middle](a-link-must-deliver.md#left). |
-| A lost deploy's key function leaves two rows for one key | [The return to the older program tries no keys](bugs/lost-deploy-reuses-types.md). `LostLayoutsTest` shows it. |
-| A cancelled take returns late with no cut | Seeds 90000814 at d29b5dad and 91016078 at ce60343c. In both, a node had closed the client's connection, and the network held back the news for many seconds. The client's scout was answered on a new connection, so it took the silence for push-back, kept the dead one, and its handover lapsed. The first guess, real push-back, was wrong. A node that says when it pushes back, as it does to other nodes, would end this. |
-| A write is refused beside one full disk | Seed 91007226 at ce60343c, a storm with lasting faults. Not traced. |
 | A regrouping lacks room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
 | `repair cell` is parked for its memory | Seen on changed builds only. `CellSize.taskBytes` seems to leave out the old weights and second copies of the children's cliques. |
 
@@ -55,6 +51,8 @@ In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earl
 | Leases | `lease-born-expired` failed twice at a load of 70 to 90, and passed on each rerun. A completion that is sent back to be dated again may be the cause. |
 | Lasting faults | The rule that a run ends within 5 s leaves out slow disks, and bad links in large clusters, since it failed there. Ten minutes of overload have not been tried for false verdicts; 400 s gave none. |
 | Upgrades | A new control leader ignores a hung 0.4.0 node's report, so during a roll moves to that node wait. One stall of 5.6 s in a roll was not explained. |
+| Simulator | It can give a new machine an id that a destroyed node's late join has taken. |
+| Tables | Nobody has tried slow or vanishing readers of a streamed table under heavy traffic. The indexes of segments and the kept lengths are not counted in `--cache-mib`. |
 | Takes | `Sifting` ignores earmarks. A backup may revive a late return that waits behind a removal. |
 
 ## Tests
