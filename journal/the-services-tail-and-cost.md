@@ -59,9 +59,9 @@ marks a digest's rows as read every 30 s and not every second. That was not time
 
 ## On 32 cores
 
-Three nodes, one service and the driver shared a quiet machine, with 50 million edges in 18 partitions with doors. Windows lasted 10 s, and followed one another on the same processes. Delays are milliseconds.
+Three nodes, one service and the driver shared a quiet machine, with 50 million edges. Delays are milliseconds.
 
-The first comparison had runs paced at 400 ms, and checked no answer. "New" is the collections, the heap and the naps, without the changes to HTTP and the driver's second round.
+The first comparison had 18 partitions with doors, a pace of 400 ms, and windows of 10 s on the same processes. It checked no answer. "New" is the collections, the heap and the naps, without the changes to HTTP and the driver's second round.
 Its later windows tried several thresholds for naps and gathering, 1 s between collections, and five cores for each node. At 200,000 none of those made a difference that showed.
 
 | Updates a second | Service | Freshness p99 | Acknowledgement p99 | Pair lookups' p99 | p99.9 | Nodes' cores | Service's | Driver's |
@@ -75,3 +75,25 @@ Its later windows tried several thresholds for naps and gathering, 1 s between c
 | 200,000, eight later windows | new | 1,024 to 1,327 | 120 to 208 | 126 to 2,048 | | 6.3 to 7.0 | 16.5 to 17.2 | 6.2 to 6.4 |
 
 We had expected a tail from collections, with cores to spare. Instead **the machine was full**, with one to three cores idle, and a lookup took 63 µs. Only cheaper lookups could help, which led to the other changes.
+
+The second comparison had all the changes and default settings: 12 partitions with doors, and a pace of 250 ms. Each row is one run on new processes, of 18 s after 20 s of warm-up.
+Twelve answers were checked in each, and all were exact. Bold figures miss.
+
+| Updates a second | Freshness p99 | Acknowledgement p99 | Pair lookups' p99 | p99.9 | Cores: nodes, service, driver | Idle cores |
+|---|--:|--:|--:|--:|---|--:|
+| 40,000 | 430 | 30 | 5.1 | 8.9 | **3.5, 3.6**, 1.2 | 24 |
+| 130,000 | 664 | 67 | 11 | 25 | 7.1, 12.2, 4.3 | 8 |
+| 160,000 | 741 | 78 | **40** | 70 | 7.3, 13.8, 4.7 | 6 |
+| 200,000 | **2,327** | **610** | **2,671** | 2,736 | 7.7, 16.1, 5.8 | 2 |
+| 200,000, profiled in its warm-up | **1,671** | **299** | **913** | 954 | 7.4, 17.0, 5.8 | 1 |
+| 200,000, on 16 HTTP threads and not 24 | **1,294** | **151** | **4,325** | failures | 7.8, 15.1, 6.0 | 3 |
+
+## What stops the targets
+
+**130,000 passes, and 200,000 is missed.** The tail passes 20 ms once fewer than about eight cores are idle. At 160,000 the HTTP threads ran for 12.6 cores' time and waited for 6.6,
+although six cores were idle. So 200,000 must fit in about 24 cores, and it takes 30 or more.
+
+Of the service's samples near that rate, 46% were the search with its paths, and 24% the kernel's sockets. Taking traffic in, the client and the mirror had 6% together. The collector took 0.7 cores.
+So the changes to HTTP, of about 5%, hardly show here. Six cores would need a search that reads half as much memory, and the driver on another machine. Neither was tried.
+
+**At 40,000 the tail meets its target, and the cores do not:** 7.1 against 5.5. In the first comparison, nodes that had run for two minutes took 2.3 to 2.8 cores, and the sum was 5.7 to 6.1.
