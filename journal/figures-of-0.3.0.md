@@ -435,3 +435,37 @@ them, with 11 or 12 answers each, and all were exact. The first run after a load
 At 4 million a second on 64 machines, a sampled node spent 8% of its time on tasks and 30% on sockets, and its kernel took 45% of the machine.
 At such rates a service dropped changing cells from its cache, and lookups' p99 was 0.1 to 0.7 s; more under overload on 64 machines.
 [The journal](meridian-on-many-machines.md) has what was tried, and what the goal would need.
+
+## The main job, as the manual of 0.4.0 gave it
+
+**40,000 updates and 50,000 lookups a second pass on 50 million edges. No higher rate passed in these runs, so the goal of 130,000 is missed.**
+[meridian.md](../docs/meridian.md#the-main-job) defines the job. Three nodes, one service and the driver shared the large machine, whose host took
+up to two cores on average, in bursts. 0.4.0 ran three times on one graph, and was [slower than 0.3.0 beside it](the-cost-of-correctness.md#the-release). Each of 0.3.0's runs had a new graph.
+
+```sh
+SEED=7 scripts/main-job.sh --rate 40000 --seconds 180 --warm-up 15 --checks 6 --untouched   # 0.4.0
+scripts/main-job.sh --rate 40000,40000,80000,100000,130000 --seconds 20 --warm-up 4 --checks 4 --untouched
+scripts/main-job.sh --rate 60000 --warm-up 20 --checks 24 --untouched
+```
+
+Delays are milliseconds, and bold ones miss their limit. Lookups are those between pairs; those from origins took the same.
+
+| Updates a second | Freshness p99 (1,000) | Acknowledgement p99 (100) | Lookup p99 (20) | p99.9 | Nodes' cores | Service's |
+|---|---|---|---|---|---|---|
+| 40,000, new service | 236, 860, 299 | 51, **309**, 52 | 11, **257**, 6.5 | 70, 324, 9.4 | 5.1 to 6.6 | 4.9 to 6.1 |
+| 40,000 for 3 minutes, 0.4.0 | 155, 191, 242 | 38, 46, 56 | 5.8, 6.7, 7.8 | | 5.9 to 6.6 | 4.6 to 6.0 |
+| 80,000 | 524, 340, **1,466** | **151**, 73, **326** | **88, 28, 2,376** | 133, 49, 2,490 | 5.3 to 7.4 | 8.8 to 10.6 |
+| 100,000 | 967, 342, **1,155** | **234**, 81, **272** | **979, 34, 1,540** | 1,073, 59, 1,597 | 6.3 to 8.2 | 9.7 to 13.2 |
+| 130,000 | **1,262**, 494, **1,049** | **268, 132, 232** | **1,827, 69, 1,483** | 2,007, 107, 1,597 | 7.2 to 8.1 | 11.9 to 13.0 |
+| 60,000 for 10 minutes | 483 | 77 | **30** | 90 | 6.6 | 6.4 |
+
+No request failed, and all 240 sampled answers equalled Dijkstra's at their runs.
+On a quiet host, 80,000 passed for 25 s earlier in 0.3.0's development. Only 0.2.0 has passed the full 10 minutes on this machine, at 40,000.
+
+| At 40,000 | Three runs |
+|---|---|
+| The largest node's memory, GB | 3.7, 3.6, 4.5 |
+| The service's memory, GB | 6.0, 6.2, 5.9 |
+| The three data folders, GB | 7.3 to 7.7 |
+| Loading, s | 74, 90, 73 |
+| Until the service is warm, s | 8, 13, 7 |
