@@ -16,10 +16,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
@@ -63,12 +65,19 @@ class RoomTest {
   }
 
   @AutoClose private final Embedded node = Embedded.start();
+  private final List<Service> services = new ArrayList<>();
   private Service service;
 
   private void serve(Graph graph, int partitions) throws Exception {
     new Loader(node.client(), "map", Deployment.withPartitions(partitions), _ -> {})
         .load(graph, List.of(), false);
+    startService();
+  }
+
+  /** Requests go to the service that was started last. */
+  private void startService() throws Exception {
     service = new Service(node.client(), "map", Service.Options.privately(false), _ -> {});
+    services.add(service);
   }
 
   private SpaceInfo map() {
@@ -77,7 +86,7 @@ class RoomTest {
 
   @AfterEach
   void stopServing() {
-    service.close();
+    services.forEach(Service::close);
   }
 
   /** Leaves the map some 30 MB. */
@@ -99,7 +108,11 @@ class RoomTest {
   }
 
   private HttpRequest.Builder posting(String what, String body) {
-    return HttpRequest.newBuilder(service.url().resolve("/v1/" + what))
+    return posting(service, what, body);
+  }
+
+  private static HttpRequest.Builder posting(Service to, String what, String body) {
+    return HttpRequest.newBuilder(to.url().resolve("/v1/" + what))
         .POST(HttpRequest.BodyPublishers.ofString(body));
   }
 
@@ -127,7 +140,10 @@ class RoomTest {
 
   /** The first is from vertex 1 to the last. */
   private static String farEdges(int count, int vertices, String weight) {
-    var random = new Random(1);
+    return farEdges(count, vertices, weight, new Random(1));
+  }
+
+  private static String farEdges(int count, int vertices, String weight, Random random) {
     return rows(
         count,
         i ->
@@ -180,6 +196,39 @@ class RoomTest {
     assertThat(time("from=1&to=" + VERTICES)).isEqualTo(1);
     // With a clock that stands still, this returns only once the service has removed its claims.
     new GrowthTurns(() -> 0).take(space, 0).end();
+  }
+
+  @Test
+  void aRunTakesOneFloodOfThreeServicesAndEnds() throws Exception {
+    serve(Graphs.grid(SIDE), 4);
+    startService();
+    startService();
+    fillAnotherSpace();
+    // The open run hides each service's edges from the others.
+    node.client().pauseRule("map", "repair cell", true);
+    int count = 3000;
+    HttpResponse<String> first;
+    do {
+      count = count * 4 / 5;
+      first = post("traffic", farEdges(count, VERTICES, "1"));
+    } while (first.statusCode() == 413);
+    accepted(first);
+
+    var random = new Random(2);
+    List<CompletableFuture<HttpResponse<String>>> replies = new ArrayList<>();
+    for (Service other : services.subList(0, 2)) {
+      var request = posting(other, "traffic", farEdges(count, VERTICES, "1", random));
+      replies.add(HTTP.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()));
+    }
+    // A service that rightly waits for the run does not answer yet.
+    CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, 4, TimeUnit.SECONDS)
+        .join();
+    assertThat(replies).noneMatch(reply -> reply.isDone() && reply.join().statusCode() == 200);
+    node.client().pauseRule("map", "repair cell", false);
+
+    assertThat(replies).map(reply -> reply.join().statusCode()).isSubsetOf(200, 413, 429, 503);
+    assertThat(time("from=1&to=" + VERTICES)).isEqualTo(1);
   }
 
   @Test
