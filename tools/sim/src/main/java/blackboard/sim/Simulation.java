@@ -254,8 +254,13 @@ final class Simulation {
     return isAlarmed ? Optional.of(health.symptoms().toString()) : Optional.empty();
   }
 
+  /** Only an accepted loss makes a revision leap. Without one, asking for a deploy is a stall. */
   private boolean needsDeploy(SpaceSpec space) {
-    return cluster.map().flatMap(map -> map.space(space.id())).isPresent()
+    return cluster
+            .map()
+            .flatMap(map -> map.space(space.id()))
+            .filter(now -> now.spec().hasLeaptSince(space.revision()))
+            .isPresent()
         && cluster.nodes().stream()
             .flatMap(node -> node.status().stream())
             .flatMap(status -> status.problems().stream())
