@@ -42,6 +42,8 @@ final class Operator {
   /** Those of them that were given up as lost. */
   private final Map<Integer, Long> removed = new TreeMap<>();
 
+  private boolean hasAcceptedLoss;
+
   Operator(World world, SimCluster cluster, SimClients clients) {
     this.world = world;
     this.cluster = cluster;
@@ -212,6 +214,7 @@ final class Operator {
   private void tell(List<Integer> lost, Removal removal, Set<Group> told) {
     world.coverage().add("control: a group gave up a lost node", removal.waiting().size());
     told.addAll(removal.waitingGroups());
+    hasAcceptedLoss |= !removal.risky().isEmpty();
     for (int node : removal.survivors()) {
       world.note(
           "node "
@@ -223,6 +226,10 @@ final class Operator {
       var abandon = new NodeRequest.Abandon(lost, removal.waiting(), removal.risky(), List.of());
       var _ = clients.operator().node(cluster.node(node).address(), abandon);
     }
+  }
+
+  boolean hasAcceptedLoss() {
+    return hasAcceptedLoss;
   }
 
   /** Raises the level. Every simulated process reads the newest, so there is nothing to check. */

@@ -254,13 +254,10 @@ final class Simulation {
     return isAlarmed ? Optional.of(health.symptoms().toString()) : Optional.empty();
   }
 
-  /** Only an accepted loss makes a revision leap. Without one, asking for a deploy is a stall. */
+  /** Unless a loss has been accepted, a space that asks for a deploy has simply stalled. */
   private boolean needsDeploy(SpaceSpec space) {
-    return cluster
-            .map()
-            .flatMap(map -> map.space(space.id()))
-            .filter(now -> now.spec().hasLeaptSince(space.revision()))
-            .isPresent()
+    return operator.hasAcceptedLoss()
+        && cluster.map().flatMap(map -> map.space(space.id())).isPresent()
         && cluster.nodes().stream()
             .flatMap(node -> node.status().stream())
             .flatMap(status -> status.problems().stream())
