@@ -10,9 +10,15 @@
 #   GRAPH, COORDS   files to use in place of a generated graph
 #   MAP=1           generate an OpenStreetMap map, on which --positions can be given
 #   RELEASE_AT      load the graph again with --replace, this many seconds after the driver starts
+#   SERVERS         another checkout or release, whose nodes, loader and services run
+#   DRIVER          another checkout or release, whose `meridian bench` runs
+#   SAVE_TO         only generate and load, and keep the result in this new folder
+#   START_FROM      start from a copy of such a folder, with the settings that made it
 #   TMPDIR          where the graph and the nodes' data go; it should be a real disk
 set -euo pipefail
 home=$(dirname "$(dirname "$(readlink -f "$0")")")
+servers=${SERVERS:-$home}
+driver=${DRIVER:-$home}
 seed=${SEED:-$RANDOM}
 nodes=${NODES:-3}
 port=${PORT:-7400}
@@ -25,7 +31,7 @@ finish() {
   [[ -z $watcher ]] || kill "$watcher" 2>/dev/null || true
   [[ -z $release ]] || kill "$release" 2>/dev/null || true
   ((${#services[@]} == 0)) || kill "${services[@]}" 2>/dev/null || true
-  [[ ! -d $work/cluster ]] || "$home/blackboard" cluster down --cluster "$work/cluster" >&2
+  [[ ! -d $work/cluster ]] || "$servers/blackboard" cluster down --cluster "$work/cluster" >&2
   [[ ! -e $work/report ]] || cat "$work/report"
   rm -rf "$work"
 }
@@ -49,7 +55,8 @@ watch_room() {
 
 echo "Seed $seed, in $work" >&2
 if [[ -n ${MAP:-} ]]; then
-  "$home/meridian" generate --map --out "$work" --seed "$seed" --edges "${EDGES:-50000000}" >&2
+  [[ -n ${START_FROM:-} ]] ||
+    "$home/meridian" generate --map --out "$work" --seed "$seed" --edges "${EDGES:-50000000}" >&2
   GRAPH=$work/map.osm.pbf
 fi
 if [[ -n ${GRAPH:-} ]]; then
@@ -59,15 +66,28 @@ else
   graph=("$work/graph.gr" --coords "$work/graph.co")
   read -ra source <<<"--edges ${EDGES:-50000000} ${GENERATE:-}"
 fi
-"$home/meridian" generate --out "$work" --seed "$seed" "${source[@]}" >&2
-"$home/blackboard" cluster up --cluster "$work/cluster" --nodes "$nodes" --port $((port + 20)) >&2
-"$home/meridian" load --cluster "$work/cluster" "${graph[@]}" --origins "$work/origins.csv" \
-  ${PARTITIONS:+--partitions "$PARTITIONS"} >&2
+if [[ -n ${START_FROM:-} ]]; then
+  ln -s "$(readlink -f "$START_FROM")"/*.* "$work"
+  cp -a "$START_FROM/cluster" "$work"
+  # The nodes' syncs would otherwise wait for the copy to reach the disk.
+  sync -f "$work"
+else
+  "$home/meridian" generate --out "$work" --seed "$seed" "${source[@]}" >&2
+fi
+"$servers/blackboard" cluster up --cluster "$work/cluster" --nodes "$nodes" --port $((port + 20)) >&2
+[[ -n ${START_FROM:-} ]] ||
+  "$servers/meridian" load --cluster "$work/cluster" "${graph[@]}" --origins "$work/origins.csv" \
+    ${PARTITIONS:+--partitions "$PARTITIONS"} >&2
+if [[ -n ${SAVE_TO:-} ]]; then
+  "$servers/blackboard" cluster down --cluster "$work/cluster" >&2
+  mv -T "$work" "$SAVE_TO"
+  exit
+fi
 
 urls=()
 for ((i = 0; i < ${SERVICES:-1}; i++)); do
   # Linux shares the cores among sessions, and each node has its own. So would a deployed service.
-  $(command -v setsid) "$home/meridian" serve --cluster "$work/cluster" --port $((port + i)) >"$work/serve-$i" &
+  $(command -v setsid) "$servers/meridian" serve --cluster "$work/cluster" --port $((port + i)) >"$work/serve-$i" &
   services+=($!)
   urls+=(--url "http://127.0.0.1:$((port + i))")
   until [[ -s $work/serve-$i ]]; do
@@ -78,9 +98,11 @@ done
 watch_room &
 watcher=$!
 if [[ -n ${RELEASE_AT:-} ]]; then
-  (sleep "$RELEASE_AT" && exec "$home/meridian" load --cluster "$work/cluster" --replace "${graph[@]}") >&2 &
+  (sleep "$RELEASE_AT" && exec "$servers/meridian" load --cluster "$work/cluster" --replace "${graph[@]}") >&2 &
   release=$!
 fi
-"$home/meridian" bench --cluster "$work/cluster" "${graph[@]}" --seed "$seed" "${urls[@]}" "$@" \
+# The driver restarts a node that it killed with the launcher in blackboard.home.
+[[ $servers -ef $driver ]] || export BLACKBOARD_JAVA_OPTS="${BLACKBOARD_JAVA_OPTS:-} -Dblackboard.home=$servers"
+"$driver/meridian" bench --cluster "$work/cluster" "${graph[@]}" --seed "$seed" "${urls[@]}" "$@" \
   >"$work/report"
 [[ -z $release ]] || wait "$release"
