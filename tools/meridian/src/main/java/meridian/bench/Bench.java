@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import meridian.check.Answer;
 import meridian.check.TrafficHistory;
+import meridian.generate.DriverShare;
 import meridian.graph.Origin;
 import meridian.service.ServiceClient;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ public final class Bench {
   /** This keeps a thread under half busy, so that it soon makes up for a stall. */
   private static final int LOOKUPS_PER_THREAD = 25_000;
 
-  /** Drivers that share the lookups have machines of their own, and so cores to spare. */
+  /** Drivers that share the load have machines of their own, and so cores to spare. */
   private static final int LOOKUPS_PER_THREAD_IN_FLEET = 4200;
 
   private static final int UPDATES_PER_THREAD = 200_000;
@@ -91,23 +92,26 @@ public final class Bench {
     }
     // Traffic that repeated an earlier run's, or another driver's, would change nothing.
     long seed = plan.checks() == 0 ? ThreadLocalRandom.current().nextLong() : start.run() * 1000;
-    LoadPlan own = fleet == null ? plan : plan.ofFirst(fleet.count);
+    var share = new DriverShare(0, fleet == null ? 1 : fleet.count);
     Balancer balancer = balancer();
     if (fleet != null) {
-      fleet.begin(own.lookupsAlone(), byRegion, progress);
+      fleet.begin(plan, byRegion, history, progress);
     }
-    var shared = new Shared(own, balancer, services.size(), subject.vertexCount());
+    var shared =
+        new Shared(plan.of(share), share, balancer, services.size(), subject.vertexCount());
     CompletableFuture<List<Answer>> volleys = startVolleys(shared, origins);
-    offer(shared, origins, seed, cluster, fleet != null);
+    offer(shared, origins, seed, cluster);
+    var traffic = new SentTraffic(shared, trafficLanes);
     LookupDelays delays = delays();
     double otherCores = 0;
     for (Fleet.Result other : fleet == null ? List.<Fleet.Result>of() : fleet.results()) {
+      traffic.add(other.traffic());
       delays.add(other.delays());
       other.refusals().forEach(shared.refusals::putIfAbsent);
       otherCores += other.cores();
     }
-    var traffic = new SentTraffic(shared, trafficLanes);
-    long knownRun = plan.checks() == 0 ? Long.MAX_VALUE : traffic.recordInto(history);
+    rowsToCheck(traffic).forEach(rows -> rows.addTo(history));
+    long knownRun = plan.checks() == 0 ? Long.MAX_VALUE : traffic.knownRun();
     boolean settled = knownRun == Long.MAX_VALUE && showsAll(shared);
     held = settled ? new Held(history, origins, shared.shownRun(), start.edges()) : null;
     List<Answer> answers =
@@ -128,7 +132,11 @@ public final class Bench {
     return BenchReport.of(start.edges(), shared, traffic, delays, meter, otherCores, check);
   }
 
-  /** Sends a share of the lookups for the first driver of a {@link Fleet}, which reports them. */
+  private List<SavedRows> rowsToCheck(SentTraffic traffic) {
+    return plan.checks() == 0 ? List.of() : traffic.saved();
+  }
+
+  /** Offers a share of the load for the first driver of a {@link Fleet}, which reports on it. */
   public static void assist(
       Subject subject, List<ServiceClient> services, ServiceClient first, Consumer<String> progress)
       throws InterruptedException {
@@ -136,16 +144,26 @@ public final class Bench {
     var meter = new Meter(List.of(), Optional.empty(), "");
     Fleet.serve(
         first,
-        order -> {
+        (order, saved) -> {
           Clock start = Clock.startingAt(-order.startsInNanos() / 1e9);
           var bench = new Bench(subject, services, order.plan(), meter, progress);
           Balancer balancer = bench.byRegion(order.byRegion()).balancer();
           start.sleepUntil(0);
-          var shared = new Shared(order.plan(), balancer, services.size(), subject.vertexCount());
-          bench.offer(
-              shared, origins, ThreadLocalRandom.current().nextLong(), Optional.empty(), true);
+          var shared =
+              new Shared(
+                  order.plan().of(order.share()),
+                  order.share(),
+                  balancer,
+                  services.size(),
+                  subject.vertexCount());
+          bench.offer(shared, origins, ThreadLocalRandom.current().nextLong(), Optional.empty());
+          var traffic = new SentTraffic(shared, bench.trafficLanes);
+          saved.accept(bench.rowsToCheck(traffic));
           return new Fleet.Result(
-              bench.delays().packed(), shared.refusals, meter.usage().driverCores());
+              traffic.packed(),
+              bench.delays().packed(),
+              shared.refusals,
+              meter.usage().driverCores());
         });
   }
 
@@ -187,7 +205,7 @@ public final class Bench {
     return this;
   }
 
-  /** Shares the lookups with other drivers. */
+  /** Shares the load with other drivers. */
   public Bench leading(@Nullable Fleet others) {
     fleet = others;
     return this;
@@ -205,24 +223,21 @@ public final class Bench {
       var client = new ServiceClient(URI.create(standIn.url()), Optional.empty());
       var idle = new Meter(List.of(), Optional.empty(), "");
       var bench = new Bench(subject, List.of(client), plan.practice(), idle, _ -> {});
-      var shared = new Shared(bench.plan, bench.balancer(), 1, subject.vertexCount());
-      bench.offer(shared, origins, 0, Optional.empty(), false);
+      var shared =
+          new Shared(bench.plan, DriverShare.WHOLE, bench.balancer(), 1, subject.vertexCount());
+      bench.offer(shared, origins, 0, Optional.empty());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
   private void offer(
-      Shared shared,
-      List<Origin> origins,
-      long seed,
-      Optional<CommandedCluster> cluster,
-      boolean inFleet)
+      Shared shared, List<Origin> origins, long seed, Optional<CommandedCluster> cluster)
       throws InterruptedException {
     double lookups = shared.plan.lookupsPerSecond();
-    int laneCount =
-        (int) Math.ceil(lookups / (inFleet ? LOOKUPS_PER_THREAD_IN_FLEET : LOOKUPS_PER_THREAD));
-    int senders = (int) Math.ceil(plan.updatesPerSecond() / UPDATES_PER_THREAD);
+    double updates = shared.plan.updatesPerSecond();
+    int laneCount = lookupThreads(lookups, shared.share.count() > 1);
+    int senders = (int) Math.ceil(updates / UPDATES_PER_THREAD);
     EventLoopGroup threads =
         new MultiThreadIoEventLoopGroup(
             laneCount + senders,
@@ -235,7 +250,7 @@ public final class Bench {
             new TrafficLane(
                 shared,
                 loop,
-                pools(loop, plan.updatesPerSecond() / senders / UPDATES_PER_CONNECTION),
+                pools(loop, updates / senders / UPDATES_PER_CONNECTION),
                 subject.workload().traffic(seed - i),
                 senders);
         trafficLanes.add(lane);
@@ -264,6 +279,13 @@ public final class Bench {
     } finally {
       var _ = threads.shutdownGracefully(0, 5, TimeUnit.SECONDS).await();
     }
+  }
+
+  /** More threads than cores would only make each other late. */
+  private static int lookupThreads(double lookups, boolean inFleet) {
+    int spareCores = Runtime.getRuntime().availableProcessors() / 2;
+    double liked = inFleet ? Math.min(spareCores, lookups / LOOKUPS_PER_THREAD_IN_FLEET) : 0;
+    return (int) Math.ceil(Math.max(liked, lookups / LOOKUPS_PER_THREAD));
   }
 
   /** On a thread of their own, which the newcomers' handshakes cannot make late. */
@@ -319,21 +341,23 @@ public final class Bench {
       HttpPool pool = pools.get(i);
       Sightings sightings = shared.sightings.get(i);
       String target = trivialLookup(shared.balancer.vertexOf(i, subject.anyId()));
-      loop.execute(() -> probe(loop, pool, target, sightings, shared.clock));
+      loop.execute(() -> probe(loop, pool, target, sightings, shared));
     }
   }
 
   private void probe(
-      EventLoop loop, HttpPool pool, String target, Sightings sightings, Clock clock) {
+      EventLoop loop, HttpPool pool, String target, Sightings sightings, Shared shared) {
     pool.get(
         target,
         (status, body) -> {
           if (status == 200) {
-            sightings.saw(LookupLane.runOf(body), clock.now());
+            sightings.saw(LookupLane.runOf(body), shared.clock.now());
           }
           if (!loop.isShuttingDown()) {
-            Runnable again = () -> probe(loop, pool, target, sightings, clock);
-            var _ = loop.schedule(again, PROBE_MILLIS, TimeUnit.MILLISECONDS);
+            Runnable again = () -> probe(loop, pool, target, sightings, shared);
+            var _ =
+                loop.schedule(
+                    again, (long) PROBE_MILLIS * shared.share.count(), TimeUnit.MILLISECONDS);
           }
         });
   }

@@ -2,6 +2,7 @@ package meridian.bench;
 
 import java.util.List;
 import java.util.Set;
+import meridian.generate.DriverShare;
 import meridian.generate.Lookup;
 
 /**
@@ -64,34 +65,19 @@ public record LoadPlan(
         false);
   }
 
-  /** What the first of several drivers does: all the traffic, and its share of the lookups. */
-  LoadPlan ofFirst(int drivers) {
+  /** What one of several drivers does. Only the first floods the services with connections. */
+  LoadPlan of(DriverShare share) {
     return new LoadPlan(
-        updatesPerSecond,
-        lookupsPerSecond / drivers,
+        updatesPerSecond / share.count(),
+        lookupsPerSecond / share.count(),
         lookupsPerRequest,
         warmUpSeconds,
         seconds,
-        events,
+        events.stream().filter(e -> share.index() == 0 || e.kind() != Event.Kind.FLOOD).toList(),
         downSeconds,
         skipped,
         checks,
         reset);
-  }
-
-  /** The same lookups, and nothing else. */
-  LoadPlan lookupsAlone() {
-    return new LoadPlan(
-        0,
-        lookupsPerSecond,
-        lookupsPerRequest,
-        warmUpSeconds,
-        seconds,
-        List.of(),
-        0,
-        skipped,
-        0,
-        false);
   }
 
   /** The share of the full rates; they reach it two thirds of the way through the warm-up. */

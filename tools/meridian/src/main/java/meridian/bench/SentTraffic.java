@@ -4,10 +4,16 @@ import com.carrotsearch.hppc.LongIntHashMap;
 import com.carrotsearch.hppc.cursors.LongIntCursor;
 import java.util.Comparator;
 import java.util.List;
-import meridian.check.TrafficHistory;
 
 /** What became of all the updates, once their lanes have stopped. Delays count for each row. */
 final class SentTraffic {
+  /** The delays, to be sent as JSON. */
+  record Packed(
+      List<Latencies.Packed> acknowledgements,
+      List<Latencies.Packed> freshness,
+      Latencies.Packed applying,
+      long knownRun) {}
+
   final DelaysBySecond acknowledgements;
   final DelaysBySecond freshness;
 
@@ -16,6 +22,7 @@ final class SentTraffic {
 
   private final Shared shared;
   private final List<TrafficRequest> requests;
+  private long knownRun = Long.MAX_VALUE;
 
   SentTraffic(Shared shared, List<TrafficLane> lanes) {
     this.shared = shared;
@@ -34,6 +41,9 @@ final class SentTraffic {
   }
 
   private void measure(TrafficRequest request) {
+    if (!request.isSaved()) {
+      knownRun = Math.min(knownRun, request.runBefore);
+    }
     double delay = request.refused ? Double.POSITIVE_INFINITY : request.saved - request.due;
     acknowledgements.add(request.due, delay, request.edges.length);
     freshness.add(
@@ -51,20 +61,28 @@ final class SentTraffic {
     }
   }
 
-  /**
-   * Adds the saved rows to a history, and returns the last run whose rows are all known, which is
-   * any run unless a request was never acknowledged.
-   */
-  long recordInto(TrafficHistory history) {
-    long known = Long.MAX_VALUE;
-    for (TrafficRequest request : requests) {
-      if (request.runs.length < request.edges.length) {
-        known = Math.min(known, request.runBefore);
-      }
-      for (int i = 0; i < request.runs.length; i++) {
-        history.add(request.runs[i], request.edges[i], request.weights[i]);
-      }
-    }
-    return known;
+  /** Of two requests that name one edge, the one that was saved first comes first. */
+  List<SavedRows> saved() {
+    return requests.stream()
+        .filter(TrafficRequest::isSaved)
+        .map(request -> new SavedRows(request.runs, request.edges, request.weights))
+        .toList();
+  }
+
+  /** The last run whose rows are all known, which is any unless a request was never saved. */
+  long knownRun() {
+    return knownRun;
+  }
+
+  Packed packed() {
+    return new Packed(acknowledgements.packed(), freshness.packed(), applying.packed(), knownRun);
+  }
+
+  /** Counts another driver's updates too. */
+  void add(Packed other) {
+    acknowledgements.add(other.acknowledgements());
+    freshness.add(other.freshness());
+    applying.add(other.applying());
+    knownRun = Math.min(knownRun, other.knownRun());
   }
 }

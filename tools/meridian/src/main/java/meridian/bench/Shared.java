@@ -7,10 +7,17 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import meridian.generate.DriverShare;
 
 /** What the threads of one benchmark have in common. */
 final class Shared {
   final LoadPlan plan;
+
+  /**
+   * The part of the load that this driver offers. The plan's rates are already those of the part.
+   */
+  final DriverShare share;
+
   final Balancer balancer;
   final Clock clock;
   final Samples samples;
@@ -28,9 +35,10 @@ final class Shared {
   /** The first reply seen with each status other than 200. */
   final Map<Integer, String> refusals = new ConcurrentSkipListMap<>();
 
-  Shared(LoadPlan plan, Balancer balancer, int serviceCount, int vertexCount) {
+  Shared(LoadPlan plan, DriverShare share, Balancer balancer, int serviceCount, int vertexCount) {
     this.balancer = balancer;
     this.plan = plan;
+    this.share = share;
     samples = new Samples(plan.checks(), vertexCount);
     openEdges = new OpenEdges();
     sightings = Stream.generate(Sightings::new).limit(serviceCount).toList();

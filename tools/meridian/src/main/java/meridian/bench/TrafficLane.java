@@ -107,7 +107,7 @@ final class TrafficLane {
     var weights = new IntArrayList(rowsPerRequest);
     boolean storm = shared.plan.stormAt(due);
     boolean closes = shared.plan.hubClosesAt(due);
-    int draws = rowsPerRequest * DRAWS_PER_ROW;
+    int draws = rowsPerRequest * DRAWS_PER_ROW * shared.share.count();
     while (edges.size() < rowsPerRequest && draws-- > 0) {
       boolean reopens = !closes && !reopenings.isEmpty();
       TrafficStream.Update update;
@@ -118,7 +118,7 @@ final class TrafficLane {
       } else {
         update = storm ? updates.nextAtHub() : updates.next();
       }
-      if (!checked || shared.openEdges.claim(update.edge())) {
+      if (update.belongsTo(shared.share) && (!checked || shared.openEdges.claim(update.edge()))) {
         edges.add(update.edge());
         weights.add(update.row().weight());
         TrafficCsv.append(body, update.row());

@@ -29,6 +29,10 @@ final class TrafficRequest {
     this.weights = weights;
   }
 
+  boolean isSaved() {
+    return runs.length == edges.length;
+  }
+
   long lastRun() {
     return Arrays.stream(runs).max().orElse(0);
   }

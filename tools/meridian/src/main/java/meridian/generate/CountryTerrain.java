@@ -93,6 +93,11 @@ final class CountryTerrain implements Terrain {
     return roads;
   }
 
+  @Override
+  public double place(Road road) {
+    return (double) (road.edge() >>> 32) / vertexCount();
+  }
+
   private Road road(int tail, int head, int weight) {
     return new Road((long) tail << 32 | head, country.idOf(tail), country.idOf(head), weight);
   }

@@ -35,6 +35,11 @@ final class GraphTerrain implements Terrain {
   }
 
   @Override
+  public double place(Road road) {
+    return (double) road.edge() / graph.edgeCount();
+  }
+
+  @Override
   public long minute() {
     return roads.minute;
   }

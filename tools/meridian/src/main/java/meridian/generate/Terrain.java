@@ -41,6 +41,9 @@ interface Terrain {
   /** Edges that follow one another along one kind of road. */
   List<Road> stretch(Dice dice);
 
+  /** Where an edge comes among all, from 0 to 1. Edges that follow one another are mostly close. */
+  double place(Road road);
+
   /** An edge into or out of the vertex that has the most. */
   Road atHub(Dice dice);
 }

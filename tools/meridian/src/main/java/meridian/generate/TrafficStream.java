@@ -9,10 +9,14 @@ import meridian.graph.TrafficRow;
  * (busy ones likeliest), the rest anywhere. A quarter fall on the 10,000 busiest edges.
  */
 public final class TrafficStream {
-  /** A row, and its edge as a history names it. */
-  public record Update(long edge, TrafficRow row) {
+  /** A row, its edge as a history names it, and that edge's {@linkplain Terrain#place place}. */
+  public record Update(long edge, double place, TrafficRow row) {
+    public boolean belongsTo(DriverShare share) {
+      return share.has(place);
+    }
+
     public Update withWeight(int weight) {
-      return new Update(edge, new TrafficRow(row.from(), row.to(), weight));
+      return new Update(edge, place, new TrafficRow(row.from(), row.to(), weight));
     }
   }
 
@@ -47,6 +51,7 @@ public final class TrafficStream {
         dice.chance(1 / 500.0)
             ? TrafficRow.CLOSED
             : (int) Math.min(Integer.MAX_VALUE, Math.round(road.weight() * factor));
-    return new Update(road.edge(), new TrafficRow(road.from(), road.to(), weight));
+    return new Update(
+        road.edge(), terrain.place(road), new TrafficRow(road.from(), road.to(), weight));
   }
 }

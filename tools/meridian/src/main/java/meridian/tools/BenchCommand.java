@@ -181,7 +181,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--drivers",
       paramLabel = "N",
-      description = "Share the lookups with N-1 drivers that --join this one, and report on all.")
+      description = "Share the load with N-1 drivers that --join this one, and report on all.")
   private int drivers = 1;
 
   @Option(
@@ -193,7 +193,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--join",
       paramLabel = "URL",
-      description = "Send lookups as the driver there says, and leave the report to it.")
+      description = "Offer the load that the driver there asks for, and leave the report to it.")
   private @Nullable URI first;
 
   @Option(
@@ -239,7 +239,7 @@ public final class BenchCommand implements Callable<Integer> {
     OldCollections.follow(() -> 0);
     if (first != null) {
       var leader = new ServiceClient(first, cluster.credentials());
-      Bench.assist(subject(progress, 0), services, leader, progress);
+      Bench.assist(subject(progress, Collections.max(rates)), services, leader, progress);
       return 0;
     }
     List<BenchReport> reports = new ArrayList<>();

@@ -132,7 +132,10 @@ class RegionsTest {
     }
   }
 
-  /** Speed is not asserted. One driver alone would count half as many lookups. */
+  /**
+   * Speed is not asserted. One driver alone would count half as many updates and lookups, and find
+   * wrong answers.
+   */
   private static void benchWithTwoDrivers(Shell shell, List<Shell.Served> services)
       throws IOException {
     int port;
@@ -158,6 +161,8 @@ class RegionsTest {
     assertThat(other.join()).isEmpty();
     JsonNode report = JsonMapper.shared().readTree(result.out());
     assertThat(report.path("lookups_per_second").asDouble()).isBetween(320.0, 480.0);
+    assertThat(report.path("updates_per_second").asDouble()).isBetween(180.0, 220.0);
+    assertThat(report.at("/check/complete").asBoolean()).isTrue();
     assertThat(report.at("/check/checked").asInt()).isGreaterThan(50);
   }
 
