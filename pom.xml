@@ -16,6 +16,7 @@
     <module>runtime/client</module>
     <module>runtime/cli</module>
     <module>runtime/node</module>
+    <module>connectors/topics</module>
     <module>apps/meridian/rules</module>
     <module>apps/meridian/app</module>
     <module>tools/check</module>
@@ -29,6 +30,7 @@
   <properties>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <kafka.version>4.4.0</kafka.version>
     <!-- Linted and unlinted classes are kept apart, so that neither build is taken for the other. -->
     <blackboard.build>target</blackboard.build>
     <!-- Pages, connections and tasks have no equality but their identity, which ReferenceEquality would flag. -->

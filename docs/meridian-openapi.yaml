@@ -83,6 +83,7 @@ paths:
       summary: Set, close, open or reset edges, with rows of from,to,weight.
       parameters:
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/sent_at"
         - name: add
           in: query
           description: On an OpenStreetMap map, accept rows that name none of its segments.
@@ -122,6 +123,7 @@ paths:
         - { name: ttl, in: query, description: Seconds until the edges go back to their loaded weights., schema: { type: integer, minimum: 1, maximum: 315360000 } }
         - { name: observed_at, in: query, description: "RFC 3339, or seconds since 1970. No speed replaces one that was observed later.", schema: { type: string } }
         - { name: by, in: query, description: "With way, the rows are way_id,direction,km/h.", schema: { type: string, enum: [nodes, way], default: nodes } }
+        - $ref: "#/components/parameters/sent_at"
         - $ref: "#/components/parameters/key"
       requestBody: { $ref: "#/components/requestBodies/Csv" }
       responses:
@@ -398,6 +400,11 @@ components:
   securitySchemes:
     token: { type: http, scheme: bearer, description: Needed by a service that has credentials. }
   parameters:
+    sent_at:
+      name: sent_at
+      in: query
+      description: The sender's time, in milliseconds since 1970. The request gets 503 if that is over 10 s ago or 5 s ahead, and no row applies over 20 s after it.
+      schema: { $ref: "#/components/schemas/Whole" }
     stale:
       name: stale
       in: query

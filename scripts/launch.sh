@@ -47,7 +47,7 @@ maven() {
 # A folder's time changes when a file in it is deleted or renamed, so folders count too.
 is_built() {
   local stamp=$home/target/builds/current/started
-  [[ -e $stamp && -z $(find "$home"/pom.xml "$home"/{runtime/*,apps/*/*,tools/{check,blackboard,meridian}}/{pom.xml,src/main} \
+  [[ -e $stamp && -z $(find "$home"/pom.xml "$home"/{runtime/*,connectors/*,apps/*/*,tools/{check,blackboard,meridian}}/{pom.xml,src/main} \
     -newer "$stamp" -print -quit) ]]
 }
 
@@ -81,13 +81,13 @@ remove_unused_builds() {
   done < <(find "$home/target/builds" -maxdepth 1 -name 'build-*' -mmin +60)
 }
 
-# gather FOLDER MODULE TOOLS: copies a module's jars, and beside them those that only its tools need.
+# gather MODULE FOLDER OTHERS...: copies a module's jars to a folder, but for those that others have.
 gather() {
-  local jar
-  mkdir -p "$1" "$1-tools"
-  cp "$home/$2"/target/launcher/{,lib/}*.jar "$1"
-  for jar in "$home/$3"/target/launcher/{,lib/}*.jar; do
-    [[ -e $1/${jar##*/} ]] || cp "$jar" "$1-tools"
+  local jar other
+  mkdir -p "$2"
+  for jar in "$home/$1"/target/launcher/{,lib/}*.jar; do
+    for other in "${@:3}"; do [[ ! -e $other/${jar##*/} ]] || continue 2; done
+    cp "$jar" "$2"
   done
 }
 
@@ -101,15 +101,20 @@ build() (
   chmod 755 "$fresh"
   touch "$fresh/started"
   # Jars of an earlier version have other names, and would stay on the class path.
-  rm -rf "$home"/{runtime/*,apps/*/*,tools/*}/target/launcher/{lib,*.jar}
+  rm -rf "$home"/{runtime/*,connectors/*,apps/*/*,tools/*}/target/launcher/{lib,*.jar}
   if ! maven -q -T4 -Plaunchers -Dblackboard.build=target/launcher -Dmaven.test.skip \
     -pl :blackboard-tools,:meridian-tools -am package </dev/null >"$builds/log" 2>&1; then
     cat "$builds/log" >&2
     rm -rf "$fresh"
     die "the build failed"
   fi
-  gather "$fresh/lib/blackboard" runtime/node tools/blackboard
-  gather "$fresh/lib/meridian" apps/meridian/app tools/meridian
+  gather runtime/node "$fresh/lib/blackboard"
+  gather tools/blackboard "$fresh"/lib/{blackboard-tools,blackboard}
+  gather connectors/topics "$fresh"/lib/{kafka,blackboard}
+  # Meridian's parser needs the reader's flags, so only Kafka's own jars stay apart.
+  rm "$fresh"/lib/kafka/blackboard-*.jar
+  gather apps/meridian/app "$fresh"/lib/{meridian,kafka}
+  gather tools/meridian "$fresh"/lib/{meridian-tools,meridian,kafka}
   ln -sfn "${fresh##*/}" "$builds/current"
   remove_unused_builds
 )

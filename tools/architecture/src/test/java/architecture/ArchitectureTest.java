@@ -35,6 +35,7 @@ class ArchitectureTest {
     "web, wire net",
     "client, api wire program net",
     "cli, net client",
+    "topics, cli",
     "core, api wire program",
     "check, api wire program client",
     "node, api wire program net web client cli core",
@@ -48,7 +49,7 @@ class ArchitectureTest {
   @Test
   void meridianIsAnOrdinaryApplication() {
     mayUse("meridian.rules..", "api");
-    mayUse("meridian..", "api wire program net web client cli");
+    mayUse("meridian..", "api wire program net web client cli topics");
   }
 
   private static void mayUse(String packages, String modules) {

@@ -1,5 +1,6 @@
 package meridian.command;
 
+import blackboard.topics.TopicOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -20,6 +21,7 @@ import meridian.graph.TrafficCsv;
 import meridian.service.ServiceClient;
 import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,7 +33,8 @@ import picocli.CommandLine.Parameters;
  */
 @Command(
     name = "traffic",
-    description = "Apply a file or a stream of traffic; exits with 1 if a row is rejected.")
+    description =
+        "Apply a file or a stream of traffic, or follow a Kafka topic. Exits with 1 if a file's row is rejected.")
 public final class TrafficCommand implements Callable<Integer> {
   private static final int ROWS_PER_REQUEST = 10_000;
 
@@ -42,11 +45,15 @@ public final class TrafficCommand implements Callable<Integer> {
   private static final int IDS_TOGETHER = 4096;
 
   @Parameters(
+      arity = "0..1",
       paramLabel = "FILE",
       description = "CSV rows of from,to,weight; - for standard input.")
   private String file = "";
 
   @Mixin private ServiceOptions service = new ServiceOptions();
+
+  @ArgGroup(exclusive = false, heading = "To follow a Kafka topic, in place of FILE:%n")
+  private TopicOptions.@Nullable Reading kafka;
 
   @Option(names = "--speeds", description = "The rows are OSRM's from_node,to_node,km/h; 0 closes.")
   private boolean speeds;
@@ -72,7 +79,8 @@ public final class TrafficCommand implements Callable<Integer> {
   @Option(
       names = "--connections",
       paramLabel = "N",
-      description = "How many requests a file of speeds has under way. Default: ${DEFAULT-VALUE}.")
+      description =
+          "How many requests a file of speeds, or a topic, has under way. Default: ${DEFAULT-VALUE}.")
   private int connections = 4;
 
   /** Takes a row that a file has on some line. Rows with one key must stay in order. */
@@ -85,6 +93,14 @@ public final class TrafficCommand implements Callable<Integer> {
     speeds |= ways;
     Flags.within("--connections", connections, 1, MOST_CONNECTIONS);
     String target = target();
+    if (file.isEmpty() == (kafka == null)) {
+      throw new BadInputException("give either a FILE, or --kafka and --topic");
+    }
+    if (kafka != null) {
+      TopicOptions.Reading topic = kafka;
+      return service.use(
+          client -> new TopicTraffic(client, target, speeds, ways, connections).follow(topic));
+    }
     boolean isFile =
         !file.equals("-") && (Files.isRegularFile(Path.of(file)) || Files.notExists(Path.of(file)));
     if (isFile) {

@@ -189,7 +189,11 @@ public final class Service implements AutoCloseable {
             Need.READ,
             AT_A_RUN.and("radius").andBody(),
             new Batches(link, lookups.count)::routes)
-        .post("/v1/traffic", Need.WRITE, RouteInput.BODY.and("add"), traffic::postWeights)
+        .post(
+            "/v1/traffic",
+            Need.WRITE,
+            RouteInput.BODY.and("add", SentAt.PARAMETER),
+            traffic::postWeights)
         .get("/v1/status", Need.MONITOR, _ -> link.latest().compute(this::status))
         .translating(Service::translate);
   }
@@ -200,7 +204,7 @@ public final class Service implements AutoCloseable {
             .post(
                 "/v1/speeds",
                 Need.WRITE,
-                RouteInput.BODY.and("ttl", "observed_at", "by"),
+                RouteInput.BODY.and("ttl", "observed_at", "by", SentAt.PARAMETER),
                 traffic::postSpeeds)
             .get("/v1/traffic", Need.READ, AT_A_RUN.and("start", Cursors.MAP), traffic::changes)
             .get(

@@ -33,6 +33,21 @@ public final class ServiceClient {
     private TooLargeException(String message) {
       super(message);
     }
+
+    /** False if it is the cluster that lacks room, which no smaller request would change. */
+    public boolean fitsInParts() {
+      return !reason().contains("nodes or memory");
+    }
+  }
+
+  /** The same request may succeed later. A change may or may not have happened. */
+  public static final class UnavailableException extends BadInputException {
+    private final boolean isBusy;
+
+    private UnavailableException(String message, boolean isBusy) {
+      super(message);
+      this.isBusy = isBusy;
+    }
   }
 
   private record Change(String key, String body) {}
@@ -69,6 +84,11 @@ public final class ServiceClient {
     return call(target, new Change(UUID.randomUUID().toString(), body), WRITE_ATTEMPTS);
   }
 
+  /** One attempt at a change, for a caller that repeats it under this key. */
+  public JsonNode postOnce(String target, String key, String body) {
+    return attempt(target, new Change(key, body));
+  }
+
   /** Not with HttpClient, whose start and whose thread at exit add half a second to a command. */
   private Reply send(String target, @Nullable Change change) throws IOException {
     var http = (HttpURLConnection) url.resolve(target).toURL().openConnection();
@@ -86,46 +106,68 @@ public final class ServiceClient {
     }
     int status = http.getResponseCode();
     try (InputStream body = status < 400 ? http.getInputStream() : http.getErrorStream()) {
-      return new Reply(status, body == null ? new byte[0] : body.readAllBytes());
+      byte[] bytes = body == null ? new byte[0] : body.readAllBytes();
+      if (status == 200 && bytes.length < http.getContentLengthLong()) {
+        throw new IOException("the reply was cut short");
+      }
+      return new Reply(status, bytes);
     }
   }
 
   private JsonNode call(String target, @Nullable Change change, int attempts) {
-    String failure = "";
-    try {
-      for (int attempt = 0, most = attempts; attempt < most; attempt++) {
-        Thread.sleep(attempt * 250L);
-        try {
-          Reply reply = send(target, change);
-          JsonNode json = JsonMapper.shared().readTree(reply.body());
-          if (reply.status() == 200) {
-            return json;
-          }
-          failure = json.path("message").asString("status " + reply.status());
-          if (reply.status() == 413) {
-            throw new TooLargeException(failure);
-          } else if (reply.status() == 429) {
-            most = BUSY_ATTEMPTS;
-          } else if (reply.status() != 503) {
-            break;
-          }
-        } catch (ConnectException _) {
-          failure = "nothing answers at " + url + "; start 'meridian serve', or correct the URL";
-        } catch (SSLHandshakeException e) {
-          failure =
-              "cannot trust %s; give its cluster's --credentials (%s)"
-                  .formatted(url, e.getMessage());
-          break;
-        } catch (IOException e) {
-          failure = "no reply from " + url + ": " + e.getMessage();
+    for (int attempt = 1, most = attempts; ; attempt++) {
+      try {
+        return attempt(target, change);
+      } catch (UnavailableException e) {
+        most = e.isBusy ? BUSY_ATTEMPTS : most;
+        if (attempt >= most) {
+          throw e;
         }
       }
-    } catch (JacksonException _) {
-      failure = url + " is not a Meridian service";
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      failure = "interrupted";
+      try {
+        Thread.sleep(attempt * 250L);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new BadInputException("interrupted");
+      }
     }
-    throw new BadInputException(failure);
+  }
+
+  private JsonNode attempt(String target, @Nullable Change change) {
+    try {
+      return read(send(target, change));
+    } catch (ConnectException _) {
+      throw new UnavailableException(
+          "nothing answers at " + url + "; start 'meridian serve', or correct the URL", false);
+    } catch (IOException e) {
+      // A handshake also fails if the service dies in the middle of it.
+      if (e instanceof SSLHandshakeException && !(e.getCause() instanceof IOException)) {
+        throw new BadInputException(
+            "cannot trust %s; give its cluster's --credentials (%s)"
+                .formatted(url, e.getMessage()));
+      }
+      throw new UnavailableException("no reply from " + url + ": " + e.getMessage(), false);
+    }
+  }
+
+  private JsonNode read(Reply reply) {
+    String failure;
+    try {
+      JsonNode json = JsonMapper.shared().readTree(reply.body());
+      if (reply.status() == 200) {
+        return json;
+      }
+      failure = json.path("message").asString("status " + reply.status());
+    } catch (JacksonException _) {
+      failure =
+          reply.status() > 500
+              ? url + " answers with status " + reply.status()
+              : url + " is not a Meridian service";
+    }
+    throw switch (reply.status()) {
+      case 413 -> new TooLargeException(failure);
+      case 408, 429, 502, 503, 504 -> new UnavailableException(failure, reply.status() == 429);
+      default -> new BadInputException(failure);
+    };
   }
 }

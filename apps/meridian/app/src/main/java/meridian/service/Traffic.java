@@ -180,7 +180,7 @@ final class Traffic {
     return link.admit(
         call,
         () ->
-            link.write(call, isLarge(call), translator, how)
+            link.write(call, isLarge(call), translator, SentAt.bound(call, how))
                 .thenApply(outcome -> {
                   onSaved.accept(outcome);
                   return receipt(outcome);

@@ -84,6 +84,22 @@ class FeedsTest {
   }
 
   @Test
+  void aDatedRequestAppliesOnlyNearItsDate() throws Exception {
+    try (FeedRig rig = servedTown()) {
+      for (String path : List.of("POST /v1/traffic?sent_at=", "POST /v1/speeds?sent_at=")) {
+        assertThat(rig.send(path + (System.currentTimeMillis() - 11_000), "1,2,5").statusCode())
+            .isEqualTo(503);
+        assertThat(rig.send(path + (System.currentTimeMillis() + 600_000), "1,2,5").body())
+            .contains("ahead of");
+      }
+      assertThat(rig.changes()).isEmpty();
+
+      rig.ok("POST /v1/traffic?sent_at=" + (System.currentTimeMillis() + 4000), "1,2,5");
+      assertThat(rig.changes()).containsExactly("[1,2,5]");
+    }
+  }
+
+  @Test
   void aRepeatAppliesOnceThoughItsDeadlineWouldBeLater() throws Exception {
     try (FeedRig rig = servedTown()) {
       String incident = "{\"edges\":[[1,2]],\"ttl\":5000}";

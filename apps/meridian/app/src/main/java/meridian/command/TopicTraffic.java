@@ -1,0 +1,119 @@
+package meridian.command;
+
+import blackboard.topics.Brokers;
+import blackboard.topics.OwnedPartition;
+import blackboard.topics.RejectedTopic;
+import blackboard.topics.TopicOptions;
+import blackboard.topics.TopicReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.UUID;
+import java.util.concurrent.Semaphore;
+import java.util.regex.Pattern;
+import meridian.service.SentAt;
+import meridian.service.ServiceClient;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Sends a topic's rows to a service, with one request at a time for each partition.
+ *
+ * <p>Before each attempt the group stores a note of its date and of its last record, which only the
+ * partition's owner can do. A successor that finds a note waits until that attempt can no longer
+ * apply. It then sends at least the same records in one request, so no edge goes back to an older
+ * row.
+ */
+final class TopicTraffic {
+  private static final Pattern NOTE = Pattern.compile("sending up to (\\d{1,18}) at (\\d{1,18})");
+
+  private final ServiceClient client;
+  private final String target;
+  private final boolean speeds;
+  private final boolean byWay;
+  private final Semaphore connections;
+
+  TopicTraffic(
+      ServiceClient client, String target, boolean speeds, boolean byWay, int connections) {
+    this.client = client;
+    this.target = target + (target.contains("?") ? "&" : "?") + SentAt.PARAMETER + "=";
+    this.speeds = speeds;
+    this.byWay = byWay;
+    this.connections = new Semaphore(connections, true);
+  }
+
+  /** Runs until the process is stopped, and returns its exit code. */
+  int follow(TopicOptions.Reading options) {
+    String group = options.groupOr("meridian-" + options.topic);
+    try {
+      Brokers.use(
+          options,
+          brokers -> {
+            try (var rejected = new RejectedTopic(brokers, options)) {
+              TopicReader.follow(
+                  brokers, options.topic, group, partition -> work(partition, rejected));
+            }
+          });
+      return 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void work(OwnedPartition partition, RejectedTopic rejected) {
+    long leastEnd = outwaitPredecessor(partition);
+    partition.start();
+    int mostRecords = Integer.MAX_VALUE;
+    while (true) {
+      var request =
+          new TopicRequest(
+              partition.next(leastEnd).first(mostRecords), speeds, byWay, partition::say);
+      try {
+        if (!request.isEmpty()) request.note(send(partition, request));
+      } catch (ServiceClient.TooLargeException e) {
+        // Only the service knows how many segments some ways have.
+        mostRecords = request.batch.records().size() / 2;
+        if (mostRecords > 0) continue;
+        request.reject(0, e.reason());
+      }
+      mostRecords = Integer.MAX_VALUE;
+      rejected.add(partition, request.rejections());
+      partition.done(request.batch, "");
+    }
+  }
+
+  /** Returns the offset up to which an earlier owner may have sent rows. */
+  private static long outwaitPredecessor(OwnedPartition partition) {
+    var note = NOTE.matcher(partition.inherited.map(OffsetAndMetadata::metadata).orElse(""));
+    if (!note.matches()) return 0;
+    long safeMillis = Long.parseLong(note.group(2)) + SentAt.APART_MILLIS;
+    for (long left; (left = safeMillis - System.currentTimeMillis()) > 0; ) {
+      partition.say(
+          "waiting %d s, until its last owner's request can no longer apply"
+              .formatted(Math.ceilDiv(left, 1000)));
+      partition.sleep(left);
+    }
+    return Long.parseLong(note.group(1));
+  }
+
+  private JsonNode send(OwnedPartition partition, TopicRequest request) {
+    String key = UUID.randomUUID().toString();
+    String body = request.body();
+    while (true) {
+      String trouble;
+      connections.acquireUninterruptibly();
+      try {
+        long now = System.currentTimeMillis();
+        partition.announce("sending up to %d at %d".formatted(request.batch.end(), now));
+        return client.postOnce(target + now, key, body);
+      } catch (ServiceClient.TooLargeException e) {
+        if (e.fitsInParts()) throw e;
+        trouble = e.reason();
+      } catch (ServiceClient.UnavailableException e) {
+        trouble = e.reason();
+      } finally {
+        connections.release();
+      }
+      partition.retryAfter(trouble);
+    }
+  }
+}

@@ -1,0 +1,210 @@
+package blackboard.topics;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition of a topic, for as long as its group gives it to this process. Its worker calls the
+ * public methods, and those that wait throw {@link Revoked} once it must stop. The {@link
+ * TopicReader}'s thread calls the others, since only that one may use the consumer.
+ */
+public final class OwnedPartition {
+  /** Ends a worker whose partition goes to another process, or whose process stops. */
+  public static final class Revoked extends RuntimeException {}
+
+  private static final int BATCH_BYTES = 1 << 20;
+
+  /** Each record counts for this on top of its bytes, which bounds the count of tiny ones. */
+  private static final int RECORD_BYTES = 48;
+
+  private static final long RETRY_MILLIS = 500;
+
+  public final TopicPartition id;
+
+  /** What the group had committed when this process got the partition. */
+  public final Optional<OffsetAndMetadata> inherited;
+
+  private final Notices notices;
+  private final ArrayDeque<ConsumerRecord<byte[], byte[]>> waiting = new ArrayDeque<>();
+  private long waitingBytes;
+  private long doneOffset;
+  private long fetchedOffset;
+  private boolean isStarted;
+  private boolean needsSeek;
+  private boolean isIdle;
+  private boolean isRevoked;
+
+  // These are compared by identity, since each of a worker's commits is a test of its ownership.
+  private @Nullable OffsetAndMetadata wanted;
+  private @Nullable OffsetAndMetadata committed;
+  private boolean isCommitting;
+
+  OwnedPartition(
+      TopicPartition id, Optional<OffsetAndMetadata> inherited, long offset, Notices notices) {
+    this.id = id;
+    this.inherited = inherited;
+    this.notices = notices;
+    doneOffset = offset;
+  }
+
+  /** Starts to fetch where the group left off, or else at the oldest record. */
+  public synchronized void start() {
+    startAt(doneOffset);
+  }
+
+  public synchronized void startAt(long offset) {
+    doneOffset = offset;
+    fetchedOffset = offset;
+    isStarted = true;
+    needsSeek = true;
+  }
+
+  /** Waits for the first records that are not {@link #done}, and gives about a megabyte at most. */
+  public RecordBatch next() {
+    return next(0);
+  }
+
+  /** The same, but the batch ends before an offset only if it is full. */
+  public synchronized RecordBatch next(long leastEnd) {
+    isIdle = true;
+    awaitUntil(() ->
+        (fetchedOffset > doneOffset && fetchedOffset >= leastEnd) || waitingBytes >= BATCH_BYTES);
+    isIdle = false;
+    var records = new ArrayList<ConsumerRecord<byte[], byte[]>>();
+    long bytes = 0;
+    for (var record : waiting) {
+      if (bytes >= BATCH_BYTES) return new RecordBatch(doneOffset, record.offset(), records);
+      records.add(record);
+      bytes += size(record);
+    }
+    return new RecordBatch(doneOffset, fetchedOffset, records);
+  }
+
+  /** Moves past a batch. The group learns of that soon, with a note for the next owner. */
+  public synchronized void done(RecordBatch batch, String note) {
+    batch.records().forEach(_ -> waitingBytes -= size(waiting.remove()));
+    doneOffset = batch.end();
+    wanted = new OffsetAndMetadata(doneOffset, note);
+  }
+
+  /** Returns once the group has stored a note. Any later owner inherits it, or a newer one. */
+  public synchronized void announce(String note) {
+    var announcement = new OffsetAndMetadata(doneOffset, note);
+    wanted = announcement;
+    awaitUntil(() -> committed == announcement);
+  }
+
+  /** Says why an attempt has failed, and waits for the time of the next. */
+  public void retryAfter(String trouble) {
+    requireOwned();
+    notices.say("waiting: " + trouble);
+    sleep(RETRY_MILLIS);
+  }
+
+  /** Repeats a call to Kafka for as long as its failure may pass. */
+  public <T> T insist(Supplier<T> call) {
+    while (true) {
+      try {
+        return call.get();
+      } catch (RetriableException e) {
+        retryAfter(Brokers.explain(e));
+      }
+    }
+  }
+
+  /** Prints a line, unless the same or too many have been printed lately. */
+  public void say(String text) {
+    notices.say(id + ": " + text);
+  }
+
+  public synchronized void sleep(long millis) {
+    long startNanos = System.nanoTime();
+    for (long left = millis;
+        left > 0;
+        left = millis - (System.nanoTime() - startNanos) / 1_000_000) {
+      await(left);
+    }
+  }
+
+  public synchronized void requireOwned() {
+    if (isRevoked) throw new Revoked();
+  }
+
+  private void awaitUntil(BooleanSupplier condition) {
+    requireOwned();
+    while (!condition.getAsBoolean()) await(0);
+  }
+
+  @SuppressWarnings("WaitNotInLoop") // Each caller has the loop.
+  private void await(long millis) {
+    requireOwned();
+    try {
+      wait(millis);
+    } catch (InterruptedException _) {
+      throw new Revoked();
+    }
+    requireOwned();
+  }
+
+  private static int size(ConsumerRecord<byte[], byte[]> record) {
+    return RECORD_BYTES + record.serializedKeySize() + record.serializedValueSize();
+  }
+
+  synchronized void fetched(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) {
+    waiting.addAll(records);
+    records.forEach(record -> waitingBytes += size(record));
+    fetchedOffset = nextOffset;
+    notifyAll();
+  }
+
+  synchronized OptionalLong takeSeek() {
+    boolean isDue = needsSeek;
+    needsSeek = false;
+    return isDue ? OptionalLong.of(fetchedOffset) : OptionalLong.empty();
+  }
+
+  synchronized boolean wantsRecords() {
+    return isStarted && !needsSeek && waitingBytes < 2 * BATCH_BYTES;
+  }
+
+  /** Whether its worker may soon want something of the consumer. */
+  synchronized boolean isBusy() {
+    return isStarted && (!isIdle || fetchedOffset > doneOffset);
+  }
+
+  /** What to commit now, if anything. {@link #commitEnded} must follow. */
+  synchronized Optional<OffsetAndMetadata> beginCommit() {
+    Optional<OffsetAndMetadata> due = uncommitted().filter(_ -> !isCommitting);
+    isCommitting |= due.isPresent();
+    return due;
+  }
+
+  synchronized void commitEnded(OffsetAndMetadata offset, boolean isStored) {
+    isCommitting = false;
+    if (isStored) committed = offset;
+    notifyAll();
+  }
+
+  synchronized Optional<OffsetAndMetadata> uncommitted() {
+    return Optional.ofNullable(wanted).filter(it -> it != committed);
+  }
+
+  synchronized void revoke() {
+    isRevoked = true;
+    notifyAll();
+  }
+
+  synchronized boolean isRevoked() {
+    return isRevoked;
+  }
+}

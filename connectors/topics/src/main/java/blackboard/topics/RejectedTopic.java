@@ -1,0 +1,95 @@
+package blackboard.topics;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.jspecify.annotations.Nullable;
+
+/** The topic in which bad records are set aside. After a crash it may get one twice. */
+public final class RejectedTopic implements AutoCloseable {
+  private static final int LONGEST_CAUSE = 2000;
+
+  /** A record, and what is wrong with it. */
+  public record Rejection(ConsumerRecord<byte[], byte[]> record, String cause) {
+    public Rejection {
+      cause = cause.length() > LONGEST_CAUSE ? cause.substring(0, LONGEST_CAUSE) + "…" : cause;
+    }
+  }
+
+  private final Brokers brokers;
+  private final String topic;
+  private @Nullable KafkaProducer<byte[], byte[]> producer;
+
+  public RejectedTopic(Brokers brokers, TopicOptions.Reading options) {
+    this.brokers = brokers;
+    topic = options.rejectedTopic();
+    if (topic.equals(options.topic)) {
+      throw new IllegalArgumentException("--rejected must name another topic than --topic");
+    }
+  }
+
+  /** Returns once Kafka has them all, however long that takes. */
+  public void add(OwnedPartition from, List<Rejection> rejections) {
+    if (rejections.isEmpty()) return;
+    var _ = from.insist(() -> send(rejections));
+    for (Rejection it : rejections) {
+      from.say("offset %d is set aside in %s: %s".formatted(it.record.offset(), topic, it.cause));
+    }
+  }
+
+  private boolean send(List<Rejection> rejections) {
+    KafkaProducer<byte[], byte[]> out = producer();
+    var sent = rejections.stream().map(it -> out.send(copyOf(it))).toList();
+    out.flush();
+    for (int i = 0; i < sent.size(); i++) {
+      try {
+        var _ = Brokers.await(sent.get(i));
+      } catch (RecordTooLargeException _) {
+        // Its place still leads to the original.
+        var _ =
+            Brokers.await(
+                out.send(explained(new ProducerRecord<>(topic, new byte[0]), rejections.get(i))));
+      }
+    }
+    return true;
+  }
+
+  private KafkaProducer<byte[], byte[]> producer() {
+    synchronized (this) {
+      if (producer != null) return producer;
+    }
+    brokers.createIfMissing(new NewTopic(topic, Optional.of(1), Optional.empty()));
+    synchronized (this) {
+      if (producer == null) producer = brokers.producer(Optional.empty());
+      return producer;
+    }
+  }
+
+  private ProducerRecord<byte[], byte[]> copyOf(Rejection it) {
+    var copy = new ProducerRecord<>(topic, it.record.key(), it.record.value());
+    it.record.headers().forEach(copy.headers()::add);
+    return explained(copy, it);
+  }
+
+  private static ProducerRecord<byte[], byte[]> explained(
+      ProducerRecord<byte[], byte[]> copy, Rejection it) {
+    String place =
+        "%s-%d@%d".formatted(it.record.topic(), it.record.partition(), it.record.offset());
+    copy.headers()
+        .add("rejected.cause", it.cause.getBytes(UTF_8))
+        .add("rejected.from", place.getBytes(UTF_8));
+    return copy;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (producer != null) producer.close(Duration.ZERO);
+  }
+}

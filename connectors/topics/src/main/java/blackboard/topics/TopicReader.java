@@ -1,0 +1,212 @@
+package blackboard.topics;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.apache.kafka.common.errors.RetriableException;
+
+/**
+ * Follows a topic as a member of a group, with a worker thread for each partition that it gets. The
+ * consumer is polled however long a worker waits, so an outage of the destination causes no
+ * rebalance. Only a worker moves an offset.
+ */
+public final class TopicReader {
+  private static final Duration BUSY_POLL = Duration.ofMillis(3);
+  private static final Duration IDLE_POLL = Duration.ofMillis(100);
+  private static final Duration CALL_TIME = Duration.ofSeconds(5);
+
+  /** How long a worker gets to finish its batch, when its partition is taken away. */
+  private static final Duration HANDOVER_TIME = Duration.ofSeconds(10);
+
+  private record Worker(OwnedPartition partition, Thread thread) {}
+
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Consumer<OwnedPartition> work;
+  private final Notices notices = new Notices();
+  private final Map<TopicPartition, Worker> workers = new HashMap<>();
+  private final CompletableFuture<Boolean> ending = new CompletableFuture<>();
+
+  private TopicReader(KafkaConsumer<byte[], byte[]> consumer, Consumer<OwnedPartition> work) {
+    this.consumer = consumer;
+    this.work = work;
+  }
+
+  /** Runs until the process is asked to stop, and throws what a worker has thrown. */
+  public static void follow(
+      Brokers brokers, String topic, String group, Consumer<OwnedPartition> work) {
+    var reader = new TopicReader(brokers.consumer(Optional.of(group)), work);
+    var closed = new CompletableFuture<Boolean>();
+    Runnable stop =
+        () -> {
+          reader.ending.complete(true);
+          closed.join();
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(stop, "stop-reader"));
+    try {
+      reader.run(topic);
+    } finally {
+      closed.complete(true);
+    }
+  }
+
+  private void run(String topic) {
+    try {
+      consumer.subscribe(List.of(topic), new Rebalances());
+      while (!ending.isDone()) {
+        try {
+          step();
+        } catch (RetriableException e) {
+          notices.say("waiting: " + Brokers.explain(e));
+        }
+      }
+    } catch (OffsetOutOfRangeException e) {
+      throw new KafkaException(
+          ("Kafka does not have the next records, at %s: it has deleted or lost them. To go on without"
+                  + " them, set the group's offsets with Kafka's tools, or use a new --group")
+              .formatted(e.offsetOutOfRangePartitions()));
+    } finally {
+      stop(List.copyOf(workers.keySet()), true);
+      consumer.close(CloseOptions.timeout(CALL_TIME));
+    }
+    if (ending.isCompletedExceptionally()) {
+      throw ending.exceptionNow() instanceof RuntimeException known
+          ? known
+          : new IllegalStateException(ending.exceptionNow());
+    }
+  }
+
+  private void step() {
+    boolean isBusy = false;
+    for (Worker worker : workers.values()) {
+      OwnedPartition partition = worker.partition;
+      isBusy |= partition.isBusy();
+      partition.takeSeek().ifPresent(offset -> consumer.seek(partition.id, offset));
+      if (partition.wantsRecords()) consumer.resume(List.of(partition.id));
+      else consumer.pause(List.of(partition.id));
+    }
+    commit();
+    ConsumerRecords<byte[], byte[]> records = consumer.poll(isBusy ? BUSY_POLL : IDLE_POLL);
+    records
+        .nextOffsets()
+        .forEach((id, next) ->
+            Objects.requireNonNull(workers.get(id))
+                .partition
+                .fetched(records.records(id), next.offset()));
+    startWorkers();
+  }
+
+  private void commit() {
+    Map<OwnedPartition, OffsetAndMetadata> due = new HashMap<>();
+    for (Worker worker : workers.values()) {
+      worker.partition.beginCommit().ifPresent(offset -> due.put(worker.partition, offset));
+    }
+    if (due.isEmpty()) return;
+    consumer.commitAsync(
+        due.entrySet().stream()
+            .collect(Collectors.toMap(it -> it.getKey().id, Map.Entry::getValue)),
+        (_, failure) -> {
+          due.forEach((partition, offset) -> partition.commitEnded(offset, failure == null));
+          if (failure != null && !mayPass(failure)) ending.completeExceptionally(failure);
+        });
+  }
+
+  private static boolean mayPass(Exception commitFailure) {
+    return commitFailure instanceof RetriableException
+        || commitFailure instanceof RebalanceInProgressException
+        || commitFailure instanceof CommitFailedException;
+  }
+
+  private void startWorkers() {
+    Set<TopicPartition> fresh = new HashSet<>(consumer.assignment());
+    fresh.removeAll(workers.keySet());
+    if (fresh.isEmpty()) return;
+    Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(fresh, CALL_TIME);
+    for (TopicPartition id : fresh) {
+      Optional<OffsetAndMetadata> inherited = Optional.ofNullable(committed.get(id));
+      long offset =
+          inherited
+              .map(OffsetAndMetadata::offset)
+              .orElseGet(() -> consumer.position(id, CALL_TIME));
+      var partition = new OwnedPartition(id, inherited, offset, notices);
+      workers.put(
+          id,
+          new Worker(
+              partition,
+              Thread.ofPlatform().daemon().name(id.toString()).start(() -> work(partition))));
+    }
+    System.err.println(
+        "Working on " + workers.keySet().stream().map(Object::toString).sorted().toList());
+  }
+
+  private void work(OwnedPartition partition) {
+    try {
+      work.accept(partition);
+    } catch (RuntimeException | Error e) {
+      if (!partition.isRevoked()) ending.completeExceptionally(e);
+    }
+  }
+
+  /**
+   * A worker that outlasts this is like one in a paused process, which each user must allow for.
+   */
+  private void stop(Collection<TopicPartition> ids, boolean isStillOwner) {
+    List<Worker> stopped =
+        ids.stream().flatMap(id -> Stream.ofNullable(workers.remove(id))).toList();
+    stopped.forEach(worker -> worker.partition.revoke());
+    long endNanos = System.nanoTime() + (isStillOwner ? HANDOVER_TIME.toNanos() : 0);
+    Map<TopicPartition, OffsetAndMetadata> last = new HashMap<>();
+    try {
+      for (Worker worker : stopped) {
+        if (!worker.thread.join(Duration.ofNanos(endNanos - System.nanoTime())))
+          worker.thread.interrupt();
+        worker.partition.uncommitted().ifPresent(offset -> last.put(worker.partition.id, offset));
+      }
+      if (isStillOwner && !last.isEmpty()) consumer.commitSync(last, CALL_TIME);
+    } catch (InterruptedException e) {
+      throw new InterruptException(e);
+    } catch (KafkaException e) {
+      notices.say("the next owner will begin a batch earlier: " + Brokers.explain(e));
+    }
+  }
+
+  private final class Rebalances implements ConsumerRebalanceListener {
+    @Override
+    public void onPartitionsAssigned(Collection<TopicPartition> ids) {
+      // For Kafka an empty list would mean all of them.
+      if (ids.isEmpty()) return;
+      consumer.pause(ids);
+      consumer.seekToBeginning(ids);
+    }
+
+    @Override
+    public void onPartitionsRevoked(Collection<TopicPartition> ids) {
+      stop(ids, true);
+    }
+
+    @Override
+    public void onPartitionsLost(Collection<TopicPartition> ids) {
+      stop(ids, false);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedOutputStream;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** The checks' own client of Kafka: SERVERS VERB NAME [NUMBER]. A record is a line with tabs. */
+public class Topics {
+  public static void main(String[] args) throws Exception {
+    Map<String, Object> settings = new HashMap<>(Map.of("bootstrap.servers", args[0]));
+    String name = args[2];
+    switch (args[1]) {
+      case "produce" -> produce(settings, name);
+      case "dump" -> dump(settings, name, Long.parseLong(args[3]));
+      default -> administer(settings, args[1], name, Integer.parseInt(args[3]));
+    }
+  }
+
+  private static void administer(Map<String, Object> settings, String verb, String name, int number)
+      throws Exception {
+    try (Admin admin = Admin.create(settings)) {
+      var all = Map.of(new TopicPartition(name, number), RecordsToDelete.beforeOffset(-1));
+      switch (verb) {
+        case "create" ->
+            admin.createTopics(List.of(new NewTopic(name, number, (short) 1))).all().get();
+        case "delete" -> admin.deleteTopics(List.of(name)).all().get();
+        case "empty" -> admin.deleteRecords(all).all().get();
+        case "forget-group" -> admin.deleteConsumerGroups(List.of(name)).all().get();
+        default -> throw new IllegalArgumentException(verb);
+      }
+    }
+  }
+
+  /** Sends standard input, through any outage. */
+  private static void produce(Map<String, Object> settings, String topic) {
+    settings.putAll(Map.of("delivery.timeout.ms", 86_400_000, "max.block.ms", 86_400_000));
+    settings.put("batch.size", 131_072);
+    try (var out = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      new BufferedReader(new InputStreamReader(System.in, UTF_8))
+          .lines()
+          .map(line -> line.split("\t", 2))
+          .map(cells -> new ProducerRecord<>(topic, cells[0], cells[1].replace("\\n", "\n")))
+          .forEach(record -> out.send(record, (_, failure) -> haltIfAny(failure)));
+    }
+  }
+
+  private static void haltIfAny(Exception failure) {
+    if (failure != null) {
+      failure.printStackTrace();
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  /** Prints all committed records with their headers, once there are at least so many. */
+  private static void dump(Map<String, Object> settings, String topic, long least) {
+    settings.putAll(Map.of("isolation.level", "read_committed", "max.poll.records", 50_000));
+    settings.put("auto.offset.reset", "earliest");
+    var text = new StringDeserializer();
+    try (var in = new KafkaConsumer<>(settings, text, text);
+        var out = new PrintStream(new BufferedOutputStream(System.out, 1 << 16), false, UTF_8)) {
+      for (long count = 0; count < least || !isAtEnd(in); ) {
+        if (in.assignment().isEmpty()) {
+          in.assign(
+              in.partitionsFor(topic).stream()
+                  .map(it -> new TopicPartition(topic, it.partition()))
+                  .toList());
+          continue;
+        }
+        for (var record : in.poll(Duration.ofMillis(200))) {
+          var line = new StringBuilder(record.key() + "\t" + record.value());
+          record.headers().forEach(it -> line.append('\t').append(new String(it.value(), UTF_8)));
+          out.println(line.toString().replace("\n", "\\n"));
+          count++;
+        }
+        out.flush();
+      }
+    }
+  }
+
+  private static boolean isAtEnd(KafkaConsumer<String, String> in) {
+    return in.endOffsets(in.assignment()).entrySet().stream()
+        .allMatch(end -> in.position(end.getKey()) >= end.getValue());
+  }
+}

@@ -1,0 +1,212 @@
+"""A real broker and a real cluster on loopback, and the processes that run beside them."""
+
+import json
+import os
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any
+
+HERE = Path(__file__).resolve().parent
+JDK = Path(os.environ["JAVA_HOME"], "bin") if "JAVA_HOME" in os.environ else Path()
+PATIENCE_SECONDS = 180
+
+# The product's clients use this listener, so that every run shows --kafka-config at work.
+LOGIN = 'org.apache.kafka.common.security.plain.PlainLoginModule required username="test"'
+CLIENT_SETTINGS = f"""
+security.protocol=SASL_PLAINTEXT
+sasl.mechanism=PLAIN
+sasl.jaas.config={LOGIN} password="test";
+"""
+
+
+class Broken(Exception):
+    """A promise did not hold."""
+
+
+def require(holds: bool, what: str) -> None:
+    if not holds:
+        raise Broken(what)
+
+
+def say(text: str) -> None:
+    print(time.strftime("%H:%M:%S"), text, flush=True)
+
+
+def until(what: str, condition: Callable[[], Any]) -> None:
+    end = time.monotonic() + PATIENCE_SECONDS
+    while not condition():
+        require(time.monotonic() < end, f"waited in vain until {what}")
+        time.sleep(0.1)
+
+
+def free_ports(count: int) -> list[int]:
+    probes = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
+    ports = [probe.getsockname()[1] for probe in probes]
+    for probe in probes:
+        probe.close()
+    return ports
+
+
+def listens(port: int) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
+def run(*command: Any) -> str:
+    done = subprocess.run([str(it) for it in command], capture_output=True, text=True)
+    require(done.returncode == 0, f"{command[-4:]} failed: {done.stdout}{done.stderr}")
+    return done.stdout
+
+
+class Process:
+    """A command that must run until it is stopped, and that can be started again."""
+
+    def __init__(self, log: Path, command: Iterable[Any]) -> None:
+        self.log = log
+        self.command = [str(it) for it in command]
+        self.start()
+
+    def start(self) -> None:
+        environment = {"BLACKBOARD_JAVA_OPTS": "-Xmx1g", **os.environ}
+        with self.log.open("a") as log:
+            self.child = subprocess.Popen(
+                self.command, stdin=subprocess.PIPE, stdout=log, stderr=log, env=environment
+            )
+
+    def stop(self, how: signal.Signals = signal.SIGKILL) -> None:
+        self.require_alive()
+        self.child.send_signal(how)
+        self.child.wait(PATIENCE_SECONDS)
+
+    def restart(self, seconds: float, how: signal.Signals = signal.SIGKILL) -> None:
+        self.stop(how)
+        time.sleep(seconds)
+        self.start()
+
+    def pause(self, seconds: float) -> None:
+        self.require_alive()
+        self.child.send_signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        self.child.send_signal(signal.SIGCONT)
+
+    def require_alive(self) -> None:
+        require(self.child.poll() is None, f"a process stopped by itself; see {self.log}")
+
+    def require_refusal(self, words: str) -> None:
+        require(self.child.wait(PATIENCE_SECONDS) == 1, f"no exit with 1; see {self.log}")
+        require(words in self.log.read_text(), f"{self.log} lacks '{words}'")
+
+    def write(self, lines: Iterable[str]) -> None:
+        assert self.child.stdin
+        self.child.stdin.write("".join(line + "\n" for line in lines).encode())
+        self.child.stdin.flush()
+
+    def finish(self) -> None:
+        self.child.communicate(timeout=PATIENCE_SECONDS)
+        require(self.child.returncode == 0, f"a process failed; see {self.log}")
+
+
+class Rig:
+    def __init__(self, home: Path, folder: Path) -> None:
+        self.home = home
+        self.folder = folder
+        self.cluster = folder / "cluster"
+        self.processes: list[Process] = []
+        self.ports = free_ports(3)
+        (folder / "client.properties").write_text(CLIENT_SETTINGS)
+        self.kafka = ["--kafka", f"127.0.0.1:{self.ports[1]}"]
+        self.kafka += ["--kafka-config", str(folder / "client.properties")]
+
+    def spawn(self, name: str, *command: Any) -> Process:
+        process = Process(self.folder / f"{name}.log", command)
+        self.processes.append(process)
+        return process
+
+    def start_broker(self) -> None:
+        jars = self.folder / "jars"
+        goal = "org.apache.maven.plugins:maven-dependency-plugin:3.8.1:build-classpath"
+        run("mvn", "-B", "-q", "-f", HERE / "pom.xml", goal, f"-Dmdep.outputFile={jars}")
+        self.java = [JDK / "java", "-Xmx1g", "-cp", f"{jars.read_text()}:{self.folder}"]
+        self.java += ["-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"]
+        plain, sasl, control = (f"127.0.0.1:{port}" for port in self.ports)
+        settings = self.folder / "broker.properties"
+        settings.write_text(
+            f"""
+            process.roles=broker,controller
+            node.id=1
+            controller.quorum.voters=1@{control}
+            listeners=PLAINTEXT://{plain},SASL_PLAINTEXT://{sasl},CONTROLLER://{control}
+            controller.listener.names=CONTROLLER
+            listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,\\
+              SASL_PLAINTEXT:SASL_PLAINTEXT
+            sasl.enabled.mechanisms=PLAIN
+            listener.name.sasl_plaintext.plain.sasl.jaas.config={LOGIN} user_test="test";
+            log.dirs={self.folder}/broker
+            auto.create.topics.enable=false
+            offsets.topic.replication.factor=1
+            offsets.topic.num.partitions=1
+            transaction.state.log.replication.factor=1
+            transaction.state.log.min.isr=1
+            transaction.state.log.num.partitions=1
+            group.initial.rebalance.delay.ms=0
+            """
+        )
+        identity = "YmxhY2tib2FyZC10ZXN0cw"
+        run(*self.java, "kafka.tools.StorageTool", "format", "-t", identity, "-c", settings)
+        self.broker = self.spawn("broker", *self.java, "kafka.Kafka", settings)
+        run(JDK / "javac", "-cp", jars.read_text(), "-d", self.folder, HERE / "Topics.java")
+        self.await_broker()
+
+    def await_broker(self) -> None:
+        until("the broker listens", lambda: self.broker.require_alive() or listens(self.ports[0]))
+
+    def restart_broker(self, seconds: float) -> None:
+        self.broker.restart(seconds)
+        self.await_broker()
+
+    def topics(self, *arguments: Any) -> list[Any]:
+        return [*self.java, "Topics", f"127.0.0.1:{self.ports[0]}", *arguments]
+
+    def admin(self, verb: str, name: str, number: int = 0) -> None:
+        run(*self.topics(verb, name, number))
+
+    def producer(self, topic: str) -> Process:
+        return self.spawn(f"producer-{topic}", *self.topics("produce", topic))
+
+    def produce(self, topic: str, lines: Iterable[str]) -> None:
+        producer = self.producer(topic)
+        producer.write(lines)
+        producer.finish()
+
+    def dump(self, topic: str, least: int) -> Iterable[list[str]]:
+        """Each committed record's key, value and headers. It may give fewer if time runs out."""
+        command = ["timeout", PATIENCE_SECONDS, *self.topics("dump", topic, least)]
+        with subprocess.Popen(map(str, command), stdout=subprocess.PIPE, text=True) as dump:
+            yield from (line.rstrip("\n").split("\t") for line in dump.stdout or [])
+
+    def blackboard(self, *arguments: Any) -> str:
+        return run(self.home / "blackboard", *arguments, "--cluster", self.cluster)
+
+    def start_cluster(self, nodes: int, memory_mb: int) -> None:
+        self.blackboard("cluster", "up", "--nodes", nodes, "--port", 0, "--memory", memory_mb)
+
+    def node_pids(self) -> list[int]:
+        status = json.loads(self.blackboard("cluster", "status", "--json"))
+        return [node["pid"] for node in status["nodes"]]
+
+    def restart_nodes(self, pids: Iterable[int], seconds: float) -> None:
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        time.sleep(seconds)
+        self.blackboard("cluster", "up")
+
+    def close(self) -> None:
+        for process in self.processes:
+            process.child.kill()
+            process.child.wait()
+        if self.cluster.exists():
+            self.blackboard("cluster", "down")

@@ -1,0 +1,138 @@
+"""`meridian traffic --kafka` on a ring road, whose weights may only rise."""
+
+import json
+import signal
+import threading
+import urllib.error
+import urllib.request
+from collections.abc import Callable
+from http.client import HTTPException
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
+
+from rig import Process, Rig, free_ports, require, run, say, until
+
+# These edges get new weights in turn. Each of the others gets one, so a skipped record shows.
+BUSY_EDGES = 5000
+EDGES = 60_000
+HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+class Relay(ThreadingHTTPServer):
+    """Stands before the service, so that a reader can be paused just as its request sets out."""
+
+    def __init__(self, service: str) -> None:
+        super().__init__(("127.0.0.1", 0), Forwarding)
+        self.service = service
+        self.before_next: list[Callable[[], None]] = []
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def handle_error(self, *_: Any) -> None:
+        """The reader meets a closed connection, as it would without the relay."""
+
+
+class Forwarding(BaseHTTPRequestHandler):
+    server: Relay
+
+    def do_POST(self) -> None:
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        require(len(body) == int(self.headers["Content-Length"]), "the reader was killed")
+        while self.server.before_next:
+            self.server.before_next.pop()()
+        key = {"Idempotency-Key": self.headers["Idempotency-Key"]}
+        try:
+            reply = HTTP.open(urllib.request.Request(self.server.service + self.path, body, key))
+        except urllib.error.HTTPError as error:
+            reply = error
+        text = reply.read()
+        self.send_response_only(reply.status)
+        self.send_header("Content-Length", str(len(text)))
+        self.end_headers()
+        self.wfile.write(text)
+
+
+class Traffic:
+    def __init__(self, rig: Rig) -> None:
+        self.rig = rig
+        self.wanted: dict[int, int] = {}
+        self.seen: dict[int, int] = {}
+        self.seen_run = 0
+        self.bad: dict[str, str] = {}
+        self.count = 0
+        graph = rig.folder / "ring.gr"
+        graph.write_text("".join(f"a {v} {v % EDGES + 1} 1\n" for v in range(1, EDGES + 1)))
+        self.meridian = rig.home / "meridian"
+        run(self.meridian, "load", "--cluster", rig.cluster, graph, "--partitions", 4)
+        (port,) = free_ports(1)
+        self.url = f"http://127.0.0.1:{port}"
+        serve = ["serve", "--cluster", rig.cluster, "--port", port, "--warm-up", 0]
+        self.service = rig.spawn("service", self.meridian, *serve)
+
+    def connect(self, copies: int) -> None:
+        self.rig.admin("create", "traffic", 4)
+        self.producer = self.rig.producer("traffic")
+        self.relays = [Relay(self.url) for _ in range(copies)]
+        self.connectors = [self.reader(relay) for relay in self.relays]
+
+    def reader(self, relay: Relay) -> Process:
+        url = f"http://127.0.0.1:{relay.server_port}"
+        command = [self.meridian, "traffic", "--url", url, *self.rig.kafka, "--topic", "traffic"]
+        return self.rig.spawn(f"traffic-{self.relays.index(relay)}", *command)
+
+    def faults(self) -> dict[str, Callable[[], None]]:
+        return {"kill-service": lambda: self.service.restart(2), "late-rows": self.send_late}
+
+    def send_late(self) -> None:
+        """The request arrives once the other reader has sent newer rows for its edges."""
+        woken = threading.Event()
+        self.relays[0].before_next.append(lambda: self.connectors[0].pause(40) or woken.set())
+        until("a paused reader wakes", woken.is_set)
+
+    def feed(self, count: int) -> None:
+        self.producer.write([self.record() for _ in range(count // 20)])
+
+    def record(self) -> str:
+        self.count += 1
+        edge = self.count % BUSY_EDGES + 1
+        if self.count % 400 == 0:
+            text, cause = [
+                (f"{edge},{edge + 1},-{self.count}", "weight"),
+                (f"{edge},{EDGES + self.count},5", "unknown vertex"),
+                (f"{edge},{edge + 1},2\\nnot row {self.count}", "line 2"),
+            ][self.count // 400 % 3]
+            self.bad[text] = cause
+            return f"{edge}\t{text}"
+        edges = [edge]
+        if self.count % 10 == 1 and BUSY_EDGES + self.count // 10 + 1 < EDGES:
+            edges.append(BUSY_EDGES + self.count // 10 + 1)
+        self.wanted.update({it: 10 + self.count for it in edges})
+        return f"{edge}\t" + "\\n".join(f"{it},{it + 1},{10 + self.count}" for it in edges)
+
+    def observe(self) -> None:
+        try:
+            with HTTP.open(self.url + "/v1/traffic?stale=ok", timeout=5) as reply:
+                page = json.load(reply)
+        except (OSError, HTTPException):
+            return
+        if page["run"] < self.seen_run:
+            return
+        now = {row[0]: row[2] for row in page["rows"]}
+        for edge, before in self.seen.items():
+            if now.get(edge, 0) < before:
+                require(False, f"edge {edge} went back from {before} to {now.get(edge)}")
+        self.seen, self.seen_run = now, page["run"]
+
+    def check(self) -> None:
+        self.producer.finish()
+        until("every edge has its last weight", lambda: self.observe() or self.seen == self.wanted)
+        until("every bad record is set aside", self.has_set_aside_all)
+        for connector in self.connectors:
+            connector.stop(signal.SIGTERM)
+        self.observe()
+        say(f"traffic: {self.count:,} records held, of which {len(self.bad)} were set aside")
+
+    def has_set_aside_all(self) -> bool:
+        aside = list(self.rig.dump("traffic.rejected", len(self.bad)))
+        for _, text, cause, _ in aside:
+            require(text in self.bad and self.bad[text] in cause, f"{text} is rejected: {cause}")
+        return {it[1] for it in aside} == set(self.bad)
