@@ -10,6 +10,7 @@ import meridian.graph.Graph;
 import meridian.graph.GraphParts;
 import meridian.graph.GraphSource;
 import meridian.graph.StoredGraph;
+import meridian.graph.StoredMap;
 import meridian.graph.StoredParts;
 import meridian.osm.OpenStreetMap;
 import org.jspecify.annotations.Nullable;
@@ -49,16 +50,19 @@ public final class GraphOptions {
     return made;
   }
 
-  /** Only a map is read into the heap. */
+  /** The graph stays outside the heap. */
   GraphParts parts(Path file, Columns columns, StepPrinter progress) {
     return made(file).orElseGet(() -> stored(file, columns, progress));
   }
 
   private GraphParts stored(Path file, Columns columns, StepPrinter progress) {
-    if (isMap(file)) {
-      return StoredParts.of(read(file, progress), StoredParts.BLOCK_SIZE, columns);
-    }
     progress.accept("Reading " + file);
+    if (isMap(file)) {
+      StoredMap map =
+          OpenStreetMap.store(file, StoredParts.BLOCK_SIZE, columns, progress, progress);
+      progress.accept(counts(map.nodes().vertexCount(), map.nodes().edgeCount()));
+      return StoredParts.of(map);
+    }
     StoredGraph graph = Dimacs.store(file, coordinates, columns, progress);
     progress.accept(counts(graph.vertexCount(), graph.edgeCount()));
     return StoredParts.of(graph, columns);

@@ -3,7 +3,6 @@ package meridian.cut;
 import blackboard.wire.Digests;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import meridian.graph.StreetMap;
 
 /** The start of a SHA-256. Unlike a hash code, it does not let small edits cancel out. */
 public final class Fingerprint {
@@ -34,11 +33,11 @@ public final class Fingerprint {
     return this;
   }
 
-  public Fingerprint add(StreetMap streets) {
-    for (StreetMap.Way way : streets.ways()) {
-      add(way.street().toString().chars().toArray()).add(way.directions()).add(way.nodes());
-    }
-    return add(streets.owners());
+  public Fingerprint add(byte[] bytes) {
+    add(bytes.length);
+    flush();
+    digest.update(bytes);
+    return this;
   }
 
   public long finish() {

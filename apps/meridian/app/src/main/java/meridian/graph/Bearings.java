@@ -4,7 +4,6 @@ import com.carrotsearch.hppc.IntArrayDeque;
 import java.util.SplittableRandom;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import meridian.graph.StoredGraph.Plane;
 
 /**
  * Estimates where the vertices of a graph without coordinates lie, from how many edges away they

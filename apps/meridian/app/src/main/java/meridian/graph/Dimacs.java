@@ -17,9 +17,9 @@ public final class Dimacs {
   private static final int LINES_PER_REPORT = 1 << 20;
 
   /** What the columns take, with those of {@link StoredParts}. */
-  private static final long BYTES_PER_VERTEX = 56;
+  private static final long BYTES_PER_VERTEX = 64;
 
-  private static final long BYTES_PER_EDGE = 28;
+  private static final long BYTES_PER_EDGE = 20;
 
   private final Path file;
   private final Columns columns;
@@ -47,7 +47,7 @@ public final class Dimacs {
     this.file = file;
     this.columns = columns;
     pace = new Pace(progress, "", 0);
-    edges = columns.ints(3 * 1024);
+    edges = columns.empty();
   }
 
   public static Graph read(Path file) {
@@ -101,7 +101,7 @@ public final class Dimacs {
           "the p line counts %d edges but the file has %d; if it is complete, correct the p line"
               .formatted(declaredEdges, edgeCount));
     }
-    StoredGraph.Ids ids = vertexIds();
+    SortedIds ids = vertexIds();
     if (ids.count() == 0) {
       throw new BadInputException(
           file + ": the graph is empty; expected \"a FROM TO WEIGHT\" lines");
@@ -113,7 +113,9 @@ public final class Dimacs {
           int held = edges.intAt(place);
           edges.setInt(place, ids.rankOf(held < 0 ? largeIds.get(~held) : held));
         });
-    return StoredGraph.of(ids, edges, edgeCount, columns);
+    StoredGraph graph = StoredGraph.of(ids, edges, edgeCount, columns);
+    edges.discard();
+    return graph;
   }
 
   private static long placeOfEnd(long end) {
@@ -121,12 +123,9 @@ public final class Dimacs {
   }
 
   private void add(int tail, int head, int weight) {
-    if (12 * edgeCount == edges.bytes().byteSize()) {
-      edges = columns.doubled(edges);
-    }
-    edges.setInt(3 * edgeCount, tail);
-    edges.setInt(3 * edgeCount + 1, head);
-    edges.setInt(3 * edgeCount + 2, weight);
+    edges.putInt(3 * edgeCount, tail);
+    edges.putInt(3 * edgeCount + 1, head);
+    edges.putInt(3 * edgeCount + 2, weight);
     if (++edgeCount % LINES_PER_REPORT == 0) {
       pace.mention("read %,d edges".formatted(edgeCount));
     }
@@ -171,7 +170,7 @@ public final class Dimacs {
     return ~place;
   }
 
-  private StoredGraph.Ids vertexIds() {
+  private SortedIds vertexIds() {
     if (problemLine > 0 && greatestId <= declaredVertices) {
       int first = leastId == 0 ? 0 : 1;
       int last = declaredVertices - (leastId == 0 && greatestId < declaredVertices ? 1 : 0);
@@ -197,17 +196,17 @@ public final class Dimacs {
         count);
   }
 
-  private StoredGraph.Ids stored(LongStream ascending, int count) {
+  private SortedIds stored(LongStream ascending, int count) {
     Column values = columns.longs(count);
     var each = ascending.iterator();
     for (int rank = 0; rank < count; rank++) {
       values.setLong(rank, each.nextLong());
     }
-    return new StoredGraph.Ids(values, count);
+    return new SortedIds(values, count);
   }
 
-  private StoredGraph.Plane readCoordinates(Words words, StoredGraph.Ids ids) throws IOException {
-    var plane = new StoredGraph.Plane(columns, ids.count());
+  private Plane readCoordinates(Words words, SortedIds ids) throws IOException {
+    var plane = new Plane(columns, ids.count());
     var placed = new BitSet();
     while (words.nextLine()) {
       switch (words.kind()) {

@@ -37,6 +37,26 @@ public record Graph(
     this(ids, firstEdge, heads, weights, coordinates, null, null);
   }
 
+  /** A count of vertices or the like, which is refused if it is beyond {@link #MAX_SIZE}. */
+  public static int checkedSize(long count) {
+    if (count > MAX_SIZE) {
+      throw new BadInputException(
+          "the graph is too large: it has over %,d vertices or ways".formatted(MAX_SIZE));
+    }
+    return (int) count;
+  }
+
+  /** Refuses a graph that cannot fit the heap. */
+  static void requireHeap(int vertices, long edges) {
+    long bytes = 24L * vertices + 10 * edges;
+    long most = Runtime.getRuntime().maxMemory();
+    if (bytes > most || edges > MAX_SIZE) {
+      throw new BadInputException(
+          "this command holds the whole graph, which needs over %d MiB of memory, and it has %d"
+              .formatted(bytes >> 20, most >> 20));
+    }
+  }
+
   public boolean isMap() {
     return split != null;
   }

@@ -22,8 +22,8 @@ public interface GraphParts {
   /** The id that has this many lesser ones. */
   long idAt(int rank);
 
-  /** The whole graph, if it is a map with a {@link SplitMap}. */
-  default @Nullable Graph map() {
+  /** What else a map has, if the graph is one. Its nodes have the numbers of these vertices. */
+  default @Nullable StoredMap map() {
     return null;
   }
 

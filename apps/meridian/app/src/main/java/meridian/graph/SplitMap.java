@@ -1,8 +1,6 @@
 package meridian.graph;
 
-import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import meridian.rules.Weights;
 
 /**
@@ -19,7 +17,11 @@ public record SplitMap(Graph graph, int[] firstVertex) {
 
   /** Whether the map has destination-only roads. This reads every label. */
   public boolean hasZones() {
-    return Arrays.stream(graph.ids()).anyMatch(label -> Copy.network(label) != Copy.MAIN_NETWORK);
+    return hasZones(graph.ids());
+  }
+
+  static boolean hasZones(long[] labels) {
+    return Arrays.stream(labels).anyMatch(label -> Copy.network(label) != Copy.MAIN_NETWORK);
   }
 
   public int start(int node) {
@@ -33,38 +35,6 @@ public record SplitMap(Graph graph, int[] firstVertex) {
   /** The node's own vertex and its copies. */
   public int count(int node) {
     return firstVertex[node + 1] - firstVertex[node];
-  }
-
-  /** Some nodes as a map of their own, with the edges that touch one of the first few. */
-  public SplitMap of(int[] nodes, int few) {
-    int[] first = new int[nodes.length + 1];
-    Arrays.setAll(first, i -> i == 0 ? 0 : count(nodes[i - 1]));
-    Arrays.parallelPrefix(first, Integer::sum);
-    int[] kept =
-        IntStream.of(nodes).flatMap(node -> IntStream.range(end(node), end(node + 1))).toArray();
-    var numbers = new IntIntHashMap(kept.length);
-    for (int v = 0; v < kept.length; v++) {
-      numbers.put(kept[v], v);
-    }
-    var edges = new EdgeList(2 * kept.length);
-    for (int tail = 0; tail < kept.length; tail++) {
-      for (int e = graph.firstEdge()[kept[tail]]; e < graph.firstEdge()[kept[tail] + 1]; e++) {
-        int head = numbers.getOrDefault(graph.heads()[e], -1);
-        if (head >= 0 && Math.min(tail, head) < first[few]) {
-          edges.add(tail, head, graph.weights()[e]);
-        }
-      }
-    }
-    Graph part = edges.toGraph(IntStream.of(kept).mapToLong(v -> graph.ids()[v]).toArray());
-    Graph.Coordinates at = graph.coordinates();
-    return new SplitMap(
-        at == null
-            ? part
-            : part.withCoordinates(
-                new Graph.Coordinates(
-                    IntStream.of(kept).map(v -> at.longitudes()[v]).toArray(),
-                    IntStream.of(kept).map(v -> at.latitudes()[v]).toArray())),
-        first);
   }
 
   /**

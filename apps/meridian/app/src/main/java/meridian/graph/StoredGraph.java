@@ -7,52 +7,13 @@ import org.jspecify.annotations.Nullable;
  * A {@link Graph} outside the heap, with any number of edges.
  *
  * @param firstArc longs, one more than there are vertices
- * @param arcs each edge's head in the high half, and its weight in the low
+ * @param arcs each edge as an {@link #arc}
  */
-public record StoredGraph(Ids ids, Column firstArc, Column arcs, @Nullable Plane coordinates) {
-  /** Ascending ids. */
-  public record Ids(Column values, int count) {
-    long at(int rank) {
-      return values.longAt(rank);
-    }
-
-    /** How many ids are less than this one, or -1 if it is not among them. */
-    int rankOf(long id) {
-      if (count == 0 || id < at(0)) {
-        return -1;
-      }
-      long offset = id - at(0);
-      if (offset < count && at((int) offset) == id) {
-        return (int) offset;
-      }
-      int low = 0;
-      for (int high = count - 1; low < high; ) {
-        int middle = (low + high) >>> 1;
-        if (at(middle) < id) {
-          low = middle + 1;
-        } else {
-          high = middle;
-        }
-      }
-      return at(low) == id ? low : -1;
-    }
-  }
-
-  /** Two ints for each vertex. */
-  public record Plane(Column x, Column y) {
-    Plane(Columns columns, int count) {
-      this(columns.ints(count), columns.ints(count));
-    }
-
-    void set(int vertex, int east, int north) {
-      x.setInt(vertex, east);
-      y.setInt(vertex, north);
-    }
-  }
-
+public record StoredGraph(
+    SortedIds ids, Column firstArc, Column arcs, @Nullable Plane coordinates) {
   static StoredGraph of(Graph graph, Columns columns) {
     int count = graph.vertexCount();
-    var ids = new Ids(columns.longs(count), count);
+    var ids = new SortedIds(columns.longs(count), count);
     Column first = columns.longs(count + 1L);
     Column arcs = columns.longs(graph.edgeCount());
     Graph.Coordinates at = graph.coordinates();
@@ -75,20 +36,15 @@ public record StoredGraph(Ids ids, Column firstArc, Column arcs, @Nullable Plane
    *
    * @param edges ints: each edge's tail, head and weight
    */
-  static StoredGraph of(Ids ids, Column edges, long edgeCount, Columns columns) {
+  static StoredGraph of(SortedIds ids, Column edges, long edgeCount, Columns columns) {
     Column first = columns.longs(ids.count() + 1L);
     for (long e = 0; e < edgeCount; e++) {
-      int tail = edges.intAt(3 * e);
-      first.setLong(tail, first.longAt(tail) + 1);
+      first.addToLong(edges.intAt(3 * e), 1);
     }
-    for (int v = 0; v < ids.count(); v++) {
-      first.setLong(v + 1L, first.longAt(v + 1L) + first.longAt(v));
-    }
-    Column arcs = columns.longs(edgeCount);
+    Column arcs = columns.longs(first.sumUpLongs(ids.count() + 1L));
     for (long e = 0; e < edgeCount; e++) {
-      int tail = edges.intAt(3 * e);
-      first.setLong(tail, first.longAt(tail) - 1);
-      arcs.setLong(first.longAt(tail), arc(edges.intAt(3 * e + 1), edges.intAt(3 * e + 2)));
+      long place = first.addToLong(edges.intAt(3 * e), -1);
+      arcs.setLong(place, arc(edges.intAt(3 * e + 1), edges.intAt(3 * e + 2)));
     }
     long kept = 0;
     for (int v = 0; v < ids.count(); v++) {
@@ -105,7 +61,8 @@ public record StoredGraph(Ids ids, Column firstArc, Column arcs, @Nullable Plane
     return new StoredGraph(ids, first, arcs, null);
   }
 
-  static long arc(int head, int weight) {
+  /** An edge's head in the high half, and its weight in the low. */
+  public static long arc(int head, int weight) {
     return (long) head << 32 | weight;
   }
 
@@ -134,13 +91,7 @@ public record StoredGraph(Ids ids, Column firstArc, Column arcs, @Nullable Plane
   }
 
   Graph toGraph() {
-    long bytes = 24L * vertexCount() + 10 * edgeCount();
-    long most = Runtime.getRuntime().maxMemory();
-    if (bytes > most || edgeCount() > Graph.MAX_SIZE) {
-      throw new BadInputException(
-          "this command holds the whole graph, which needs over %d MiB of memory, and it has %d"
-              .formatted(bytes >> 20, most >> 20));
-    }
+    Graph.requireHeap(vertexCount(), edgeCount());
     int count = vertexCount();
     return new Graph(
         ids.values().longs(0, count),

@@ -2,34 +2,38 @@ package meridian.osm;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import meridian.graph.Graph;
+import meridian.graph.Columns;
+import meridian.graph.Plane;
+import meridian.graph.SpatialGraph;
 
 /** Turns restrictions of every form into one: the sequences of segments that no car may drive. */
 final class Bans {
   /** The nodes of a restricted movement; the last is -1 if it leads off the roads for cars. */
   private record Movement(int from, List<Integer> via, int to) {}
 
-  private final Extract extract;
-  private final Network network;
-  private final Graph graph;
-  private final Set<List<Integer>> banned = new HashSet<>();
+  private final NumberedRoads roads;
+  private final SpatialGraph graph;
+  private final Runs runs;
 
-  private Bans(Extract extract, Network network) {
-    this.extract = extract;
-    this.network = network;
-    this.graph = network.graph();
+  /** The ways of the restriction at hand, each of which is asked for several times. */
+  private final Map<Long, List<Integer>> lines = new HashMap<>();
+
+  private Bans(NumberedRoads roads, SpatialGraph graph, Runs runs) {
+    this.roads = roads;
+    this.graph = graph;
+    this.runs = runs;
   }
 
-  static Set<List<Integer>> of(Extract extract, Network network, Report report) {
-    var bans = new Bans(extract, network);
-    extract.restrictions.forEach((id, kept) -> {
-      Restriction rule = kept.value();
+  static Runs of(
+      Extract extract, NumberedRoads roads, SpatialGraph graph, Columns columns, Report report) {
+    var runs = new Runs(graph.edgeCount(), columns);
+    extract.restrictions.forEach((rule, id) -> {
+      var bans = new Bans(roads, graph, runs);
       List<Movement> movements = bans.movements(rule);
       if (movements.isEmpty()) {
         report.leftOut(
@@ -37,7 +41,7 @@ final class Bans {
       }
       movements.forEach(movement -> bans.ban(movement, rule.isOnly(), movements));
     });
-    return bans.banned;
+    return runs;
   }
 
   private List<Movement> movements(Restriction rule) {
@@ -60,7 +64,7 @@ final class Bans {
             }
           }
         }
-        found.removeIf(movement -> segments(movement).contains(-1));
+        found.removeIf(movement -> segments(movement).contains(-1L));
         // Ways should end at the junction. If one runs through it, the kind says which part counts.
         boolean whole = rule.from().length > 1 || rule.to().length > 1;
         List<Movement> fitting = found.stream().filter(m -> fits(m, rule.kind())).toList();
@@ -70,12 +74,8 @@ final class Bans {
     return all;
   }
 
-  /** The vertices of a way, with -1 for a node that is none; empty if it is no road. */
   private List<Integer> vertices(long way) {
-    Extract.Kept<Extract.Way> kept = extract.ways.get(way);
-    return kept == null
-        ? List.of()
-        : Arrays.stream(kept.value().nodes()).mapToObj(network::vertexOf).toList();
+    return lines.computeIfAbsent(way, roads::vertices);
   }
 
   private boolean leadsOff(long way, int vertex) {
@@ -101,7 +101,7 @@ final class Bans {
     if (rule.viaWays().length > 0) {
       vias = vertices(fromWay).stream().distinct().map(start -> chain(start, rule.viaWays()));
     } else if (rule.viaNodes().length > 0) {
-      vias = Stream.of(Arrays.stream(rule.viaNodes()).mapToObj(network::vertexOf).toList());
+      vias = Stream.of(Arrays.stream(rule.viaNodes()).mapToObj(roads::vertexOf).toList());
     } else {
       List<Integer> shared = new ArrayList<>(vertices(fromWay));
       shared.retainAll(rule.to().length == 1 ? vertices(rule.to()[0]) : List.of());
@@ -136,7 +136,7 @@ final class Bans {
   }
 
   /** The segments of a movement, with -1 for one that may not be driven. */
-  private List<Integer> segments(Movement movement) {
+  private List<Long> segments(Movement movement) {
     List<Integer> nodes = new ArrayList<>(movement.via());
     nodes.addFirst(movement.from());
     if (movement.to() >= 0) {
@@ -165,33 +165,33 @@ final class Bans {
   }
 
   private double heading(int from, int to) {
-    Graph.Coordinates at = Objects.requireNonNull(graph.coordinates());
+    Plane at = graph.order().plane();
     double east =
-        (at.longitudes()[to] - at.longitudes()[from])
-            * Math.cos(Math.toRadians(at.latitudes()[from] / 1e6));
-    return Math.atan2(at.latitudes()[to] - at.latitudes()[from], east);
+        (at.x().intAt(to) - at.x().intAt(from))
+            * Math.cos(Math.toRadians(at.y().intAt(from) / 1e6));
+    return Math.atan2(at.y().intAt(to) - at.y().intAt(from), east);
   }
 
   /** An "only" bans each way of straying from all of its movements. */
   private void ban(Movement movement, boolean only, List<Movement> all) {
-    List<Integer> segments = segments(movement);
+    List<Long> segments = segments(movement);
     if (!only) {
-      banned.add(segments);
+      runs.ban(segments);
       return;
     }
     for (int driven = 1; driven <= movement.via().size(); driven++) {
       int node = movement.via().get(driven - 1);
-      for (int edge = graph.firstEdge()[node]; edge < graph.firstEdge()[node + 1]; edge++) {
-        List<Integer> tried = new ArrayList<>(segments.subList(0, driven));
+      for (long edge = graph.first(node); edge < graph.first(node + 1); edge++) {
+        List<Long> tried = new ArrayList<>(segments.subList(0, driven));
         tried.add(edge);
         if (all.stream().map(this::segments).noneMatch(allowed -> begins(allowed, tried))) {
-          banned.add(tried);
+          runs.ban(tried);
         }
       }
     }
   }
 
-  private static boolean begins(List<Integer> whole, List<Integer> start) {
+  private static boolean begins(List<Long> whole, List<Long> start) {
     return whole.size() >= start.size() && whole.subList(0, start.size()).equals(start);
   }
 }

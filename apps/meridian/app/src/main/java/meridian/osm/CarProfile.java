@@ -69,17 +69,25 @@ record CarProfile(Direction forward, Direction backward, boolean ferry, long cro
 
   /** Empty for a way that is neither a highway nor a ferry. */
   static Optional<CarProfile> of(Map<String, String> tags) {
-    String route = tags.getOrDefault("route", "");
-    boolean ferry = route.equals("ferry") || route.equals("shuttle_train");
-    if (!ferry && !tags.containsKey("highway")) {
+    if (!isHighwayOrFerry(tags)) {
       return Optional.empty();
     }
+    boolean ferry = isFerry(tags);
     return Optional.of(
         new CarProfile(
             direction(tags, ferry, "forward"),
             direction(tags, ferry, "backward"),
             ferry,
             ferry ? seconds(tags.getOrDefault("duration", "")) : 0));
+  }
+
+  static boolean isHighwayOrFerry(Map<String, String> tags) {
+    return tags.containsKey("highway") || isFerry(tags);
+  }
+
+  private static boolean isFerry(Map<String, String> tags) {
+    String route = tags.getOrDefault("route", "");
+    return route.equals("ferry") || route.equals("shuttle_train");
   }
 
   boolean isClosed() {

@@ -1,9 +1,8 @@
 package meridian.osm;
 
 import com.carrotsearch.hppc.IntIntHashMap;
-import java.util.Arrays;
-import meridian.graph.Earth;
-import meridian.graph.Graph;
+import java.util.stream.IntStream;
+import meridian.graph.Plane;
 import meridian.graph.Street;
 
 /**
@@ -14,32 +13,39 @@ import meridian.graph.Street;
 final class DrivingSides {
   private static final int SQUARE_MILLIONTHS = 250_000;
 
-  private final Extract extract;
+  private final Plane positions;
   private final IntIntHashMap clockwiseLeadBySquare = new IntIntHashMap();
   private int clockwiseLead;
 
-  DrivingSides(Extract extract) {
-    this.extract = extract;
-    for (Extract.Kept<Extract.Way> kept : extract.ways.values()) {
-      Extract.Way way = kept.value();
-      if (way.street().is(Street.ROUNDABOUT) && way.profile().backward().verdict().isClosed()) {
-        vote(places(way));
-      }
-    }
+  DrivingSides(Plane positions) {
+    this.positions = positions;
   }
 
-  boolean keepsLeft(Extract.Way way) {
-    int[] places = places(way);
-    int nearby = places.length == 0 ? 0 : clockwiseLeadBySquare.get(square(places[0]));
+  /** It may be asked once all roads have had their vote. */
+  boolean keepsLeft(Road road) {
+    int nearby = 0;
+    for (long place : road.nodes()) {
+      if (place >= 0) {
+        nearby = clockwiseLeadBySquare.get(square((int) place));
+        break;
+      }
+    }
     return (nearby == 0 ? clockwiseLead : nearby) > 0;
   }
 
-  private void vote(int[] ring) {
-    Graph.Coordinates at = extract.positions;
+  void vote(Road road) {
+    if (!road.street().is(Street.ROUNDABOUT) || road.isOpen(false)) {
+      return;
+    }
+    int[] ring =
+        IntStream.range(0, road.nodes().length)
+            .map(road::node)
+            .filter(place -> place >= 0)
+            .toArray();
     double degrees = 0;
     for (int i = 2; i < ring.length; i++) {
       double turn =
-          Earth.bearing(at, ring[i - 1], ring[i]) - Earth.bearing(at, ring[i - 2], ring[i - 1]);
+          positions.bearing(ring[i - 1], ring[i]) - positions.bearing(ring[i - 2], ring[i - 1]);
       degrees += Math.IEEEremainder(turn, 360);
     }
     if (degrees != 0) {
@@ -48,15 +54,8 @@ final class DrivingSides {
     }
   }
 
-  private int[] places(Extract.Way way) {
-    return Arrays.stream(way.nodes())
-        .mapToInt(extract::placeOf)
-        .filter(place -> place >= 0)
-        .toArray();
-  }
-
   private int square(int place) {
-    return (Math.floorDiv(extract.positions.longitudes()[place], SQUARE_MILLIONTHS) << 16)
-        + Math.floorDiv(extract.positions.latitudes()[place], SQUARE_MILLIONTHS);
+    return (Math.floorDiv(positions.x().intAt(place), SQUARE_MILLIONTHS) << 16)
+        + Math.floorDiv(positions.y().intAt(place), SQUARE_MILLIONTHS);
   }
 }

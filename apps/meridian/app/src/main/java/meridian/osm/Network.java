@@ -1,170 +1,199 @@
 package meridian.osm;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.List;
-import java.util.function.Consumer;
-import meridian.graph.BadInputException;
+import java.util.OptionalDouble;
+import java.util.stream.IntStream;
+import meridian.graph.Column;
+import meridian.graph.Columns;
 import meridian.graph.Earth;
-import meridian.graph.EdgeList;
-import meridian.graph.Graph;
+import meridian.graph.RecordList;
+import meridian.graph.ReversedLinks;
+import meridian.graph.SpatialGraph;
+import meridian.graph.StoredGraph;
+import meridian.graph.StoredStreets;
 import meridian.graph.Street;
 import meridian.graph.StreetMap;
-import meridian.rules.WayPage;
 
 /**
- * A map's nodes and directed segments. Every node of a road is a vertex, so that segment speeds can
- * name it.
- *
- * @param local the segments that are only for local traffic
- * @param ferries the segments of ferries
- * @param barriers the nodes that a car may reach but not pass
+ * A map's nodes and directed segments, outside the heap. Every node of a road is a vertex, so that
+ * segment speeds can name it.
  */
-record Network(Graph graph, BitSet local, BitSet ferries, BitSet barriers, StreetMap streets) {
-  /** An editor's new node -n gets this id plus n, far above real ids and exact in JavaScript. */
-  static final long NEW_IDS = 1_000_000_000_000_000L;
+final class Network {
+  /** The roads are worked through by so many districts, so that few pages are in use at once. */
+  private static final int DISTRICTS = 256;
 
-  /** One direction of a segment, between places in the extract. */
-  private record Step(int from, int to, int weight, Access access, boolean forward) {}
+  private static final int LOCAL = 1;
+  private static final int FERRY = 2;
 
-  static long vertexId(long node) {
-    if (node <= -NEW_IDS || node > NEW_IDS) {
-      throw new BadInputException(
-          "node " + node + " has an id beyond 10^15; use 'osmium renumber'");
-    }
-    return node < 0 ? NEW_IDS - node : node;
+  /** Is shown one direction of a segment. */
+  private interface Steps {
+    void accept(int from, int to, boolean forward);
   }
 
-  static Network of(Extract extract, Report report) {
-    var edges = new EdgeList(2 * extract.ids.length);
-    var used = new BitSet();
-    extract.ways.forEach((id, way) -> {
-      noteGaps(extract, id, way.value().nodes(), report);
-      steps(
-          extract,
-          way.value(),
-          step -> {
-            edges.add(step.from(), step.to(), step.weight());
-            used.set(step.from());
-            used.set(step.to());
-          });
-    });
-    long[] ids = used.stream().mapToLong(place -> vertexId(extract.ids[place])).sorted().toArray();
-    int[] vertices = new int[extract.ids.length];
-    var at = new Graph.Coordinates(new int[ids.length], new int[ids.length]);
-    used.stream()
-        .forEach(place -> {
-          vertices[place] = Arrays.binarySearch(ids, vertexId(extract.ids[place]));
-          at.longitudes()[vertices[place]] = extract.positions.longitudes()[place];
-          at.latitudes()[vertices[place]] = extract.positions.latitudes()[place];
+  final SpatialGraph graph;
+  final StoredStreets streets;
+
+  private final NumberedRoads numbered;
+
+  /** For each segment, its street as in {@link StoredStreets}, and the flags above. */
+  private final Column owners;
+
+  private final Column flags;
+  private boolean hasZones;
+
+  Network(NumberedRoads numbered, Columns columns) {
+    this.numbered = numbered;
+    RecordList<Road> roads = byDistrict(numbered, columns);
+    int count = numbered.order.count();
+    Column first = columns.longs(count + 1L);
+    Column wayIds = columns.longs(roads.size());
+    var named = new RecordList<>(Street.class, columns);
+    for (int index = 0; index < roads.size(); index++) {
+      Road road = roads.get(index);
+      named.add(road.street());
+      wayIds.setLong(index, road.street().way());
+      forEachStep(road, (from, _, _) -> first.addToLong(from, 1));
+    }
+    long steps = first.sumUpLongs(count + 1L);
+    graph = new SpatialGraph(numbered.order, first, columns.longs(steps));
+    owners = columns.ints(steps);
+    flags = columns.bytes(steps);
+    for (int index = 0; index < roads.size(); index++) {
+      addSteps(roads.get(index), index);
+    }
+    roads.discard();
+    long kept = 0;
+    for (int node = 0; node < count; node++) {
+      kept = keepBestSteps(node, kept, wayIds);
+    }
+    first.setLong(count, kept);
+    wayIds.discard();
+    streets = new StoredStreets(named, owners, numbered.ways, new ReversedLinks(graph, columns));
+  }
+
+  /** Whether a segment is only for local traffic. */
+  boolean isLocal(long segment) {
+    return (flags.byteAt(segment) & LOCAL) != 0;
+  }
+
+  boolean isFerry(long segment) {
+    return (flags.byteAt(segment) & FERRY) != 0;
+  }
+
+  /** Whether a car may reach a node but not pass it. */
+  boolean isBarrier(int node) {
+    return numbered.barriers.get(node);
+  }
+
+  boolean hasZones() {
+    return hasZones;
+  }
+
+  /** Frees what the finished map does not keep. */
+  void discard() {
+    flags.discard();
+  }
+
+  private static RecordList<Road> byDistrict(NumberedRoads numbered, Columns columns) {
+    RecordList<Road> roads = numbered.roads;
+    Column districts = columns.bytes(roads.size());
+    IntStream.range(0, roads.size())
+        .parallel()
+        .forEach(index -> {
+          long vertex = Arrays.stream(roads.get(index).nodes()).reduce(0, Math::max);
+          districts.setByte(index, (int) (vertex * DISTRICTS / (numbered.order.count() + 1L)));
         });
-    edges.renumber(place -> vertices[place]);
-    Graph graph = edges.toGraph(ids).withCoordinates(at);
-    var sides = new DrivingSides(extract);
-    var streets =
-        new StreetMap(
-            extract.ways.values().stream().map(way -> listed(extract, way.value(), sides)).toList(),
-            new int[graph.edgeCount()]);
-    var network = new Network(graph, new BitSet(), new BitSet(), new BitSet(), streets);
-    network.markSegments(extract, vertices);
-    extract.barriers.forEach((place, verdict) -> {
-      if (verdict.isClosed() && used.get(place)) {
-        network.barriers.set(vertices[place]);
-        report.leftOut(
-            "passages through nodes " + verdict.why(),
-            "node %d (%s)".formatted(extract.ids[place], verdict.tag()));
+    RecordList<Road> grouped = roads.grouped(DISTRICTS, districts::byteAt, columns);
+    districts.discard();
+    return grouped;
+  }
+
+  private static void forEachStep(Road road, Steps out) {
+    for (int i = 1; i < road.nodes().length; i++) {
+      if (road.hasSegmentTo(i) && road.isOpen(true)) {
+        out.accept(road.node(i - 1), road.node(i), true);
       }
-    });
-    return network;
-  }
-
-  private static StreetMap.Way listed(Extract extract, Extract.Way way, DrivingSides sides) {
-    return new StreetMap.Way(
-        sides.keepsLeft(way) ? way.street().with(Street.KEEP_LEFT) : way.street(),
-        (way.profile().forward().verdict().isClosed() ? 0 : WayPage.FORWARD)
-            | (way.profile().backward().verdict().isClosed() ? 0 : WayPage.BACKWARD),
-        Arrays.stream(way.nodes())
-            .map(node -> extract.placeOf(node) < 0 ? WayPage.GAP : vertexId(node))
-            .toArray());
-  }
-
-  /** Ways may share a segment. It belongs to the fastest open one, or else to the fastest. */
-  private void markSegments(Extract extract, int[] vertices) {
-    local.set(0, graph.edgeCount());
-    int[] weights = graph.weights();
-    int count = 0;
-    for (Extract.Kept<Extract.Way> way : extract.ways.values()) {
-      int index = count++;
-      steps(
-          extract,
-          way.value(),
-          step -> {
-            int edge = graph.edge(vertices[step.from()], vertices[step.to()]);
-            Access gate = extract.barriers.getOrDefault(step.to(), Verdict.OPEN).access();
-            boolean isLocal = step.access() != Access.OPEN || gate == Access.LOCAL;
-            if (isLocal == local.get(edge) ? step.weight() <= weights[edge] : !isLocal) {
-              weights[edge] = step.weight();
-              local.set(edge, isLocal);
-              streets.owners()[edge] = StreetMap.owner(index, step.forward());
-            }
-            if (way.value().profile().ferry()) {
-              ferries.set(edge);
-            }
-          });
-    }
-  }
-
-  /** An extract's ways may run past its border, to nodes that it lacks. */
-  private static void noteGaps(Extract extract, long way, long[] nodes, Report report) {
-    for (int i = 1; i < nodes.length; i++) {
-      long missing = extract.placeOf(nodes[i]) < 0 ? nodes[i] : nodes[i - 1];
-      if (extract.placeOf(missing) < 0) {
-        report.leftOut(
-            "segments with a node that the file lacks", "node " + missing + " of way " + way);
+      if (road.hasSegmentTo(i) && road.isOpen(false)) {
+        out.accept(road.node(i), road.node(i - 1), false);
       }
     }
   }
 
-  private static void steps(Extract extract, Extract.Way way, Consumer<Step> out) {
-    int[] places = Arrays.stream(way.nodes()).mapToInt(extract::placeOf).toArray();
-    List<int[]> segments = new ArrayList<>();
-    double wholeMetres = 0;
-    for (int i = 1; i < places.length; i++) {
-      if (places[i - 1] >= 0 && places[i] >= 0 && places[i - 1] != places[i]) {
-        segments.add(new int[] {places[i - 1], places[i]});
-        wholeMetres += Earth.metres(extract.positions, places[i - 1], places[i]);
-      }
-    }
-    CarProfile profile = way.profile();
-    // A duration is that of the whole crossing, whose length is unknown if the extract cuts it.
-    boolean timed =
-        profile.crossingSeconds() > 0
-            && wholeMetres > 0
-            && Arrays.stream(places).allMatch(place -> place >= 0);
-    for (int[] ends : segments) {
-      double metres = Earth.metres(extract.positions, ends[0], ends[1]);
-      for (int side = 0; side < 2; side++) {
-        CarProfile.Direction direction = side == 0 ? profile.forward() : profile.backward();
-        double speed =
-            timed ? wholeMetres * 3.6 / profile.crossingSeconds() : direction.kilometresPerHour();
-        if (!direction.verdict().isClosed()) {
-          TrafficLight light = extract.lights.get(ends[1 - side]);
-          long waitMillis = light == null ? 0 : light.waitMillis(side == 0);
-          out.accept(
-              new Step(
-                  ends[side],
-                  ends[1 - side],
-                  (int) Math.min(Integer.MAX_VALUE, Earth.millis(metres, speed) + waitMillis),
-                  direction.verdict().access(),
-                  side == 0));
-        }
-      }
-    }
+  /** Each node's steps are filled in from the last place to the first. */
+  private void addSteps(Road road, int index) {
+    OptionalDouble timed = crossingSpeed(road);
+    forEachStep(
+        road,
+        (from, to, forward) -> {
+          CarProfile.Direction direction = road.direction(forward);
+          RoadNodes.Passage passage = numbered.passage(to);
+          double metres = graph.order().plane().metres(from, to);
+          long millis = Earth.millis(metres, timed.orElse(direction.kilometresPerHour()));
+          millis += passage.light().map(light -> light.waitMillis(forward)).orElse(0);
+          boolean local =
+              direction.verdict().access() != Access.OPEN
+                  || passage.verdict().access() == Access.LOCAL;
+          long step = graph.firstArc().addToLong(from, -1);
+          graph.arcs().setLong(step, StoredGraph.arc(to, Math.clamp(millis, 0, Integer.MAX_VALUE)));
+          owners.setInt(step, StreetMap.owner(index, forward));
+          flags.setByte(step, (local ? LOCAL : 0) | (road.profile().ferry() ? FERRY : 0));
+        });
   }
 
-  /** The vertex of a node, or -1. */
-  int vertexOf(long node) {
-    return graph.vertexOf(vertexId(node));
+  /** A duration is that of the whole crossing, whose length is unknown if the extract cuts it. */
+  private OptionalDouble crossingSpeed(Road road) {
+    long seconds = road.profile().crossingSeconds();
+    if (seconds == 0 || Arrays.stream(road.nodes()).anyMatch(node -> node < 0)) {
+      return OptionalDouble.empty();
+    }
+    double metres = 0;
+    for (int i = 1; i < road.nodes().length; i++) {
+      metres += graph.order().plane().metres(road.node(i - 1), road.node(i));
+    }
+    return metres > 0 ? OptionalDouble.of(metres * 3.6 / seconds) : OptionalDouble.empty();
+  }
+
+  /**
+   * Makes a node's steps into its segments, and returns where those end. Ways may share a segment.
+   * It belongs to the fastest open one, or else to the fastest, and of equals to the greatest id.
+   */
+  private long keepBestSteps(int node, long start, Column wayIds) {
+    long from = graph.first(node);
+    int count = graph.degree(node);
+    long[] arcs = graph.arcs().longs(from, count);
+    int[] ways = owners.ints(from, count);
+    byte[] marks = flags.bytes(from, count);
+    long[] byHead = new long[count];
+    Arrays.setAll(byHead, i -> (long) graph.order().rank(graph.head(from + i)) << 32 | i);
+    Arrays.sort(byHead);
+    graph.firstArc().setLong(node, start);
+    long edge = start - 1;
+    for (int i = 0; i < count; i++) {
+      int step = (int) byHead[i];
+      boolean shared = i > 0 && byHead[i] >>> 32 == byHead[i - 1] >>> 32;
+      edge += shared ? 0 : 1;
+      int ferry = (marks[step] | (shared ? flags.byteAt(edge) : 0)) & FERRY;
+      if (!shared || beats(marks[step], (int) arcs[step], ways[step], edge, wayIds)) {
+        graph.arcs().setLong(edge, arcs[step]);
+        owners.setInt(edge, ways[step]);
+        flags.setByte(edge, marks[step]);
+      }
+      flags.setByte(edge, flags.byteAt(edge) | ferry);
+    }
+    for (long kept = start; kept <= edge; kept++) {
+      hasZones |= isLocal(kept);
+    }
+    return edge + 1;
+  }
+
+  private boolean beats(int marks, int weight, int owner, long edge, Column wayIds) {
+    if (((marks & LOCAL) != 0) != isLocal(edge)) {
+      return isLocal(edge);
+    }
+    if (weight != graph.weight(edge)) {
+      return weight < graph.weight(edge);
+    }
+    int rival = owners.intAt(edge);
+    return wayIds.longAt(Math.max(owner, ~owner)) > wayIds.longAt(Math.max(rival, ~rival));
   }
 }

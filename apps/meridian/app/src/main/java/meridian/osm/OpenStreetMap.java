@@ -4,7 +4,14 @@ import java.nio.file.Path;
 import java.util.Locale;
 import java.util.function.Consumer;
 import meridian.graph.BadInputException;
+import meridian.graph.Columns;
 import meridian.graph.Graph;
+import meridian.graph.HeapMaps;
+import meridian.graph.Pace;
+import meridian.graph.SpatialGraph;
+import meridian.graph.StoredMap;
+import meridian.graph.StoredParts;
+import meridian.graph.StoredSplit;
 
 /** Reads the roads that cars may use from a PBF or XML file. */
 public final class OpenStreetMap {
@@ -27,27 +34,49 @@ public final class OpenStreetMap {
     return read(file, _ -> {});
   }
 
-  /** Also gives a line for each kind of thing that it left out. */
+  /** Reads a map into the heap, and gives a line for each kind of thing that it left out. */
   public static Graph read(Path file, Consumer<String> notes) {
+    return HeapMaps.of(store(file, StoredParts.BLOCK_SIZE, Columns.TEMPORARY, notes, _ -> {}));
+  }
+
+  /**
+   * Reads a map into columns, so that it may be larger than memory.
+   *
+   * @param notes given a line for each kind of thing that is left out
+   * @param progress told every few seconds what is being done
+   */
+  public static StoredMap store(
+      Path file,
+      int blockSize,
+      Columns columns,
+      Consumer<String> notes,
+      Consumer<String> progress) {
     var report = new Report();
-    var extract =
-        new Extract(
-            file,
-            isPbf(file) ? out -> PbfFile.scan(file, out) : out -> XmlFile.scan(file, out),
-            report);
-    Network network = Network.of(extract, report);
-    States turns = Turns.of(network, Bans.of(extract, network, report));
+    var pace = new Pace(progress, "", 0);
+    Consumer<Elements> scan =
+        isPbf(file) ? out -> PbfFile.scan(file, out) : out -> XmlFile.scan(file, out);
+    var extract = new Extract(file, scan, columns, report, pace);
+    pace.mention("ordering the nodes by position");
+    var roads = new NumberedRoads(extract, blockSize, columns, report);
+    pace.mention("making the segments");
+    var network = new Network(roads, columns);
+    SpatialGraph graph = network.graph;
+    pace.mention("working out turns");
+    Runs bans = Bans.of(extract, roads, graph, columns, report);
+    extract.restrictions.discard();
+    roads.discard();
     report.lines().forEach(notes);
-    Graph graph = network.graph();
     if (graph.edgeCount() == 0) {
       throw new BadInputException(
-          extract.ways.isEmpty()
+          roads.ways.size() == 0
               ? file + ": the map has no roads that cars may use"
               : file + ": the file has roads but not their nodes; extract it again with them");
     }
-    if (graph.ids()[graph.vertexCount() - 1] > Network.NEW_IDS) {
-      notes.accept("Each node with a negative id -N is vertex %d + N".formatted(Network.NEW_IDS));
+    if (graph.order().idAt(graph.vertexCount() - 1) > RoadNodes.NEW_IDS) {
+      notes.accept("Each node with a negative id -N is vertex %d + N".formatted(RoadNodes.NEW_IDS));
     }
-    return graph.withSplit(Splitter.split(network, turns)).withStreets(network.streets());
+    StoredSplit split = Splitter.split(network, Turns.of(network, bans, columns), columns, pace);
+    network.discard();
+    return new StoredMap(graph, split, network.streets);
   }
 }

@@ -1,15 +1,9 @@
 package meridian.osm;
 
+import com.google.protobuf.MessageLite;
 import crosby.binary.BinaryParser;
-import crosby.binary.Fileformat;
 import crosby.binary.Osmformat;
-import crosby.binary.file.BlockInputStream;
-import crosby.binary.file.FileBlock;
-import crosby.binary.file.FileBlockPosition;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +11,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.zip.InflaterInputStream;
 import meridian.graph.BadInputException;
 import meridian.graph.InputFiles;
 import meridian.graph.Numbers;
@@ -26,11 +19,6 @@ import meridian.graph.Numbers;
 final class PbfFile {
   private static final Set<String> KNOWN_FEATURES =
       Set.of("OsmSchema-V0.6", "DenseNodes", "LocationsOnWays", "HistoricalInformation");
-
-  private static final Set<String> KNOWN_BLOCKS = Set.of("OSMHeader", "OSMData");
-
-  /** The format's own limit. */
-  private static final int MAX_BLOCK_BYTES = 32 << 20;
 
   private final Path file;
   private final Elements out;
@@ -45,15 +33,8 @@ final class PbfFile {
   }
 
   private void scan() {
-    try (FileChannel channel = FileChannel.open(file)) {
-      var pass = new Pass(channel);
-      new BlockInputStream(Channels.newInputStream(channel), pass).process();
-      // The library takes the end of the file for the end of the map, even within a block.
-      if (pass.wholeBytes < channel.size()) {
-        throw new BadInputException(
-            "%s: cut short or damaged after byte %d; copy or download it again"
-                .formatted(file, pass.wholeBytes));
-      }
+    try {
+      PbfBlocks.forEach(file, new Pass()::accept);
     } catch (IOException e) {
       throw InputFiles.unreadable(file, e);
     } catch (BadInputException e) {
@@ -64,73 +45,11 @@ final class PbfFile {
   }
 
   private final class Pass extends BinaryParser {
-    private final FileChannel channel;
-    private long wholeBytes;
-
-    Pass(FileChannel channel) {
-      this.channel = channel;
-    }
-
-    /** The format allows other kinds, but a damaged name looks the same and would lose roads. */
-    @Override
-    public boolean skipBlock(FileBlockPosition block) {
-      if (!KNOWN_BLOCKS.contains(block.getType())) {
-        throw new BadInputException(
-            "%s: damaged after byte %d, or it has blocks of the unknown kind \"%s\""
-                .formatted(file, wholeBytes, Numbers.shown(block.getType())));
-      }
-      check(block);
-      return false;
-    }
-
-    /** The library allocates any size that a block claims unpacked, and unpacks no further. */
-    private void check(FileBlockPosition block) {
-      try {
-        long start = channel.position();
-        byte[] packed = Channels.newInputStream(channel).readNBytes(block.getDatasize());
-        channel.position(start);
-        if (packed.length < block.getDatasize()) {
-          return;
-        }
-        Fileformat.Blob blob = Fileformat.Blob.parseFrom(packed);
-        if (blob.getRawSize() > MAX_BLOCK_BYTES) {
-          throw damaged("a block claims more than 32 MiB");
-        }
-        if (blob.hasZlibData() && !unpacksWhole(blob)) {
-          throw damaged("a block fails its checksum; copy or download the file again");
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-
-    /** The checksum is compared only at the end of the stream. */
-    private static boolean unpacksWhole(Fileformat.Blob blob) {
-      try (var in = new InflaterInputStream(blob.getZlibData().newInput())) {
-        in.skipNBytes(blob.getRawSize());
-        return in.read() < 0;
-      } catch (IOException _) {
-        return false;
-      }
-    }
-
-    private BadInputException damaged(String how) {
-      return new BadInputException(
-          "%s: damaged after byte %d: %s".formatted(file, wholeBytes, how));
-    }
-
-    @Override
-    public void handleBlock(FileBlock block) {
-      if (block.getData() == null) {
-        throw new BadInputException(
-            file
-                + ": only zlib compression is supported; write the file again, as with osmium cat");
-      }
-      super.handleBlock(block);
-      try {
-        wholeBytes = channel.position();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+    void accept(MessageLite block) {
+      if (block instanceof Osmformat.HeaderBlock header) {
+        parse(header);
+      } else {
+        parse((Osmformat.PrimitiveBlock) block);
       }
     }
 

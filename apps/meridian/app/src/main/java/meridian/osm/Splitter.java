@@ -1,95 +1,141 @@
 package meridian.osm;
 
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Objects;
-import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import meridian.graph.Column;
+import meridian.graph.Columns;
 import meridian.graph.Copy;
-import meridian.graph.EdgeList;
-import meridian.graph.Graph;
-import meridian.graph.Links;
+import meridian.graph.Pace;
+import meridian.graph.ReversedLinks;
+import meridian.graph.SpatialGraph;
 import meridian.graph.SplitMap;
+import meridian.graph.SplitNode;
+import meridian.graph.StoredSplit;
 
-/** Lays out a car's states as a {@link SplitMap}. A node with one plain state stays one vertex. */
+/** Lays out a car's states as vertices. A node with one plain state stays one vertex. */
 final class Splitter {
   /** Fewer states than this are a scrap of road, unless the map has nothing larger. */
   private static final int LEAST_NETWORK = 1000;
 
-  private Splitter() {}
+  private final SpatialGraph graph;
+  private final States states;
 
-  /** Adds to the states of {@link Turns} those for zones, and gives each a vertex. */
-  static SplitMap split(Network network, States turns) {
-    markTraits(network, turns);
-    States states = ZoneStates.of(turns, network);
-    Graph nodes = network.graph();
-    int[] counts = new int[nodes.vertexCount()];
-    for (int state = 0; state < states.count(); state++) {
-      counts[states.nodes.get(state)]++;
+  /** For each state, the next one at its node, or 0. A node's start is its first. */
+  private final Column next;
+
+  /** For each state but the starts, which of its node's vertices it is. */
+  private final Column laterCopies;
+
+  private Splitter(SpatialGraph graph, States states, Columns columns) {
+    this.graph = graph;
+    this.states = states;
+    long nodeCount = graph.vertexCount();
+    next = columns.ints(states.vertexCount());
+    for (int state = states.vertexCount() - 1; state >= nodeCount; state--) {
+      next.setInt(state, next.intAt(states.node(state)));
+      next.setInt(states.node(state), state);
     }
-    int[] first = new int[nodes.vertexCount() + 1];
-    for (int node = 0; node < counts.length; node++) {
-      boolean plain =
-          counts[node] == 1
-              && states.flags.get(node) == 0
-              && states.networks.get(node) == Copy.MAIN_NETWORK;
-      first[node + 1] = first[node] + (plain ? 1 : counts[node] + 1);
-    }
-    long[] labels = new long[first[counts.length]];
-    int[] vertices = new int[states.count()];
-    var edges = new EdgeList(states.heads.size());
-    for (int state = 0; state < states.count(); state++) {
-      int node = states.nodes.get(state);
-      int vertex = first[node + 1] - counts[node]--;
-      vertices[state] = vertex;
-      labels[first[node]] = nodes.ids()[node];
-      if (vertex != first[node]) {
-        int flags = states.flags.get(state) | (state == node ? Copy.START : 0);
-        labels[vertex] = Copy.label(nodes.ids()[node], flags, states.networks.get(state));
-        if (!states.unfinished.get(state)) {
-          edges.add(vertex, first[node], 0);
-        }
+    laterCopies = columns.ints(states.vertexCount() - nodeCount);
+    for (int node = 0; node < nodeCount; node++) {
+      for (int state = next.intAt(node), copy = 2; state != 0; state = next.intAt(state)) {
+        laterCopies.setInt(state - nodeCount, copy++);
       }
     }
-    for (int state = 0; state < states.count(); state++) {
-      for (int move = states.firstMove.get(state); move < states.firstMove.get(state + 1); move++) {
-        int segment = states.segments.get(move);
-        int weight = segment == States.CROSSING ? SplitMap.CROSSING : nodes.weights()[segment];
-        edges.add(vertices[state], vertices[states.heads.get(move)], weight);
-      }
-    }
-    Graph.Coordinates at = Objects.requireNonNull(nodes.coordinates());
-    var positions =
-        new Graph.Coordinates(repeated(at.longitudes(), first), repeated(at.latitudes(), first));
-    return new SplitMap(edges.toGraph(labels).withCoordinates(positions), first);
   }
 
-  private static int[] repeated(int[] byNode, int[] first) {
-    int[] byVertex = new int[first[byNode.length]];
-    for (int node = 0; node < byNode.length; node++) {
-      Arrays.fill(byVertex, first[node], first[node + 1], byNode[node]);
+  /** Adds to the states of {@link Turns} those for zones, and gives each a vertex. */
+  static StoredSplit split(Network network, States turns, Columns columns, Pace pace) {
+    pace.mention("finding scraps of road");
+    markTraits(network, turns, columns);
+    pace.mention("working out zones");
+    States states = ZoneStates.of(turns, network, columns);
+    pace.mention("making the copies of nodes");
+    var splitter = new Splitter(network.graph, states, columns);
+    var split = new StoredSplit(network.graph, splitter::splitNode, columns);
+    splitter.next.discard();
+    splitter.laterCopies.discard();
+    states.discard();
+    return split;
+  }
+
+  /** Which of its node's vertices a state is. */
+  private int copy(int state) {
+    if (state >= graph.vertexCount()) {
+      return laterCopies.intAt((long) state - graph.vertexCount());
     }
-    return byVertex;
+    boolean plain =
+        next.intAt(state) == 0
+            && states.flags(state) == 0
+            && states.network(state) == Copy.MAIN_NETWORK;
+    return plain ? 0 : 1;
+  }
+
+  /** Whether a free edge leads from a state to its node's own vertex, where trips end. */
+  private boolean hasEndingEdge(int state) {
+    return copy(state) > 0 && !states.unfinished.get(state);
+  }
+
+  private SplitNode splitNode(int node) {
+    int lastCopy;
+    long edges = 0;
+    int state = node;
+    do {
+      lastCopy = copy(state);
+      edges += states.first(state + 1) - states.first(state) + (hasEndingEdge(state) ? 1 : 0);
+      state = next.intAt(state);
+    } while (state != 0);
+    SplitNode split = SplitNode.of(new long[lastCopy + 1], Math.toIntExact(edges));
+    split.labels()[0] = graph.order().id(node);
+    int edge = addState(split, node, 0);
+    for (state = next.intAt(node); state != 0; state = next.intAt(state)) {
+      edge = addState(split, state, edge);
+    }
+    return split;
+  }
+
+  /** Sets a state's label and its edges from the given one on, and returns where those end. */
+  private int addState(SplitNode split, int state, int edge) {
+    int node = states.node(state);
+    int copy = copy(state);
+    if (copy > 0) {
+      int flags = states.flags(state) | (state == node ? Copy.START : 0);
+      split.labels()[copy] = Copy.label(graph.order().id(node), flags, states.network(state));
+    }
+    if (hasEndingEdge(state)) {
+      split.setEdge(edge++, copy, node, 0, 0);
+    }
+    for (long move = states.first(state); move < states.first(state + 1); move++) {
+      long segment = states.segment(move);
+      int weight = segment == States.CROSSING ? SplitMap.CROSSING : graph.weight(segment);
+      int head = states.head(move);
+      split.setEdge(edge++, copy, states.node(head), copy(head), weight);
+    }
+    return edge;
   }
 
   /** Zones cut no trip off, so these flags do not depend on them. */
-  private static void markTraits(Network network, States states) {
-    Links links = states.links();
-    int[] parts = links.strongParts();
-    int[] sizes = Links.sizes(parts);
-    int enough = Math.min(LEAST_NETWORK, Arrays.stream(sizes).max().orElse(0));
-    IntPredicate connected = state -> sizes[parts[state]] >= enough;
-    BitSet wayOut = links.reversed().reach(connected);
-    BitSet wayIn = links.reach(connected);
-    for (int state = 0; state < states.count(); state++) {
+  private static void markTraits(Network network, States states, Columns columns) {
+    var reversed = new ReversedLinks(states, columns);
+    var parts = new StrongParts(states, reversed, columns);
+    int enough = Math.min(LEAST_NETWORK, parts.size(parts.largest()));
+    var connected = new BitSet();
+    IntStream.range(0, states.vertexCount())
+        .filter(state -> parts.size(parts.partOf(state)) >= enough)
+        .forEach(connected::set);
+    parts.discard();
+    BitSet wayOut = Flood.reach(reversed, connected, columns);
+    reversed.discard();
+    BitSet wayIn = Flood.reach(states, connected, columns);
+    for (int state = 0; state < states.vertexCount(); state++) {
       states.mark(
           state,
-          (network.barriers().get(states.nodes.get(state)) ? Copy.BARRIER : 0)
+          (network.isBarrier(states.node(state)) ? Copy.BARRIER : 0)
               | (wayOut.get(state) ? 0 : Copy.NO_WAY_OUT)
               | (wayIn.get(state) ? 0 : Copy.NO_WAY_IN));
     }
-    for (int move = 0; move < states.heads.size(); move++) {
-      if (network.ferries().get(states.segments.get(move))) {
-        states.mark(states.heads.get(move), Copy.BY_FERRY);
+    for (long move = 0, end = states.first(states.vertexCount()); move < end; move++) {
+      if (network.isFerry(states.segment(move))) {
+        states.mark(states.head(move), Copy.BY_FERRY);
       }
     }
   }

@@ -1,75 +1,127 @@
 package meridian.osm;
 
-import com.carrotsearch.hppc.IntArrayList;
 import java.util.BitSet;
-import java.util.stream.IntStream;
+import java.util.List;
+import meridian.graph.Column;
+import meridian.graph.Columns;
 import meridian.graph.Copy;
+import meridian.graph.Graph;
 import meridian.graph.Links;
+import meridian.graph.SpatialGraph;
 
 /**
- * The states that a car can be in, and its moves between them. A state is a node together with what
- * still matters of the way there. State n is that of a car that starts at node n. They are built in
- * order: all of a state's moves, then {@link #finishState}.
+ * The states that a car can be in, and its moves between them, outside the heap. A state is a node
+ * together with what still matters of the way there. State n is that of a car that starts at node
+ * n. It may take all the node's segments, so the first moves have the numbers of those. States are
+ * built in order: all of a state's moves, then {@link #finishState}.
  */
-final class States {
+final class States implements Links {
   /** In place of a segment: the move, within one node, by which a car has crossed a zone. */
-  static final int CROSSING = -1;
-
-  final IntArrayList nodes = new IntArrayList();
-  final IntArrayList firstMove = IntArrayList.from(0);
-  final IntArrayList heads = new IntArrayList();
-
-  /** The segment that each move drives. */
-  final IntArrayList segments = new IntArrayList();
-
-  /** What is known so far of each state, as the flags of a {@link Copy}. */
-  final IntArrayList flags = new IntArrayList();
-
-  /** The open network that each state lies on, as {@link Copy#network} numbers them. */
-  final IntArrayList networks = new IntArrayList();
+  static final long CROSSING = -1;
 
   /** The states in which a trip may not end. */
   final BitSet unfinished = new BitSet();
 
-  States(int nodeCount) {
-    for (int node = 0; node < nodeCount; node++) {
-      add(node);
-    }
+  private final SpatialGraph graph;
+  private final int nodeCount;
+  private final long segmentCount;
+
+  /** These three leave out the starts and their moves, of which the graph tells. */
+  private final Column nodes;
+
+  private final Column moveEnds;
+  private final Column segments;
+
+  private final Column heads;
+  private final Column flags;
+  private final Column networks;
+  private int count;
+  private int finished;
+  private long moveCount;
+
+  States(SpatialGraph graph, Columns columns) {
+    this.graph = graph;
+    nodeCount = graph.vertexCount();
+    segmentCount = graph.edgeCount();
+    count = nodeCount;
+    nodes = columns.empty();
+    moveEnds = columns.empty();
+    segments = columns.empty();
+    heads = columns.ints(segmentCount);
+    flags = columns.ints(nodeCount);
+    networks = columns.ints(nodeCount);
   }
 
-  int count() {
-    return nodes.size();
+  /** The count of states. */
+  @Override
+  public int vertexCount() {
+    return count;
   }
 
-  int add(int node) {
-    nodes.add(node);
-    flags.add(0);
-    networks.add(Copy.MAIN_NETWORK);
-    return nodes.size() - 1;
+  @Override
+  public long first(int state) {
+    return state <= nodeCount ? graph.first(state) : moveEnds.longAt(state - nodeCount - 1L);
   }
 
-  boolean has(int state, int flag) {
-    return (flags.get(state) & flag) != 0;
+  @Override
+  public int head(long move) {
+    return heads.intAt(move);
+  }
+
+  int node(int state) {
+    return state < nodeCount ? state : nodes.intAt((long) state - nodeCount);
+  }
+
+  /** The segment that a move drives. */
+  long segment(long move) {
+    return move < segmentCount ? move : segments.longAt(move - segmentCount);
+  }
+
+  /** What is known so far of a state, as the flags of a {@link Copy}. */
+  int flags(int state) {
+    return flags.intAt(state);
   }
 
   void mark(int state, int more) {
-    flags.set(state, flags.get(state) | more);
+    // A page that is never changed need not be written out again.
+    if (more != 0) {
+      flags.setInt(state, flags(state) | more);
+    }
   }
 
-  void move(int segment, int head) {
-    segments.add(segment);
-    heads.add(head);
+  /** The open network that a state lies on, as {@link Copy#network} numbers them. */
+  int network(int state) {
+    return networks.intAt(state) + Copy.MAIN_NETWORK;
+  }
+
+  void setNetwork(int state, int network) {
+    networks.putInt(state, network - Copy.MAIN_NETWORK);
+  }
+
+  int add(int node) {
+    int state = count;
+    count = Graph.checkedSize(count + 1L);
+    nodes.putInt((long) state - nodeCount, node);
+    flags.putInt(state, 0);
+    setNetwork(state, Copy.MAIN_NETWORK);
+    return state;
+  }
+
+  void move(long segment, int head) {
+    if (moveCount >= segmentCount) {
+      segments.putLong(moveCount - segmentCount, segment);
+    }
+    heads.putInt(moveCount++, head);
   }
 
   void finishState() {
-    firstMove.add(heads.size());
+    if (finished >= nodeCount) {
+      moveEnds.putLong((long) finished - nodeCount, moveCount);
+    }
+    finished++;
   }
 
-  IntStream moves(int state) {
-    return IntStream.range(firstMove.get(state), firstMove.get(state + 1));
-  }
-
-  Links links() {
-    return new Links(firstMove.toArray(), heads.toArray());
+  void discard() {
+    List.of(nodes, moveEnds, segments, heads, flags, networks).forEach(Column::discard);
   }
 }

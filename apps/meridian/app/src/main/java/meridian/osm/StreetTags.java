@@ -38,10 +38,10 @@ final class StreetTags {
             | ("yes".equals(tags.get("toll")) ? Street.TOLL : 0);
     return new Street(
         way,
-        text(tags, "name").intern(),
-        list(tags, "ref", "; ").intern(),
-        destinations(tags, profile).intern(),
-        list(tags, "junction:ref", "; ").intern(),
+        text(tags, "name"),
+        list(tags, "ref", "; "),
+        destinations(tags, profile),
+        list(tags, "junction:ref", "; "),
         Street.traits(KINDS.getOrDefault(highway.replace("_link", ""), Street.Kind.OTHER), flags));
   }
 

@@ -1,16 +1,11 @@
 package meridian.osm;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
-import meridian.graph.Graph;
-import meridian.graph.Links;
+import meridian.graph.Column;
+import meridian.graph.Columns;
+import meridian.graph.SpatialGraph;
 
 /**
  * The states that make a car obey turn restrictions and barriers. A state remembers the longest run
@@ -22,78 +17,81 @@ import meridian.graph.Links;
  */
 final class Turns {
   private final Network network;
-  private final Graph graph;
-  private final Links incoming;
-  private final Set<List<Integer>> banned;
-  private final Set<List<Integer>> beginnings = new HashSet<>();
-
-  /** The segments that are remembered even by a car that remembered nothing before. */
-  private final BitSet memorable = new BitSet();
-
+  private final SpatialGraph graph;
+  private final Runs runs;
   private final States states;
-  private final Map<List<Integer>, Integer> stateOfMemory = new HashMap<>();
-  private final List<List<Integer>> memories = new ArrayList<>();
 
-  private Turns(Network network, Set<List<Integer>> banned) {
+  /** For each state but the starts, the run that it remembers. */
+  private final Column memories;
+
+  private Turns(Network network, Runs runs, Columns columns) {
     this.network = network;
-    this.graph = network.graph();
-    this.incoming = new Links(graph.firstEdge(), graph.heads()).reversed();
-    this.banned = banned;
-    this.states = new States(graph.vertexCount());
-    for (List<Integer> ban : banned) {
-      memorable.set(ban.getFirst());
-      IntStream.range(2, ban.size()).forEach(length -> beginnings.add(ban.subList(0, length)));
-    }
-    // A ferry's segments get heads of their own, by which positions know not to snap to them.
-    memorable.or(network.ferries());
-    IntStream.range(0, graph.edgeCount())
-        .filter(edge -> network.barriers().get(graph.heads()[edge]))
-        .forEach(memorable::set);
+    this.graph = network.graph;
+    this.runs = runs;
+    states = new States(graph, columns);
+    memories = columns.empty();
   }
 
-  static States of(Network network, Set<List<Integer>> banned) {
-    var turns = new Turns(network, banned);
-    int nodeCount = network.graph().vertexCount();
-    for (int state = 0; state < turns.states.count(); state++) {
-      turns.addMoves(
-          turns.states.nodes.get(state),
-          state < nodeCount ? List.of() : turns.memories.get(state - nodeCount));
+  /** Uses up the runs. */
+  static States of(Network network, Runs runs, Columns columns) {
+    var turns = new Turns(network, runs, columns);
+    long nodeCount = network.graph.vertexCount();
+    for (int state = 0; state < turns.states.vertexCount(); state++) {
+      if (state < nodeCount) {
+        turns.addFirstMoves(state);
+      } else {
+        turns.addMoves(
+            turns.states.node(state), runs.segments(turns.memories.intAt(state - nodeCount)));
+      }
       turns.states.finishState();
     }
+    turns.memories.discard();
+    runs.discard();
     return turns.states;
   }
 
-  private void addMoves(int node, List<Integer> memory) {
-    for (int edge = graph.firstEdge()[node]; edge < graph.firstEdge()[node + 1]; edge++) {
-      if (memory.isEmpty()) {
-        states.move(edge, memorable.get(edge) ? state(List.of(edge)) : graph.heads()[edge]);
-        continue;
-      }
-      List<Integer> driven = new ArrayList<>(memory);
+  /**
+   * Whether even a car that remembered nothing before remembers a segment. A ferry's segments get
+   * heads of their own, by which positions know not to snap to them.
+   */
+  private boolean isMemorable(long edge) {
+    return runs.beginsBan(edge) || network.isFerry(edge) || network.isBarrier(graph.head(edge));
+  }
+
+  private void addFirstMoves(int node) {
+    for (long edge = graph.first(node); edge < graph.first(node + 1); edge++) {
+      states.move(edge, isMemorable(edge) ? state(List.of(edge)) : graph.head(edge));
+    }
+  }
+
+  private void addMoves(int node, List<Long> memory) {
+    int previous = graph.tail(memory.getLast());
+    for (long edge = graph.first(node); edge < graph.first(node + 1); edge++) {
+      List<Long> driven = new ArrayList<>(memory);
       driven.add(edge);
-      boolean back = graph.heads()[edge] == graph.tail(memory.getLast());
-      boolean possible = network.barriers().get(node) ? back : !back || isTurningPlace(node);
-      if (possible && endings(driven).stream().noneMatch(banned::contains)) {
+      boolean back = graph.head(edge) == previous;
+      boolean possible = network.isBarrier(node) ? back : !back || isTurningPlace(node);
+      if (possible && endings(driven).stream().noneMatch(runs::isBanned)) {
         states.move(edge, after(node, driven));
       }
     }
   }
 
-  private int after(int node, List<Integer> driven) {
-    for (List<Integer> ending : endings(driven)) {
-      if (beginnings.contains(ending)) {
+  private int after(int node, List<Long> driven) {
+    for (List<Long> ending : endings(driven)) {
+      if (runs.beginsBan(ending)) {
         return state(ending);
       }
     }
-    int edge = driven.getLast();
-    int head = graph.heads()[edge];
+    long edge = driven.getLast();
+    int head = graph.head(edge);
     boolean couldSwingRound =
-        graph.edge(head, node) >= 0 && !isTurningPlace(head) && !network.barriers().get(node);
-    return memorable.get(edge) || couldSwingRound ? state(List.of(edge)) : head;
+        graph.edge(head, node) >= 0 && !isTurningPlace(head) && !network.isBarrier(node);
+    return isMemorable(edge) || couldSwingRound ? state(List.of(edge)) : head;
   }
 
-  /** Longest first. */
-  private static List<List<Integer>> endings(List<Integer> driven) {
+  /** The longest comes first. */
+  private static List<List<Long>> endings(List<Long> driven) {
     return IntStream.range(0, driven.size() - 1)
         .mapToObj(first -> driven.subList(first, driven.size()))
         .toList();
@@ -101,21 +99,17 @@ final class Turns {
 
   /** Anything but a node in the middle of a road that goes on. */
   private boolean isTurningPlace(int node) {
-    long neighbours =
-        IntStream.concat(
-                Arrays.stream(graph.heads(), graph.firstEdge()[node], graph.firstEdge()[node + 1]),
-                Arrays.stream(incoming.heads(), incoming.first()[node], incoming.first()[node + 1]))
-            .distinct()
-            .count();
-    return neighbours != 2 || graph.degree(node) < 2;
+    return graph.degree(node) != 2
+        || network.streets.incoming().headsOf(node).anyMatch(tail -> graph.edge(node, tail) < 0);
   }
 
-  private int state(List<Integer> memory) {
-    return stateOfMemory.computeIfAbsent(
-        memory,
-        _ -> {
-          memories.add(memory);
-          return states.add(graph.heads()[memory.getLast()]);
-        });
+  private int state(List<Long> memory) {
+    int run = runs.number(memory);
+    if (runs.state(run) == 0) {
+      int state = states.add(graph.head(memory.getLast()));
+      memories.putInt((long) state - graph.vertexCount(), run);
+      runs.setState(run, state);
+    }
+    return runs.state(run);
   }
 }

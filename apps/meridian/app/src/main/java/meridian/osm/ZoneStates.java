@@ -1,11 +1,14 @@
 package meridian.osm;
 
-import com.carrotsearch.hppc.IntArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
-import java.util.stream.IntStream;
+import java.util.List;
+import java.util.stream.LongStream;
+import meridian.graph.Column;
+import meridian.graph.Columns;
 import meridian.graph.Copy;
 import meridian.graph.Links;
+import meridian.graph.ReversedLinks;
+import meridian.graph.SpatialGraph;
 
 /**
  * The states that count how often a car crosses a zone, which is a stretch of destination-only road
@@ -27,133 +30,144 @@ final class ZoneStates {
     INSIDE
   }
 
+  private static final List<Phase> PHASES = List.of(Phase.values());
+
   private final States turns;
-  private final BitSet local;
+  private final Network network;
   private final States states;
 
   /** The nodes that an open road leads to. A trip that ends at one by a zone has crossed it. */
   private final BitSet openNodes = new BitSet();
 
   /** For each state of {@link Turns}, the network within which open roads lead there and back. */
-  private final int[] networks;
+  private final StrongParts parts;
 
   /** A zone ends at these nodes, even where another begins on the far side of the junction. */
   private final BitSet borders = new BitSet();
 
-  /** For each phase, the state that stands for each of {@link Turns}, or -1. */
-  private final int[][] numbers;
+  /** For each state of {@link Turns} and each phase, one more than the state for it, or 0. */
+  private final Column numbers;
 
-  /** The state of {@link Turns} that each state stands for. */
-  private final IntArrayList origins = new IntArrayList();
+  /** For each state but the starts, the state of {@link Turns} that it stands for. */
+  private final Column origins;
 
-  private ZoneStates(States turns, Network network) {
+  private final long nodeCount;
+
+  private ZoneStates(States turns, Network network, Columns columns) {
     this.turns = turns;
-    this.local = network.local();
-    this.states = new States(network.graph().vertexCount());
-    int[] heads = network.graph().heads();
-    IntStream.range(0, heads.length)
-        .filter(segment -> !local.get(segment))
-        .forEach(segment -> openNodes.set(heads[segment]));
-    int[] parts = turns.links().keeping(move -> !isLocal(move)).strongParts();
-    int[] sizes = Links.sizes(parts);
-    networks = networks(parts, sizes);
-    IntStream.range(0, parts.length)
-        .filter(
-            one -> networks[one] == Copy.MAIN_NETWORK || sizes[parts[one]] >= LEAST_TO_END_ZONES)
-        .forEach(origin -> borders.set(turns.nodes.get(origin)));
-    numbers = new int[Phase.values().length][turns.count()];
-    Arrays.stream(numbers).forEach(row -> Arrays.fill(row, -1));
+    this.network = network;
+    SpatialGraph graph = network.graph;
+    nodeCount = graph.vertexCount();
+    LongStream.range(0, graph.edgeCount())
+        .filter(segment -> !network.isLocal(segment))
+        .forEach(segment -> openNodes.set(graph.head(segment)));
+    Links open = turns.keeping(move -> !isLocal(move));
+    var reversed = new ReversedLinks(open, columns);
+    parts = new StrongParts(open, reversed, columns);
+    reversed.discard();
+    for (int origin = 0; origin < turns.vertexCount(); origin++) {
+      if (networkOf(origin) == Copy.MAIN_NETWORK
+          || parts.size(parts.partOf(origin)) >= LEAST_TO_END_ZONES) {
+        borders.set(turns.node(origin));
+      }
+    }
+    states = new States(graph, columns);
+    numbers = columns.ints((long) PHASES.size() * turns.vertexCount());
+    origins = columns.empty();
   }
 
-  /** A map without zones keeps the states that it has. */
-  static States of(States turns, Network network) {
-    return network.local().isEmpty() ? turns : new ZoneStates(turns, network).build();
+  /** Uses up the given states, or returns them if the map has no zones. */
+  static States of(States turns, Network network, Columns columns) {
+    return network.hasZones() ? new ZoneStates(turns, network, columns).build() : turns;
   }
 
   private States build() {
-    int nodeCount = states.count();
     for (int node = 0; node < nodeCount; node++) {
-      row(leavingPhase(node))[node] = node;
-      origins.add(node);
-    }
-    // An added segment is an open road, and may bring a car to a node where no loaded one does.
-    for (int node = 0; node < nodeCount; node++) {
-      if (leavingPhase(node) == Phase.LEAVING && !turns.has(node, Copy.BARRIER)) {
+      Phase phase = leavingPhase(node);
+      numbers.setInt(slot(phase, node), node + 1);
+      // An added segment is an open road, and may bring a car to a node where no loaded one does.
+      if (phase == Phase.LEAVING && !network.isBarrier(node)) {
         states.mark(state(Phase.OPEN, node), Copy.ENTRY);
       }
     }
-    for (int state = 0; state < states.count(); state++) {
-      int origin = origins.get(state);
+    for (int state = 0; state < states.vertexCount(); state++) {
+      int origin = state < nodeCount ? state : origins.intAt(state - nodeCount);
       Phase phase = phaseOf(state, origin);
-      states.mark(state, turns.flags.get(origin));
-      states.networks.set(state, phase == Phase.OPEN ? networks[origin] : Copy.NO_NETWORK);
+      states.mark(state, turns.flags(origin));
+      states.setNetwork(state, phase == Phase.OPEN ? networkOf(origin) : Copy.NO_NETWORK);
       addMoves(state, phase, origin);
       states.finishState();
     }
+    turns.discard();
+    parts.discard();
+    numbers.discard();
+    origins.discard();
     return states;
   }
 
   private void addMoves(int state, Phase phase, int origin) {
-    boolean staysInside = !borders.get(turns.nodes.get(origin));
-    for (int move : turns.moves(origin).toArray()) {
+    boolean staysInside = !borders.get(turns.node(origin));
+    for (long move = turns.first(origin); move < turns.first(origin + 1); move++) {
       if (phase != Phase.INSIDE || (isLocal(move) && staysInside)) {
-        states.move(
-            turns.segments.get(move), state(phaseAfter(phase, move), turns.heads.get(move)));
+        states.move(turns.segment(move), state(phaseAfter(phase, move), turns.head(move)));
       }
     }
     if (phase == Phase.INSIDE) {
       states.mark(state, Copy.FROM_ZONE);
       states.move(States.CROSSING, state(Phase.OPEN, origin));
-      states.unfinished.set(state, openNodes.get(states.nodes.get(state)));
+      states.unfinished.set(state, openNodes.get(states.node(state)));
     }
   }
 
-  private Phase phaseAfter(Phase phase, int move) {
+  private Phase phaseAfter(Phase phase, long move) {
     if (!isLocal(move)) {
       return Phase.OPEN;
     }
-    return phase == Phase.LEAVING ? leavingPhase(turns.heads.get(move)) : Phase.INSIDE;
+    return phase == Phase.LEAVING ? leavingPhase(turns.head(move)) : Phase.INSIDE;
   }
 
   /** A car that can go on only by open roads needs no state of its own for leaving. */
   private Phase leavingPhase(int origin) {
-    return turns.moves(origin).anyMatch(this::isLocal) ? Phase.LEAVING : Phase.OPEN;
+    for (long move = turns.first(origin); move < turns.first(origin + 1); move++) {
+      if (isLocal(move)) {
+        return Phase.LEAVING;
+      }
+    }
+    return Phase.OPEN;
   }
 
-  private static int[] networks(int[] parts, int[] sizes) {
-    int largest =
-        IntStream.range(0, sizes.length)
-            .reduce((one, other) -> sizes[other] > sizes[one] ? other : one)
-            .orElseThrow();
-    return Arrays.stream(parts)
-        .map(part ->
-            sizes[part] == 1
-                ? Copy.NO_NETWORK
-                : Copy.MAIN_NETWORK + (part == largest ? 0 : 1 + part))
-        .toArray();
+  private int networkOf(int origin) {
+    int part = parts.partOf(origin);
+    return parts.size(part) == 1
+        ? Copy.NO_NETWORK
+        : Copy.MAIN_NETWORK + (part == parts.largest() ? 0 : 1 + part);
   }
 
-  private boolean isLocal(int move) {
-    return local.get(turns.segments.get(move));
+  private boolean isLocal(long move) {
+    return network.isLocal(turns.segment(move));
   }
 
   private int state(Phase phase, int origin) {
-    if (row(phase)[origin] < 0) {
-      row(phase)[origin] = states.add(turns.nodes.get(origin));
-      origins.add(origin);
+    long slot = slot(phase, origin);
+    if (numbers.intAt(slot) == 0) {
+      int state = states.add(turns.node(origin));
+      numbers.setInt(slot, state + 1);
+      origins.putInt(state - nodeCount, origin);
     }
-    return row(phase)[origin];
+    return numbers.intAt(slot) - 1;
   }
 
   private Phase phaseOf(int state, int origin) {
-    return Arrays.stream(Phase.values())
-        .filter(phase -> row(phase)[origin] == state)
-        .findAny()
-        .orElseThrow();
+    for (Phase phase : PHASES) {
+      if (numbers.intAt(slot(phase, origin)) == state + 1) {
+        return phase;
+      }
+    }
+    throw new IllegalStateException("state " + state + " has no phase");
   }
 
   @SuppressWarnings("EnumOrdinal") // The table is private, and sized by the enum.
-  private int[] row(Phase phase) {
-    return numbers[phase.ordinal()];
+  private static long slot(Phase phase, int origin) {
+    return (long) PHASES.size() * origin + phase.ordinal();
   }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import meridian.graph.Graph;
+import meridian.graph.StreetMap;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,6 +69,20 @@ class MapFilesTest {
         .containsExactly(
             "Left out segments with a node that the file lacks: 2, such as node 9 of way 2",
             "Left out ways whose access tags do not admit a car: 1, such as way 3 (access=private)");
+  }
+
+  /** The reader takes ways by their places, so here it meets way 5 between way 1 and way 4. */
+  @Test
+  void aSharedSegmentBelongsToTheFastestOpenWayWithTheGreatestId() {
+    map.way(5, "highway=primary", 1, 2)
+        .way(4, "highway=primary", 1, 2, 3)
+        .way(6, "highway=trunk,access=destination", 1, 2)
+        .way(7, "highway=service", 1, 2, 3);
+    Graph graph = map.read(folder);
+    StreetMap streets = graph.streets();
+    assertThat(streets.ways().get(streets.owners()[graph.edge(0, 1)]).street().way()).isEqualTo(5);
+    assertThat(streets.ways().get(~streets.owners()[graph.edge(2, 1)]).street().way()).isEqualTo(4);
+    assertThat(graph.split().hasZones()).isFalse();
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import meridian.cut.Excerpt;
 import meridian.graph.Earth;
@@ -35,6 +36,10 @@ public final class Builder {
 
   private final Register register;
   private final boolean isMap;
+
+  /** Gives, for a node's own vertex here, the node's number in the whole graph. */
+  private final IntUnaryOperator nodes;
+
   private final CellTree root;
   private final int widestBoundary;
   private final long[] names;
@@ -50,6 +55,9 @@ public final class Builder {
     this.isMap = split != null;
     this.graph = split == null ? excerpt.graph() : split.graph();
     this.root = split == null ? cells : withCopies(cells, split.firstVertex());
+    int[] vertices = excerpt.vertices();
+    this.nodes =
+        own -> vertices[split == null ? own : Arrays.binarySearch(split.firstVertex(), own)];
     this.widestBoundary = widestBoundary;
     this.names = new long[graph.vertexCount()];
     name(root);
@@ -122,7 +130,7 @@ public final class Builder {
     Cell cell = Cell.build(draft, children.stream().map(Finished::outline).toList());
     cell.tuples().forEach(out);
     Places places = places(tree, speed, children);
-    register.streetsOf(places).ifPresent(out);
+    register.streetsOf(places, i -> nodes.applyAsInt(tree.natives()[i])).ifPresent(out);
     return new Finished(cell.outline(), firstCell, places);
   }
 

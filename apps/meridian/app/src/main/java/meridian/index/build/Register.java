@@ -7,10 +7,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -19,12 +19,14 @@ import meridian.graph.BadInputException;
 import meridian.graph.Column;
 import meridian.graph.Columns;
 import meridian.graph.Copy;
-import meridian.graph.Graph;
 import meridian.graph.GraphParts;
 import meridian.graph.Networks;
 import meridian.graph.Origin;
 import meridian.graph.Pace;
 import meridian.graph.SplitMap;
+import meridian.graph.SplitNode;
+import meridian.graph.StoredMap;
+import meridian.graph.StoredSplit;
 import meridian.index.Nodes;
 import meridian.index.RoadIndex;
 import meridian.index.traffic.Segment;
@@ -49,8 +51,8 @@ public final class Register implements Segment.Finder {
   private final List<Origin> origins;
   private final Column names;
 
-  /** Null unless the graph is a map with zones. */
-  private final @Nullable SplitMap zoned;
+  /** Null unless the graph is a map. */
+  private final @Nullable StoredSplit split;
 
   private final @Nullable StreetRows streets;
 
@@ -63,11 +65,12 @@ public final class Register implements Segment.Finder {
     this.map = map;
     this.origins = origins;
     names = columns.longs(parts.vertexCount());
-    zoned =
-        Optional.ofNullable(parts.map()).map(Graph::split).filter(SplitMap::hasZones).orElse(null);
-    Graph whole = parts.map();
+    StoredMap whole = parts.map();
+    split = whole == null ? null : whole.split();
     streets =
-        whole == null || whole.streets() == null ? null : new StreetRows(whole, whole.streets());
+        whole == null || whole.streets() == null
+            ? null
+            : new StreetRows(whole.nodes(), whole.streets());
     for (Origin origin : origins) {
       Standing numbered =
           RoadIndex.standing(origin, id -> vertexOf(parts, id), this::sharesSource, map);
@@ -116,37 +119,33 @@ public final class Register implements Segment.Finder {
     return nameOf(vertexOf(parts, id));
   }
 
-  /** How many vertices stand for an id: one, and in a map its copies, whose names follow. */
-  public int countOfId(long id) {
-    Graph whole = parts.map();
-    SplitMap split = whole == null ? null : whole.split();
-    return whole == null || split == null ? 1 : split.count(whole.vertexOf(id));
+  /** How many names a vertex has: its own, and in a map those of its copies, which follow. */
+  public int countOf(int vertex) {
+    return split == null ? 1 : split.labels(vertex).length;
   }
 
   private boolean sharesSource(long id) {
-    return zoned == null
-        || Networks.startsOnMain(
-            zoned.graph().ids(), zoned.end(Objects.requireNonNull(parts.map()).vertexOf(id)));
+    return split == null
+        || !split.hasZones()
+        || Networks.startsOnMain(split.labels(vertexOf(parts, id)), 0);
   }
 
   private long startOf(long id) {
-    return nameOfId(id) + Math.min(1, countOfId(id) - 1);
+    return nameOfId(id) + Math.min(1, countOf(vertexOf(parts, id)) - 1);
   }
 
   /** What a car may drive in an excerpt, if the graph is a map. */
   @Nullable SplitMap split(Excerpt excerpt) {
-    Graph whole = parts.map();
-    SplitMap split = whole == null ? null : whole.split();
-    return whole == null || split == null
-        ? null
-        : split.of(
-            LongStream.of(excerpt.graph().ids()).mapToInt(whole::vertexOf).toArray(),
-            excerpt.members());
+    return split == null ? null : split.of(excerpt.vertices(), excerpt.members());
   }
 
-  /** The row that goes beside a cell's places, if the graph is a map. */
-  Optional<Streets> streetsOf(Places cell) {
-    return Optional.ofNullable(streets).map(rows -> rows.of(cell));
+  /**
+   * The row that goes beside a cell's places, if the graph is a map.
+   *
+   * @param nodes gives, for the index of a place that is no copy, its vertex in the whole graph
+   */
+  Optional<Streets> streetsOf(Places cell, IntUnaryOperator nodes) {
+    return Optional.ofNullable(streets).map(rows -> rows.of(cell, nodes));
   }
 
   /** The members of sets of origins among an excerpt's own vertices, by their cell. */
@@ -203,7 +202,7 @@ public final class Register implements Segment.Finder {
 
   /** The least id of each page. */
   long[] firstIds() {
-    long mark = Nodes.mark(zoned != null, streets != null);
+    long mark = Nodes.mark(split != null && split.hasZones(), streets != null);
     return IntStream.range(0, pageCount())
         .mapToLong(page -> page < marks() ? mark : parts.idAt((page - marks()) * IDS_PER_PAGE))
         .toArray();
@@ -243,26 +242,30 @@ public final class Register implements Segment.Finder {
 
   @Override
   public @Nullable Segment segment(long from, long to) {
-    if (!knows(from) || !knows(to)) {
+    int tail = parts.vertexOf(from);
+    int head = parts.vertexOf(to);
+    if (tail < 0 || head < 0) {
       return null;
     }
-    Graph whole = parts.map();
-    SplitMap split = whole == null ? null : whole.split();
-    if (whole == null || split == null) {
-      return Segment.single(nameOfId(from), nameOfId(to));
+    if (split == null) {
+      return Segment.single(nameOf(tail), nameOf(head));
     }
-    // A node's vertices follow one another both in the graph and in their names.
-    long tailOffset = nameOfId(from) - split.end(whole.vertexOf(from));
-    long headOffset = nameOfId(to) - split.end(whole.vertexOf(to));
-    long[] tails = LongStream.range(startOf(from), nameOfId(from) + countOfId(from)).toArray();
+    SplitNode leaving = split.at(tail);
+    long[] headLabels = split.labels(head);
+    long[] tails = places(tail, leaving.labels().length);
     return Segment.between(
         tails,
-        LongStream.range(startOf(to), nameOfId(to) + countOfId(to)).toArray(),
+        places(head, headLabels.length),
         (one, other) ->
-            split.graph().edge((int) (one - tailOffset), (int) (other - headOffset)) >= 0,
+            leaving.hasEdge((int) (one - nameOf(tail)), head, (int) (other - nameOf(head))),
         name ->
-            split.graph()
-                .ids()[
-                (int) (name - (Arrays.binarySearch(tails, name) >= 0 ? tailOffset : headOffset))]);
+            Arrays.binarySearch(tails, name) >= 0
+                ? leaving.labels()[(int) (name - nameOf(tail))]
+                : headLabels[(int) (name - nameOf(head))]);
+  }
+
+  /** The names of a node's copies, or else its own, given how many it has in all. */
+  private long[] places(int node, int count) {
+    return LongStream.range(nameOf(node) + Math.min(1, count - 1), nameOf(node) + count).toArray();
   }
 }

@@ -3,18 +3,23 @@ package meridian.index.build;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import meridian.graph.Column;
 import meridian.graph.Copy;
-import meridian.graph.Earth;
-import meridian.graph.Graph;
 import meridian.graph.Links;
+import meridian.graph.RecordList;
+import meridian.graph.SpatialGraph;
+import meridian.graph.SpatialOrder;
+import meridian.graph.StoredStreets;
 import meridian.graph.Street;
 import meridian.graph.StreetMap;
 import meridian.rules.Catalog;
@@ -24,49 +29,46 @@ import meridian.rules.WayPage;
 
 /** Makes a map's {@link Streets} and {@link WayPage}s. Any thread may use it. */
 final class StreetRows {
-  private final Graph nodes;
-  private final Graph.Coordinates at;
-  private final StreetMap streets;
-  private final Links incoming;
+  private final SpatialGraph nodes;
+  private final SpatialOrder order;
+  private final StoredStreets streets;
 
-  StreetRows(Graph nodes, StreetMap streets) {
+  StreetRows(SpatialGraph nodes, StoredStreets streets) {
     this.nodes = nodes;
-    this.at = Objects.requireNonNull(nodes.coordinates());
+    this.order = nodes.order();
     this.streets = streets;
-    incoming = new Links(nodes.firstEdge(), nodes.heads()).reversed();
   }
 
-  Streets of(Places cell) {
-    return new Row(cell.ids()).finish(cell.cell());
+  Streets of(Places cell, IntUnaryOperator nodeOfPlace) {
+    return new Row(cell.ids(), nodeOfPlace).finish(cell.cell());
   }
 
   /** The ways are spread over no more pages than the ids, so that one list of keys erases both. */
   void publishWays(long map, int mostPages, Consumer<Record> out) {
-    List<StreetMap.Way> ways = streets.ways();
+    RecordList<StoredStreets.Way> ways = streets.ways();
     int each = Math.ceilDiv(ways.size(), mostPages - 1);
     long[] firstIds = new long[Math.ceilDiv(ways.size(), each)];
-    Arrays.setAll(firstIds, page -> ways.get(page * each).street().way());
+    Arrays.setAll(firstIds, page -> ways.get(page * each).id());
     out.accept(
         new WayPage(Catalog.pageKey(map, 0), firstIds, new byte[0], new int[1], new long[0]));
     IntStream.range(0, firstIds.length)
         .parallel()
-        .forEach(page ->
-            out.accept(
-                page(
-                    Catalog.pageKey(map, page + 1),
-                    ways.subList(page * each, Math.min(ways.size(), (page + 1) * each)))));
+        .forEach(page -> {
+          var some = IntStream.range(page * each, Math.min(ways.size(), (page + 1) * each));
+          out.accept(page(Catalog.pageKey(map, page + 1), some.mapToObj(ways::get).toList()));
+        });
   }
 
-  private static WayPage page(long key, List<StreetMap.Way> ways) {
+  private static WayPage page(long key, List<StoredStreets.Way> ways) {
     byte[] directions = new byte[ways.size()];
     int[] firstNode = new int[ways.size() + 1];
     var nodes = new LongArrayList();
     for (int i = 0; i < ways.size(); i++) {
-      directions[i] = (byte) ways.get(i).directions();
+      directions[i] = ways.get(i).directions();
       nodes.add(ways.get(i).nodes());
       firstNode[i + 1] = nodes.size();
     }
-    long[] ids = ways.stream().mapToLong(way -> way.street().way()).toArray();
+    long[] ids = ways.stream().mapToLong(StoredStreets.Way::id).toArray();
     return new WayPage(key, ids, directions, firstNode, nodes.toArray());
   }
 
@@ -80,14 +82,14 @@ final class StreetRows {
     private final Map<Integer, Integer> indexOfWay = new LinkedHashMap<>();
     private final int natives;
 
-    Row(long[] labels) {
+    Row(long[] labels, IntUnaryOperator nodeOfPlace) {
       natives = labels.length;
       for (int i = 0; i < natives; i++) {
         indexOfNode.put(labels[i], i);
       }
-      for (long label : labels) {
-        if (!Copy.isCopy(label)) {
-          addArms(nodes.vertexOf(label));
+      for (int i = 0; i < natives; i++) {
+        if (!Copy.isCopy(labels[i])) {
+          addArms(nodeOfPlace.applyAsInt(i));
         }
         firstArm.add(arms.size());
       }
@@ -95,42 +97,47 @@ final class StreetRows {
 
     /** A segment's two directions make one arm, unless they belong to different ways. */
     private void addArms(int node) {
-      int[] owners = streets.owners();
-      for (int out = nodes.firstEdge()[node]; out < nodes.firstEdge()[node + 1]; out++) {
-        int neighbour = nodes.heads()[out];
+      Column owners = streets.owners();
+      for (long out = nodes.first(node); out < nodes.first(node + 1); out++) {
+        int neighbour = nodes.head(out);
         boolean both = isOneRoad(out, nodes.edge(neighbour, node));
-        addArm(node, neighbour, owners[out], Streets.OUT | (both ? Streets.IN : 0));
+        addArm(node, neighbour, owners.intAt(out), Streets.OUT | (both ? Streets.IN : 0));
       }
-      for (int i = incoming.first()[node]; i < incoming.first()[node + 1]; i++) {
-        int neighbour = incoming.heads()[i];
-        int in = nodes.edge(neighbour, node);
-        if (!isOneRoad(in, nodes.edge(node, neighbour))) {
-          addArm(node, neighbour, ~owners[in], Streets.IN);
+      List<Integer> onlyIn = new ArrayList<>();
+      Links incoming = streets.incoming();
+      for (long link = incoming.first(node); link < incoming.first(node + 1); link++) {
+        int neighbour = incoming.head(link);
+        if (!isOneRoad(nodes.edge(neighbour, node), nodes.edge(node, neighbour))) {
+          onlyIn.add(neighbour);
         }
+      }
+      // The arms' order must not depend on how the vertices are numbered.
+      onlyIn.sort(Comparator.comparingInt(order::rank).reversed());
+      for (int neighbour : onlyIn) {
+        addArm(node, neighbour, ~owners.intAt(nodes.edge(neighbour, node)), Streets.IN);
       }
     }
 
-    private boolean isOneRoad(int edge, int opposite) {
-      return opposite >= 0 && streets.owners()[opposite] == ~streets.owners()[edge];
+    private boolean isOneRoad(long edge, long opposite) {
+      return opposite >= 0 && streets.owners().intAt(opposite) == ~streets.owners().intAt(edge);
     }
 
     private void addArm(int node, int neighbour, int owner, int flags) {
       if (owner == StreetMap.NO_WAY || ~owner == StreetMap.NO_WAY) {
         return;
       }
-      long id = nodes.ids()[neighbour];
+      long id = order.id(neighbour);
       if (indexOfNode.putIfAbsent(id, natives + outsiders.size())) {
         outsiders.add(id);
       }
       neighbours.add(indexOfNode.get(id));
       int way = number(indexOfWay, Math.max(owner, ~owner));
       arms.add(way << Streets.FLAG_BITS | flags | (owner >= 0 ? Streets.FORWARD : 0));
-      bearings.add((int) Math.round(Earth.bearing(at, node, neighbour)) % 360);
+      bearings.add((int) Math.round(order.plane().bearing(node, neighbour)) % 360);
     }
 
     Streets finish(long cell) {
-      List<Street> ways =
-          indexOfWay.keySet().stream().map(way -> streets.ways().get(way).street()).toList();
+      List<Street> ways = indexOfWay.keySet().stream().map(streets.streets()::get).toList();
       Map<String, Integer> texts = new LinkedHashMap<>();
       int[] signs =
           ways.stream()

@@ -14,7 +14,6 @@ import java.io.IOException;
 import java.net.URISyntaxException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -29,6 +28,7 @@ import meridian.graph.Graph;
 import meridian.graph.GraphParts;
 import meridian.graph.Origin;
 import meridian.graph.Pace;
+import meridian.graph.StoredMap;
 import meridian.graph.StoredParts;
 import meridian.index.MeridianSpace;
 import meridian.index.RoadIndex;
@@ -216,12 +216,10 @@ public final class Loader {
 
   /** Loads agree in this only if they make the same tuples. Another version may cut otherwise. */
   private static long[] fingerprint(Overview overview, Job job) {
-    Graph map = job.graph().map();
+    StoredMap map = job.graph().map();
     var rest = new Fingerprint();
     if (map != null) {
-      Graph turns = Objects.requireNonNull(map.split()).graph();
-      rest.add(turns.ids()).add(turns.firstEdge()).add(turns.heads()).add(turns.weights());
-      Optional.ofNullable(map.streets()).ifPresent(rest::add);
+      map.forEachChunk(rest::add);
     }
     for (Origin one : job.origins()) {
       rest.add(one.name().chars().toArray()).add(one.vertices()).add(one.limit().orElse(-1));

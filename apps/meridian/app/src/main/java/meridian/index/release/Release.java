@@ -24,9 +24,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import meridian.graph.BadInputException;
-import meridian.graph.Graph;
 import meridian.graph.Pace;
-import meridian.graph.SplitMap;
+import meridian.graph.StoredMap;
 import meridian.index.RoadIndex;
 import meridian.index.build.Assembly;
 import meridian.index.build.Depot;
@@ -193,10 +192,9 @@ public final class Release {
       VertexMatching succession = match();
       origins = new OriginCarrier(space, old.map(), succession, job.origins());
       var next = new Register(job.graph(), origins.wanted(Leftovers.IGNORED), map, job.columns());
-      Graph whole = job.graph().map();
-      SplitMap split = whole == null ? null : whole.split();
+      StoredMap whole = job.graph().map();
       headroom.requireRoomFor(
-          split == null ? plan.overview().edgeCount() : split.graph().edgeCount(),
+          whole == null ? plan.overview().edgeCount() : whole.split().edgeCount(),
           space.readAll(Match.of(FeedTime.class).at(Catalog.KEY)).stream()
               .anyMatch(it -> it.kind() == FeedTime.ANNOTATED));
       listOldMap(succession);

@@ -2,7 +2,7 @@ package meridian.index.release;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -35,21 +35,32 @@ final class VertexMatching {
 
   private final Column oldCounts;
 
-  /** For each vertex of the new graph, its id and its place. */
-  private final Column ids;
-
+  /** For each vertex of the new graph, its place. */
   private final Column longitudes;
+
   private final Column latitudes;
 
-  /** For each old cell, the vertices of the new graph at the ends of the edges that it may hold. */
-  private final Map<Long, IntArrayList> endsByCell = new LinkedHashMap<>();
+  /**
+   * The vertices of the new graph at the ends of the edges that an old cell may hold.
+   *
+   * @param first where its own begin among the natives
+   * @param far those in other cells
+   */
+  private record Ends(int first, int count, IntArrayList far) {}
+
+  private final Map<Long, Ends> endsByCell = new HashMap<>();
+
+  /** The vertices that are kept, by their old cells. */
+  private final Column natives;
+
+  private int nativeCount;
 
   VertexMatching(GraphParts graph, Stream<Places> oldCells, Columns columns, Pace pace) {
     this.graph = graph;
     int count = graph.vertexCount();
     oldNames = columns.longs(count);
     oldCounts = columns.ints(count);
-    ids = columns.longs(count);
+    natives = columns.ints(count);
     longitudes = columns.ints(count);
     latitudes = columns.ints(count);
     blocks().forEach(this::notePlaces);
@@ -67,7 +78,6 @@ final class VertexMatching {
   private void notePlaces(Block block) {
     for (int i = 0; i < block.size(); i++) {
       int vertex = block.first() + i;
-      ids.setLong(vertex, block.ids()[i]);
       longitudes.setInt(vertex, block.x()[i]);
       latitudes.setInt(vertex, block.y()[i]);
     }
@@ -82,7 +92,7 @@ final class VertexMatching {
   }
 
   private void match(Places places) {
-    var natives = new IntArrayList(places.ids().length);
+    int first = nativeCount;
     int vertex = -1;
     for (int i = 0; i < places.ids().length; i++) {
       if (!Copy.isCopy(places.ids()[i])) {
@@ -92,13 +102,13 @@ final class VertexMatching {
         } else if (vertex >= 0) {
           oldNames.setLong(vertex, Names.vertex(places.cell(), i));
           oldCounts.setInt(vertex, 1);
-          natives.add(vertex);
+          natives.putInt(nativeCount++, vertex);
         }
       } else if (vertex >= 0) {
         oldCounts.setInt(vertex, oldCounts.intAt(vertex) + 1);
       }
     }
-    endsByCell.put(places.cell(), natives);
+    endsByCell.put(places.cell(), new Ends(first, nativeCount - first, new IntArrayList()));
   }
 
   private boolean hasMoved(int vertex, Places places, int index) {
@@ -117,7 +127,7 @@ final class VertexMatching {
     long to = oldNames.longAt(head);
     if (isKept(tail) && isKept(head) && Names.home(from) != Names.home(to)) {
       long cell = Names.entry(from, to);
-      IntArrayList ends = ends(cell);
+      IntArrayList ends = ends(cell).far();
       synchronized (ends) {
         ends.add(cell == Names.home(from) ? head : tail);
       }
@@ -128,7 +138,7 @@ final class VertexMatching {
     return vertex >= 0 && oldCounts.intAt(vertex) > 0;
   }
 
-  private IntArrayList ends(long cell) {
+  private Ends ends(long cell) {
     return Objects.requireNonNull(endsByCell.get(cell));
   }
 
@@ -146,7 +156,9 @@ final class VertexMatching {
     var vertices = new LongArrayList();
     var firsts = new LongArrayList();
     var counts = new IntArrayList();
-    IntStream.of(ends(cell).toArray())
+    Ends ends = ends(cell);
+    Stream.of(natives.ints(ends.first(), ends.count()), ends.far().toArray())
+        .flatMapToInt(IntStream::of)
         .distinct()
         .boxed()
         .sorted((one, other) -> Long.compare(oldNames.longAt(one), oldNames.longAt(other)))
@@ -154,7 +166,7 @@ final class VertexMatching {
           for (int copy = 0; copy < oldCounts.intAt(node); copy++) {
             vertices.add(oldNames.longAt(node) + copy);
             firsts.add(next.nameOf(node));
-            counts.add(next.countOfId(ids.longAt(node)));
+            counts.add(next.countOf(node));
           }
         });
     return new Successors(

@@ -1,0 +1,32 @@
+package meridian.osm;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Remembers what ways' tags mean, since most ways differ only in their names. It is thread-safe.
+ */
+final class Profiles {
+  private static final int MOST_KEPT = 4096;
+
+  /** Keys that begin like this are hidden from {@link CarProfile}. */
+  private static final List<String> NAMING = List.of("name", "ref", "addr:", "tiger:", "wiki");
+
+  private final Map<Map<String, String>, Optional<CarProfile>> kept = new ConcurrentHashMap<>();
+
+  /** Empty for a way that is neither a highway nor a ferry. */
+  Optional<CarProfile> of(Map<String, String> tags) {
+    if (!CarProfile.isHighwayOrFerry(tags)) {
+      return Optional.empty();
+    }
+    Map<String, String> unnamed = new HashMap<>(tags);
+    unnamed.keySet().removeIf(key -> NAMING.stream().anyMatch(key::startsWith));
+    if (kept.size() > MOST_KEPT) {
+      kept.clear();
+    }
+    return kept.computeIfAbsent(unnamed, CarProfile::of);
+  }
+}

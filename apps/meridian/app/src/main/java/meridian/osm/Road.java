@@ -1,0 +1,40 @@
+package meridian.osm;
+
+import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
+import meridian.graph.Street;
+
+/**
+ * A way that a car may use.
+ *
+ * @param nodes at first their ids, and later their numbers, with -1 for one that has none
+ */
+record Road(long[] nodes, CarProfile profile, Street street) {
+  /** The number of the node at an index. */
+  int node(int index) {
+    return (int) nodes[index];
+  }
+
+  /** Whether a segment leads to the node at an index, from the one before. */
+  boolean hasSegmentTo(int index) {
+    return nodes[index - 1] >= 0 && nodes[index] >= 0 && nodes[index - 1] != nodes[index];
+  }
+
+  CarProfile.Direction direction(boolean forward) {
+    return forward ? profile.forward() : profile.backward();
+  }
+
+  boolean isOpen(boolean forward) {
+    return !direction(forward).verdict().isClosed();
+  }
+
+  Road renumbered(LongUnaryOperator numbers) {
+    long[] others = new long[nodes.length];
+    Arrays.setAll(others, i -> numbers.applyAsLong(nodes[i]));
+    return new Road(others, profile, street);
+  }
+
+  Road with(int flags) {
+    return new Road(nodes, profile, street.with(flags));
+  }
+}
