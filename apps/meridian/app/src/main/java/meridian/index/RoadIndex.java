@@ -174,7 +174,7 @@ public final class RoadIndex {
     if (far != null && errand.isLong()) {
       far.beforeWaiting();
     }
-    return Errands.run(errand, tables);
+    return Errands.run(errand, tables, far);
   }
 
   public Catalog catalog() {

@@ -117,21 +117,25 @@ final class Warming {
     return directory;
   }
 
-  /** Reads some cells, and returns those of their children that this service holds. */
+  /**
+   * Reads some cells, and returns those of their children that are of the top or of this region.
+   */
   private long[] read(Tables tables, long[] cells, boolean notingPages) {
-    tables.prefetchCells(cells);
+    Far far = tables.far(catalog);
+    long[] held = Arrays.stream(cells).filter(cell -> far == null || far.isHeld(cell)).toArray();
+    tables.prefetchCells(held);
     if (Nodes.hasStreets(catalog)) {
       long[] keys = Arrays.stream(cells).map(Names::key).toArray();
       tables.prefetch(Streets.class, keys);
       Arrays.stream(keys).forEach(key -> tables.require(Streets.class, key));
     }
-    Far far = tables.far(catalog);
+    Arrays.stream(held).forEach(cell -> readCell(tables, cell));
     for (int i = 0; notingPages && i < cells.length; i++) {
       notePages(tables.places(cells[i]).ids());
     }
     return Arrays.stream(cells)
-        .flatMap(cell -> Arrays.stream(readCell(tables, cell).children().cells()))
-        .filter(child -> far == null || far.isHeld(child))
+        .flatMap(cell -> Arrays.stream(tables.shape(cell).children().cells()))
+        .filter(child -> far == null || far.isOfTop(child) || far.isHeld(child))
         .toArray();
   }
 
@@ -143,13 +147,12 @@ final class Warming {
     }
   }
 
-  private static Shape readCell(Tables tables, long cell) {
+  private static void readCell(Tables tables, long cell) {
     Shape shape = tables.shape(cell);
     tables.weights(cell);
     tables.places(cell);
     if (shape.open()) {
       Arrays.stream(shape.children().cells()).forEach(child -> tables.clique(cell, child));
     }
-    return shape;
   }
 }

@@ -23,7 +23,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import meridian.index.RoadIndex;
 import meridian.index.region.Far;
-import meridian.index.region.RegionPlan;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -184,11 +183,6 @@ final class Regions implements AutoCloseable {
     };
   }
 
-  private static int ownerOf(Lookups.Trip trip, Far far) {
-    int owner = ownerOf(trip.to(), far);
-    return owner == RegionPlan.EVERYONE ? ownerOf(trip.from(), far) : owner;
-  }
-
   /** Answers a lookup, here or at the service that is best for it. */
   CompletableFuture<Response> route(Lookups.Trip trip, MirrorView view) {
     return searchers
@@ -199,7 +193,7 @@ final class Regions implements AutoCloseable {
   private CompletableFuture<Response> begin(
       Lookups.Trip trip, RoadIndex index, long run, MirrorView view) {
     Far far = Objects.requireNonNull(index.far());
-    if (!far.isForeign(ownerOf(trip, far))) {
+    if (!far.isForeign(ownerOf(trip.to(), far))) {
       return Lookups.answer(trip, index, run).now();
     }
     CompletableFuture<Optional<Response>> sent = forward(trip, index, run, false);
@@ -228,7 +222,7 @@ final class Regions implements AutoCloseable {
     if (far == null || now == null) {
       return null;
     }
-    Peer peer = now.neighbours.serviceOf(ownerOf(trip, far));
+    Peer peer = now.neighbours.serviceOf(ownerOf(trip.to(), far));
     if (peer == null) {
       return null;
     }

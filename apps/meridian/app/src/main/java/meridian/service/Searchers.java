@@ -50,9 +50,17 @@ final class Searchers implements AutoCloseable {
     laterRun = atLeast;
   }
 
-  /** Begins on the calling thread, and starts again on one of these if the search is long. */
+  /**
+   * Begins on the calling thread, and starts again on one of these if the search is long. A search
+   * that has had to wait has a thread of its own, and stays there: starting again would repeat its
+   * questions to other regions.
+   */
   <T> CompletableFuture<T> run(MirrorView view, Lookup<T> lookup) {
-    return view.compute(v -> admitted(v, () -> lookup.answer(RoadIndex.brief(v), v.version())))
+    return view.compute(v ->
+            admitted(
+                v,
+                () ->
+                    lookup.answer(v.mayWait() ? RoadIndex.of(v) : RoadIndex.brief(v), v.version())))
         .exceptionallyCompose(failure ->
             cause(failure) instanceof LongSearchException
                 ? runAside(view, lookup)

@@ -1,16 +1,19 @@
 package meridian.index;
 
 import blackboard.wire.codec.Codec;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import meridian.index.region.Errand;
-import meridian.index.region.Errands;
 import meridian.index.region.Far;
 import meridian.index.region.Territory;
 import meridian.index.search.KeptClimbs;
 import meridian.rules.Catalog;
+import meridian.rules.Names;
+import meridian.rules.Shape;
 import meridian.rules.Times;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,8 @@ final class OneRegion implements Tables, Territory.Neighbours {
   private final Interpreter space;
   private final RandomGenerator random;
   private final Consumer<Errand> asked;
+  private final int regions;
+  private final Map<Integer, OneRegion> others;
   final Territory territory;
   final double failing;
 
@@ -29,9 +34,20 @@ final class OneRegion implements Tables, Territory.Neighbours {
     this.space = space;
     this.random = random;
     this.asked = asked;
-    int regions = random.nextInt(2, 7);
+    regions = random.nextInt(2, 17);
     territory = new Territory(random.nextInt(regions), regions, this);
     failing = random.nextBoolean() ? 0 : 0.2;
+    others = new HashMap<>();
+  }
+
+  private OneRegion(OneRegion neighbour, int region) {
+    space = neighbour.space;
+    random = neighbour.random;
+    asked = neighbour.asked;
+    regions = neighbour.regions;
+    territory = new Territory(region, regions, this);
+    failing = neighbour.failing;
+    others = neighbour.others;
   }
 
   @Override
@@ -45,7 +61,9 @@ final class OneRegion implements Tables, Territory.Neighbours {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     asked.accept(errand);
-    var found = Errands.run(sent(Errand.class, errand), space);
+    OneRegion other = others.computeIfAbsent(region, _ -> new OneRegion(this, region));
+    other.watching = watching;
+    var found = new RoadIndex(other).run(sent(Errand.class, errand));
     return CompletableFuture.completedFuture(Optional.of(sent(Errand.Finding.class, found)));
   }
 
@@ -60,10 +78,15 @@ final class OneRegion implements Tables, Territory.Neighbours {
 
   @Override
   public <R extends Record> @Nullable R get(Class<R> table, long key) {
-    if (watching && territory.isForeign(table, key)) {
+    if (watching && territory.isForeign(table, key) && !isOpenTop(Names.cellAt(key))) {
       throw new AssertionError("read another region's " + table.getSimpleName());
     }
     return space.get(table, key);
+  }
+
+  /** A search with a queue goes through every open cell, wherever that is. */
+  private boolean isOpenTop(long cell) {
+    return space.shape(cell).open() && !territory.isForeign(Shape.class, Names.key(cell));
   }
 
   @Override

@@ -52,7 +52,12 @@ public sealed interface Errand {
   }
 
   /** A {@link Trail} with this time between two of a cell's boundary, without its first vertex. */
-  record Passage(long cell, int from, int to, long time) implements Errand {}
+  record Passage(long cell, int from, int to, long time) implements Errand {
+    @Override
+    public boolean isLong() {
+      return Names.level(cell) >= WIDE_LEVEL;
+    }
+  }
 
   /** A {@link Trail} of just these vertices, for their ids. */
   record Naming(long[] vertices) implements Errand {}

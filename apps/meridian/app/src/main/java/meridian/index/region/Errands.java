@@ -26,25 +26,29 @@ import meridian.rules.Clique;
 import meridian.rules.Names;
 import meridian.rules.Shape;
 import meridian.rules.Times;
+import org.jspecify.annotations.Nullable;
 
-/** Does an {@link Errand} with the rows at hand, and asks nobody else. */
+/**
+ * Does an {@link Errand}. It passes on only parts that lie in lower cells, so no errand circles.
+ */
 public final class Errands {
   private Errands() {}
 
-  public static Finding run(Errand errand, Tables tables) {
+  public static Finding run(Errand errand, Tables tables, @Nullable Far far) {
     return switch (errand) {
       case Ascent(long vertex, long cell) ->
           new Labels(boundary(climb(tables, vertex, cell), tables.shape(cell)));
       case Approach(long vertex, long cell, int position) -> {
         Climb climb = climb(tables, vertex, cell);
         List<Hop> hops = climb.hops(climb.top(), climb.top().shape().own() + position);
-        yield new Unpacking(tables, null).trail(vertex, hops);
+        yield new Unpacking(tables, far).trail(vertex, hops);
       }
       case Passage(long cell, int from, int to, long time) ->
-          new Unpacking(tables, null).across(cell, from, to, time);
-      case Errand.Naming(long[] vertices) -> Unpacking.withIds(vertices, tables);
+          new Unpacking(tables, far).across(cell, from, to, time);
+      case Errand.Naming(long[] vertices) ->
+          new Errand.Trail(vertices, Arrays.stream(vertices).map(tables::id).toArray());
       case Errand.Listing(long cell, long firstCell, int enough) ->
-          new Errand.Listed(ChangePage.read(tables, null, cell, firstCell, enough));
+          new Errand.Listed(ChangePage.read(tables, far, cell, firstCell, enough));
       case Errand.Loan loan -> lend(Territory.CELL_TABLES.get(loan.table()), loan, tables);
       case Judgement judgement -> judge(judgement, tables);
     };

@@ -4,10 +4,12 @@ import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import meridian.index.Nodes;
 import meridian.index.Tables;
@@ -24,6 +26,41 @@ import org.jspecify.annotations.Nullable;
 public final class Far {
   /** Where a climb from another region's vertex comes into the top, and with which labels. */
   public record Entrance(Shape parent, int child, long[] labels) {}
+
+  /**
+   * The climb from another region's vertex, as far as that region's service does it. The service is
+   * asked at most once.
+   */
+  public final class Start {
+    private final long vertex;
+    private final long child;
+    private final Shape parent;
+    private @Nullable Supplier<Errand.Finding> labels;
+
+    private Start(long vertex, long child, Shape parent) {
+      this.vertex = vertex;
+      this.child = child;
+      this.parent = parent;
+    }
+
+    /** The cell of the top in which the climb goes on here. */
+    public long cell() {
+      return parent.cell();
+    }
+
+    /** Asks for the labels, and does not wait for them. */
+    public void request() {
+      if (labels == null) {
+        labels = send(Names.home(vertex), new Errand.Ascent(vertex, child));
+      }
+    }
+
+    public Entrance await() {
+      request();
+      var found = (Errand.Labels) Objects.requireNonNull(labels).get();
+      return new Entrance(parent, parent.children().indexOf(child), found.times());
+    }
+  }
 
   private final Territory territory;
   private final Tables tables;
@@ -62,10 +99,10 @@ public final class Far {
     return owner != RegionPlan.EVERYONE && owner != territory.region;
   }
 
-  /** The region of a vertex, or {@link RegionPlan#EVERYONE}, as also for an unknown one. */
+  /** A region that holds a vertex's cell, or {@link RegionPlan#EVERYONE} for an unknown vertex. */
   public int ownerOf(long id) {
     long vertex = new Nodes(tables, catalog).find(id);
-    return vertex < 0 ? RegionPlan.EVERYONE : plan.ownerOf(Names.home(vertex));
+    return vertex < 0 ? RegionPlan.EVERYONE : territory.holderOf(plan, Names.home(vertex));
   }
 
   public int ownerAt(int longitude, int latitude) {
@@ -81,14 +118,24 @@ public final class Far {
     beforeWaiting.run();
   }
 
-  /** Whether a cell is of this region or of the top. */
+  /** Whether a cell is of this region, or above it. */
   public boolean isHeld(long cell) {
-    return !isForeign(plan.ownerOf(cell));
+    return !isForeign(territory.holderOf(plan, cell));
   }
 
-  /** Whether a cell is of another region, whose service is there to ask. */
+  public boolean isOfTop(long cell) {
+    return plan.subtreeOf(cell) == null;
+  }
+
+  /** Whether only other regions hold a cell, and one's service is there to ask. */
   public boolean isServed(long cell) {
-    return !isHeld(cell) && territory.neighbours.isServed(plan.ownerOf(cell));
+    int holder = territory.holderOf(plan, cell);
+    return isForeign(holder) && territory.neighbours.isServed(holder);
+  }
+
+  /** Whether even a cell's shape and places are only in another region, which can be asked. */
+  public boolean isServedBelowTop(long cell) {
+    return isServed(cell) && !isOfTop(cell);
   }
 
   /** One of this region's subtrees, if it has any. */
@@ -101,41 +148,45 @@ public final class Far {
   }
 
   /**
-   * Whether a route may start with {@link #enter}. Its ends then meet only in the top, so all that
-   * matters of the first one's subtree is the labels on its boundary.
+   * The start of a route, or null unless another region's service is to climb from it. That service
+   * climbs through all the closed cells that are neither held here nor above the route's end. The
+   * ends meet only higher up, so all that matters of those cells is the last one's boundary.
    */
-  public boolean mayEnter(long from, long toCell) {
-    Subtree subtree = plan.subtreeOf(Names.home(from));
-    if (subtree == null || !isServed(subtree.root()) || subtree.equals(plan.subtreeOf(toCell))) {
-      return false;
+  public @Nullable Start start(long from, long toCell) {
+    long home = Names.home(from);
+    if (!isServed(home)) {
+      return null;
     }
-    Shape.Children children = tables.shape(subtree.parent()).children();
-    return !children.open()[children.indexOf(subtree.root())];
-  }
-
-  /** The cell of the top in which a climb from another region's vertex begins. */
-  public long entranceCell(long vertex) {
-    return subtree(vertex).parent();
-  }
-
-  public Entrance enter(long vertex) {
-    Subtree subtree = subtree(vertex);
-    Shape parent = tables.shape(subtree.parent());
-    var labels = (Errand.Labels) ask(subtree.root(), new Errand.Ascent(vertex, subtree.root()));
-    return new Entrance(parent, parent.children().indexOf(subtree.root()), labels.times());
-  }
-
-  private Subtree subtree(long vertex) {
-    return Optional.ofNullable(plan.subtreeOf(Names.home(vertex))).orElseThrow();
+    Subtree subtree = plan.subtreeOf(home);
+    if (subtree == null
+        ? tables.shape(home).site().spans(toCell)
+        : subtree.equals(plan.subtreeOf(toCell))) {
+      return null;
+    }
+    long child = subtree == null ? home : subtree.root();
+    Shape parent =
+        tables.shape(subtree == null ? tables.shape(home).site().parent() : subtree.parent());
+    if (parent.children().open()[parent.children().indexOf(child)]) {
+      return null;
+    }
+    while (!parent.open() && !isHeld(parent.cell()) && !parent.site().spans(toCell)) {
+      child = parent.cell();
+      parent = tables.shape(parent.site().parent());
+    }
+    return new Start(from, child, parent);
   }
 
   public Errand.Finding ask(long cell, Errand errand) {
+    return send(cell, errand).get();
+  }
+
+  /** Sends an errand to a service that holds a cell. The result waits for the finding. */
+  public Supplier<Errand.Finding> send(long cell, Errand errand) {
     beforeWaiting();
-    return territory
-        .neighbours
-        .ask(plan.ownerOf(cell), run, errand)
-        .join()
-        .orElseGet(() -> Errands.run(errand, tables));
+    var found = territory.neighbours.ask(territory.holderOf(plan, cell), run, errand);
+    // Under a cell of the top there are other regions to ask, but within a region there are none.
+    return () ->
+        found.join().orElseGet(() -> Errands.run(errand, tables, isOfTop(cell) ? this : null));
   }
 
   /** Has the other regions judge their rows, all at once. The rest are left null. */
@@ -146,7 +197,7 @@ public final class Far {
     for (int i = 0; i < rows; i++) {
       long tail = nodes.find(from.applyAsLong(i));
       long head = nodes.find(to.applyAsLong(i));
-      if (tail >= 0 && head >= 0 && isServed(Names.entry(tail, head))) {
+      if (tail >= 0 && head >= 0 && isServedBelowTop(Names.entry(tail, head))) {
         int owner = plan.ownerOf(Names.entry(tail, head));
         byRegion.computeIfAbsent(owner, _ -> new IntArrayList()).add(i);
         beforeWaiting();

@@ -1,5 +1,6 @@
 package meridian.index.region;
 
+import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One map's cells, shared out among regions. Cell numbers run across the map and are spread as its
  * vertices are, so a region is an equal span of them, rounded to whole subtrees. The cells above
- * those are the <em>top</em>, which every region has: only the few that span a border. It depends
- * on nothing that traffic changes, so every service works out the same.
+ * those are the <em>top</em>: the few that span a border. It depends on nothing that traffic
+ * changes, so every service works out the same.
  */
 public final class RegionPlan {
   /** The owner of a cell of the top. */
@@ -28,6 +29,7 @@ public final class RegionPlan {
   public record Subtree(long root, long parent, int firstNumber, int region, Optional<Box> box) {}
 
   private final List<Subtree> subtrees = new ArrayList<>();
+  private final LongObjectHashMap<int[]> regionsByTopCell = new LongObjectHashMap<>();
   private final long[] roots;
   private final int regions;
   private final int firstNumber;
@@ -53,7 +55,10 @@ public final class RegionPlan {
         Optional<Box> box = boxes.length == 0 ? Optional.empty() : Optional.of(Box.at(boxes, i));
         subtrees.add(new Subtree(child, cell, from, regionOf((from + to) / 2), box));
       } else {
+        int before = subtrees.size();
         split(tables, child, from);
+        regionsByTopCell.put(
+            child, subtrees.stream().skip(before).mapToInt(Subtree::region).distinct().toArray());
       }
       from = to + 1;
     }
@@ -74,6 +79,11 @@ public final class RegionPlan {
     return index < roots.length && Names.number(cell) >= subtrees.get(index).firstNumber
         ? subtrees.get(index)
         : null;
+  }
+
+  /** The regions under a cell of the top. It is null for the root, and for any other cell. */
+  int @Nullable [] regionsUnder(long cell) {
+    return regionsByTopCell.get(cell);
   }
 
   int ownerOf(long cell) {

@@ -2,6 +2,7 @@ package meridian.index.region;
 
 import blackboard.client.MirrorView;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,7 +19,11 @@ import meridian.rules.Shape;
 import meridian.rules.Streets;
 import meridian.rules.Weights;
 
-/** The region that one service holds of a space's maps, and its way to those who hold the rest. */
+/**
+ * The region that one service holds of a space's maps, and its way to those who hold the rest. The
+ * times of the top's cells are large and change in every run, so the service follows only those of
+ * the cells above its own. It holds the other rows of the whole top.
+ */
 public final class Territory {
   /** The services of the other regions. */
   public interface Neighbours {
@@ -70,13 +75,34 @@ public final class Territory {
   int foreignOwner(Class<?> table, long key) {
     if (CELL_TABLES.contains(table)) {
       for (Charts each : chartsByMap.values()) {
-        int owner = each.plan.ownerOf(Names.cellAt(key));
+        long cell = Names.cellAt(key);
+        boolean hasTimes = table == Weights.class || table == Clique.class;
+        int owner = hasTimes ? holderOf(each.plan, cell) : each.plan.ownerOf(cell);
         if (owner != RegionPlan.EVERYONE && owner != region) {
           return owner;
         }
       }
     }
     return RegionPlan.EVERYONE;
+  }
+
+  /**
+   * A region that holds a cell's times, which is this one if it does. Askers spread over the
+   * regions under a cell of the top.
+   */
+  int holderOf(RegionPlan plan, long cell) {
+    int owner = plan.ownerOf(cell);
+    int[] under = owner == RegionPlan.EVERYONE ? plan.regionsUnder(cell) : null;
+    if (under == null || Arrays.binarySearch(under, region) >= 0) {
+      return owner == RegionPlan.EVERYONE ? region : owner;
+    }
+    for (int i = 0; i < under.length; i++) {
+      int holder = under[(region + i) % under.length];
+      if (neighbours.isServed(holder)) {
+        return holder;
+      }
+    }
+    return under[0];
   }
 
   /** Roughly the heap that it takes beside the mirror. */

@@ -149,7 +149,7 @@ public final class Climb {
   }
 
   /** With {@code far}, a climb from one vertex starts in the top, from the labels of its region. */
-  Climb(Tables tables, Terminal end, boolean forward, @Nullable Far far, Scratch scratch) {
+  Climb(Tables tables, Terminal end, boolean forward, Far.@Nullable Start far, Scratch scratch) {
     this.tables = tables;
     this.forward = forward;
     this.scratch = scratch;
@@ -159,22 +159,24 @@ public final class Climb {
   }
 
   /** Starts at a single origin, and adds to its kept steps, which are settled below a bound. */
-  Climb(Tables tables, KeptClimbs.Kept origin, long bound, @Nullable Far far, Scratch scratch) {
+  Climb(
+      Tables tables, KeptClimbs.Kept origin, long bound, Far.@Nullable Start far, Scratch scratch) {
     this.tables = tables;
     this.forward = true;
     this.scratch = scratch;
     this.kept = origin;
     this.keptBound = bound;
     long vertex = origin.origin().members()[0];
-    long cell = far == null ? Names.home(vertex) : far.entranceCell(vertex);
+    long cell = far == null ? Names.home(vertex) : far.cell();
     Step known = origin.stepIn(cell);
     top = known != null ? known : keep(first(Terminal.of(vertex), far), origin);
   }
 
-  private Step first(Terminal end, @Nullable Far far) {
+  private Step first(Terminal end, Far.@Nullable Start far) {
     if (far != null) {
-      Far.Entrance entrance = far.enter(end.vertices()[0]);
+      Far.Entrance entrance = far.await();
       CellRows parent = touched(entrance.parent().cell());
+      least = Arrays.stream(entrance.labels()).min().orElse(Times.NEVER);
       return entered(parent, entrance.child(), entrance.labels(), 0, null);
     }
     CellRows home = touched(end.cell());

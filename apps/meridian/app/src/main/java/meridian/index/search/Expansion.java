@@ -24,11 +24,18 @@ abstract class Expansion {
 
   /** Finds the edges of a hop, which this cell must have. */
   void expand(Shape shape, Weights weights, int from, int to, long time) {
-    if (!tryExpand(shape, weights, from, to, time)) {
+    if (!tryExpand(shape, weights, from, to, time) && !leaveToOthers()) {
       throw new IllegalStateException(
           "cell %d has no route of %d from its vertex %d to %d"
               .formatted(shape.cell(), time, from, to));
     }
+  }
+
+  /**
+   * Is asked when no cell at hand has a hop, and says whether its edges will come from elsewhere.
+   */
+  boolean leaveToOthers() {
+    return false;
   }
 
   /** Finds the edges of a route with this time, if this subtree has one. */

@@ -51,7 +51,7 @@ public final class Search {
     }
     return far != null && far.isServed(from.cell())
         ? fromAfar(from, to)
-        : between(new Climb(tables, from, true, Scratch.FORWARD.get()), from, to);
+        : between(new Climb(tables, from, true, Scratch.FORWARD.get()), climbTo(to), from, to);
   }
 
   /** Another region's service climbs from one vertex at a time. */
@@ -60,8 +60,10 @@ public final class Search {
     for (int i = 0; i < from.vertices().length; i++) {
       long vertex = from.vertices()[i];
       Terminal start = Terminal.of(vertex);
-      var out = new Climb(tables, start, true, entering(vertex, to), Scratch.FORWARD.get());
-      Route route = new Search(tables, far, best, mostWork, detail).between(out, start, to);
+      Far.Start afar = farStart(vertex, to);
+      Climb back = afar == null ? climbTo(to) : climbWhileAsking(afar, to);
+      var out = new Climb(tables, start, true, afar, Scratch.FORWARD.get());
+      Route route = new Search(tables, far, best, mostWork, detail).between(out, back, start, to);
       fastest = fastest.orFaster(route.plus(from.times()[i]));
     }
     return fastest;
@@ -70,17 +72,37 @@ public final class Search {
   /** The route from an origin of one vertex, whose limit is this search's bound. */
   public Route from(KeptClimbs.Kept origin, Terminal to) {
     long from = origin.origin().members()[0];
-    Climb out = new Climb(tables, origin, best, entering(from, to), Scratch.FORWARD.get());
-    return between(out, Terminal.of(from), to);
+    Far.Start afar = farStart(from, to);
+    Climb back =
+        afar == null || origin.stepIn(afar.cell()) != null
+            ? climbTo(to)
+            : climbWhileAsking(afar, to);
+    Climb out = new Climb(tables, origin, best, afar, Scratch.FORWARD.get());
+    return between(out, back, Terminal.of(from), to);
   }
 
-  /** Null unless another region's service is to begin the climb from the route's start. */
-  private @Nullable Far entering(long from, Terminal to) {
-    return far != null && far.mayEnter(from, to.cell()) ? far : null;
+  /** It is null unless another region's service is to begin the climb from the route's start. */
+  private Far.@Nullable Start farStart(long from, Terminal to) {
+    return far == null ? null : far.start(from, to.cell());
   }
 
-  private Route between(Climb out, Terminal from, Terminal to) {
-    Climb back = new Climb(tables, to, false, Scratch.BACKWARD.get());
+  private Climb climbTo(Terminal to) {
+    return new Climb(tables, to, false, Scratch.BACKWARD.get());
+  }
+
+  /** Climbs from the route's end to the first cell that the far start will come to as well. */
+  private Climb climbWhileAsking(Far.Start afar, Terminal to) {
+    afar.request();
+    Climb back = climbTo(to);
+    boolean promising = true;
+    while (promising && !back.isAtOpenCell() && !back.top().shape().site().spans(afar.cell())) {
+      back.sweep(best);
+      promising = back.ascend(best);
+    }
+    return back;
+  }
+
+  private Route between(Climb out, Climb back, Terminal from, Terminal to) {
     boolean promising = true;
     while (promising && !(out.isAtOpenCell() && back.isAtOpenCell())) {
       if (out.cell() == back.cell()) {
@@ -159,7 +181,17 @@ public final class Search {
     }
   }
 
+  /** A far start has no step below, so its labels give that bound as they come in. */
+  private void boundByEntrance(Climb.Step ahead, Climb.Step behind) {
+    for (int vertex = 0, size = ahead.size(); vertex < size; vertex++) {
+      best = Math.min(best, ahead.labels()[vertex] + behind.labels()[vertex] + 1);
+    }
+  }
+
   private void sweepTogether(Climb out, Climb back) {
+    if (out.top().below() == null && out.top().child() >= 0) {
+      boundByEntrance(out.top(), back.top());
+    }
     out.sweep(best - back.least());
     back.sweep(best - out.least());
     noteMeeting(out, back);

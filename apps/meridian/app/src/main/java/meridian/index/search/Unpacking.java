@@ -3,9 +3,11 @@ package meridian.index.search;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import com.carrotsearch.hppc.LongLongHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import meridian.index.Homes;
 import meridian.index.Route;
 import meridian.index.Tables;
@@ -13,16 +15,27 @@ import meridian.index.region.Errand;
 import meridian.index.region.Far;
 import meridian.rules.Names;
 import meridian.rules.Shape;
+import meridian.rules.Weights;
 import org.jspecify.annotations.Nullable;
 
-/** Turns hops into a path. Other regions' services do the parts that lie in their regions. */
+/**
+ * Turns hops into a path. Other regions' services do the parts that lie in their regions, all at
+ * the same time: each leaves a gap, which is filled at the end.
+ */
 public final class Unpacking extends Expansion {
+  /** The trail that belongs before a position, which at least one of some regions will find. */
+  private record Gap(int position, List<Supplier<Errand.Finding>> candidates) {}
+
   private final LongArrayList vertices = new LongArrayList(256);
   private final @Nullable Far far;
 
   /** The ids of the vertices that other regions have told of. */
   private @Nullable LongLongHashMap told;
 
+  /** The regions that have been asked for the hop that is being looked for. */
+  private final List<Supplier<Errand.Finding>> candidates = new ArrayList<>();
+
+  private final List<Gap> gaps = new ArrayList<>();
   private boolean hasFreeEdge;
 
   public Unpacking(Tables tables, @Nullable Far far) {
@@ -33,6 +46,7 @@ public final class Unpacking extends Expansion {
   /** The route along some hops, with no source, and no vertex twice but for copies. */
   Route route(long time, long start, List<Hop> hops) {
     follow(start, hops);
+    fillGaps();
     if (hasFreeEdge || told != null) {
       dropLoops();
     }
@@ -50,7 +64,7 @@ public final class Unpacking extends Expansion {
     if (told != null && told.containsKey(vertex)) {
       return told.get(vertex);
     }
-    if (far != null && far.isServed(Names.home(vertex))) {
+    if (far != null && far.isServedBelowTop(Names.home(vertex))) {
       // An added edge has brought another region's vertex into the top.
       var naming = new Errand.Naming(new long[] {vertex});
       return ((Errand.Trail) far.ask(Names.home(vertex), naming)).ids()[0];
@@ -80,16 +94,17 @@ public final class Unpacking extends Expansion {
 
   /** The same for a route between two of a cell's boundary, if there is one with this time. */
   public Errand.Trail across(long cell, int from, int to, long time) {
-    var _ = tryBelow(cell, from, to, time);
+    if (!super.tryBelow(cell, from, to, time)) {
+      vertices.add(firstFound(candidates));
+    }
     return trail();
   }
 
   private Errand.Trail trail() {
-    return withIds(vertices.toArray(), tables);
-  }
-
-  public static Errand.Trail withIds(long[] names, Tables tables) {
-    return new Errand.Trail(names, Arrays.stream(names).map(tables::id).toArray());
+    fillGaps();
+    long[] names = vertices.toArray();
+    var homes = new Homes(tables);
+    return new Errand.Trail(names, Arrays.stream(names).map(name -> id(name, homes)).toArray());
   }
 
   private void follow(long start, List<Hop> hops) {
@@ -102,23 +117,52 @@ public final class Unpacking extends Expansion {
         expand(shape, tables.cell(shape.cell()).weights, hop.from(), hop.to(), hop.time());
       } else {
         long cell = shape.children().cells()[~hop.from()];
-        var _ =
-            ask(cell, new Errand.Approach(start, cell, shape.positionIn(~hop.from(), hop.to())));
+        var approach = new Errand.Approach(start, cell, shape.positionIn(~hop.from(), hop.to()));
+        gaps.add(
+            new Gap(0, List.of(Objects.requireNonNull(far).send(Names.home(start), approach))));
       }
     }
   }
 
-  /** Appends the trail that another region finds, if it finds one. */
-  private boolean ask(long cell, Errand errand) {
-    var trail = (Errand.Trail) Objects.requireNonNull(far).ask(cell, errand);
-    if (told == null) {
-      told = new LongLongHashMap();
+  @Override
+  void expand(Shape shape, Weights weights, int from, int to, long time) {
+    candidates.clear();
+    super.expand(shape, weights, from, to, time);
+  }
+
+  @Override
+  boolean leaveToOthers() {
+    return !candidates.isEmpty() && gaps.add(new Gap(vertices.size(), List.copyOf(candidates)));
+  }
+
+  private void fillGaps() {
+    for (Gap gap : gaps.reversed()) {
+      long[] trail = firstFound(gap.candidates);
+      if (trail.length == 0) {
+        throw new IllegalStateException("no region has a part of a route that must lie in one");
+      }
+      int after = vertices.size() - gap.position;
+      vertices.resize(vertices.size() + trail.length);
+      long[] all = vertices.buffer;
+      System.arraycopy(all, gap.position, all, gap.position + trail.length, after);
+      System.arraycopy(trail, 0, all, gap.position, trail.length);
     }
-    for (int i = 0; i < trail.vertices().length; i++) {
-      told.put(trail.vertices()[i], trail.ids()[i]);
+  }
+
+  /** Waits for the vertices of the first trail that is found, and notes their ids. */
+  private long[] firstFound(List<Supplier<Errand.Finding>> asked) {
+    for (Supplier<Errand.Finding> each : asked) {
+      if (each.get() instanceof Errand.Trail(long[] names, long[] ids) && names.length > 0) {
+        if (told == null) {
+          told = new LongLongHashMap(names.length);
+        }
+        for (int i = 0; i < names.length; i++) {
+          told.put(names[i], ids[i]);
+        }
+        return names;
+      }
     }
-    vertices.add(trail.vertices());
-    return trail.vertices().length > 0;
+    return new long[0];
   }
 
   @Override
@@ -129,9 +173,19 @@ public final class Unpacking extends Expansion {
 
   @Override
   boolean tryBelow(long cell, int first, int second, long time) {
-    return (far != null && far.isServed(cell))
-        ? ask(cell, new Errand.Passage(cell, first, second, time))
-        : super.tryBelow(cell, first, second, time);
+    if (far == null || !far.isServed(cell)) {
+      return super.tryBelow(cell, first, second, time);
+    }
+    Supplier<Errand.Finding> passage =
+        far.send(cell, new Errand.Passage(cell, first, second, time));
+    if (time > 0) {
+      candidates.add(passage);
+      return false;
+    }
+    // A free route must be the lowest, so no other may be tried meanwhile.
+    long[] trail = firstFound(List.of(passage));
+    vertices.add(trail);
+    return trail.length > 0;
   }
 
   private void dropLoops() {
