@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import meridian.top.Recording;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -123,6 +124,8 @@ class FormatsTest {
         }
       }
     }
+    // No cluster sees this file of a benchmark, and MeridianLayoutTest guards the tuples in it.
+    types.remove(Recording.class);
     return types;
   }
 

@@ -12,6 +12,7 @@ public final class Tools {
     List<Class<?>> commands = new ArrayList<>(Main.COMMANDS);
     commands.addFirst(DemoCommand.class);
     commands.addAll(List.of(GenerateCommand.class, StatsCommand.class, BenchCommand.class));
+    commands.addAll(List.of(TopCaptureCommand.class, TopReplayCommand.class));
     Main.run(commands, args);
   }
 }

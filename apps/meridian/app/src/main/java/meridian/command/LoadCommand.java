@@ -11,7 +11,6 @@ import java.util.function.BiFunction;
 import meridian.graph.BadInputException;
 import meridian.graph.Columns;
 import meridian.graph.GraphParts;
-import meridian.graph.Numbers;
 import meridian.graph.Origin;
 import meridian.graph.OriginsCsv;
 import meridian.graph.StoredParts;
@@ -27,8 +26,6 @@ import picocli.CommandLine.Parameters;
 /** Reads every file whole before it changes anything in the cluster. */
 @Command(name = "load", description = "Deploy the rules and load a graph.")
 public final class LoadCommand implements Runnable {
-  private static final int MOST_PARTS = 1024;
-
   @Parameters(
       paramLabel = "GRAPH",
       arity = "0..1",
@@ -99,7 +96,7 @@ public final class LoadCommand implements Runnable {
       }
       deployment = deployment.withReplicas(replicas);
     }
-    Share share = share();
+    Share share = Share.parse(part);
     if (file == null && (!replace || graphs.hasCoordinates())) {
       throw new BadInputException(
           "name the GRAPH to load; only --replace, without --coords, can do without");
@@ -154,14 +151,5 @@ public final class LoadCommand implements Runnable {
             : OriginsCsv.read(originsFile, id -> graph.vertexOf(id) >= 0);
     OriginsCsv.warnings(origins).forEach(progress);
     return origins;
-  }
-
-  private Share share() {
-    String[] halves = part.split("/", -1);
-    if (halves.length != 2) {
-      throw new BadInputException("--part must be like 2/8, and not " + part);
-    }
-    long count = Numbers.whole(halves[1], "count of parts", 1, MOST_PARTS);
-    return new Share((int) Numbers.whole(halves[0], "part", 1, count), (int) count);
   }
 }

@@ -35,7 +35,7 @@ class GrowthTest {
   private final Interpreter space =
       new Interpreter() {
         @Override
-        synchronized void stored(long key, byte[] before, byte[] after) {
+        protected synchronized void stored(long key, byte[] before, byte[] after) {
           storedBytes += after.length - (before == null ? 0 : before.length);
           peakBytes = Math.max(peakBytes, storedBytes);
           // A rebuild has the new row both decoded and encoded.
@@ -43,7 +43,7 @@ class GrowthTest {
         }
 
         @Override
-        void fired(Object trigger, long nanos) {
+        protected void fired(Object trigger, long nanos) {
           long scratchBytes = (long) Integer.BYTES * longestScratch;
           mostScratchBytes = Math.max(mostScratchBytes, scratchBytes);
           mostTaskBytes = Math.max(mostTaskBytes, taskBytes + scratchBytes);
@@ -52,7 +52,7 @@ class GrowthTest {
         }
 
         @Override
-        void sent(Object tuple, int bytes) {
+        protected void sent(Object tuple, int bytes) {
           if (tuple instanceof Change change && change.edit() instanceof Edit.Reshaped) {
             reshapedBytes += bytes;
             taskBytes += bytes;

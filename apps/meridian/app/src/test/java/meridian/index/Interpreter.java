@@ -1,36 +1,9 @@
 package meridian.index;
 
-import blackboard.api.Bag;
-import blackboard.api.InPlace;
-import blackboard.api.Out;
-import blackboard.api.Rows;
-import blackboard.api.Slot;
-import blackboard.program.InputDef;
-import blackboard.program.OpenRow;
-import blackboard.program.RuleDef;
-import blackboard.program.Schema;
-import blackboard.program.ScratchArrays;
-import blackboard.program.TupleType;
 import blackboard.wire.space.PartitionTable;
-import blackboard.wire.space.Patch;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.random.RandomGenerator;
 import meridian.cut.Overview;
 import meridian.graph.Columns;
 import meridian.graph.Graph;
@@ -45,40 +18,16 @@ import meridian.index.build.Register;
 import meridian.index.build.Share;
 import meridian.index.search.KeptClimbs;
 import meridian.rules.Clique;
-import meridian.rules.Meridian;
 import meridian.rules.Names;
 import meridian.rules.Times;
+import meridian.top.LocalSpace;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs Meridian's rules on one thread with no cluster. Rows are kept as bytes, so a task that
- * changes an array without storing it loses the change, as it would on a cluster.
- */
-public class Interpreter implements Tables {
+/** A whole index with no cluster: it loads a graph, runs the rules, and serves lookups. */
+public class Interpreter extends LocalSpace implements Tables {
   static final int PARTITIONS = Integer.getInteger("partitions", 16);
 
-  private static final Schema SCHEMA = Schema.of(new Meridian(), null);
-
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-
-  private record At(TupleType type, long key) {}
-
-  private record Row(At at, long row) {}
-
-  /** Tuples between two keys stay in order; those on different routes need not. */
-  private record Channel(long fromKey, At to) {}
-
-  private final Map<Row, byte[]> rows = new ConcurrentHashMap<>();
-  private final Map<Row, Object> decoded = new ConcurrentHashMap<>();
-  private final Map<Channel, Deque<Object>> travelling = new LinkedHashMap<>();
-  private final Map<At, List<Object>> waiting = new LinkedHashMap<>();
   volatile KeptClimbs climbs = new KeptClimbs();
-
-  /** The most ints that a task has borrowed as one array. */
-  int longestScratch;
-
-  /** The rows that the running task has in place. */
-  private final Map<Row, OpenRow> open = new HashMap<>();
 
   /** Loads a graph as the loader would. */
   public void load(Graph graph, List<Origin> origins, CellTree.Sizes sizes) {
@@ -98,181 +47,13 @@ public class Interpreter implements Tables {
     write(new Assembly(plan, register, depot, _ -> {}).build(0).orElseThrow());
   }
 
-  public void write(Record tuple) {
-    TupleType type = SCHEMA.type(tuple.getClass());
-    if (type.isBag()) {
-      send(-1, type, tuple);
-    } else {
-      store(new Row(at(type, tuple), type.rowOf(tuple)), tuple);
-    }
-  }
-
-  /** Every row of every table, in an order that depends on nothing else. */
-  List<Record> rows() {
-    return rows.keySet().stream()
-        .sorted(
-            Comparator.<Row>comparingInt(row -> row.at().type().id())
-                .thenComparingLong(row -> row.at().key())
-                .thenComparingLong(Row::row))
-        .map(row -> (Record) decode(row).orElseThrow())
-        .toList();
-  }
-
-  /** Delivers tuples and fires tasks in a random order, heeding no stage, until none is left. */
-  void runInAnyOrder(RandomGenerator random) {
-    while (!travelling.isEmpty() || !waiting.isEmpty()) {
-      int choice = random.nextInt(travelling.size() + waiting.size());
-      if (choice < waiting.size()) {
-        fire(List.copyOf(waiting.keySet()).get(choice));
-      } else {
-        deliver(List.copyOf(travelling.keySet()).get(choice - waiting.size()));
-      }
-    }
-  }
-
-  /** Fires tasks by stage and priority, as a cluster does, until none is left. */
-  public void runInStages() {
-    var ready = new TreeMap<long[], At>(Arrays::compare);
-    do {
-      while (!travelling.isEmpty()) {
-        Channel channel = travelling.keySet().iterator().next();
-        Object tuple = deliver(channel);
-        RuleDef rule = ruleOf(channel.to().type());
-        long stage = rule.stage() == null ? 0 : rule.stage().applyAsInt(tuple);
-        long priority = rule.priority() == null ? -1 : rule.priority().applyAsLong(tuple);
-        ready.put(new long[] {stage, priority, channel.to().key()}, channel.to());
-      }
-      At next = ready.isEmpty() ? null : ready.pollFirstEntry().getValue();
-      // A task of another priority may have gathered its trigger.
-      if (waiting.containsKey(next)) {
-        fire(next);
-      }
-    } while (!travelling.isEmpty() || !ready.isEmpty());
-  }
-
-  /** Called with a task's first tuple and the CPU time that its body took. */
-  void fired(Object trigger, long nanos) {}
-
-  /** Called for each row that is stored; {@code before} is null for a new one. */
-  void stored(long key, byte[] before, byte[] after) {}
-
-  /** Called for each tuple that is written or emitted to a bag. */
-  void sent(Object tuple, int bytes) {}
-
   static int partitionOf(long cell) {
     return SCHEMA.type(Clique.class).partitionOf(Names.key(cell), PARTITIONS);
   }
 
-  private static At at(TupleType type, Object tuple) {
-    return new At(type, (Long) type.rawKeyOf(tuple));
-  }
-
-  private static RuleDef ruleOf(TupleType bag) {
-    return SCHEMA.rules().stream()
-        .filter(rule -> rule.trigger().equals(bag))
-        .findAny()
-        .orElseThrow();
-  }
-
-  private void send(long fromKey, TupleType bag, Object tuple) {
-    byte[] bytes = bag.codec().encode(tuple);
-    sent(tuple, bytes.length);
-    travelling
-        .computeIfAbsent(new Channel(fromKey, at(bag, tuple)), _ -> new ArrayDeque<>())
-        .add(bag.codec().decode(bytes));
-  }
-
-  private Object deliver(Channel channel) {
-    Deque<Object> tuples = travelling.get(channel);
-    Object tuple = tuples.remove();
-    if (tuples.isEmpty()) {
-      travelling.remove(channel);
-    }
-    waiting.computeIfAbsent(channel.to(), _ -> new ArrayList<>()).add(tuple);
-    return tuple;
-  }
-
-  private void fire(At at) {
-    List<Object> tuples = waiting.remove(at);
-    RuleDef rule = ruleOf(at.type());
-    if (rule.inputs().stream().anyMatch(input -> input.kind() == InputDef.Kind.GATHER)) {
-      fire(rule, at, tuples);
-    } else {
-      tuples.forEach(tuple -> fire(rule, at, List.of(tuple)));
-    }
-  }
-
-  private void fire(RuleDef rule, At at, List<Object> gathered) {
-    Object[] arguments =
-        rule.inputs().stream()
-            .map(input ->
-                input.kind() == InputDef.Kind.GATHER
-                    ? gathered
-                    : new Key(new At(input.type(), at.key())))
-            .toArray();
-    long began = THREADS.getCurrentThreadCpuTime();
-    rule.body()
-        .run(
-            gathered.getFirst(),
-            arguments,
-            new Out() {
-              @Override
-              public <B> void emit(Bag<?, B> bag, B tuple) {
-                send(at.key(), (TupleType) bag, tuple);
-              }
-
-              @Override
-              public int[] scratch(int leastLength, int value) {
-                longestScratch = Math.max(longestScratch, leastLength);
-                return ScratchArrays.current().filled(leastLength, value);
-              }
-
-              @Override
-              public int stage() {
-                throw new UnsupportedOperationException();
-              }
-
-              @Override
-              public boolean joint() {
-                return true;
-              }
-
-              @Override
-              public long run() {
-                throw new UnsupportedOperationException();
-              }
-            });
-    Map<Row, byte[]> patches = new HashMap<>();
-    open.forEach((row, edited) -> patches.put(row, edited.isChanged() ? edited.patch() : null));
-    long took = THREADS.getCurrentThreadCpuTime() - began;
-    open.clear();
-    ScratchArrays.current().reclaim();
-    patches.forEach((row, patch) -> {
-      if (patch != null) {
-        store(row, Patch.apply(rows.get(row), patch));
-      }
-    });
-    fired(gathered.getFirst(), took);
-  }
-
-  private void store(Row row, Object tuple) {
-    store(row, row.at().type().codec().encode(tuple));
-  }
-
-  private void store(Row row, byte[] bytes) {
-    stored(row.at().key(), rows.put(row, bytes), bytes);
-    decoded.remove(row);
+  @Override
+  protected void changed() {
     climbs = new KeptClimbs();
-  }
-
-  private Optional<Object> decode(Row row) {
-    return Optional.ofNullable(rows.get(row)).map(row.at().type().codec()::decode);
-  }
-
-  private Object shared(Class<?> table, long key, long row) {
-    Row place = new Row(new At(SCHEMA.type(table), key), row);
-    Object known = decoded.get(place);
-    return known != null ? known : decoded.computeIfAbsent(place, _ -> decode(place).orElse(null));
   }
 
   @Override
@@ -296,90 +77,5 @@ public class Interpreter implements Tables {
   @Override
   public long parkedCount() {
     return 0;
-  }
-
-  /** A table's rows at one key, as a task sees them. */
-  private final class Key implements Slot<Object>, Rows<Object> {
-    private final At at;
-
-    Key(At at) {
-      this.at = at;
-    }
-
-    @Override
-    public Optional<Object> find(long row) {
-      OpenRow edited = open.get(new Row(at, row));
-      return edited == null
-          ? decode(new Row(at, row))
-          : Optional.of(at.type().codec().decode(edited.toBytes()));
-    }
-
-    @Override
-    public InPlace<Object> inPlace() {
-      return inPlace(0);
-    }
-
-    @Override
-    public InPlace<Object> inPlace(long row) {
-      return open.computeIfAbsent(
-          new Row(at, row),
-          place -> {
-            byte[] bytes = Optional.ofNullable(rows.get(place)).orElseThrow();
-            return new OpenRow(at.type(), bytes, 0, bytes.length, () -> {});
-          });
-    }
-
-    private void endInPlace(long row) {
-      Optional.ofNullable(open.remove(new Row(at, row))).ifPresent(OpenRow::end);
-    }
-
-    @Override
-    public void put(Object row) {
-      endInPlace(at.type().rowOf(row));
-      store(new Row(at, at.type().rowOf(row)), row);
-    }
-
-    @Override
-    public void remove(long row) {
-      endInPlace(row);
-      rows.remove(new Row(at, row));
-      decoded.remove(new Row(at, row));
-      climbs = new KeptClimbs();
-    }
-
-    @Override
-    public void remove() {
-      remove(0);
-    }
-
-    @Override
-    public boolean exists() {
-      return rows.containsKey(new Row(at, 0));
-    }
-
-    @Override
-    public Object get() {
-      return find(0).orElseThrow();
-    }
-
-    @Override
-    public Object orElse(Object absent) {
-      return find(0).orElse(absent);
-    }
-
-    @Override
-    public void set(Object row) {
-      put(row);
-    }
-
-    @Override
-    public Iterable<Object> range(long from, long to) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Iterator<Object> iterator() {
-      throw new UnsupportedOperationException();
-    }
   }
 }

@@ -298,7 +298,7 @@ final class Survey extends Interpreter {
   }
 
   @Override
-  void fired(Object trigger, long took) {
+  protected void fired(Object trigger, long took) {
     if (!(trigger instanceof Change change)) {
       comparisons.clear();
       return;
@@ -313,7 +313,7 @@ final class Survey extends Interpreter {
   }
 
   @Override
-  void stored(long key, byte[] before, byte[] after) {
+  protected void stored(long key, byte[] before, byte[] after) {
     if (before == null) {
       storedBytes.add(after.length);
       bytesByKey.merge(key, (long) after.length, Long::sum);
@@ -331,7 +331,7 @@ final class Survey extends Interpreter {
   }
 
   @Override
-  void sent(Object tuple, int bytes) {
+  protected void sent(Object tuple, int bytes) {
     if (tuple instanceof Change change) {
       sentBytes[Names.level(change.cell())] += bytes;
     }

@@ -54,7 +54,8 @@ public final class Draft {
     this.site = site;
   }
 
-  static Draft of(Shape shape, int[] weights) {
+  /** A cell as it stands, with these weights on its edges. */
+  public static Draft of(Shape shape, int[] weights) {
     Draft draft = new Draft(shape.site());
     if (!shape.open()) {
       draft.maxTriangles = Order.MAX_TRIANGLES_ONCE_CLOSED;

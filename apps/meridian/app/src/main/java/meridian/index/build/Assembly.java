@@ -228,7 +228,7 @@ public final class Assembly {
   private Finished await(Plot plot) {
     lacksNames = true;
     while (true) {
-      Optional<Finished> found = depot.find(dealer.rootOf(plot));
+      Optional<Finished> found = depot.findOthers(dealer.rootOf(plot));
       if (found.isPresent()) {
         return found.get();
       }

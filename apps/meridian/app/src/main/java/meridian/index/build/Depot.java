@@ -30,6 +30,11 @@ public interface Depot {
     return Optional.empty();
   }
 
+  /** The same for a cell that another share builds. It is asked until it finds one. */
+  default Optional<Builder.Finished> findOthers(long cell) {
+    return find(cell);
+  }
+
   /** Those of every cell that it can find, in parts that may be read side by side. */
   default Stream<Places> places(int part, int parts) {
     return Stream.empty();
