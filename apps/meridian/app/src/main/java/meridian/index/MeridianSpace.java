@@ -27,6 +27,7 @@ import meridian.rules.MeridianWithDoors;
 import meridian.rules.Releasing;
 import meridian.rules.Shape;
 import meridian.rules.TallMeridian;
+import meridian.rules.TallMeridianWithDoors;
 import meridian.rules.TieredMeridian;
 
 /** Opens a space of Meridian's, whichever version loaded it. */
@@ -35,7 +36,7 @@ public final class MeridianSpace {
   public static final int LEAST_PARTITIONS_FOR_DOORS = 12;
 
   /** Where most partitions are idle, doors only add a stage (journal/doors.md). */
-  public static final int MOST_PARTITIONS_FOR_DOORS = 256;
+  private static final int MOST_PARTITIONS_FOR_DOORS = 384;
 
   private static final int MOST_DEPLOYS = 5;
 
@@ -82,7 +83,7 @@ public final class MeridianSpace {
     if (!has(space, type)) {
       throw new BadInputException(
           feature
-              + " needs this release's rules, and the space still runs those of 0.4.0; they are replaced a few seconds after 'blackboard cluster finalize'");
+              + " needs this release's rules, and the space still runs those of 0.4.0; they are replaced soon after 'blackboard cluster finalize'");
     }
   }
 
@@ -98,7 +99,13 @@ public final class MeridianSpace {
    * Whether it was made with doors, so that all its maps' traffic must be written as deliveries.
    */
   public static boolean hasDoors(SpaceInfo spec) {
-    return rules(spec) instanceof MeridianWithDoors;
+    Program rules = rules(spec);
+    return rules instanceof MeridianWithDoors || rules instanceof TallMeridianWithDoors;
+  }
+
+  /** Whether a space that gets tiers should get doors with them. */
+  public static boolean suitsDoors(int partitions) {
+    return partitions >= LEAST_PARTITIONS_FOR_DOORS && partitions <= MOST_PARTITIONS_FOR_DOORS;
   }
 
   public static PartitionTable table(SpaceInfo spec) {
@@ -112,6 +119,7 @@ public final class MeridianSpace {
       case MeridianWithDoors.TIERS ->
           table.inPlace() ? new MeridianInPlaceWithDoors() : new MeridianWithDoors();
       case TallMeridian.TIERS -> new TallMeridian();
+      case TallMeridianWithDoors.TIERS -> new TallMeridianWithDoors();
       default -> table.inPlace() ? new MeridianInPlace() : new TieredMeridian();
     };
   }

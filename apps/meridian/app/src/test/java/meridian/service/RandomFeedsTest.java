@@ -30,6 +30,7 @@ import meridian.rules.Expiry;
 import meridian.rules.Incident;
 import meridian.rules.Meridian;
 import meridian.rules.TallMeridian;
+import meridian.rules.TallMeridianWithDoors;
 import meridian.service.FeedModel.Edge;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
@@ -67,11 +68,13 @@ class RandomFeedsTest {
     "meridian.rules.Meridian, 8",
     "meridian.rules.Meridian, 12",
     "meridian.rules.MeridianWithDoors, 64",
-    "meridian.rules.TallMeridian, 64"
+    "meridian.rules.TallMeridianWithDoors, 64",
+    "meridian.rules.TallMeridian, 385"
   })
   void everyEdgeIsAsTheManualSays(Class<?> rules, int partitions) throws Exception {
-    width = rules == TallMeridian.class ? 1 : 30;
-    CellTree.Sizes sizes = rules == TallMeridian.class ? TALL : CellTree.Sizes.USUAL;
+    boolean isTall = rules == TallMeridian.class || rules == TallMeridianWithDoors.class;
+    width = isTall ? 1 : 30;
+    CellTree.Sizes sizes = isTall ? TALL : CellTree.Sizes.USUAL;
     var grid = StoredParts.of(grid(), sizes.blockSize(), Columns.TEMPORARY);
     rig.loader(partitions, _ -> {})
         .load(job(grid, rules != Meridian.class, Optional.empty()), sizes);

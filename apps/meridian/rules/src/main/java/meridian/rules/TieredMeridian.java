@@ -20,7 +20,7 @@ public final class TieredMeridian implements Program {
   }
 
   private static int leafTier(int tiers) {
-    return tiers == MeridianWithDoors.TIERS ? 1 : 0;
+    return tiers == MeridianWithDoors.TIERS || tiers == TallMeridianWithDoors.TIERS ? 1 : 0;
   }
 
   /** Each tier counts its stages from 0. */

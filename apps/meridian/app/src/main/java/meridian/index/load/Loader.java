@@ -46,6 +46,7 @@ import meridian.rules.MeridianWithDoors;
 import meridian.rules.Standing;
 import meridian.rules.Steer;
 import meridian.rules.TallMeridian;
+import meridian.rules.TallMeridianWithDoors;
 import meridian.rules.TieredMeridian;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +61,6 @@ public final class Loader {
   private static final Duration LOOK_INTERVAL = Duration.ofSeconds(1);
 
   private static final int LEAST_PARTITIONS_FOR_SIX_TIERS = 64;
-  private static final int MOST_NODES_FOR_DOORS = 128;
 
   /**
    * What to load.
@@ -284,19 +284,12 @@ public final class Loader {
     if (!job.tiers().orElse(partitions >= MeridianSpace.LEAST_PARTITIONS_FOR_DOORS)) {
       return Meridian.class;
     }
+    boolean doors = MeridianSpace.suitsDoors(partitions);
     if (sizes.level(job.graph().vertexCount()) >= TallMeridian.LEAST_LEVEL
         && job.tiers().orElse(partitions >= LEAST_PARTITIONS_FOR_SIX_TIERS)) {
-      return TallMeridian.class;
+      return doors ? TallMeridianWithDoors.class : TallMeridian.class;
     }
-    return partitions >= MeridianSpace.LEAST_PARTITIONS_FOR_DOORS && isSmallEnoughForDoors(nodes)
-        ? MeridianWithDoors.class
-        : TieredMeridian.class;
-  }
-
-  private boolean isSmallEnoughForDoors(int nodes) {
-    return deployment.partitions().isPresent()
-        ? deployment.partitions().getAsInt() <= MeridianSpace.MOST_PARTITIONS_FOR_DOORS
-        : nodes <= MOST_NODES_FOR_DOORS;
+    return doors ? MeridianWithDoors.class : TieredMeridian.class;
   }
 
   private Space awaitSpace(long[] fingerprint) {

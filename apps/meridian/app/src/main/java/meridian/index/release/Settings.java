@@ -67,9 +67,7 @@ public final class Settings {
   }
 
   private boolean addsDoors() {
-    return addsTiers
-        && spec.partitions() >= MeridianSpace.LEAST_PARTITIONS_FOR_DOORS
-        && spec.partitions() <= MeridianSpace.MOST_PARTITIONS_FOR_DOORS;
+    return addsTiers && MeridianSpace.suitsDoors(spec.partitions());
   }
 
   private Program tieredRules() {

@@ -10,11 +10,14 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import meridian.rules.Delivery;
 import meridian.rules.Meridian;
 import meridian.rules.Names;
 import meridian.rules.Shape;
 import meridian.rules.TallMeridian;
+import meridian.rules.TallMeridianWithDoors;
 import meridian.rules.TieredMeridian;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,13 +51,14 @@ class DealerTest {
   void eachCellIsInItsLevelsTierHoweverManyPartitionsShareThem(int loadedOn, int restoredOn) {
     checkTiers(Schema.of(new TieredMeridian(), null), loadedOn, restoredOn);
     checkTiers(Schema.of(new TallMeridian(), null), loadedOn, restoredOn);
+    checkTiers(Schema.of(new TallMeridianWithDoors(), null), loadedOn, restoredOn);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {4, 8, 16})
   void theWidestCellsOfALevelGetAPartitionEach(int cells) {
     int vertices = 700_000_000;
-    Schema schema = Schema.of(new TallMeridian(), null);
+    Schema schema = Schema.of(new TallMeridianWithDoors(), null);
     var dealer = new Dealer(schema.layout().table(256), vertices, CellTree.Sizes.USUAL);
     assertThat(
             IntStream.range(0, cells)
@@ -62,6 +66,15 @@ class DealerTest {
                     i -> dealer.rootOf(new Plot(vertices / cells * i, vertices / cells, i, 1)))
                 .mapToObj(cell -> schema.type(Shape.class).partitionOf(Names.key(cell), 256)))
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aTallSpacesRequestsWaitForThreePartitionsAndNotTheCoordinator() {
+    var deliveries = Schema.of(new TallMeridianWithDoors(), null).type(Delivery.class);
+    assertThat(
+            IntStream.range(0, 1 << Names.PLACE_BITS)
+                .map(place -> deliveries.partitionOf(Delivery.doorOf(Names.placed(0, place)), 256)))
+        .containsOnly(1, 2, 3);
   }
 
   private void checkTiers(Schema schema, int loadedOn, int restoredOn) {

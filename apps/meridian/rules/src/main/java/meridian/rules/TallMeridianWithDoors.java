@@ -1,0 +1,22 @@
+package meridian.rules;
+
+import blackboard.api.Bag;
+import blackboard.api.Program;
+import blackboard.api.Rules;
+
+/** {@link TallMeridian} behind a tier of {@linkplain MeridianWithDoors doors}. */
+public final class TallMeridianWithDoors implements Program {
+  public static final int TIERS = 7;
+
+  /**
+   * A request waits for the slowest partition that saves it, so the doors keep to a quarter of
+   * their tier. The tier cannot be smaller, since it also holds the pages of ids.
+   */
+  private static final long DOOR_KEYS_END = 4L * Delivery.KEY_END;
+
+  @Override
+  public void define(Rules rules) {
+    Bag<Long, Change> changes = TieredMeridian.define(rules, new int[] {4, 39, 11, 4, 4, 1, 1});
+    MeridianWithDoors.defineDoors(rules, rules.ranged(DOOR_KEYS_END), changes);
+  }
+}
