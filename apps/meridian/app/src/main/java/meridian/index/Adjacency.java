@@ -35,7 +35,7 @@ public final class Adjacency {
   public static boolean hasEdge(Shape shape, Weights weights, long from, long to) {
     int slot = shape.slot(from, to);
     return (slot >= 0 && isUsed(shape, weights, slot))
-        || weights.closures().stream()
+        || weights.allClosures().stream()
             .anyMatch(one -> one.from() == from && one.to() == to && one.beneath() != ABSENT);
   }
 
@@ -94,7 +94,7 @@ public final class Adjacency {
         }
       }
     }
-    for (Closure closure : weights.closures()) {
+    for (Closure closure : weights.allClosures()) {
       if (closure.beneath() != ABSENT) {
         add(steps, closure.from(), closure.to());
       }

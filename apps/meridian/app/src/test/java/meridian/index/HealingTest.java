@@ -64,7 +64,7 @@ class HealingTest {
     return switch (row) {
       case Weights weights ->
           Arrays.toString(weights.edges())
-              + weights.closures()
+              + weights.allClosures()
               + of(weights.up())
               + of(weights.down());
       case Clique clique -> of(clique.times());

@@ -15,7 +15,7 @@ public record EdgeState(long from, long to, int loaded, int live, boolean stated
   /** The edges of a cell that traffic has touched and not reset. */
   public static List<EdgeState> touched(Shape shape, Weights weights) {
     List<EdgeState> all = new ArrayList<>();
-    var closures = new Closures(weights.closures());
+    var closures = new Closures(weights.allClosures());
     Shape.Edges edges = shape.edges();
     for (int low = 0; low < shape.real(); low++) {
       for (int slot = 2 * edges.start()[low]; slot < 2 * edges.start()[low + 1]; slot++) {
@@ -29,7 +29,7 @@ public record EdgeState(long from, long to, int loaded, int live, boolean stated
         }
       }
     }
-    for (Closure closure : weights.closures()) {
+    for (Closure closure : weights.allClosures()) {
       // A closed added edge loses its slot when the edge in the other direction is reset.
       if (shape.slot(closure.from(), closure.to()) < 0) {
         all.add(closures.over(closure.from(), closure.to(), -1, -1, false));

@@ -27,6 +27,7 @@ final class Repair {
   private final InPlace<Weights> weights;
   private final InPlace.Ints edges;
   private final Optional<Successors> successors;
+  private final EdgeNotes notes;
   private final Closures closures;
   private final Stated stated;
   private final Annotator annotator;
@@ -78,8 +79,9 @@ final class Repair {
     this.weights = weights.inPlace();
     this.edges = this.weights.ints(Weights::edges);
     this.successors = this.weights.outline().successors().flatMap(_ -> weights.get().successors());
-    this.closures = new Closures(this.weights.outline().closures());
-    this.stated = new Stated(this.weights.ints(Weights::stated));
+    this.notes = new EdgeNotes(this.weights);
+    this.closures = notes.closures;
+    this.stated = notes.stated;
     this.annotator = new Annotator(annotations, this.shape);
   }
 
@@ -106,7 +108,7 @@ final class Repair {
       rebuilt = rebuild(draft);
     } else if (retimed && !shape.open() && !eliminateInPlace()) {
       tellTimes(eliminate(shape, weightsSlot.get(), cliques.whole(shape.cell()), stale()));
-    } else if (closures.changed() || stated.changed()) {
+    } else if (!notes.storeInPlace()) {
       store(shape, weightsSlot.get());
     }
     cliques.store();
@@ -127,10 +129,10 @@ final class Repair {
             times.edges(),
             times.up(),
             times.down(),
-            closures.toList(),
+            List.of(),
             successors,
             false,
-            stated.toBits(shape, of)));
+            notes.toArray(shape, of)));
   }
 
   private void applyRows(Change change, Edit.Traffic rows) {

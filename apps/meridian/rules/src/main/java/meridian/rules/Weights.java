@@ -9,11 +9,13 @@ import java.util.Optional;
  * @param edges each edge's weight now, by its slot in {@link Shape.Edges}
  * @param up for each arc, the least time from its lower end to its head over lower vertices
  * @param down the same in the other direction
+ * @param closures only those that an earlier release stored; see {@link #allClosures}
  * @param successors where traffic also goes, while the next map is being built; once retired, where
  *     it went
  * @param retired whether its map has been replaced, so that nothing changes any more
  * @param stated a bit for each slot whose edge traffic has given its loaded weight or a speed of 0
- *     since it was last reset; empty if there is none
+ *     since it was last reset, and then a {@link ClosureTable}; an earlier release may have left it
+ *     empty
  */
 public record Weights(
     long cell,
@@ -31,7 +33,17 @@ public record Weights(
   public static final int CROSSING = -7;
 
   public Weights(long cell, int[] edges, Times up, Times down) {
-    this(cell, edges, up, down, List.of(), Optional.empty(), false, new int[0]);
+    this(cell, edges, up, down, List.of(), Optional.empty(), false, blankStated(edges.length));
+  }
+
+  private static int[] blankStated(int slots) {
+    return new int[ClosureTable.holding(0, slots).end()];
+  }
+
+  public List<Closure> allClosures() {
+    return closures.isEmpty()
+        ? ClosureTable.within(stated.length, edges.length).read(i -> stated[i])
+        : closures;
   }
 
   Weights handedTo(Optional<Successors> next) {
