@@ -1,5 +1,6 @@
 package meridian.service;
 
+import meridian.rules.Catalog;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Saved;
 import java.util.ArrayList;
@@ -13,6 +14,11 @@ import meridian.rules.Delivery;
  * Saves a request's changes as one {@link Delivery} for each door, and other tuples as they are.
  */
 record Doors(Writer.Saver saver) implements Writer.Saver {
+  /** A saver that goes through a map's doors, if it has any. */
+  static Writer.Saver ifAny(SpaceLink.Open open, long map, Writer.Saver saver) {
+    return open.hasDoors() || map >= Catalog.FIRST_MAP_BEHIND_NEW_DOORS ? new Doors(saver) : saver;
+  }
+
   @Override
   public CompletableFuture<Saved> save(AsyncSpace space, List<Record> tuples) {
     List<Record> written = new ArrayList<>();

@@ -22,12 +22,12 @@ final class Recall {
 
   private final SpaceLink.Open open;
   private final AsyncSpace keyed;
-  private final boolean hasDoors;
+  private final long map;
 
-  Recall(SpaceLink.Open open, AsyncSpace keyed, boolean hasDoors) {
+  Recall(SpaceLink.Open open, AsyncSpace keyed, long map) {
     this.open = open;
     this.keyed = keyed;
-    this.hasDoors = hasDoors;
+    this.map = map;
   }
 
   /** Fails with the refusal if no tuple was saved before, and saves the rest if only some were. */
@@ -37,7 +37,7 @@ final class Recall {
       return failedFuture(refusal);
     }
     Writer.Saver fenced = (space, all) -> space.writeUpTo(PAST_REVISION, all);
-    return (hasDoors ? new Doors(fenced) : fenced)
+    return Doors.ifAny(open, map, fenced)
         .save(keyed, tuples)
         .exceptionallyCompose(error ->
             !isInvalid(error)

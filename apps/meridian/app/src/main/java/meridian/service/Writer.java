@@ -181,12 +181,8 @@ final class Writer {
     }
   }
 
-  private boolean hasDoors(long map) {
-    return open.hasDoors() || map >= Catalog.FIRST_MAP_BEHIND_NEW_DOORS;
-  }
-
   private Saver saverFor(long map) {
-    return hasDoors(map) ? new Doors(saver) : saver;
+    return Doors.ifAny(open, map, saver);
   }
 
   private boolean isLeft(int row) {
@@ -286,7 +282,7 @@ final class Writer {
         throw refusal;
       }
       // A repeat needs no room: its edges were added when there was some.
-      return new Recall(open, keyed, hasDoors(attempt.map()))
+      return new Recall(open, keyed, attempt.map())
           .firstReply(tuples, refusal, () -> saverFor(attempt.map()).save(keyed, tuples));
     }
     if (held != null && held.hasLapsed()) {
@@ -317,7 +313,7 @@ final class Writer {
     return key.isEmpty() || map != 0
         ? saving
         : saving.exceptionallyCompose(error ->
-            new Recall(open, keyed, hasDoors(map))
+            new Recall(open, keyed, map)
                 .fromEarlierRelease(tuples, error, saverFor(map)));
   }
 
