@@ -250,7 +250,11 @@ public final class Bench {
             new TrafficLane(
                 shared,
                 loop,
-                pools(loop, updates / senders / UPDATES_PER_CONNECTION),
+                pools(
+                    loop,
+                    shared.plan.hasSurges()
+                        ? TrafficLane.MAX_OPEN
+                        : updates / senders / UPDATES_PER_CONNECTION),
                 subject.workload().traffic(seed - i),
                 senders);
         trafficLanes.add(lane);

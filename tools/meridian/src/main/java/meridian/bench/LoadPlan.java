@@ -99,6 +99,10 @@ public record LoadPlan(
     return during(Event.Kind.SHUTDOWN, CLOSING_SECONDS, second);
   }
 
+  boolean hasSurges() {
+    return events.stream().anyMatch(event -> event.kind() == Event.Kind.SURGE);
+  }
+
   /** When the feed hands over the updates of a moment. Their delays count from then. */
   double handedOverAt(double second) {
     return events.stream()

@@ -1,5 +1,6 @@
 package meridian.bench;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import io.netty.channel.EventLoop;
@@ -26,14 +27,17 @@ final class TrafficLane {
   private static final int MAX_ROWS = 200;
   private static final int MIN_REQUESTS_PER_SECOND = 50;
   private static final int RETRY_MILLIS = 100;
-  private static final int MAX_OPEN = 300;
-  private static final int MAX_SENDS_AT_ONCE = 16;
+  static final int MAX_OPEN = 300;
+  private static final int MAX_DRAWS_AT_ONCE = 16;
 
   /** A request that is this late at the end is never sent, and counts as failed. */
   private static final int GRACE_SECONDS = 10;
 
   /** How many updates may be drawn for each row before a request goes out short. */
   private static final int DRAWS_PER_ROW = 50;
+
+  /** The rows of a request that has yet to be sent. */
+  private record Drawn(double handedOver, String body, long[] edges, int[] weights) {}
 
   private record Rejection(int row, String reason) {}
 
@@ -52,6 +56,10 @@ final class TrafficLane {
 
   private final String keyPrefix = UUID.randomUUID() + "-";
   private final Queue<TrafficStream.Update> reopenings = new ArrayDeque<>();
+
+  /** A surge's rows gather here, as a feed's would, or drawing them would spread the surge out. */
+  private final Queue<Drawn> drawn = new ConcurrentLinkedQueue<>();
+
   private int open;
   private volatile double due;
   private volatile long lastRun;
@@ -75,24 +83,33 @@ final class TrafficLane {
 
   void sendDue() {
     double now = shared.clock.now();
-    for (int i = 0;
-        i < MAX_SENDS_AT_ONCE
-            && open < MAX_OPEN
-            && shared.plan.handedOverAt(due) <= now
-            && hasMore();
-        i++) {
-      var body = new StringBuilder(rowsPerRequest * 24);
-      TrafficRequest request = draw(body);
+    for (int i = 0; i < MAX_DRAWS_AT_ONCE && open < MAX_OPEN && due <= now && mayDraw(); i++) {
+      drawn.add(draw());
+      due = after(due);
+    }
+    while (open < MAX_OPEN && !drawn.isEmpty() && drawn.element().handedOver() <= now) {
+      Drawn rows = drawn.element();
+      var request =
+          new TrafficRequest(
+              shared.openEdges.nextNumber(),
+              rows.handedOver(),
+              shared.shownRun(),
+              rows.edges(),
+              rows.weights());
       requests.add(request);
       open++;
       shared.unanswered.increment();
-      send(request, body.toString(), request.number);
-      due = after(due);
+      drawn.remove();
+      send(request, rows.body(), request.number);
     }
   }
 
   /** Whether it may still send a new request. */
   boolean hasMore() {
+    return mayDraw() || !drawn.isEmpty();
+  }
+
+  private boolean mayDraw() {
     return due < shared.plan.seconds()
         && shared.clock.now() < shared.plan.seconds() + GRACE_SECONDS;
   }
@@ -101,8 +118,8 @@ final class TrafficLane {
     return second + rowsPerRequest * laneCount / shared.plan.updatesAt(second);
   }
 
-  private TrafficRequest draw(StringBuilder body) {
-    long runBefore = shared.shownRun();
+  private Drawn draw() {
+    var body = new StringBuilder(rowsPerRequest * 24);
     var edges = new LongArrayList(rowsPerRequest);
     var weights = new IntArrayList(rowsPerRequest);
     boolean storm = shared.plan.stormAt(due);
@@ -129,12 +146,8 @@ final class TrafficLane {
         reopenings.add(update);
       }
     }
-    return new TrafficRequest(
-        shared.openEdges.nextNumber(),
-        shared.plan.handedOverAt(due),
-        runBefore,
-        edges.toArray(),
-        weights.toArray());
+    return new Drawn(
+        shared.plan.handedOverAt(due), body.toString(), edges.toArray(), weights.toArray());
   }
 
   private void send(TrafficRequest request, String body, long turn) {
@@ -182,6 +195,8 @@ final class TrafficLane {
 
   /** Once the lane has stopped: records the updates that it never sent as failed. */
   void measureUnsent(DelaysBySecond timeline) {
+    drawn.forEach(
+        rows -> timeline.add(rows.handedOver(), Double.POSITIVE_INFINITY, rows.edges().length));
     for (double second = due; second < shared.plan.seconds(); second = after(second)) {
       timeline.add(second, Double.POSITIVE_INFINITY, rowsPerRequest);
     }
