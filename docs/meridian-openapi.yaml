@@ -129,6 +129,25 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/Receipt" }
         default: { $ref: "#/components/responses/Error" }
+  /v1/sectors:
+    post:
+      operationId: findSectors
+      summary: The part of the index that holds each node or way. A dump costs least if it is sorted by that.
+      parameters:
+        - { name: by, in: query, description: "With way, the ids are those of ways.", schema: { type: string, enum: [nodes, way], default: nodes } }
+      requestBody: { $ref: "#/components/requestBodies/Csv" }
+      responses:
+        "200":
+          description: A sector for each line of the body, which has one id. An unknown id gets 0.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [map, sectors]
+                properties:
+                  map: { type: string, description: Sectors stay the same for as long as this does. }
+                  sectors: { type: array, items: { type: integer, minimum: 0, maximum: 1023 } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/incidents:
     get:
       operationId: incidents

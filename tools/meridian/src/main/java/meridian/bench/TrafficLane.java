@@ -1,6 +1,5 @@
 package meridian.bench;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import io.netty.channel.EventLoop;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import meridian.generate.TrafficStream;
 import meridian.graph.TrafficCsv;

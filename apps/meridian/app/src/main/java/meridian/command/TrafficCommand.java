@@ -6,15 +6,14 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import meridian.graph.BadInputException;
+import meridian.graph.Columns;
 import meridian.graph.InputFiles;
 import meridian.graph.Timestamps;
 import meridian.graph.TrafficCsv;
@@ -29,7 +28,8 @@ import picocli.CommandLine.Parameters;
 
 /**
  * Sends each edge's rows in order as they are read, holding only a few requests' worth. A file is
- * first read through once, so that a malformed one changes nothing; a pipe cannot be.
+ * first read through once, so that a malformed one changes nothing; a pipe cannot be. A file of
+ * speeds is a {@link Dump}.
  */
 @Command(
     name = "traffic",
@@ -41,8 +41,8 @@ public final class TrafficCommand implements Callable<Integer> {
   private static final int MOST_CONNECTIONS = 64;
   private static final int DUMP_ROWS_PER_REQUEST = 50_000;
 
-  /** So many neighbouring ids share a lane, so that a cell's rows tend to share a request. */
-  private static final int IDS_TOGETHER = 4096;
+  private static final int DUMP_BLOCK_ROWS = 100_000;
+  private static final long DUMP_HEAP_BYTES = 32 << 20;
 
   @Parameters(
       arity = "0..1",
@@ -83,9 +83,15 @@ public final class TrafficCommand implements Callable<Integer> {
           "How many requests a file of speeds, or a topic, has under way. Default: ${DEFAULT-VALUE}.")
   private int connections = 4;
 
-  /** Takes a row that a file has on some line. Rows with one key must stay in order. */
+  @Option(
+      names = "--scratch",
+      paramLabel = "DIR",
+      description = "Where a large file of speeds is sorted. Default: ${DEFAULT-VALUE}.")
+  private Path scratch = Columns.TEMPORARY.folder();
+
+  /** Takes a row that a file has on some line. */
   private interface Rows {
-    void add(long key, long line, String header, Consumer<StringBuilder> text);
+    void add(long line, String header, Consumer<StringBuilder> text);
   }
 
   @Override
@@ -103,10 +109,13 @@ public final class TrafficCommand implements Callable<Integer> {
     }
     boolean isFile =
         !file.equals("-") && (Files.isRegularFile(Path.of(file)) || Files.notExists(Path.of(file)));
-    if (isFile) {
-      read(_ -> {}, (_, _, _, _) -> {});
+    if (isFile && speeds) {
+      return service.use(client -> sendDump(client, target));
     }
-    return service.use(client -> send(client, target, isFile && speeds));
+    if (isFile) {
+      read(_ -> {}, (_, _, _) -> {});
+    }
+    return service.use(client -> send(client, target));
   }
 
   private String target() {
@@ -132,42 +141,63 @@ public final class TrafficCommand implements Callable<Integer> {
     return target.toString();
   }
 
-  private void read(Consumer<String> warnings, Rows rows) {
+  private void open(Consumer<InputStream> reader) {
     // A feed's pipe stays open until the command has said why it stops.
     try (InputStream in =
         file.equals("-")
             ? CloseShieldInputStream.wrap(System.in)
             : InputFiles.open(Path.of(file))) {
-      if (speeds) {
-        String timed = TrafficCsv.Speed.timedHeader(ways);
-        TrafficCsv.readSpeeds(
-            in,
-            file,
-            ways,
-            warnings,
-            (row, line) ->
-                rows.add(row.from(), line, row.observedMillis() == 0 ? "" : timed, row::appendTo));
-      } else {
-        TrafficCsv.readWeights(
-            in,
-            file,
-            warnings,
-            (row, line) -> rows.add(row.from(), line, "", text -> TrafficCsv.append(text, row)));
-      }
+      reader.accept(in);
     } catch (IOException e) {
       throw InputFiles.unreadable(file, e);
     }
   }
 
-  /**
-   * A dump goes in full requests, several at once. Otherwise each request takes the rows that have
-   * come since the last, so a slow feed waits for nothing.
-   */
-  private int send(ServiceClient client, String target, boolean isDump) {
-    var sender = new TrafficSender(client, target, file, !isDump);
-    int most = isDump && !ways ? DUMP_ROWS_PER_REQUEST : ROWS_PER_REQUEST;
+  private void read(Consumer<String> warnings, Rows rows) {
+    String timed = TrafficCsv.Speed.timedHeader(ways);
+    open(in -> {
+      if (speeds) {
+        TrafficCsv.readSpeeds(
+            in,
+            file,
+            ways,
+            warnings,
+            (row, line) -> rows.add(line, row.observedMillis() == 0 ? "" : timed, row::appendTo));
+      } else {
+        TrafficCsv.readWeights(
+            in,
+            file,
+            warnings,
+            (row, line) -> rows.add(line, "", text -> TrafficCsv.append(text, row)));
+      }
+    });
+  }
+
+  private void warn(String warning) {
+    System.err.println(file + ": " + warning);
+  }
+
+  private int sendDump(ServiceClient client, String target) {
+    var sender = new TrafficSender(client, target, file, false);
+    int most = ways ? ROWS_PER_REQUEST : DUMP_ROWS_PER_REQUEST;
+    var limits = new Dump.Limits(connections, most, DUMP_BLOCK_ROWS, DUMP_HEAP_BYTES, scratch);
+    try {
+      new Dump(client, sender, ways, limits)
+          .send(rows -> open(in -> TrafficCsv.readSpeeds(in, file, ways, this::warn, rows)));
+    } catch (RuntimeException e) {
+      if (sender.anySent()) {
+        System.out.println(sender.summary());
+      }
+      throw e;
+    }
+    System.out.println(sender.summary());
+    return sender.anyRejected() ? 1 : 0;
+  }
+
+  private int send(ServiceClient client, String target) {
+    var sender = new TrafficSender(client, target, file, true);
     var stopped = new CompletableFuture<Optional<Throwable>>();
-    Consumer<TrafficLane.Part> post =
+    Consumer<TrafficPart> post =
         part -> {
           try {
             sender.send(part);
@@ -176,19 +206,16 @@ public final class TrafficCommand implements Callable<Integer> {
             throw e;
           }
         };
-    List<TrafficLane> lanes =
-        Stream.generate(() -> new TrafficLane(isDump ? most : 1, most, post))
-            .limit(isDump ? connections : 1)
-            .toList();
+    var lane = new TrafficLane(ROWS_PER_REQUEST, post);
     // The reader has a thread of its own, since a silent pipe must not hide a failed request.
     var _ =
         CompletableFuture.runAsync(
-                () -> readInto(lanes), Thread.ofPlatform().daemon().name("read-traffic")::start)
+                () -> read(this::warn, lane::add),
+                Thread.ofPlatform().daemon().name("read-traffic")::start)
             .whenComplete((_, failure) -> stopped.complete(Optional.ofNullable(failure)));
     Optional<Throwable> first = stopped.join();
     Optional<Throwable> failure =
-        CompletableFuture.allOf(
-                lanes.stream().map(TrafficLane::finish).toArray(CompletableFuture<?>[]::new))
+        lane.finish()
             .handle((_, unsent) -> Optional.ofNullable(unsent).or(() -> first))
             .join()
             .map(thrown -> thrown instanceof CompletionException ? thrown.getCause() : thrown);
@@ -199,12 +226,5 @@ public final class TrafficCommand implements Callable<Integer> {
           : new IllegalStateException(failure.get());
     }
     return sender.anyRejected() ? 1 : 0;
-  }
-
-  private void readInto(List<TrafficLane> lanes) {
-    read(
-        warning -> System.err.println(file + ": " + warning),
-        (key, line, header, text) ->
-            lanes.get((int) (key / IDS_TOGETHER % lanes.size())).add(line, header, text));
   }
 }

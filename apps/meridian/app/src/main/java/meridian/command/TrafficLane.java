@@ -1,7 +1,5 @@
 package meridian.command;
 
-import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.LongArrayList;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -9,36 +7,15 @@ import meridian.graph.BadInputException;
 
 /** Sends rows in order, one request at a time, while one reader fills the next request. */
 final class TrafficLane {
-  /** The rows of one request, as the service is to read them. */
-  static final class Part {
-    private final StringBuilder text = new StringBuilder();
-    private final IntArrayList starts = IntArrayList.from(0);
-    private final LongArrayList lines = new LongArrayList();
-    private String header = "";
-
-    int size() {
-      return lines.size();
-    }
-
-    /** A row's line in the user's file. */
-    long line(int row) {
-      return lines.get(row);
-    }
-
-    String body(int first, int end) {
-      return header + text.substring(starts.get(first), starts.get(end));
-    }
-  }
-
-  private final int leastRows;
   private final int mostRows;
   private final CompletableFuture<Void> sending;
-  private Part next = new Part();
+  private TrafficPart next = new TrafficPart();
   private boolean ended;
 
-  /** A request sets out once it has {@code leastRows}, with all that have come by then. */
-  TrafficLane(int leastRows, int mostRows, Consumer<Part> sender) {
-    this.leastRows = leastRows;
+  /**
+   * A request takes all the rows that have come since the last, so a slow feed waits for nothing.
+   */
+  TrafficLane(int mostRows, Consumer<TrafficPart> sender) {
     this.mostRows = mostRows;
     sending =
         CompletableFuture.runAsync(
@@ -57,13 +34,8 @@ final class TrafficLane {
     if (ended) {
       throw new CancellationException();
     }
-    row.accept(next.text);
-    next.starts.add(next.text.length());
-    next.lines.add(line);
-    if (!header.isEmpty()) {
-      next.header = header;
-    }
-    if (next.size() == leastRows) {
+    next.add(line, header, row);
+    if (next.size() == 1) {
       notifyAll();
     }
   }
@@ -79,9 +51,9 @@ final class TrafficLane {
     notifyAll();
   }
 
-  private void sendAll(Consumer<Part> sender) {
+  private void sendAll(Consumer<TrafficPart> sender) {
     try {
-      for (Part part = take(); part.size() > 0; part = take()) {
+      for (TrafficPart part = take(); part.size() > 0; part = take()) {
         sender.accept(part);
       }
     } finally {
@@ -89,12 +61,12 @@ final class TrafficLane {
     }
   }
 
-  private synchronized Part take() {
-    while (next.size() < leastRows && !ended) {
+  private synchronized TrafficPart take() {
+    while (next.size() == 0 && !ended) {
       await();
     }
-    Part full = next;
-    next = new Part();
+    TrafficPart full = next;
+    next = new TrafficPart();
     notifyAll();
     return full;
   }

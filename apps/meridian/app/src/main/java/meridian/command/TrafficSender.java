@@ -27,11 +27,11 @@ final class TrafficSender {
     this.inOrder = inOrder;
   }
 
-  void send(TrafficLane.Part part) {
+  void send(TrafficPart part) {
     send(part, 0, part.size());
   }
 
-  private void send(TrafficLane.Part part, int first, int end) {
+  private void send(TrafficPart part, int first, int end) {
     try {
       note(client.post(target, part.body(first, end)), part, first);
     } catch (BadInputException e) {
@@ -56,7 +56,7 @@ final class TrafficSender {
             file + ": only some rows are saved, so send it again: " + cause.reason());
   }
 
-  private synchronized void note(JsonNode reply, TrafficLane.Part part, int first) {
+  private synchronized void note(JsonNode reply, TrafficPart part, int first) {
     sent += reply.path("runs").size();
     lastRun =
         reply.path("runs").valueStream().mapToLong(run -> run.asLong(0)).reduce(lastRun, Math::max);
@@ -65,12 +65,16 @@ final class TrafficSender {
   }
 
   /** Prints remarks until enough of their kind have been shown, and returns the new count. */
-  private long show(JsonNode remarks, TrafficLane.Part part, int first, long before) {
+  private long show(JsonNode remarks, TrafficPart part, int first, long before) {
     for (int i = 0; i < remarks.size() && before + i < MAX_REMARKS_SHOWN; i++) {
       long line = part.line(first + remarks.get(i).path("row").asInt() - 1);
       System.err.printf("%s, line %d: %s%n", file, line, remarks.get(i).path("reason").asString());
     }
     return before + remarks.size();
+  }
+
+  synchronized boolean anySent() {
+    return sent > 0;
   }
 
   synchronized boolean anyRejected() {

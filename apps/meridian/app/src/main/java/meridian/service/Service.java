@@ -225,6 +225,7 @@ public final class Service implements AutoCloseable {
             .get("/metrics", Need.MONITOR, _ -> metrics().now());
     var tables = new TableReplies(link);
     TableApi.addTo(routes, tables);
+    Sectors.addTo(routes, link);
     Incidents.addTo(routes, AT_A_RUN, link);
     IsochroneApi.addTo(routes, link);
     MapPage.addTo(routes, link);

@@ -86,7 +86,7 @@ final class SpaceLink implements AutoCloseable {
 
   /** They have threads of their own, so that a dump and a large read do not hold each other up. */
   private final LongJobs largeWrites =
-      new LongJobs("large-write", Math.max(2, Runtime.getRuntime().availableProcessors() / 8));
+      new LongJobs("large-write", Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
 
   private final Searchers searchers;
   private final @Nullable Regions regions;
@@ -366,6 +366,11 @@ final class SpaceLink implements AutoCloseable {
     Open now = opened();
     return now.currency()
         .whenTrusted(new Writer(now, call.idempotencyKey(), translator, runner, timely)::write);
+  }
+
+  /** Runs a large job for a writer, on the latest run. */
+  <T> CompletableFuture<T> prepareWrites(Call call, Function<MirrorView, T> body) {
+    return admit(call, () -> largeWrites.run(call, mirror().latest(), body));
   }
 
   NodeRooms nodeRooms() {

@@ -105,12 +105,7 @@ final class Traffic {
 
     Speeds(Call call) {
       this.call = call;
-      byWay =
-          switch (call.query("by").orElse("nodes")) {
-            case "nodes" -> false;
-            case "way" -> true;
-            default -> throw HttpError.badRequest("by must be nodes or way");
-          };
+      byWay = isByWay(call);
       ttlSeconds = call.number("ttl", 1, TimedWrites.LONGEST_TTL_SECONDS);
       observedMillis = call.query("observed_at").map(Timestamps::observedMillis).orElse(0L);
     }
@@ -147,6 +142,14 @@ final class Traffic {
         link.feedAge.note(newestMillis);
       }
     }
+  }
+
+  static boolean isByWay(Call call) {
+    return switch (call.query("by").orElse("nodes")) {
+      case "nodes" -> false;
+      case "way" -> true;
+      default -> throw HttpError.badRequest("by must be nodes or way");
+    };
   }
 
   private static void requireFewSegments(int count) {

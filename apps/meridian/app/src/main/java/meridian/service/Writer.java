@@ -25,7 +25,6 @@ import meridian.index.RoadIndex;
 import meridian.index.traffic.IndexGrowth;
 import meridian.index.traffic.TrafficBatch;
 import meridian.index.traffic.TrafficBatch.Remark;
-import meridian.rules.Catalog;
 import meridian.rules.GrowthClaim;
 import meridian.rules.Releases;
 import meridian.rules.Steer;
@@ -312,9 +311,8 @@ final class Writer {
     CompletableFuture<Saved> saving = saverFor(map).save(keyed, tuples);
     return key.isEmpty() || map != 0
         ? saving
-        : saving.exceptionallyCompose(error ->
-            new Recall(open, keyed, map)
-                .fromEarlierRelease(tuples, error, saverFor(map)));
+        : saving.exceptionallyCompose(
+            error -> new Recall(open, keyed, map).fromEarlierRelease(tuples, error, saverFor(map)));
   }
 
   /** The last run in which writes for a map count, or any such run that is at least this one. */

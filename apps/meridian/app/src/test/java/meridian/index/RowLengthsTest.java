@@ -12,7 +12,9 @@ import meridian.rules.Weights;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** A row that changes its length is copied, logged and pushed whole, so traffic must seldom do that. */
+/**
+ * A row that changes its length is copied, logged and pushed whole, so traffic must seldom do that.
+ */
 class RowLengthsTest {
   private static final int SIDE = 12;
 

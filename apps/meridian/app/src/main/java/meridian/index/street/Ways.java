@@ -1,6 +1,7 @@
 package meridian.index.street;
 
 import java.util.Arrays;
+import java.util.OptionalLong;
 import meridian.index.Tables;
 import meridian.rules.Catalog;
 import meridian.rules.WayPage;
@@ -54,6 +55,18 @@ public final class Ways {
       }
     }
     return count;
+  }
+
+  /** One of a way's nodes, unless the way is unknown. */
+  public OptionalLong firstNode(long way) {
+    int number = pageOf(way);
+    WayPage page = page(number);
+    int index = number == 0 ? -1 : Arrays.binarySearch(page.ids(), way);
+    return index < 0
+        ? OptionalLong.empty()
+        : Arrays.stream(page.nodes(), page.firstNode()[index], page.firstNode()[index + 1])
+            .filter(node -> node != WayPage.GAP)
+            .findFirst();
   }
 
   /** Gives 0 for an id below them all. */

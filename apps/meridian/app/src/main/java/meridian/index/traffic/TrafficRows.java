@@ -1,11 +1,13 @@
 package meridian.index.traffic;
 
 import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
@@ -19,8 +21,6 @@ import meridian.graph.TrafficCsv.Speed;
 import meridian.graph.TrafficRow;
 import meridian.index.Nodes;
 import meridian.index.Tables;
-import meridian.index.position.Atlas;
-import meridian.index.position.Located;
 import meridian.index.region.Errand.Verdict;
 import meridian.index.region.Far;
 import meridian.index.street.Ways;
@@ -104,6 +104,17 @@ public final class TrafficRows {
       }
     }
     return sorter.finish(betweenCells.toArray());
+  }
+
+  /** Which of so many equal spans of the map's cells has a node; 0 if it is unknown. */
+  public int sector(long id, int count) {
+    long vertex = nodes.find(id);
+    if (vertex < 0) {
+      return 0;
+    }
+    long first = nodes.catalog().firstCell();
+    long cells = Names.number(nodes.catalog().root()) - first + 1;
+    return (int) ((Names.number(Names.home(vertex)) - first) * count / cells);
   }
 
   /** A segment that was added before may still be closed or reset. */
@@ -296,38 +307,53 @@ public final class TrafficRows {
       IntToLongFunction to,
       boolean measured) {
     @Nullable Segment[] segments = new Segment[verdicts.length];
-    long[] keys = new long[verdicts.length];
-    int count = 0;
+    var shapes = new LongObjectHashMap<@Nullable Shape>();
     for (int i = 0; i < verdicts.length; i++) {
-      Segment segment =
-          verdicts[i] != null ? null : nodes.segment(from.applyAsLong(i), to.applyAsLong(i));
-      segments[i] = segment;
-      if (segment != null && (count == 0 || keys[count - 1] != Names.key(segment.cell()))) {
-        keys[count++] = Names.key(segment.cell());
+      if (verdicts[i] == null) {
+        segments[i] = nodes.segment(from.applyAsLong(i), to.applyAsLong(i));
       }
     }
-    tables.prefetch(Shape.class, Arrays.copyOf(keys, count));
+    for (Segment segment : segments) {
+      if (segment != null) {
+        shapes.put(segment.cell(), null);
+      }
+    }
+    long[] cells = shapes.keys().toArray();
+    long[] keys = Arrays.stream(cells).map(Names::key).toArray();
+    tables.prefetch(Shape.class, keys);
     if (measured) {
-      tables.prefetch(Places.class, Arrays.copyOf(keys, count));
+      tables.prefetch(Places.class, keys);
+    }
+    for (long cell : cells) {
+      shapes.put(cell, tables.shape(cell));
     }
     for (int i = 0; i < verdicts.length; i++) {
       Segment segment = segments[i];
       if (segment != null) {
-        boolean loaded = isLoaded(segment);
+        boolean loaded = isLoaded(Objects.requireNonNull(shapes.get(segment.cell())), segment);
         verdicts[i] = new Verdict(segment, loaded, measured && loaded ? metres(segment) : 0);
       }
     }
   }
 
   private double metres(Segment segment) {
-    var atlas = new Atlas(tables, nodes.catalog().root());
-    Located to = atlas.spot(segment.heads()[0]);
-    return atlas.spot(segment.tails()[0]).metresTo(to.longitude(), to.latitude());
+    long tail = segment.tails()[0];
+    long head = segment.heads()[0];
+    Places from = tables.places(Names.home(tail));
+    Places to = Names.home(head) == Names.home(tail) ? from : tables.places(Names.home(head));
+    return Earth.metres(
+        from.longitudes()[Names.index(tail)],
+        from.latitudes()[Names.index(tail)],
+        to.longitudes()[Names.index(head)],
+        to.latitudes()[Names.index(head)]);
   }
 
   private boolean isLoaded(@Nullable Segment segment) {
-    return segment != null
-        && tables.shape(segment.cell()).loaded(segment.tails()[0], segment.heads()[0]) >= 0;
+    return segment != null && isLoaded(tables.shape(segment.cell()), segment);
+  }
+
+  private static boolean isLoaded(Shape cell, Segment segment) {
+    return cell.loaded(segment.tails()[0], segment.heads()[0]) >= 0;
   }
 
   private String unknownVertex(long from, long to) {
