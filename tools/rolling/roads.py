@@ -14,6 +14,7 @@ from typing import Any
 from release import Release, require
 
 MISSED_A_LIMIT = 3
+STALEST_SHOWN = 5
 
 
 @dataclass
@@ -30,6 +31,7 @@ class Roads:
         self.graph = self.work / "graph.gr", "--coords", self.work / "graph.co"
         self.services: dict[int, Service] = {}
         self.processes: list[subprocess.Popen[str]] = []
+        self.measured_from = 0.0
         size = "--edges", options.edges, "--seed", options.seed
         driver.run("meridian", "generate", "--out", self.work, *size)
         self.load(loader, "--origins", self.work / "origins.csv")
@@ -101,8 +103,9 @@ class Roads:
             self.processes.append(process)
             for said in process.stderr or ():
                 log.write(said)
-                if "Warming up for" in said and not begun.is_set():
+                if "Warming up for" in said:
                     time.sleep(options.warm_up)
+                    self.measured_from = time.time()
                     begun.set()
             require(process.wait() in (0, 1, MISSED_A_LIMIT) and out.tell(), "see bench.log")
             out.seek(0)
@@ -114,6 +117,16 @@ class Roads:
         require(not check["wrong"], f"answers were wrong: {check['wrong'][:3]}")
         require(check["checked"] and check["complete"], f"the answers were not judged: {check}")
         limit = self.options.fresh_ms
-        line = f"freshness p99 {fresh['p99']} ms, worst {fresh['worst']} ms"
+        line = (
+            f"freshness p99 {fresh['p99']} ms, worst {fresh['worst']} ms ({self.stalest(report)})"
+        )
         require(not fresh["failed"] and (not limit or fresh["worst"] < limit), line)
         return f"{fresh['count']} updates, {check['checked']} answers checked, {line}"
+
+    def stalest(self, report: dict[str, Any]) -> str:
+        """The worst seconds, by the clock that the nodes' logs use."""
+        worst = {each["second"]: each["freshness"]["worst"] or 0 for each in report["timeline"]}
+        return ", ".join(
+            f"{worst[at]:.0f} at {time.strftime('%T', time.gmtime(self.measured_from + at))}"
+            for at in sorted(sorted(worst, key=worst.__getitem__)[-STALEST_SHOWN:])
+        )
