@@ -61,9 +61,19 @@ public final class ControlCalls {
         new Router.Leader(),
         _ -> copies.next(),
         REPLIES,
-        reply -> copies.isAnnounced ? Optional.of(Router.Setback.REDATE) : judge(reply),
+        reply ->
+            copies.announcement == Announcement.HEARD
+                ? Optional.of(Router.Setback.REDATE)
+                : judge(reply),
         Optional.of(copies),
         0);
+  }
+
+  /** At level 4, how far the request has got that must go ahead of the next copy of a change. */
+  private enum Announcement {
+    NONE,
+    SENT,
+    HEARD
   }
 
   /** Changes are rare and may hold a jar, so each asks for the leader's clock before it is sent. */
@@ -73,8 +83,7 @@ public final class ControlCalls {
     private final Expiry expiry;
     private final BooleanSupplier isGivenUp;
     private boolean knowsClock;
-    private boolean isAnnouncing;
-    private boolean isAnnounced;
+    private Announcement announcement = Announcement.NONE;
 
     Copies(ControlRequest.Change change, Expiry expiry, BooleanSupplier isGivenUp) {
       this.change = change;
@@ -86,8 +95,7 @@ public final class ControlCalls {
     byte[] next() {
       if (isGivenUp.getAsBoolean()) throw new GivenUp();
       if (!maps.known().orElseThrow().level().isAtLeast(FormatLevel.V5)) return nextUndated();
-      isAnnouncing = false;
-      isAnnounced = false;
+      announcement = Announcement.NONE;
       return REQUESTS.encode(
           knowsClock
               ? new ControlRequest.Dated(expiry.briefEnd(undated.length), change)
@@ -96,9 +104,11 @@ public final class ControlCalls {
 
     /** Level 4 has no dates, so the leader times each copy from a request for its receipt. */
     private byte[] nextUndated() {
-      isAnnouncing = !isAnnounced;
-      isAnnounced = false;
-      if (isAnnouncing) return REQUESTS.encode(new ControlRequest.GetReceipt(change.token()));
+      if (announcement != Announcement.HEARD) {
+        announcement = Announcement.SENT;
+        return REQUESTS.encode(new ControlRequest.GetReceipt(change.token()));
+      }
+      announcement = Announcement.NONE;
       expiry.endWithin(Timings.announcedChangeMillis(undated.length));
       return undated;
     }
@@ -110,10 +120,11 @@ public final class ControlCalls {
 
     @Override
     public void heard(ControlReply reply) {
-      isAnnounced =
-          isAnnouncing
+      boolean isHeard =
+          announcement == Announcement.SENT
               && reply instanceof ControlReply.Refused(var why, _)
               && why == ControlReply.Why.NOT_FOUND;
+      announcement = isHeard ? Announcement.HEARD : Announcement.NONE;
       if (reply instanceof ControlReply.Redate(Moment now)) {
         knowsClock = true;
         expiry.sentBack(now);

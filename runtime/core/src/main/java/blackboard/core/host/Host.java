@@ -16,15 +16,11 @@ import blackboard.core.mesh.PeerMessage.Hint;
 import blackboard.core.mesh.PeerMessage.Post;
 import blackboard.core.mesh.PeerMessage.Reconnected;
 import blackboard.core.mesh.PeerMessage.Relayed;
+import blackboard.core.raft.Losses;
 import blackboard.core.raft.Members;
 import blackboard.core.raft.Message;
 import blackboard.core.raft.Raft;
 import blackboard.wire.Envelope;
-import blackboard.wire.Envelope.Answer;
-import blackboard.wire.Envelope.Redirect;
-import blackboard.wire.Envelope.ToLeader;
-import blackboard.wire.Envelope.ToNode;
-import blackboard.wire.Envelope.ToReplica;
 import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.Network.Connection;
@@ -36,8 +32,6 @@ import blackboard.wire.memory.Use;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,11 +51,6 @@ import org.jspecify.annotations.Nullable;
  * and each peer gets one frame. So batches close at once when idle and grow under load.
  */
 public final class Host implements Network.Receiver {
-
-  /** Leaders hear of a change in this node's room once it is this part of what is free. */
-  private static final int ROOM_PARTS = 64;
-
-  private static final long LEAST_ROOM_CHANGE_BYTES = 16 << 10;
   private static final int CHORES_PER_AUDIT = 5;
 
   private final Loop loop;
@@ -72,9 +61,8 @@ public final class Host implements Network.Receiver {
   private final Detours detours;
   private final LeaderRouter router;
   private final Facilities shared;
-  private final Account memory;
+  private final NodeRoom room;
   private final Charge entries;
-  private long reviewedFreeBytes;
   private final Clients clients;
   private final NodeCalls calls;
   private final Founding founding;
@@ -87,8 +75,6 @@ public final class Host implements Network.Receiver {
   private int sinceChoresMillis;
   private long choreCount;
   private boolean stopping;
-  private long summedAtChore = -1;
-  private long expectedBytes;
 
   public Host(
       long cluster,
@@ -106,7 +92,7 @@ public final class Host implements Network.Receiver {
 
     this.limits = limits;
     this.owner = owner;
-    this.memory = memory;
+    room = new NodeRoom(memory, storage, replicas);
     entries = memory.open(Use.ENTRIES);
     links = new Links(cluster, node, address, loop, random, limits, owner, new FromLinks());
     detours = new Detours(node, links, owner);
@@ -129,7 +115,8 @@ public final class Host implements Network.Receiver {
             new ImageQueue(),
             new Successions(),
             this::flushAtEndOfTurn,
-            this::roomSlackBytes);
+            room::slackBytes);
+    var dispatcher = new CallDispatcher(loop, owner, byGroup);
     clients =
         new Clients(
             cluster,
@@ -139,8 +126,8 @@ public final class Host implements Network.Receiver {
             limits,
             owner,
             shared.waitingBytes(),
-            this::serve);
-    calls = new NodeCalls(cluster, node, loop, owner, router, detours, this::serve, random);
+            dispatcher::serve);
+    calls = new NodeCalls(cluster, node, loop, owner, router, detours, dispatcher::serve, random);
     disk = new DiskWatch(links, storage);
     founding = new Founding(node, storage);
     loop.schedule(links.beatMillis(), this::tick);
@@ -217,12 +204,12 @@ public final class Host implements Network.Receiver {
     withReplica(group, replica -> replica.raft.allowLeadingAlone(allowed));
   }
 
-  /** See {@link Raft#goOnAlone}. */
+  /** See {@link Losses#goOnAlone}. */
   public void goOnAlone(Group group, long epoch, List<Integer> target, long reachedEpoch) {
-    withReplica(group, replica -> replica.raft.goOnAlone(epoch, target, reachedEpoch));
+    withReplica(group, replica -> replica.raft.losses().goOnAlone(epoch, target, reachedEpoch));
   }
 
-  /** See {@link Raft#inherit}. */
+  /** See {@link Losses#inherit}. */
   public void inherit(
       Group group,
       long lastTerm,
@@ -230,13 +217,14 @@ public final class Host implements Network.Receiver {
       long epoch,
       List<Integer> target,
       long reachedEpoch) {
-    withReplica(group, it -> it.raft.inherit(lastTerm, lastIndex, epoch, target, reachedEpoch));
+    withReplica(
+        group, it -> it.raft.losses().inherit(lastTerm, lastIndex, epoch, target, reachedEpoch));
   }
 
-  /** See {@link Raft#hasAcceptedLoss}. */
+  /** See {@link Losses#hasAcceptedLoss}. */
   public boolean hasAcceptedLoss(Group group) {
     Replica replica = replica(group);
-    return replica != null && replica.raft.hasAcceptedLoss();
+    return replica != null && replica.raft.losses().hasAcceptedLoss();
   }
 
   /** Whether a replica stays behind its group, because this node has no room for the rest. */
@@ -268,12 +256,12 @@ public final class Host implements Network.Receiver {
    * GroupStatus#removalCouldLoseData}.
    */
   public void forceRemove(Group group, int goneNode, long bestTerm, long bestIndex) {
-    withReplica(group, replica -> replica.raft.declareGone(goneNode, bestTerm, bestIndex));
+    withReplica(group, replica -> replica.raft.losses().declareGone(goneNode, bestTerm, bestIndex));
   }
 
-  /** See {@link Raft#acceptLossOf}. */
+  /** See {@link Losses#acceptLossOf}. */
   public void acceptLossOf(Group group, List<Integer> nodes, long term) {
-    withReplica(group, replica -> replica.raft.acceptLossOf(nodes, term));
+    withReplica(group, replica -> replica.raft.losses().acceptLossOf(nodes, term));
   }
 
   public Optional<GroupStatus> status(Group group) {
@@ -306,7 +294,7 @@ public final class Host implements Network.Receiver {
 
   /** Starts to hand these groups over, each to the fittest follower that keeps up. */
   public void handOver(List<Group> groups) {
-    shedLeads(groups.stream().map(this::replica).filter(Objects::nonNull).toList(), true);
+    Leads.shed(links, groups.stream().map(this::replica).filter(Objects::nonNull).toList(), true);
   }
 
   /** Says so, in words for a user, if this node's disk hangs. */
@@ -426,7 +414,7 @@ public final class Host implements Network.Receiver {
         if (replica != null && replica.raft.isContestedBy(from, said) && owner.yieldsTo(from)) {
           return;
         }
-        if (replica != null && replica.raft.isOutlivedBy(said)) {
+        if (replica != null && replica.raft.losses().isOutlivedBy(said)) {
           owner.startAfresh(group);
         } else if (replica != null) {
           replica.receive(from, said);
@@ -462,7 +450,7 @@ public final class Host implements Network.Receiver {
                 replica.allowances.heard(from, allowance, loop.nanos());
                 replica.reviewRoom();
               });
-      case PeerMessage.Holds holds -> withReplica(holds.group(), it -> weigh(it, from, holds));
+      case PeerMessage.Holds holds -> withReplica(holds.group(), it -> room.weigh(it, from, holds));
       case PeerMessage.WantsImage(Group group) -> withReplica(group, it -> it.raft.sendImage(from));
       case Reconnected() -> {
         replicas.forEach(replica -> replica.allowances.tellAgain());
@@ -470,52 +458,6 @@ public final class Host implements Network.Receiver {
         replicas.forEach(replica -> replica.abortImage(from));
       }
       case Enveloped(Envelope envelope) -> calls.receive(from, envelope);
-    }
-  }
-
-  private void serve(Call.Origin origin, Envelope envelope) {
-    switch (envelope) {
-      case ToLeader(long id, long _, Group group, byte[] body) ->
-          serve(group, new Call(loop, origin, id), ReplicaGate::call, body);
-      case ToReplica(long id, long _, Group group, byte[] body, boolean movable) ->
-          serve(
-              group,
-              new Call(loop, origin, id),
-              (gate, call, read) -> gate.read(call, read, movable),
-              body);
-      case Envelope.WhoSucceeds(long id, long _, Group group, int silent) ->
-          serve(
-              group,
-              new Call(loop, origin, id),
-              (gate, call, _) -> gate.nameSuccessor(call, silent),
-              new byte[0]);
-      case ToNode(long id, long _, byte[] body) -> {
-        Call call = new Call(loop, origin, id);
-        call.handle(() -> owner.call(call, body));
-      }
-      case Answer _,
-          Redirect _,
-          Envelope.Unread _,
-          Envelope.Pushed _,
-          Envelope.Onward _,
-          Envelope.Login _,
-          Envelope.Barred _,
-          Envelope.Denied _,
-          Envelope.Stranger _ ->
-          throw new IllegalArgumentException("not a call: " + envelope);
-    }
-  }
-
-  private interface Entrance {
-    void admit(ReplicaGate gate, Call call, byte[] body);
-  }
-
-  private void serve(Group group, Call call, Entrance entrance, byte[] body) {
-    Replica replica = replica(group);
-    if (replica == null) {
-      call.redirect(0, Reasons.NO_REPLICA);
-    } else {
-      entrance.admit(replica.gate, call, body);
     }
   }
 
@@ -531,10 +473,6 @@ public final class Host implements Network.Receiver {
     }
   }
 
-  private long roomSlackBytes() {
-    return Math.max(LEAST_ROOM_CHANGE_BYTES, Math.abs(memory.freeTupleBytes()) / ROOM_PARTS);
-  }
-
   /** A small heap can fill between two ticks, so this is done in every turn. */
   private void account() {
     entries.set(
@@ -542,11 +480,7 @@ public final class Host implements Network.Receiver {
             + clients.unreadBytes()
             + shared.retained().usedBytes()
             + storage.unsyncedBytes());
-    long freeBytes = memory.freeTupleBytes();
-    if (Math.abs(freeBytes - reviewedFreeBytes) >= roomSlackBytes()) {
-      reviewedFreeBytes = freeBytes;
-      replicas.forEach(Replica::reviewRoom);
-    }
+    room.reviewIfChanged();
   }
 
   private void endTurn() {
@@ -570,7 +504,7 @@ public final class Host implements Network.Receiver {
     links.tick();
     owner.tick(links.beatMillis());
     if (shared.checkup().tick(links.beatMillis()) && !isFitToLead()) {
-      shedLeads(replicas, false);
+      Leads.shed(links, replicas, false);
     }
     sinceChoresMillis += links.beatMillis();
     if (sinceChoresMillis >= HostTimings.CHORE_MILLIS) {
@@ -580,34 +514,8 @@ public final class Host implements Network.Receiver {
     }
   }
 
-  /**
-   * Shares them out among the followers, so that none gets all.
-   *
-   * @param toAnyone whether a follower that is busy, slow or newly started will do as a last resort
-   */
-  private void shedLeads(Iterable<Replica> led, boolean toAnyone) {
-    Map<Integer, Integer> handed = new HashMap<>();
-    for (Replica replica : led) {
-      List<Integer> takers =
-          replica.raft.peers().stream()
-              .map(Raft.Peer::node)
-              .filter(node -> toAnyone || links.vitalsOf(node).takesLeads())
-              .sorted(
-                  Comparator.comparing((Integer node) -> !links.vitalsOf(node).takesLeads())
-                      .thenComparing(node -> links.vitalsOf(node).limps())
-                      .thenComparing(node -> handed.getOrDefault(node, 0)))
-              .toList();
-      for (int node : takers) {
-        if (replica.raft.transferLead(node)) {
-          handed.merge(node, 1, Integer::sum);
-          break;
-        }
-      }
-      replica.flushSoon();
-    }
-  }
-
   private void doChores() {
+    room.forgetSum();
     account();
     replicas.forEach(Replica::keepLogForFollowers);
     replicas.forEach(Replica::reviewRoom);
@@ -618,24 +526,6 @@ public final class Host implements Network.Receiver {
     if (++choreCount % CHORES_PER_AUDIT == 0 && !replicas.isEmpty()) {
       replicas.get((int) (choreCount / CHORES_PER_AUDIT % replicas.size())).raft.audit();
     }
-  }
-
-  /** A replica may have what the others' rows leave of the whole account, once they catch up. */
-  private void weigh(Replica one, int leader, PeerMessage.Holds holds) {
-    // Thousands may be weighed at once, so the sum is not taken anew for each.
-    if (summedAtChore != choreCount) {
-      summedAtChore = choreCount;
-      expectedBytes = replicas.stream().mapToLong(Replica::countExpectedBytes).sum();
-    }
-    expectedBytes -= one.countedBytes();
-    // The bookkeeping of all replicas goes on growing a little after they have been weighed.
-    long limitBytes = memory.limitBytes() / 64 * 63;
-    if (storage.full().isPresent()) {
-      // A node that spent its last bytes on a hopeless attempt could not even vote.
-      limitBytes = Math.min(limitBytes, memory.heldBytes(Use.TUPLES) + storage.freeBytes() / 2);
-    }
-    one.weigh(leader, holds, limitBytes - expectedBytes);
-    expectedBytes += one.countExpectedBytes();
   }
 
   private void withReplica(Group group, Consumer<Replica> action) {

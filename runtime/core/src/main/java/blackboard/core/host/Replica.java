@@ -168,6 +168,10 @@ final class Replica implements Environment {
 
   void receive(int from, Message message) {
     if (!headroom.admits(message, log.lastIndex(), shared.storage().full().isPresent(), isSpare)) {
+      // A new leader would otherwise find out only once this replica had long been silent.
+      if (headroom.wantsImage() && message instanceof Message.Append append && append.probe()) {
+        links.send(from, new PeerMessage.WantsImage(group));
+      }
       return;
     }
     ImageSender sender = senders.isEmpty() ? null : senders.get(from);

@@ -55,6 +55,7 @@ public final class Raft {
   private final Environment environment;
   private final int windowBytes;
   private final Elections elections;
+  private final Losses losses;
   private final MembersHistory history;
   private final Durability durability;
   private @Nullable RaftLeader leader;
@@ -66,9 +67,6 @@ public final class Raft {
   private List<Integer> wantedVoters = List.of();
   private boolean reviewDue = true;
   private boolean steering;
-
-  /** The nodes for whose loss this process last began an era. */
-  private List<Integer> acceptedLosses = List.of();
 
   /**
    * Recovers a replica from its log.
@@ -83,6 +81,7 @@ public final class Raft {
     elections = new Elections(this, environment);
     long baseIndex = log.checkpointIndex();
     memory = new Memory(log, baseIndex == 0 ? base : Members.NONE);
+    losses = new Losses(this, log, memory, elections);
     durability = new Durability(log, environment::flushSoon);
     history = new MembersHistory(baseIndex, baseIndex == 0 ? memory.founders() : base);
     for (long index = baseIndex + 1; index <= log.lastIndex(); index++) {
@@ -110,6 +109,19 @@ public final class Raft {
   /** The node that leads, or 0 if none is known. */
   public int leader() {
     return leader != null ? self : follower != null ? follower.leader : 0;
+  }
+
+  boolean isFollowing() {
+    return follower != null;
+  }
+
+  /** The era of the last leader whose log this replica has taken for its own. */
+  long followedEra() {
+    return followedEra;
+  }
+
+  public Losses losses() {
+    return losses;
   }
 
   public long commitIndex() {
@@ -242,109 +254,9 @@ public final class Raft {
     elections.allowLeadingAlone(allowed);
   }
 
-  /** An empty disk is not: its node has accepted no loss, since it could see none. */
-  private boolean isCutBack() {
-    return lacksCommitted() && (memory.hasFloor() || log.lastIndex() > 0);
-  }
-
-  /** Whether its log has been cut back, and an operator has accepted that since it last grew. */
-  public boolean hasAcceptedLoss() {
-    return isCutBack() && Eras.of(term()) > Eras.of(log.term(log.lastIndex()));
-  }
-
-  /**
-   * Makes this replica the only voter if its log has been cut back, given that no other votes and
-   * so nobody could give it what it lacks. The group then grows to its target again.
-   */
-  public void goOnAlone(long epoch, List<Integer> target, long reachedEpoch) {
-    if (isCutBack() && leader() == 0 && members().epoch() <= epoch) {
-      voteAlone(epoch, target, reachedEpoch);
-    }
-  }
-
-  /**
-   * The same on an operator's word that a log which has missed a move is the best that is left. A
-   * log that has changed since the operator saw it shows that the group is alive.
-   */
-  public void inherit(
-      long lastTerm, long lastIndex, long epoch, List<Integer> target, long reachedEpoch) {
-    if (follower == null && log.lastIndex() == lastIndex && log.term(lastIndex) == lastTerm) {
-      voteAlone(Math.max(epoch, members().epoch()), target, reachedEpoch);
-    }
-  }
-
-  private void voteAlone(long epoch, List<Integer> target, long reachedEpoch) {
-    beginEraAfter(term());
-    memory.dropFloor();
-    var only = List.of(new Members.Member(self, true, 0));
-    propose(new Members(only, epoch, target, reachedEpoch, commitIndex));
-  }
-
-  /**
-   * Whether a message shows that this replica must start again empty. It had no vote when its group
-   * went back, so it may hold commits that the leader has lost.
-   */
-  public boolean isOutlivedBy(Message message) {
-    if (!(message instanceof Append append) || log.lastIndex() == 0) {
-      return false;
-    }
-    // A move that the control group has lost may have given it a vote, and even a leader.
-    long seenEpoch = Math.max(members().epoch(), memory.bornEpoch());
-    return (append.toLearner() && Eras.precedes(seenEpoch, append.reachedEpoch()))
-        || (Eras.of(append.term()) > followedEra
-            && append.term() >= term()
-            && !members().voters().contains(self));
-  }
-
-  /**
-   * Begins an era, on an operator's word that commits may have gone with these nodes. That word is
-   * repeated until the group serves. A repeat must not depose the leader that it has brought about,
-   * or a follower that needs longer to catch up would start again each time.
-   */
-  public void acceptLossOf(List<Integer> nodes, long term) {
-    boolean isUnderWay =
-        leader() != 0
-            && nodes.equals(acceptedLosses)
-            && !gone().isEmpty()
-            && nodes.stream().filter(members()::contains).allMatch(gone()::contains);
-    if (!isUnderWay) {
-      acceptedLosses = List.copyOf(nodes);
-      beginEraAfter(term);
-    }
-  }
-
-  /** Makes sure that every later leader knows that commits may have been lost; see {@link Eras}. */
-  public void beginEraAfter(long term) {
-    observe(Eras.firstTermAfter(term));
-  }
-
   public boolean transferLead(int node) {
     environment.flushSoon();
     return leader != null && isEstablished() && leader.transferLead(node);
-  }
-
-  /**
-   * Stops listening to a voter and waiting for it, on an operator's word that it is gone. The term
-   * and index are those at the end of the latest log among the survivors. The voter is taken back
-   * if it returns before the group has gone on without it.
-   */
-  public void declareGone(int node, long bestTerm, long bestIndex) {
-    elections.learnOfBestLog(bestTerm, bestIndex);
-    boolean mayBeMember = members().contains(node) || members().all().isEmpty();
-    if (node == self || gone().contains(node) || !mayBeMember) {
-      return;
-    }
-    memory.declareGone(node);
-    if (leader != null && elections.mayMissMembers()) {
-      resign();
-    } else if (leader != null) {
-      leader.adopt(members());
-    } else if (leader() == node) {
-      loseLeader();
-    } else if (follower == null) {
-      elections.leaderLost(node);
-    }
-    reviewMembers();
   }
 
   /**
@@ -379,13 +291,8 @@ public final class Raft {
   }
 
   public void receive(int from, Message message) {
-    if (gone().contains(from)) {
-      if (leader() != 0 || !showsNoLostEntries(message)) {
-        return;
-      }
-      // Others may not have been told, and wait for its vote while it waits for this replica's.
-      memory.takeBack(from);
-      elections.countAfresh();
+    if (!losses.admits(from, message)) {
+      return;
     }
     environment.flushSoon();
     switch (message) {
@@ -540,6 +447,20 @@ public final class Raft {
     propose(new Steering(this, leader).named());
   }
 
+  /** Acts on a voter's having been declared gone. */
+  void goOnWithout(int node) {
+    if (leader != null && elections.mayMissMembers()) {
+      resign();
+    } else if (leader != null) {
+      leader.adopt(members());
+    } else if (leader() == node) {
+      loseLeader();
+    } else if (follower == null) {
+      elections.leaderLost(node);
+    }
+    reviewMembers();
+  }
+
   void loseLeader() {
     int lost = leader();
     follower = null;
@@ -611,20 +532,6 @@ public final class Raft {
     }
   }
 
-  /**
-   * Whether a gone voter's message shows that the group has not overwritten what that voter may
-   * take to be committed. Doing so needs a later term's entry on every voter that is left, and then
-   * its log would neither be ahead of this one, nor a part of it, nor win it an election.
-   */
-  private boolean showsNoLostEntries(Message message) {
-    long lastTerm = log.term(log.lastIndex());
-    return (message instanceof Append append && append.term() >= term())
-        || (message instanceof AskVote ask
-            && (ask.lastTerm() >= lastTerm
-                || (ask.lastIndex() >= log.firstIndex()
-                    && holds(ask.lastIndex(), ask.lastTerm()))));
-  }
-
   /** Takes a node for the leader of a term, unless that term is over. */
   private boolean acceptLeader(int node, long leaderTerm) {
     if (!observe(leaderTerm)) {
@@ -668,7 +575,7 @@ public final class Raft {
     }
   }
 
-  private void propose(Members members) {
+  void propose(Members members) {
     append(new Entry(term(), MEMBERS, MEMBERS_CODEC.encode(members)));
     if (leader != null) {
       leader.adopt(members);

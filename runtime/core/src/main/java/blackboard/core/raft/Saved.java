@@ -25,7 +25,9 @@ public record Saved(
 
   static final Codec<Saved> CODEC = Codec.of(Saved.class);
 
-  /** As {@link Raft#beginEraAfter}, for the stored state of a replica that is not open yet. */
+  /**
+   * Begins an era, as {@link Losses} does, in the stored state of a replica that is not open yet.
+   */
   public static byte[] inNextEra(byte[] state) {
     if (state.length == 0) {
       return state;

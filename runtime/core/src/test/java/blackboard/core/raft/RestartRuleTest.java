@@ -186,7 +186,7 @@ class RestartRuleTest {
     assertThat(stage.node(3).sure()).isTrue();
 
     stage.node(1).write("a");
-    stage.node(1).raft.declareGone(3, 0, 0);
+    stage.node(1).raft.losses().declareGone(3, 0, 0);
     stage.pass(1);
     assertThat(stage.node(1).committed()).isEmpty();
   }
@@ -226,11 +226,37 @@ class RestartRuleTest {
     stage.pass(2, 3);
     assertThat(stage.node(3).raft.leader()).isZero();
 
-    List.of(2, 3).forEach(id -> stage.node(id).raft.declareGone(1, 0, 0));
+    List.of(2, 3).forEach(id -> stage.node(id).raft.losses().declareGone(1, 0, 0));
     stage.pass(2, 3);
     assertThat(stage.node(3).raft.members().voters()).containsExactly(2, 3);
     assertThat(stage.node(3).raft.gone()).isEmpty();
     assertThat(stage.node(2).committed()).containsExactly("a");
+  }
+
+  @Test
+  void aRepeatedWordDoesNotDeposeALeaderWhoseEntriesASurvivorHasYetToTake() {
+    Stage stage = ledByFirst(3);
+    stage.node(1).write("a");
+    stage.pass(1, 2);
+    stage.loseAll();
+    stage.node(3).reboot();
+    Stage.Node best = stage.node(2);
+    Runnable word =
+        () -> {
+          long lastTerm = best.term(best.lastIndex());
+          for (int id : List.of(2, 3)) {
+            stage.node(id).raft.losses().acceptLossOf(List.of(1), lastTerm);
+            stage.node(id).raft.losses().declareGone(1, lastTerm, best.lastIndex());
+          }
+        };
+    word.run();
+    best.fireTimers();
+    stage.exchange(it -> it.to() != 1 && !(it.message() instanceof Message.Append));
+    assertThat(best.raft.leader()).isEqualTo(2);
+
+    word.run();
+    stage.talk(2, 3);
+    assertThat(best.raft.isEstablished()).isTrue();
   }
 
   @Test
@@ -268,7 +294,7 @@ class RestartRuleTest {
   void anOperatorsRemovalDoesNotReviveOneThatMissedTheMove() {
     Stage stage = ledByFirst(3);
     moveAwayBehindTheBackOf(stage, 3, 1, 2);
-    List.of(2, 3).forEach(id -> stage.node(id).raft.declareGone(1, 0, 0));
+    List.of(2, 3).forEach(id -> stage.node(id).raft.losses().declareGone(1, 0, 0));
     stage.campaign(3, 2);
     stage.pass(2, 3);
     assertThat(stage.node(3).raft.leader()).isZero();
@@ -325,7 +351,7 @@ class RestartRuleTest {
     assertThat(stage.node(4).raft.leader()).isEqualTo(1);
     stage.loseAll();
 
-    List.of(2, 3, 4).forEach(id -> stage.node(id).raft.declareGone(1, 0, 0));
+    List.of(2, 3, 4).forEach(id -> stage.node(id).raft.losses().declareGone(1, 0, 0));
     stage.pass(2, 3, 4);
     stage.pass(2, 3, 4);
     assertThat(stage.node(4).raft.isEstablished()).isTrue();
@@ -350,7 +376,8 @@ class RestartRuleTest {
     stage.loseAll();
 
     List.of(2, 3)
-        .forEach(id -> stage.node(id).raft.declareGone(1, stage.node(1).raft.term(), last));
+        .forEach(
+            id -> stage.node(id).raft.losses().declareGone(1, stage.node(1).raft.term(), last));
     stage.pass(2);
     assertThat(stage.node(2).raft.leader()).isZero();
     stage.node(2).reboot();
@@ -367,12 +394,12 @@ class RestartRuleTest {
     Stage stage = ledByFirst(2);
     Stage.Node second = stage.node(2);
     long term = second.raft.term();
-    second.raft.declareGone(1, term, second.lastIndex());
+    second.raft.losses().declareGone(1, term, second.lastIndex());
     second.reboot();
     stage.pass(2);
     assertThat(second.raft.leader()).isZero();
 
-    second.raft.declareGone(1, term, second.lastIndex());
+    second.raft.losses().declareGone(1, term, second.lastIndex());
     stage.pass(2);
     assertThat(second.raft.isEstablished()).isTrue();
   }
@@ -385,7 +412,7 @@ class RestartRuleTest {
     stage.node(1).write("b");
     stage.loseAll();
     List.of(1, 2, 3).forEach(id -> stage.node(id).reboot());
-    stage.node(3).raft.declareGone(1, 0, 0);
+    stage.node(3).raft.losses().declareGone(1, 0, 0);
 
     stage.pass(1, 2, 3);
     stage.pass(1, 2, 3);
@@ -395,7 +422,7 @@ class RestartRuleTest {
   @Test
   void aGoneVoterThatStillLeadsIsFollowedAgain() {
     Stage stage = ledByFirst(3);
-    stage.node(3).raft.declareGone(1, 0, 0);
+    stage.node(3).raft.losses().declareGone(1, 0, 0);
     stage.node(1).write("a");
     stage.pass(1, 2, 3);
     assertThat(stage.node(3).committed()).containsExactly("a");
@@ -408,7 +435,7 @@ class RestartRuleTest {
     stage.pass(1, 2);
     stage.loseAll();
     stage.wipe(2);
-    List.of(2, 3).forEach(id -> stage.node(id).raft.declareGone(1, 0, 0));
+    List.of(2, 3).forEach(id -> stage.node(id).raft.losses().declareGone(1, 0, 0));
     stage.node(3).fireTimers();
     stage.exchange(letter -> letter.to() != 1 && stage.node(3).raft.commitIndex() < 2);
     stage.loseAll();
