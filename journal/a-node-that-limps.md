@@ -42,6 +42,18 @@ A real disk held to 20 operations a second was named, and its leads handed over,
 
 At first a node had to be four times as far as its partners. Twice as far and 20 ms more also works where the usual round trip is long.
 
+## A verdict that came and went
+
+In two simulated storms (seeds 102001043 and 102004960 at c96b7f6b) a node gave up its leads and took them back every 10 to 30 s. In the second its round trips took 24 ms
+against a limit of 24. One limit both began and ended the verdict, so any figure near it flapped. On 39 virtual machines whose hosts stole up to half of their time,
+12 nodes did the same: nearly every verdict on a processor quoted 50 to 60% of waiting, against a limit of 50.
+
+| Option | Why not |
+|---|---|
+| A longer first recovery | It slows every return after a real cure, and a node near the limit still flaps. |
+| Recover only below half the limit | A node that is always 12 ms farther away would never lead again after one bad moment. |
+| **Count the time above half the limit as a tenth** | Chosen. Both seeds now have one verdict for each slow node. |
+
 ## The pool's affinity stays
 
 A hot partition keeps its thread unless another job has waited 2 ms. Six alternating runs on three nodes that share 8 cores gave these medians:

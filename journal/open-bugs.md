@@ -20,8 +20,6 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | Bug | Cause, and an idea |
 |---|---|
 | Keyed calls need the control group | [For 16 minutes after a deploy that holds the space](bugs/jar-from-one-node.md), if the key's home is lost too. |
-| An accepted loss does not end | Seed 102000076 at c96b7f6b. The operator repeats the command each second. One survivor still leads in an old term, while the other has leapt to a newer one and is unsure. Not traced. |
-| A slow node's verdict comes and goes | Seeds 102001043 and 102004960 at c96b7f6b. The node regains its leads every 10 to 30 s. The check of timers needs 15 s without an election, so those storms never reach their verdict. What they had checked so far held. |
 | A regrouping lacks room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
 | `repair cell` is parked for its memory | Seen on changed builds only. `CellSize.taskBytes` seems to leave out the old weights and second copies of the children's cliques. |
 
@@ -53,8 +51,6 @@ In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earl
 | Leases | `lease-born-expired` failed twice at a load of 70 to 90, and passed on each rerun. A completion that is sent back to be dated again may be the cause. |
 | Lasting faults | The rule that a run ends within 5 s leaves out slow disks, and bad links in large clusters, since it failed there. Ten minutes of overload have not been tried for false verdicts; 400 s gave none. |
 | Upgrades | A new control leader ignores a hung 0.4.0 node's report, so during a roll moves to that node wait. One stall of 5.6 s in a roll was not explained. |
-| Feeds | During kills and a move to doors, one list of the traffic differed from a model on 61 edges. That checker ignored `next`, and the call took long enough to be paged. Two more runs were clean, but neither was paged. |
-| Simulator | It can give a new machine an id that a destroyed node's late join has taken. |
 | Tables | Nobody has tried slow or vanishing readers of a streamed table under heavy traffic. The indexes of segments and the kept lengths are not counted in `--cache-mib`. |
 | Takes | `Sifting` ignores earmarks. A backup may revive a late return that waits behind a removal. |
 

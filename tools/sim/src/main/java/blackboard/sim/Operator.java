@@ -127,12 +127,15 @@ final class Operator {
 
   /**
    * A machine that had joined anew and then got back the disk of its removed self leaves. Its new
-   * self is lost with that disk, like any other machine's.
+   * self is lost with that disk, like any other machine's. So is the member that a destroyed
+   * machine's late request to join has made.
    */
   void removeOverwritten() {
     for (SimNode node : cluster.nodes()) {
-      if (node.hasLeft() && !cluster.wasDrained(node.id()) && node.hasDiskOfItsRemovedSelf()) {
-        world.coverage().count("control: a new node got its removed self's disk");
+      if (node.hasLeft()
+          && !cluster.wasDrained(node.id())
+          && (node.hasDiskOfItsRemovedSelf() || node.hasJoinedSinceDestroyed())) {
+        world.coverage().count("control: a machine was lost under a new id");
         remove(node);
       }
     }

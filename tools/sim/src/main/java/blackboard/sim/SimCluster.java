@@ -58,7 +58,8 @@ final class SimCluster {
   SimNode add() {
     SimNode node = new SimNode(nodes.size() + 1, this, world);
     if (!picksIds()) {
-      assign(nodes.size() + 1, node);
+      // A lost machine's request to join may have come after its removal, and taken a new id.
+      assign(byId.keySet().stream().reduce(nodes.size(), Math::max) + 1, node);
     }
     nodes.add(node);
     node.start();

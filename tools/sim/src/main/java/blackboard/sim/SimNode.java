@@ -77,6 +77,7 @@ final class SimNode {
   private boolean left;
   private boolean startedWithMap;
   private boolean hasDiskOfItsRemovedSelf;
+  private int destroyedId;
   private boolean heapFull;
   private long heapBytes;
   private Account memory;
@@ -169,6 +170,11 @@ final class SimNode {
     return hasDiskOfItsRemovedSelf;
   }
 
+  /** Whether a request to join has outlived the machine, and got it a new id. */
+  boolean hasJoinedSinceDestroyed() {
+    return destroyedId != 0 && id > destroyedId;
+  }
+
   SimProcess process() {
     return Objects.requireNonNull(process);
   }
@@ -210,6 +216,7 @@ final class SimNode {
 
   /** Starts a machine that was thought to be gone for good, on the disk that it had. */
   void comeBack() {
+    destroyedId = 0;
     left = false;
     start();
   }
@@ -340,6 +347,7 @@ final class SimNode {
   }
 
   void destroy() {
+    destroyedId = id;
     left = true;
     stop("is destroyed", true);
   }

@@ -84,6 +84,22 @@ class LimpingTest {
     assertThat(tries).isBetween(3, 5);
   }
 
+  @Test
+  void aLinkThatHoversAroundTheLimitIsJudgedOnce() {
+    SimNode victim = script.leader(script.partition(0));
+    Runnable mend = script.world.network().delay(victim.address(), 17 * MILLIS);
+    for (int round = 0; round < 4; round++) {
+      Runnable ease = script.world.network().delay(victim.address(), 12 * MILLIS);
+      script.runFor(8 * SECONDS);
+      ease.run();
+      script.runFor(30 * SECONDS);
+      assertThat(leaders()).doesNotContain(victim);
+    }
+    mend.run();
+    script.runFor(20 * SECONDS);
+    assertThat(leaders()).contains(victim);
+  }
+
   private Runnable slowDown(SimNode node, Part part) {
     return switch (part) {
       case LINK -> script.world.network().delay(node.address(), 50 * MILLIS);

@@ -3,6 +3,7 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,24 @@ class OperatorTest {
     node.destroy();
     script.operator.removeOverwritten();
     assertThat(script.cluster.wasDrained(4)).isFalse();
+  }
+
+  @Test
+  void aLostMachinesLateJoinTakesNoNewMachinesIdAndIsRemovedToo() {
+    ClusterMap before = script.cluster.map().orElseThrow();
+    node.destroy();
+    script.operator.remove(node);
+    script.rest();
+    long version = script.cluster.map().orElseThrow().version();
+    var join = new ControlRequest.Join(0, 0, 0, before.member(4).orElseThrow().profile(), version);
+    script.await(script.clients.operator().control(join));
+    script.runFor(SECONDS);
+    assertThat(script.cluster.map().orElseThrow().member(5)).isPresent();
+
+    assertThat(script.cluster.add().id()).isEqualTo(6);
+    script.operator.removeOverwritten();
+    script.rest();
+    assertThat(script.cluster.map().orElseThrow().member(5)).isEmpty();
   }
 
   @Test

@@ -8,7 +8,6 @@ import blackboard.core.mesh.Loop;
 import blackboard.core.mesh.Vitals;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.ToIntFunction;
 
 /**
  * Finds out whether this node limps, by comparing its links, disk and processor with those of its
@@ -17,22 +16,6 @@ import java.util.function.ToIntFunction;
  * node moves nothing.
  */
 final class Checkup {
-  // Below these, a node is not worth relieving, however much faster its partners are.
-  private static final int LEAST_ROUND_TRIP_MILLIS = 20;
-  private static final int LEAST_SYNC_MILLIS = 50;
-  private static final int LEAST_STRETCH_PERCENT = 200;
-
-  // How many times slower than its partners it must be.
-  private static final double ROUND_TRIP_FACTOR = 2;
-  private static final double SYNC_FACTOR = 4;
-  private static final double STRETCH_FACTOR = 1.7;
-
-  /**
-   * Where all wait for a processor, whichever node has the most to do waits somewhat longer, and
-   * would pass that on with its work. So the waits alone are compared too.
-   */
-  private static final int WAIT_FACTOR = 4;
-
   /**
    * A node this busy is slowed by its own work, which the planner shares out, and has no time for
    * another's.
@@ -121,10 +104,9 @@ final class Checkup {
             Integer.MAX_VALUE);
     boolean busy = processor.busyPercent() >= BUSY_PERCENT;
     Optional<String> before = ailment();
-    limp.note(
-        partners.isEmpty()
-            ? Optional.empty()
-            : symptom(new Vitals(roundTrip, sync, stretch, false, false), busy, partners));
+    var comparison =
+        new Comparison(new Vitals(roundTrip, sync, stretch, false, false), busy, partners);
+    limp.note(comparison.symptom(), comparison.isHalfwayToASymptom());
     if (before.isPresent() != ailment().isPresent()) {
       owner.note(
           ailment()
@@ -137,39 +119,5 @@ final class Checkup {
     // A sync that has only just begun, or none at all, must not make a partner's disk seem slow.
     int toldSync = Math.max(sync, lastSyncMillis);
     links.announce(new Vitals(roundTrip, toldSync, stretch, ailment().isPresent(), takesLeads));
-  }
-
-  private static Optional<String> symptom(Vitals own, boolean busy, List<Links.Partner> partners) {
-    int stretch = usual(partners, Vitals::stretchPercent);
-    int roundTrip = usual(partners, Vitals::roundTripMillis);
-    int sync = usual(partners, Vitals::syncMillis);
-    // With one partner, nothing tells which end of their link is the slow one.
-    boolean onlyDisk = busy || partners.size() < 2;
-    if (!onlyDisk
-        && own.stretchPercent() >= Math.max(LEAST_STRETCH_PERCENT, STRETCH_FACTOR * stretch)
-        && own.stretchPercent() - 100 >= WAIT_FACTOR * (stretch - 100)) {
-      return Optional.of(
-          "it waits for a processor %d%% of the time, and its partners %d%%"
-              .formatted(
-                  100 - 10_000 / own.stretchPercent(), 100 - 10_000 / Math.max(100, stretch)));
-    } else if (!onlyDisk
-        && own.roundTripMillis() >= LEAST_ROUND_TRIP_MILLIS + ROUND_TRIP_FACTOR * roundTrip) {
-      return Optional.of(
-          "its round trips take %d ms, and its partners' %d"
-              .formatted(own.roundTripMillis(), roundTrip));
-    } else if (own.syncMillis() >= LEAST_SYNC_MILLIS + SYNC_FACTOR * sync) {
-      return Optional.of(
-          "its disk takes %d ms to sync, and its partners' %d".formatted(own.syncMillis(), sync));
-    }
-    return Optional.empty();
-  }
-
-  /** The upper median: of two partners, it must be slower than both. */
-  private static int usual(List<Links.Partner> partners, ToIntFunction<Vitals> figure) {
-    return partners.stream()
-        .map(Links.Partner::vitals)
-        .mapToInt(figure)
-        .sorted()
-        .toArray()[partners.size() / 2];
   }
 }

@@ -12,6 +12,12 @@ import java.util.Optional;
  * nothing, so each relapse doubles the time for which it must seem so.
  */
 final class Limp {
+  /**
+   * A node that is still half as far out of line recovers this many times more slowly, since one
+   * that is near the limit crosses it by chance.
+   */
+  private static final int DOUBTFUL_FACTOR = 10;
+
   private Optional<String> ailment = Optional.empty();
   private long illMillis;
   private long wellMillis;
@@ -26,8 +32,12 @@ final class Limp {
     return ailment.isEmpty() && illMillis == 0;
   }
 
-  /** Takes the outcome of one checkup. */
-  void note(Optional<String> symptom) {
+  /**
+   * Takes the outcome of one checkup.
+   *
+   * @param isDoubtful whether the node is halfway to a symptom
+   */
+  void note(Optional<String> symptom, boolean isDoubtful) {
     illMillis = symptom.isPresent() ? illMillis + CHECKUP_MILLIS : 0;
     sinceRecoveryMillis += CHECKUP_MILLIS;
     if (illMillis >= LIMP_MILLIS) {
@@ -39,7 +49,7 @@ final class Limp {
       ailment = symptom;
       wellMillis = 0;
     } else if (ailment.isPresent() && symptom.isEmpty()) {
-      wellMillis += CHECKUP_MILLIS;
+      wellMillis += isDoubtful ? CHECKUP_MILLIS / DOUBTFUL_FACTOR : CHECKUP_MILLIS;
       if (wellMillis >= recoveryMillis) {
         ailment = Optional.empty();
         sinceRecoveryMillis = 0;
