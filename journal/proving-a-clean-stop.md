@@ -23,7 +23,16 @@ So any two sets of peers that can restart N must share a node. A token at A cann
 
 [The manual](../docs/replication.md#after-a-clean-stop) has the three cases in which a replica gains. In a cluster of nine, each node has a keeper outside all its groups.
 
-One case is worse than before. Stop three nodes one after another, and start only the first two: the second waits for its keeper. `cluster remove --no-disk-restored` ends that wait if the third is gone for good.
+At first an orderly shutdown was worse than a kill. Stop three nodes one after another, and start only the first two: the second had left its token with the third, and waited for it.
+
+| Cure | Why not |
+|---|---|
+| Fall back on the witness if the keeper refuses connections | A firewall can refuse for a keeper that runs. |
+| Let the token expire, and the witness count again after that | A reboot needs minutes, and a restart must not wait for them. |
+| Leave a token only if the witness is sure to be lost | Whoever stops the service and then reboots, beside a dead partner, would be stuck again. |
+| **Bet on the witness if the absent voter was stopped too** | Chosen. A stopping node tells its partners, which save that until it dials them again. Stale news changes only the bet. |
+
+One case stays worse than in 0.4.0, and by the proof above it must: a node dies, a second is stopped, its keeper is lost too, and then the first returns. `cluster remove --no-disk-restored` ends that wait.
 
 ## Why it is safe
 

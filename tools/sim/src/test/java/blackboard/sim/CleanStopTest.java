@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that has stopped cleanly proves that its folder is the latest, and no copy can. */
@@ -55,6 +56,36 @@ class CleanStopTest {
       node(dead).start();
       script.rest();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2, false", "1, 3, false", "2, 3, false", "1, 2, true"})
+  void afterAllHaveStoppedInTurnAnyTwoServe(int one, int other, boolean secondRestartsFirst) {
+    assertServes();
+    stop(node(1));
+    assertServes();
+    if (secondRestartsFirst) {
+      stop(node(2));
+      node(2).start();
+      assertServes();
+    }
+    stop(node(2));
+    stop(node(3));
+
+    node(one).start();
+    node(other).start();
+    assertServes();
+  }
+
+  @Test
+  void aPartnerThatCameBackFromAStopAndThenDiedCountsAsDead() {
+    stop(node(3));
+    node(3).start();
+    assertServes();
+    stopBesideDeadThird();
+    node(1).cutPower();
+    node(1).start();
+    assertServes();
   }
 
   @Test

@@ -223,7 +223,8 @@ final class HostCluster {
       if (status.waitingFor().contains(gone)) {
         nodes.stream()
             .filter(survivor -> survivor.process.alive())
-            .forEach(survivor -> survivor.host.forceRemove(group, gone, 0, 0));
+            .forEach(survivor ->
+                survivor.host.losses(group).ifPresent(it -> it.declareGone(gone, 0, 0)));
       }
       if (status.serving() && status.placementEpoch() == placement.epoch) {
         placement.reachedEpoch = placement.epoch;

@@ -13,7 +13,7 @@ final class Farewell {
   /** A service manager kills what does not stop, and an election is the worst that follows. */
   private static final long PATIENCE_NANOS = 3_000_000_000L;
 
-  /** Time for redirects and for mail that is passing through to leave the node. */
+  /** Time for the announcement, redirects and mail that is passing through to leave the node. */
   private static final long LINGER_MILLIS = 100;
 
   private final int self;
@@ -31,19 +31,19 @@ final class Farewell {
   }
 
   static void begin(int self, Host host, Network network, Runnable done) {
-    host.stopTakingLeads();
+    host.announceStop();
     new Farewell(self, host, network, done)
-        .handOver(host.statuses().stream().map(GroupStatus::group).toList(), false);
+        .handOver(host.statuses().stream().map(GroupStatus::group).toList());
   }
 
   /** A group that comes back is not handed on again, since its other nodes must be stopping too. */
-  private void handOver(List<Group> groups, boolean hasLed) {
+  private void handOver(List<Group> groups) {
     List<Group> left = groups.stream().filter(this::canHandOver).toList();
     if (left.isEmpty() || network.nanos() - endNanos >= 0) {
-      network.schedule(hasLed ? LINGER_MILLIS : 0, done);
+      network.schedule(LINGER_MILLIS, done);
     } else {
       host.handOver(left);
-      network.schedule(LOOK_MILLIS, () -> handOver(left, true));
+      network.schedule(LOOK_MILLIS, () -> handOver(left));
     }
   }
 

@@ -1,6 +1,7 @@
 package blackboard.core.agent;
 
 import blackboard.core.host.Host;
+import blackboard.core.log.FolderNote;
 import blackboard.core.log.GroupLog;
 import blackboard.core.log.Storage;
 import blackboard.wire.Group;

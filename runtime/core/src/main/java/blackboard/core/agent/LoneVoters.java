@@ -2,6 +2,7 @@ package blackboard.core.agent;
 
 import blackboard.core.host.GroupStatus;
 import blackboard.core.host.Host;
+import blackboard.core.raft.Losses;
 import blackboard.wire.Envelope;
 import blackboard.wire.Group;
 import blackboard.wire.Network;
@@ -125,9 +126,10 @@ final class LoneVoters {
             && placement.isPresent()
             && unheardHolders(group).isEmpty()
             && !isOutgrown(group);
-    if (safe && (isSettledAlone(group) || host.hasAcceptedLoss(group))) {
+    if (safe && (isSettledAlone(group) || hasAcceptedLoss(group))) {
       Placement at = placement.orElseThrow();
-      host.goOnAlone(group, at.epoch(), at.replicas(), at.settledEpoch());
+      host.losses(group)
+          .ifPresent(it -> it.goOnAlone(at.epoch(), at.replicas(), at.settledEpoch()));
     }
     host.allowLeadingAlone(group, safe);
     return safe;
@@ -147,7 +149,7 @@ final class LoneVoters {
     ClusterMap map = feed.map();
     // A replica that goes on alone drops its learners, so no election would ask them.
     List<Integer> learners =
-        host.hasAcceptedLoss(group)
+        hasAcceptedLoss(group)
             ? List.of()
             : host.status(group).map(GroupStatus::learners).orElse(List.of());
     return map.placement(group).map(Placement::holders).orElse(List.of()).stream()
@@ -190,7 +192,7 @@ final class LoneVoters {
     var others =
         votersHeardOf.getOrDefault(group, Map.of()).entrySet().stream()
             .filter(heard -> heard.getKey() != self);
-    if (host.hasAcceptedLoss(group)) {
+    if (hasAcceptedLoss(group)) {
       // What is left of this log may show any earlier members, so the map is the measure.
       Placement at = feed.map().placement(group).orElseThrow();
       return others.anyMatch(
@@ -211,7 +213,7 @@ final class LoneVoters {
         && !status.get().sure()
         && (status.get().voters().equals(List.of(self))
             || isSettledAlone(group)
-            || host.hasAcceptedLoss(group));
+            || hasAcceptedLoss(group));
   }
 
   private boolean isSettledAlone(Group group) {
@@ -232,5 +234,9 @@ final class LoneVoters {
                     unheard.isEmpty()
                         ? ", even on an empty disk"
                         : ", or start it without them in --join"));
+  }
+
+  private boolean hasAcceptedLoss(Group group) {
+    return host.losses(group).filter(Losses::hasAcceptedLoss).isPresent();
   }
 }

@@ -1,5 +1,6 @@
 package blackboard.core.agent;
 
+import blackboard.core.log.FolderNote;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Since;
 import java.util.List;

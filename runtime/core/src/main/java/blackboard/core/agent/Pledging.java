@@ -106,9 +106,18 @@ final class Pledging {
     return replicas.stream()
         // A smaller group needs every voter anyway.
         .filter(it -> it.sure() && it.voters().size() > 2 && it.voters().contains(self))
-        .filter(it -> losesWitness || isNeeded(it) || !couldFailWith(keeper, it))
+        .filter(it -> losesWitness || isBetterThanWitness(keeper, it))
         .map(GroupStatus::group)
         .toList();
+  }
+
+  /**
+   * Where nodes are being stopped one after another, the keeper may be next, and any majority of
+   * them may be started first. Only their witnesses allow that.
+   */
+  private boolean isBetterThanWitness(Member keeper, GroupStatus group) {
+    return group.voters().stream().noneMatch(host::hasStoppedAsPlanned)
+        && (isNeeded(group) || !couldFailWith(keeper, group));
   }
 
   /** Whether the other voters are too few to make this one sure after a reboot. */

@@ -8,6 +8,7 @@ import blackboard.core.host.Host;
 import blackboard.core.limits.Eras;
 import blackboard.core.machine.Machine;
 import blackboard.core.partition.Partition;
+import blackboard.core.raft.Losses;
 import blackboard.core.room.OldStateBudget;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
@@ -477,11 +478,7 @@ final class Replicas {
   void abandon(NodeRequest.Abandon word) {
     loneVoters.giveUp(word.nodes());
     for (NodeRequest.BestLog best : word.groups()) {
-      Runnable goOn =
-          () ->
-              best.heir()
-                  .ifPresentOrElse(
-                      heir -> inherit(best, heir, word.nodes()), () -> stopWaiting(best, word));
+      Runnable goOn = () -> host.losses(best.group()).ifPresent(it -> goOn(it, best, word));
       if (best.group().equals(Group.CONTROL)) {
         // Its log may lack entries whose maps the nodes have, and it must go on from those.
         feed.catchUp(word.nodes(), word.running(), goOn);
@@ -491,22 +488,19 @@ final class Replicas {
     }
   }
 
-  private void stopWaiting(NodeRequest.BestLog best, NodeRequest.Abandon word) {
-    if (word.risky().contains(best.group())) {
-      host.acceptLossOf(best.group(), word.nodes(), best.lastTerm());
-    }
-    for (int node : word.nodes()) {
-      host.forceRemove(best.group(), node, best.lastTerm(), best.lastIndex());
-    }
-  }
-
-  /** The other survivors do nothing: the heir takes them in as learners. */
-  private void inherit(NodeRequest.BestLog best, NodeRequest.Heir heir, List<Integer> gone) {
-    if (heir.node() == self) {
+  /** If there is an heir, the other survivors do nothing: it takes them in as learners. */
+  private void goOn(Losses losses, NodeRequest.BestLog best, NodeRequest.Abandon word) {
+    NodeRequest.Heir heir = best.heir().orElse(null);
+    if (heir == null) {
+      if (word.risky().contains(best.group())) {
+        losses.acceptLossOf(word.nodes(), best.lastTerm());
+      }
+      word.nodes().forEach(node -> losses.declareGone(node, best.lastTerm(), best.lastIndex()));
+    } else if (heir.node() == self) {
       Placement at = heir.at();
-      List<Integer> target = at.replicas().stream().filter(node -> !gone.contains(node)).toList();
-      host.inherit(
-          best.group(), best.lastTerm(), best.lastIndex(), at.epoch(), target, at.settledEpoch());
+      List<Integer> target =
+          at.replicas().stream().filter(it -> !word.nodes().contains(it)).toList();
+      losses.inherit(best.lastTerm(), best.lastIndex(), at.epoch(), target, at.settledEpoch());
     }
   }
 

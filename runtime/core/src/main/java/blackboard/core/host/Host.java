@@ -21,6 +21,7 @@ import blackboard.core.raft.Members;
 import blackboard.core.raft.Message;
 import blackboard.core.raft.Raft;
 import blackboard.wire.Envelope;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.Network.Connection;
@@ -66,6 +67,7 @@ public final class Host implements Network.Receiver {
   private final Clients clients;
   private final NodeCalls calls;
   private final Founding founding;
+  private final PlannedStops plannedStops;
   private final DiskWatch disk;
   private final Map<Group, Replica> byGroup = new ConcurrentHashMap<>();
   private final List<Replica> replicas = new ArrayList<>();
@@ -129,6 +131,7 @@ public final class Host implements Network.Receiver {
             dispatcher::serve);
     calls = new NodeCalls(cluster, node, loop, owner, router, detours, dispatcher::serve, random);
     disk = new DiskWatch(links, storage);
+    plannedStops = new PlannedStops(storage, owner);
     founding = new Founding(node, storage);
     loop.schedule(links.beatMillis(), this::tick);
   }
@@ -204,27 +207,9 @@ public final class Host implements Network.Receiver {
     withReplica(group, replica -> replica.raft.allowLeadingAlone(allowed));
   }
 
-  /** See {@link Losses#goOnAlone}. */
-  public void goOnAlone(Group group, long epoch, List<Integer> target, long reachedEpoch) {
-    withReplica(group, replica -> replica.raft.losses().goOnAlone(epoch, target, reachedEpoch));
-  }
-
-  /** See {@link Losses#inherit}. */
-  public void inherit(
-      Group group,
-      long lastTerm,
-      long lastIndex,
-      long epoch,
-      List<Integer> target,
-      long reachedEpoch) {
-    withReplica(
-        group, it -> it.raft.losses().inherit(lastTerm, lastIndex, epoch, target, reachedEpoch));
-  }
-
-  /** See {@link Losses#hasAcceptedLoss}. */
-  public boolean hasAcceptedLoss(Group group) {
-    Replica replica = replica(group);
-    return replica != null && replica.raft.losses().hasAcceptedLoss();
+  /** How an open replica goes on without what its group has lost. */
+  public Optional<Losses> losses(Group group) {
+    return Optional.ofNullable(replica(group)).map(replica -> replica.raft.losses());
   }
 
   /** Whether a replica stays behind its group, because this node has no room for the rest. */
@@ -250,20 +235,6 @@ public final class Host implements Network.Receiver {
     return replica != null && replica.raft.transferLead(to);
   }
 
-  /**
-   * Goes on without a voter that an operator has declared gone for good. Every survivor must be
-   * told, and of where the latest log among them ends. See {@link
-   * GroupStatus#removalCouldLoseData}.
-   */
-  public void forceRemove(Group group, int goneNode, long bestTerm, long bestIndex) {
-    withReplica(group, replica -> replica.raft.losses().declareGone(goneNode, bestTerm, bestIndex));
-  }
-
-  /** See {@link Losses#acceptLossOf}. */
-  public void acceptLossOf(Group group, List<Integer> nodes, long term) {
-    withReplica(group, replica -> replica.raft.losses().acceptLossOf(nodes, term));
-  }
-
   public Optional<GroupStatus> status(Group group) {
     return Optional.ofNullable(replica(group)).map(Replica::status);
   }
@@ -287,9 +258,17 @@ public final class Host implements Network.Receiver {
     return !stopping && shared.checkup().isFitToLead();
   }
 
-  /** The node is about to stop. */
-  public void stopTakingLeads() {
+  /** Takes no more leads, and tells the partners that this node is about to stop. */
+  public void announceStop() {
     stopping = true;
+    if (owner.level().isAtLeast(FormatLevel.V5)) {
+      List.copyOf(links.linked()).forEach(node -> links.send(node, new PeerMessage.Stopping()));
+    }
+  }
+
+  /** Whether a node has announced its stop, and has not been back since. */
+  public boolean hasStoppedAsPlanned(int peer) {
+    return plannedStops.contains(peer);
   }
 
   /** Starts to hand these groups over, each to the fittest follower that keeps up. */
@@ -452,6 +431,7 @@ public final class Host implements Network.Receiver {
               });
       case PeerMessage.Holds holds -> withReplica(holds.group(), it -> room.weigh(it, from, holds));
       case PeerMessage.WantsImage(Group group) -> withReplica(group, it -> it.raft.sendImage(from));
+      case PeerMessage.Stopping _ -> plannedStops.add(from);
       case Reconnected() -> {
         replicas.forEach(replica -> replica.allowances.tellAgain());
         calls.peerLost(from);
@@ -570,6 +550,11 @@ public final class Host implements Network.Receiver {
         replica.raft.peerLost(peer);
       }
       calls.peerLost(peer);
+    }
+
+    @Override
+    public void greeted(int peer) {
+      plannedStops.remove(peer);
     }
 
     @Override

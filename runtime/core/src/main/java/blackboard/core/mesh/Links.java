@@ -50,6 +50,9 @@ public final class Links implements Detours.Direct {
     /** A node that was given up answers again. */
     void found(int node);
 
+    /** A node has connected to this one. */
+    void greeted(int node);
+
     /** Some node has run out of room, or has room again. */
     void roomChanged();
 
@@ -473,7 +476,7 @@ public final class Links implements Detours.Direct {
         Link link = link(hello.from().node());
         byInbound.put(from, link);
         from.allowLargeFrames();
-
+        listener.greeted(link.node);
         link.accept(from, hello);
       }
     } catch (MalformedException e) {

@@ -4,6 +4,7 @@ import blackboard.core.machine.Allowance;
 import blackboard.core.raft.Message;
 import blackboard.wire.Envelope;
 import blackboard.wire.Group;
+import blackboard.wire.codec.Since;
 
 /** What one node says to another. */
 public sealed interface PeerMessage {
@@ -57,4 +58,8 @@ public sealed interface PeerMessage {
 
   /** From a member that has room for the leader's state, but not for those before it. */
   record WantsImage(Group group) implements PeerMessage {}
+
+  /** The sender was asked to stop, and is about to. */
+  @Since(5)
+  record Stopping() implements PeerMessage {}
 }

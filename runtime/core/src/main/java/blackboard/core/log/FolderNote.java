@@ -1,6 +1,5 @@
-package blackboard.core.agent;
+package blackboard.core.log;
 
-import blackboard.core.log.Storage;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import java.util.Optional;
@@ -9,17 +8,17 @@ import java.util.Optional;
  * A value that a node keeps in its log, as the state of a group that does not exist. So the witness
  * covers it, and it becomes durable in order with what the replicas write.
  */
-final class FolderNote<T> {
+public final class FolderNote<T> {
   private final Group place;
   private final Codec<T> codec;
 
   /** The number must be negative, and no other note's. */
-  FolderNote(int number, Codec<T> codec) {
+  public FolderNote(int number, Codec<T> codec) {
     this.place = new Group(number, 0);
     this.codec = codec;
   }
 
-  Optional<T> read(Storage storage) {
+  public Optional<T> read(Storage storage) {
     return Optional.of(place)
         .filter(storage::holds)
         .map(it -> storage.group(it).state())
@@ -27,11 +26,11 @@ final class FolderNote<T> {
         .map(codec::decode);
   }
 
-  void write(Storage storage, T value) {
+  public void write(Storage storage, T value) {
     storage.group(place).saveState(codec.encode(value));
   }
 
-  void delete(Storage storage) {
+  public void delete(Storage storage) {
     storage.remove(place);
   }
 }
