@@ -6,6 +6,7 @@ import blackboard.core.agent.Enrolment;
 import blackboard.core.agent.Lineage;
 import blackboard.core.agent.NodeConfig;
 import blackboard.core.agent.NodeParts;
+import blackboard.core.agent.Readings;
 import blackboard.core.agent.Redemption;
 import blackboard.core.mesh.Handshake;
 import blackboard.wire.Envelope;
@@ -75,6 +76,11 @@ public final class Node implements Network.Receiver, AutoCloseable {
   /** Its status, with what it sees of links and runs. */
   public Optional<Diagnosis> diagnosis() {
     return Optional.ofNullable(agent).map(Agent::diagnosis);
+  }
+
+  /** What it measures for its metrics, once it serves. */
+  public Optional<Readings> readings() {
+    return Optional.ofNullable(agent).map(Agent::readings);
   }
 
   /** How long it is until the next timer or lease of a space is due on this node. */

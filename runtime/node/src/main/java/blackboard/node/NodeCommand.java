@@ -138,6 +138,7 @@ final class NodeCommand implements Callable<Integer> {
       service.useMapOf(node::map);
       node.tellGrantsTo(service::accept);
       service.useStatusOf(node::diagnosis);
+      service.useReadingsOf(node::readings);
       service.useLateReturnsOf(node::lateReturns);
     }
     // After its handovers the process ends as in a crash: nothing acknowledged is at risk.

@@ -1,10 +1,14 @@
 package blackboard.web;
 
+import blackboard.wire.DelayHistogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -20,6 +24,7 @@ import java.util.Map;
 public final class Metrics {
   private final Map<String, GaugeSnapshot.Builder> gauges = new HashMap<>();
   private final Map<String, CounterSnapshot.Builder> counters = new HashMap<>();
+  private final Map<String, HistogramSnapshot.Builder> histograms = new HashMap<>();
 
   public void gauge(String name, String help, Number value) {
     gauge(name, help, Labels.EMPTY, value);
@@ -44,6 +49,18 @@ public final class Metrics {
             CounterDataPointSnapshot.builder().labels(labels).value(value.doubleValue()).build());
   }
 
+  public void histogram(String name, String help, Labels labels, DelayHistogram delays) {
+    histograms
+        .computeIfAbsent(name, _ -> HistogramSnapshot.builder().name(name).help(help))
+        .dataPoint(
+            HistogramDataPointSnapshot.builder()
+                .labels(labels)
+                .classicHistogramBuckets(
+                    ClassicHistogramBuckets.of(DelayHistogram.boundsSeconds(), delays.counts()))
+                .sum(delays.sumSeconds())
+                .build());
+  }
+
   public Response response() {
     return after(new byte[0]);
   }
@@ -57,6 +74,7 @@ public final class Metrics {
     List<MetricSnapshot> all = new ArrayList<>();
     gauges.values().forEach(gauge -> all.add(gauge.build()));
     counters.values().forEach(counter -> all.add(counter.build()));
+    histograms.values().forEach(histogram -> all.add(histogram.build()));
     var text = new ByteArrayOutputStream();
     text.writeBytes(others);
     try {

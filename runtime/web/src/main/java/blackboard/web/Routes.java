@@ -52,6 +52,7 @@ public final class Routes {
   private final List<Route> routes = new ArrayList<>();
   private final Map<String, Handler> plainGets = new HashMap<>();
   private final Set<String> openPaths = new HashSet<>();
+  private final RouteDelays delays = new RouteDelays();
   private AllowedOrigins origins = AllowedOrigins.NONE;
   private String space = "all spaces";
   private Function<Throwable, @Nullable HttpError> translation = _ -> null;
@@ -62,6 +63,12 @@ public final class Routes {
 
   public Routes get(String pattern, Need need, RouteInput takes, Handler handler) {
     return add(HttpMethod.GET, pattern, need, takes, handler);
+  }
+
+  /** Serves {@code /metrics}: the handler's figures, and the delays of these routes. */
+  public Routes metrics(String prefix, Need need, Handler figures) {
+    return get(
+        "/metrics", need, call -> figures.handle(call).thenApply(it -> delays.after(it, prefix)));
   }
 
   public Routes post(String pattern, Need need, Handler handler) {
@@ -123,13 +130,14 @@ public final class Routes {
       HttpMethod method, String pattern, Need need, RouteInput takes, Handler handler) {
     boolean namesSpace = pattern.contains("{space}");
     if (need == Need.NO_TOKEN) openPaths.add(pattern);
+    Handler timed = delays.timing(method.name(), pattern, handler);
     Handler checked =
         call -> {
           call.require(need, namesSpace ? call.path("space") : space);
           AllowedOrigins.requireOwnPageToChange(call, need);
           takes.check(call);
           if (!method.equals(HttpMethod.GET)) call.requireTimely();
-          return handler.handle(call);
+          return timed.handle(call);
         };
     if (method.equals(HttpMethod.GET) && !pattern.contains("{")) plainGets.put(pattern, checked);
     routes.add(new Route(method, List.of(pattern.split("/", -1)), checked));

@@ -5,6 +5,7 @@ import blackboard.core.Node;
 import blackboard.core.agent.NodeConfig;
 import blackboard.core.agent.NodeEvents;
 import blackboard.core.agent.NodeParts;
+import blackboard.core.agent.Readings;
 import blackboard.core.agent.SavedMap;
 import blackboard.core.host.Processor;
 import blackboard.core.log.Recovery;
@@ -189,6 +190,10 @@ final class SimNode {
 
   Optional<NodeStatus> status() {
     return isRunning() && node != null ? node.status() : Optional.empty();
+  }
+
+  Readings readings() {
+    return Objects.requireNonNull(node).readings().orElseThrow();
   }
 
   boolean isUnfit() {

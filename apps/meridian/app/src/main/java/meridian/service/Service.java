@@ -222,7 +222,7 @@ public final class Service implements AutoCloseable {
             .delete("/v1/origins/{name}", Need.WRITE, origins::remove)
             .get("/health", Need.NO_TOKEN, _ -> Response.json(Map.of("healthy", true)).now())
             .get("/ready", Need.NO_TOKEN, _ -> ready())
-            .get("/metrics", Need.MONITOR, _ -> metrics().now());
+            .metrics("meridian_", Need.MONITOR, _ -> metrics().now());
     var tables = new TableReplies(link);
     TableApi.addTo(routes, tables);
     Sectors.addTo(routes, link);

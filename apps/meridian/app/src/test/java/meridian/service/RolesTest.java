@@ -8,6 +8,7 @@ import blackboard.net.Authority;
 import blackboard.net.Credentials;
 import blackboard.wire.access.Role;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -42,16 +43,24 @@ class RolesTest {
   private static Access access;
   private static HttpClient http;
   private static URI service;
+  private static URI nodeMetrics;
 
   @BeforeAll
   static void start() throws IOException {
     Authority.issue(folder.resolve("owner"), List.of());
     Credentials own = Credentials.load(folder.resolve("owner"));
+    String ports;
+    try (var peers = new ServerSocket(0);
+        var web = new ServerSocket(0)) {
+      ports =
+          "--listen 127.0.0.1:%d --http 127.0.0.1:%d"
+              .formatted(peers.getLocalPort(), web.getLocalPort());
+      nodeMetrics = URI.create("https://127.0.0.1:" + web.getLocalPort() + "/metrics");
+    }
     node =
         textAfter(
             "is serving on ",
-            launch(
-                "blackboard node --data node --listen 127.0.0.1:0 --create --credentials owner"));
+            launch("blackboard node --data node --create --credentials owner " + ports));
     owner = Blackboard.connect(node, Optional.of(own));
     access = new Access(owner.client());
     tokens.put("other", access.add("other", Role.ADMIN, List.of("other")));
@@ -130,6 +139,31 @@ class RolesTest {
         launch("meridian load g.gr --coords g.co --replace --credentials write --cluster " + node);
     assertThat(load.inputReader().readAllAsString()).contains("needs the role admin for meridian");
     assertThat(load.onExit().join().exitValue()).isOne();
+  }
+
+  @Test
+  void aMonitorSeesEverySeriesThatTheAlertsUse() throws Exception {
+    String speeds = "POST /v1/speeds?observed_at=1700000000 1,2,50";
+    assertThat(send(tokens.get("write"), speeds)).isEqualTo(200);
+    assertThat(send(tokens.get("read"), "GET /v1/route?from=1&to=2")).isEqualTo(200);
+    AlertRules.requireFedBy(
+        "meridian-alerts.yml", scrapeWith("/v1/route\"", service.resolve("/metrics")));
+    // A lone node has no link that could be bad, so NodeMetricsTest covers that series.
+    String badLink = "blackboard_bad_link{peer=\"2\",state=\"cut\"} 1.0\n";
+    AlertRules.requireFedBy(
+        "blackboard-alerts.yml",
+        badLink + scrapeWith("oldest_tuple", nodeMetrics) + scrapeWith("rule_paused", nodeMetrics));
+  }
+
+  /** A busy server's scrape leaves out what is late. */
+  private static String scrapeWith(String text, URI url) throws Exception {
+    var request =
+        HttpRequest.newBuilder(url).header("Authorization", "Bearer " + tokens.get("monitor"));
+    while (true) {
+      String scrape = http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body();
+      if (scrape.contains(text)) return scrape;
+      Thread.sleep(20);
+    }
   }
 
   @Test

@@ -410,6 +410,10 @@ public final class Agent implements Owner {
     return new NodeReply.Diagnosis(status(), host.symptoms(meter.awaitedRuns()));
   }
 
+  public Readings readings() {
+    return meter.readings();
+  }
+
   private NodeStatus.Fitness fitness(Optional<String> unfit) {
     boolean stalled =
         unfit.isPresent() || parts.storage().hasSavedNothingFor(HostTimings.HUNG_DISK_MILLIS);

@@ -13,6 +13,7 @@ import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeLoad;
 import blackboard.wire.control.Symptoms.AwaitedRun;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -103,6 +104,18 @@ final class LoadMeter {
   long parked(Group group) {
     Gauge gauge = gauges.get(group);
     return gauge == null ? 0 : gauge.partition.load().parked();
+  }
+
+  Readings readings() {
+    var replicas = new LinkedHashMap<LocalSpace, List<Partition>>();
+    for (Gauge gauge : gauges.values()) {
+      replicas.computeIfAbsent(gauge.space, _ -> new ArrayList<>()).add(gauge.partition);
+    }
+    // If a dropped space still has replicas here, its successor comes later and takes the name.
+    var byName = new TreeMap<String, Readings.Space>();
+    replicas.forEach((space, own) -> byName.put(space.name(), space.readings(own)));
+    return new Readings(
+        parts.storage().sizeBytes(), parts.storage().freeBytes(), List.copyOf(byName.values()));
   }
 
   List<AwaitedRun> awaitedRuns() {

@@ -1,7 +1,9 @@
 package blackboard.core.agent;
 
+import blackboard.core.partition.Partition;
 import blackboard.core.room.OldStateBudget;
 import blackboard.core.room.Quota;
+import blackboard.core.room.SpaceDelays;
 import blackboard.core.room.Surroundings;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
@@ -9,6 +11,7 @@ import blackboard.wire.FormatLevel;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -37,6 +40,7 @@ final class LocalSpace implements Surroundings {
   private final Supplier<FormatLevel> level;
   private final Runnable wake;
   private final Quota quota;
+  private final SpaceDelays delays = new SpaceDelays();
   private volatile Optional<Loaded> loaded = Optional.empty();
   private SpaceSpec wanted;
   private boolean loading;
@@ -243,6 +247,12 @@ final class LocalSpace implements Surroundings {
     return wanted.name();
   }
 
+  Readings.Space readings(List<Partition> replicas) {
+    long heldBytes = quota.heldBytes();
+    return new Readings.Space(
+        name(), heldBytes, Math.max(0, heldBytes + quota.freeBytes()), delays, replicas);
+  }
+
   boolean isReady() {
     return loaded.filter(program -> program.spec().revision() >= wanted.revision()).isPresent();
   }
@@ -294,6 +304,11 @@ final class LocalSpace implements Surroundings {
   @Override
   public Quota quota() {
     return quota;
+  }
+
+  @Override
+  public SpaceDelays delays() {
+    return delays;
   }
 
   @Override

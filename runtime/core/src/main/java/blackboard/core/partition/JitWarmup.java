@@ -81,7 +81,7 @@ final class JitWarmup {
 
     Take(Store fork) {
       Phase phase = Meta.of(fork, spec.firstVersion()).phase();
-      log = new UncommittedEntries(this, fork);
+      log = new UncommittedEntries(this, fork, surroundings::nanos);
       // A take is dropped within moments, so it is charged to no real account.
       var unbounded = new Footprint(new Quota(Account.forHeap(1L << 40)));
       var room = new LeadersRoom(surroundings, this, unbounded);

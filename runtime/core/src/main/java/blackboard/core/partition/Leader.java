@@ -58,7 +58,7 @@ final class Leader {
   private final Outgoing outgoing;
   private final Tracker tracker;
   private final Cutting cutting;
-  private final RunClock runClock = new RunClock();
+  private final RunClock runClock;
   private long busyNanos;
 
   /** Whether the last batch has left its effects to be proposed with those of the next. */
@@ -84,6 +84,7 @@ final class Leader {
     outgoing = parts.outgoing;
     tracker = parts.tracker;
     cutting = parts.cutting;
+    runClock = new RunClock(surroundings.delays().runs);
   }
 
   void receive(int from, Message.Mail mail) {

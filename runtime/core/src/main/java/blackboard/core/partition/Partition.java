@@ -41,6 +41,7 @@ import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -102,6 +103,7 @@ public final class Partition implements Machine {
   /** Absent while the term's revival is under way. */
   private @Nullable Leader leader;
 
+  private volatile @Nullable OldestTuples oldest;
   private @Nullable Schema weighed;
   private @Nullable TupleOverheads weights;
   private volatile boolean practiceWanted;
@@ -155,6 +157,13 @@ public final class Partition implements Machine {
     return dueMillis == Long.MAX_VALUE
         ? Optional.empty()
         : Optional.of(dueMillis - Math.floorDiv(surroundings.nanos(), 1_000_000));
+  }
+
+  /**
+   * The age of each bag's oldest tuple, if it leads. Any thread may ask, and then does the walk.
+   */
+  public Map<String, Long> bagAgesMillis() {
+    return Optional.ofNullable(oldest).map(OldestTuples::agesMillis).orElse(Map.of());
   }
 
   /** A revision that this replica has reached. Any thread may ask. */
@@ -244,7 +253,7 @@ public final class Partition implements Machine {
     practiceWanted = false;
     practice = null;
     askForRunningRevision();
-    var log = new UncommittedEntries(leadership, committed.store());
+    var log = new UncommittedEntries(leadership, committed.store(), surroundings::nanos);
     term = new Term(leadership, log, new Revival(group, spec, surroundings, leadership, log));
     startLeaderIfRevived(term);
   }
@@ -254,6 +263,7 @@ public final class Partition implements Machine {
       var room = new LeadersRoom(surroundings, term.leadership, footprint);
       var around = new LeadersSurroundings(surroundings, room);
       leader = new Leader(group, spec, around, term.leadership, term.log);
+      oldest = new OldestTuples(surroundings, term.log, leader.clockMillis());
       footprint.setOwn(
           PartitionCosts.REPLICA_BYTES + PartitionCosts.leaderBytes(spec.partitions()));
     }
@@ -264,6 +274,7 @@ public final class Partition implements Machine {
       earlierBusyNanos += leader.busyNanos();
     }
     leader = null;
+    oldest = null;
     footprint.setOwn(PartitionCosts.REPLICA_BYTES);
     subscriptions.clear();
   }
@@ -271,6 +282,7 @@ public final class Partition implements Machine {
   @Override
   public void committed() {
     UncommittedEntries.Proposal proposal = Objects.requireNonNull(term).log.committed();
+    surroundings.delays().commits.note(surroundings.nanos() - proposal.proposedNanos());
     moveTo(new EntryHeader(proposal.phase()));
     committed.advance(proposal);
   }

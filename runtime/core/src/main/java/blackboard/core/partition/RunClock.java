@@ -2,6 +2,7 @@ package blackboard.core.partition;
 
 import blackboard.core.limits.HostTimings;
 import blackboard.core.progress.Standing;
+import blackboard.wire.DelayHistogram;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -18,12 +19,20 @@ final class RunClock {
   private record Start(long run, long nanos) {}
 
   private final ArrayDeque<Start> starts = new ArrayDeque<>();
+  private final DelayHistogram waits;
   private long oldestRun;
+
+  RunClock(DelayHistogram waits) {
+    this.waits = waits;
+  }
 
   void note(Standing standing, boolean wantsRun, long nowNanos) {
     oldestRun = standing.phases().getLast().closed() + 1;
     long newestRun = standing.first().nextRun() - (wantsRun ? 0 : 1);
-    starts.removeIf(start -> start.run < oldestRun || start.run > newestRun);
+    while (!starts.isEmpty() && starts.getFirst().run < oldestRun) {
+      waits.note(nowNanos - starts.removeFirst().nanos);
+    }
+    starts.removeIf(start -> start.run > newestRun);
     if (newestRun >= oldestRun && (starts.isEmpty() || starts.getLast().run < newestRun)) {
       starts.add(new Start(newestRun, nowNanos));
     }

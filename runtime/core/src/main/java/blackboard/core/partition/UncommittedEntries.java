@@ -8,6 +8,7 @@ import blackboard.core.store.Dropped;
 import blackboard.core.store.Store;
 import blackboard.wire.codec.Output;
 import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
 
 /** A leader's entries that have not committed yet, each with the frozen state that it leads to. */
 final class UncommittedEntries {
@@ -23,11 +24,12 @@ final class UncommittedEntries {
   private static final int MOST_GUESSED_BYTES = 1 << 20;
 
   /** An entry in flight. */
-  record Proposal(Store state, Phase phase, int sizeBytes, Dropped dropped) {}
+  record Proposal(Store state, Phase phase, int sizeBytes, Dropped dropped, long proposedNanos) {}
 
   private final Leadership leadership;
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
-  private Store newest;
+  private final LongSupplier clock;
+  private volatile Store newest;
   private int guessedBytes = 64;
   private long bytesInFlight;
   private long droppedBytes;
@@ -35,12 +37,13 @@ final class UncommittedEntries {
   private long closed = Long.MIN_VALUE;
   private boolean workIsLeft;
 
-  UncommittedEntries(Leadership leadership, Store committed) {
+  UncommittedEntries(Leadership leadership, Store committed, LongSupplier clock) {
+    this.clock = clock;
     this.leadership = leadership;
     this.newest = committed;
   }
 
-  /** The frozen state after the last entry. */
+  /** The frozen state after the last entry. Any thread may ask. */
   Store newest() {
     return newest;
   }
@@ -83,7 +86,7 @@ final class UncommittedEntries {
     newest = state;
     workIsLeft = hasWorkLeft;
     droppedBytes += live.droppedBytes();
-    proposals.add(new Proposal(state, phase, entry.length, live.takeDropped()));
+    proposals.add(new Proposal(state, phase, entry.length, live.takeDropped(), clock.getAsLong()));
     bytesInFlight += entry.length;
     // Followers serve only snapshots, and so only an entry that closes a version is news to
     // readers.

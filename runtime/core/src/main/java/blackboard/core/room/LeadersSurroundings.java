@@ -52,6 +52,11 @@ public record LeadersSurroundings(Surroundings node, LeadersRoom room) implement
   }
 
   @Override
+  public SpaceDelays delays() {
+    return node.delays();
+  }
+
+  @Override
   public long queueBytes() {
     return node.queueBytes();
   }

@@ -48,6 +48,10 @@ public final class Quota {
         false);
   }
 
+  public long heldBytes() {
+    return heldBytes.get();
+  }
+
   /** How much the space may still grow here. */
   public long freeBytes() {
     return freeBytes(TIMES_FREE);

@@ -68,6 +68,8 @@ public interface Surroundings {
   /** The room for old states, which all of the node's partitions share. */
   OldStateBudget oldStates();
 
+  SpaceDelays delays();
+
   /** Counts tuples that a taker has given back after its take had become final. */
   default void returnedLate(int tuples) {}
 

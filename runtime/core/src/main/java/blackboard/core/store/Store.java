@@ -344,6 +344,19 @@ public final class Store {
             : root.scan(from.high(), from.low(), from.row(), visitor));
   }
 
+  /** The least last part of any key in a tree that is not empty. It reads every key. */
+  public long lowestRow(int tree) {
+    long[] lowest = {Long.MAX_VALUE};
+    scanInPlace(
+        tree,
+        null,
+        (leaf, i) -> {
+          lowest[0] = Math.min(lowest[0], leaf.row(i));
+          return true;
+        });
+    return lowest[0];
+  }
+
   /** Visits the rows that share the first two parts of a key, from {@code row} on. */
   public void scanAt(int tree, long high, long low, long row, Visitor visitor) {
     scanInPlaceAt(tree, high, low, row, (leaf, i) -> visitor.visit(leaf.toRow(i, cursor)));

@@ -5,6 +5,7 @@ import blackboard.core.machine.Caller;
 import blackboard.core.machine.Leadership;
 import blackboard.core.room.OldStateBudget;
 import blackboard.core.room.Quota;
+import blackboard.core.room.SpaceDelays;
 import blackboard.core.room.Surroundings;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
@@ -95,6 +96,11 @@ final class Alone implements Surroundings, Leadership {
   @Override
   public Quota quota() {
     return quota;
+  }
+
+  @Override
+  public SpaceDelays delays() {
+    return new SpaceDelays();
   }
 
   @Override

@@ -5,9 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
 import blackboard.client.Client;
+import blackboard.core.agent.Readings;
 import blackboard.node.data.SpaceFigures;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
+import blackboard.web.Metrics;
 import blackboard.web.Response;
 import blackboard.wire.Group;
 import blackboard.wire.control.Incarnation;
@@ -38,7 +40,7 @@ final class Monitoring {
   /**
    * A node takes no calls until it has read its data folder and knows its id, which may be long.
    */
-  private static final NodeStatus STARTING =
+  static final NodeStatus STARTING =
       new NodeStatus(
           0,
           new Incarnation(0, 0, "", List.of(), 0),
@@ -59,11 +61,19 @@ final class Monitoring {
 
   private final Client client;
   private final Supplier<CompletableFuture<Optional<Diagnosis>>> own;
+  private final Supplier<CompletableFuture<Optional<Readings>>> readings;
   private final Executor workers;
+  private final BagAges bagAges =
+      new BagAges(
+          job -> Thread.ofPlatform().name("bag-ages").daemon().start(job), System::nanoTime);
 
   /** The node's own status comes from within the process, so no connection's state colours it. */
   Monitoring(
-      Client client, Supplier<CompletableFuture<Optional<Diagnosis>>> own, Executor workers) {
+      Client client,
+      Supplier<CompletableFuture<Optional<Diagnosis>>> own,
+      Supplier<CompletableFuture<Optional<Readings>>> readings,
+      Executor workers) {
+    this.readings = readings;
     this.client = client;
     this.own = own;
     this.workers = workers;
@@ -145,12 +155,17 @@ final class Monitoring {
   }
 
   private CompletableFuture<Diagnosis> ownDiagnosis() {
-    return own.get()
+    return fromNode(own).thenApply(it -> it.orElse(new Diagnosis(STARTING, Symptoms.UNKNOWN)));
+  }
+
+  private <T> CompletableFuture<T> fromNode(Supplier<CompletableFuture<T>> question) {
+    return question
+        .get()
         .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
         .handleAsync(
-            (diagnosis, failure) -> {
+            (answer, failure) -> {
               if (failure != null) throw HttpError.unavailable("the node does not answer");
-              return diagnosis.orElse(new Diagnosis(STARTING, Symptoms.UNKNOWN));
+              return answer;
             },
             workers);
   }
@@ -179,10 +194,21 @@ final class Monitoring {
     return ownDiagnosis()
         .thenCompose(node ->
             ledFigures(node.status())
-                .thenApplyAsync(spaces -> NodeMetrics.of(node, spaces), workers));
+                .thenApplyAsync(spaces -> NodeMetrics.of(node, spaces), workers))
+        .thenCombineAsync(measured(), (reported, measured) -> measured.after(reported), workers);
   }
 
-  private CompletableFuture<List<Map.Entry<String, SpaceFigures>>> ledFigures(NodeStatus status) {
+  private CompletableFuture<Metrics> measured() {
+    return fromNode(readings)
+        .thenCompose(it -> it.map(this::measured).orElseGet(() -> completedFuture(new Metrics())));
+  }
+
+  private CompletableFuture<Metrics> measured(Readings node) {
+    return bagAges.millis(() -> BagAges.search(node)).thenApply(ages -> NodeMetrics.of(node, ages));
+  }
+
+  private CompletableFuture<List<Map.Entry<SpaceSpec, SpaceFigures>>> ledFigures(
+      NodeStatus status) {
     // Such a node may have no map to give.
     if (led(status).findAny().isEmpty()) return completedFuture(List.of());
     return client
@@ -192,7 +218,7 @@ final class Monitoring {
         .thenApply(spaces -> spaces.stream().flatMap(Optional::stream).toList());
   }
 
-  private CompletableFuture<Optional<Map.Entry<String, SpaceFigures>>> ledFigures(
+  private CompletableFuture<Optional<Map.Entry<SpaceSpec, SpaceFigures>>> ledFigures(
       NodeStatus status, SpaceSpec spec) {
     List<Integer> partitions =
         led(status).filter(group -> group.space() == spec.id()).map(Group::partition).toList();
@@ -200,8 +226,7 @@ final class Monitoring {
     return client
         .space(spec.name())
         .thenCompose(space -> SpaceFigures.gather(space.within(PATIENCE), partitions))
-        .handle((figures, _) ->
-            Optional.ofNullable(figures).map(known -> Map.entry(spec.name(), known)));
+        .handle((figures, _) -> Optional.ofNullable(figures).map(known -> Map.entry(spec, known)));
   }
 
   private static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> calls) {

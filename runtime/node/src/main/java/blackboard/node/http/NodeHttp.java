@@ -5,6 +5,7 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.Client;
+import blackboard.core.agent.Readings;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
 import blackboard.node.data.Documents;
@@ -61,6 +62,9 @@ public final class NodeHttp implements AutoCloseable {
   private final Optional<WebServer.Security> security;
   private final WebServer server;
   private volatile Supplier<CompletableFuture<Optional<Diagnosis>>> status =
+      () -> CompletableFuture.completedFuture(Optional.empty());
+
+  private volatile Supplier<CompletableFuture<Optional<Readings>>> readings =
       () -> CompletableFuture.completedFuture(Optional.empty());
 
   private volatile LongSupplier lateReturns = () -> 0;
@@ -120,7 +124,8 @@ public final class NodeHttp implements AutoCloseable {
   }
 
   private Routes routes(SpaceAdmin admin) {
-    var monitoring = new Monitoring(cluster.client(), () -> status.get(), workers);
+    var monitoring =
+        new Monitoring(cluster.client(), () -> status.get(), () -> readings.get(), workers);
     var survey = new Survey(cluster.client(), workers);
     return new Routes()
         .translating(NodeHttp::translate)
@@ -193,8 +198,8 @@ public final class NodeHttp implements AutoCloseable {
         .get("/v1/cluster/map", Need.ANY_TOKEN, survey::map)
         .get("/health", Need.NO_TOKEN, monitoring::health)
         .get("/ready", Need.NO_TOKEN, monitoring::readiness)
-        .get(
-            "/metrics",
+        .metrics(
+            "blackboard_",
             Need.ANY_TOKEN,
             call -> monitoring.metrics(call).thenApply(this::withProcessMetrics))
         .get("/", Need.ANY_TOKEN, RouteInput.ANY_PARAMETERS, asset("dashboard.html"))
@@ -293,6 +298,10 @@ public final class NodeHttp implements AutoCloseable {
   /** Until this is called, the node is reported as alive but not ready. */
   public void useStatusOf(Supplier<CompletableFuture<Optional<Diagnosis>>> node) {
     status = node;
+  }
+
+  public void useReadingsOf(Supplier<CompletableFuture<Optional<Readings>>> node) {
+    readings = node;
   }
 
   public void useLateReturnsOf(LongSupplier node) {

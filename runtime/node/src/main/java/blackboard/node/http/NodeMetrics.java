@@ -1,11 +1,13 @@
 package blackboard.node.http;
 
+import blackboard.core.agent.Readings;
 import blackboard.node.data.SpaceFigures;
 import blackboard.web.Metrics;
 import blackboard.web.Response;
 import blackboard.wire.control.NodeReply.Diagnosis;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.control.Symptoms;
+import blackboard.wire.space.SpaceSpec;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.List;
 import java.util.Map;
@@ -19,13 +21,49 @@ final class NodeMetrics {
 
   private NodeMetrics() {}
 
-  static Response of(Diagnosis diagnosis, List<Map.Entry<String, SpaceFigures>> spaces) {
+  static Response of(Diagnosis diagnosis, List<Map.Entry<SpaceSpec, SpaceFigures>> spaces) {
     var node = new NodeMetrics();
     node.addNode(diagnosis.status());
     node.addMemory(diagnosis.status().memory());
     node.addSymptoms(diagnosis.symptoms());
-    spaces.forEach(space -> node.addSpace(Labels.of("space", space.getKey()), space.getValue()));
+    spaces.forEach(space -> node.addSpace(space.getKey(), space.getValue()));
     return node.metrics.response();
+  }
+
+  static Metrics of(Readings readings, Map<BagAges.Bag, Long> agesMillis) {
+    var node = new NodeMetrics();
+    node.gauge(
+        "disk_used_bytes", "The log and the checkpoints.", Labels.EMPTY, readings.diskUsedBytes());
+    node.gauge(
+        "disk_free_bytes", "What is left on their disk.", Labels.EMPTY, readings.diskFreeBytes());
+    readings.spaces().forEach(node::addReadings);
+    agesMillis.forEach((bag, millis) ->
+        node.gauge(
+            "oldest_tuple_seconds",
+            "The age of a bag's oldest tuple in the partitions led here.",
+            Labels.of("space", bag.space(), "type", bag.type()),
+            millis / 1e3));
+    return node.metrics;
+  }
+
+  private void addReadings(Readings.Space readings) {
+    Labels space = Labels.of("space", readings.name());
+    gauge("space_held_bytes", "What the space's replicas here hold.", space, readings.heldBytes());
+    gauge(
+        "space_quota_bytes",
+        "What they may hold before writes are refused.",
+        space,
+        readings.quotaBytes());
+    metrics.histogram(
+        PREFIX + "commit_seconds",
+        "How long a majority took to save each entry of the leaders here.",
+        space,
+        readings.delays().commits);
+    metrics.histogram(
+        PREFIX + "run_seconds",
+        "How long each leader here waited for each run to end.",
+        space,
+        readings.delays().runs);
   }
 
   private void addNode(NodeStatus status) {
@@ -129,7 +167,8 @@ final class NodeMetrics {
         memory.ofSpaces().size());
   }
 
-  private void addSpace(Labels space, SpaceFigures figures) {
+  private void addSpace(SpaceSpec spec, SpaceFigures figures) {
+    Labels space = Labels.of("space", spec.name());
     gauge("version", "The space's version, or run.", space, figures.version());
     gauge("space_bytes", "The size of the partitions led here.", space, figures.sizeBytes());
     gauge("failed_tasks", "Tasks that failed and wait for an operator.", space, figures.parked());
@@ -144,6 +183,11 @@ final class NodeMetrics {
             gauge("tuples", "Tuples in the partitions led here.", space.add("type", type), count));
     for (SpaceFigures.RuleFigures rule : figures.rules()) {
       Labels labels = space.add("rule", rule.name());
+      gauge(
+          "rule_paused",
+          "1 while an operator has paused the rule.",
+          labels,
+          spec.pauses().rules().contains(rule.name()) ? 1 : 0);
       gauge("backlog_tasks", "Tasks that can fire.", labels, rule.backlog());
       gauge(
           "blocked_triggers",
@@ -158,6 +202,13 @@ final class NodeMetrics {
       counter("tasks", "Tasks that the partition has committed.", labels, partition.fired());
       counter(
           "busy_seconds", "Time that this leader has worked.", labels, partition.busyNanos() / 1e9);
+      for (SpaceFigures.RuleFigures rule : figures.rules()) {
+        counter(
+            "rule_tasks",
+            "Tasks of one rule that the partition has committed.",
+            labels.add("rule", rule.name()),
+            partition.firedByRule().getOrDefault(rule.name(), 0L));
+      }
     }
   }
 

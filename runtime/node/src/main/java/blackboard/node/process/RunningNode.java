@@ -4,6 +4,7 @@ import blackboard.core.Node;
 import blackboard.core.agent.NodeConfig;
 import blackboard.core.agent.NodeEvents;
 import blackboard.core.agent.NodeParts;
+import blackboard.core.agent.Readings;
 import blackboard.core.agent.SavedMap;
 import blackboard.core.health.Health;
 import blackboard.core.limits.Limits;
@@ -38,6 +39,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -205,10 +207,19 @@ public final class RunningNode implements AutoCloseable {
 
   /** What it sees, or nothing while it reads its data folder or waits to join. */
   public CompletableFuture<Optional<Diagnosis>> diagnosis() {
+    return askOnLoop(Node::diagnosis);
+  }
+
+  /** What it measures for its metrics, once it serves. */
+  public CompletableFuture<Optional<Readings>> readings() {
+    return askOnLoop(Node::readings);
+  }
+
+  private <T> CompletableFuture<Optional<T>> askOnLoop(Function<Node, Optional<T>> question) {
     Node started = node;
     return started == null
         ? CompletableFuture.completedFuture(Optional.empty())
-        : CompletableFuture.supplyAsync(started::diagnosis, network);
+        : CompletableFuture.supplyAsync(() -> question.apply(started), network);
   }
 
   /** How many tuples have come back to its leaders after their takes had become final. */

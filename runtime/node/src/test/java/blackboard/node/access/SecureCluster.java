@@ -71,6 +71,7 @@ final class SecureCluster implements AutoCloseable {
             log::add);
     server.useMapOf(last::map);
     server.useStatusOf(last::diagnosis);
+    server.useReadingsOf(last::readings);
     last.tellGrantsTo(server::accept);
     http = HttpClient.newBuilder().sslContext(credentials.sslContext()).build();
     owner = connect(OWNER);

@@ -33,7 +33,11 @@ class ReadinessTest {
     try (var connection = Blackboard.connect(cluster.path().toString())) {
       var view = new AtomicReference<Optional<Diagnosis>>();
       var monitoring =
-          new Monitoring(connection.client(), () -> completedFuture(view.get()), Runnable::run);
+          new Monitoring(
+              connection.client(),
+              () -> completedFuture(view.get()),
+              () -> completedFuture(Optional.empty()),
+              Runnable::run);
       do {
         Thread.sleep(50);
         view.set(Monitoring.diagnose(connection.client(), cluster.address(3)).join());

@@ -4,10 +4,14 @@ import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.RuleDef;
 import blackboard.program.Schema;
+import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
 import java.util.ArrayList;
+import java.util.LongSummaryStatistics;
+import java.util.OptionalLong;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the ages of tuples for which no rule waits, since a deploy may add one that does. A plain
@@ -50,8 +54,34 @@ public final class Ages {
 
   /** The latest time at which a plain bag's row can have arrived. */
   public static long arrivedMillis(Context context, long row) {
-    Row mark = context.store.firstAt(Trees.META, Trees.META_MARKS, 0, row + 1);
+    Row mark = markAfter(context.store, row);
     return mark == null ? context.nowMillis() : MILLIS.decode(mark.bytes());
+  }
+
+  private static @Nullable Row markAfter(Store store, long row) {
+    return store.firstAt(Trees.META, Trees.META_MARKS, 0, row + 1);
+  }
+
+  /**
+   * The latest time at which a bag's oldest dated tuple can have arrived. It walks the whole bag.
+   *
+   * @param savedMillis the time of the entry that led to this state
+   */
+  public static OptionalLong firstArrival(Store state, TupleType bag, long savedMillis) {
+    if (bag.merge() != null) {
+      var dates = new LongSummaryStatistics();
+      state.scan(
+          Trees.arrived(bag.id()),
+          row -> {
+            dates.accept(MILLIS.decode(row.bytes()));
+            return true;
+          });
+      return dates.getCount() == 0 ? OptionalLong.empty() : OptionalLong.of(dates.getMin());
+    } else if (state.isEmpty(Trees.tuples(bag.id()))) {
+      return OptionalLong.empty();
+    }
+    Row mark = markAfter(state, state.lowestRow(Trees.tuples(bag.id())));
+    return OptionalLong.of(mark == null ? savedMillis : MILLIS.decode(mark.bytes()));
   }
 
   /** Called for each entry. The first of a second marks the one before, so none is made for it. */
