@@ -38,6 +38,10 @@ find_jdk() {
   die "no JDK 25 or later was found; install one, or point JAVA_HOME at it"
 }
 
+release_version() {
+  sed -n 's|^  <version>\(.*\)</version>|\1|p' "$home/pom.xml"
+}
+
 maven() {
   command -v mvn >/dev/null || die "Maven was not found; install Maven 3.8 or later"
   (cd "$home" && MAVEN_OPTS="--sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED \

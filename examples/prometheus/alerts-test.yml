@@ -157,6 +157,10 @@ tests:
         values: 4x6 0x3
       - series: blackboard_replicas_leaderless{instance="a"}
         values: 4 0x5 12x3
+      - series: blackboard_groups{instance="a"}
+        values: 13x9
+      - series: blackboard_replicas_leading{instance="a"}
+        values: 9 13x5 0x3
       - series: blackboard_bad_link{instance="a",peer="2",state="lossy"}
         values: 1x2 stale
       - series: blackboard_bad_link{instance="a",peer="2",state="cut"}
@@ -199,6 +203,18 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, instance: a }
             exp_annotations: { summary: "a is unfit or slow, or has a problem of its own." }
+
+  - name: one node that knows no leader pages nobody while the others lead everything
+    interval: 1m
+    input_series:
+      - series: blackboard_replicas_leaderless{instance="a"}
+        values: 13x9
+      - series: blackboard_replicas_leading{instance="b"}
+        values: 13x9
+      - series: blackboard_groups{instance="b"}
+        values: 13x9
+    alert_rule_test:
+      - { alertname: BlackboardNoLeader, eval_time: 9m, exp_alerts: [] }
 
   - name: a disk that fills
     interval: 1m

@@ -76,8 +76,11 @@ groups:
         annotations:
           summary: "No node of {{ $labels.job }} can be scraped."
 
+      # Neither half is enough: a node that is cut off knows no leader, and one that leads may miss a scrape.
       - alert: BlackboardNoLeader
-        expr: max by (job) (blackboard_replicas_leaderless) > 0
+        expr: >
+          max by (job) (blackboard_replicas_leaderless) > 0
+          and sum by (job) (blackboard_replicas_leading) < max by (job) (blackboard_groups)
         for: 1m
         labels: { severity: critical }
         annotations:

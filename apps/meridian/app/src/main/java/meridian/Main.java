@@ -1,6 +1,7 @@
 package meridian;
 
 import blackboard.cli.Conventions;
+import blackboard.net.NameCache;
 import java.util.List;
 import java.util.Locale;
 import meridian.command.LoadCommand;
@@ -35,6 +36,7 @@ public final class Main {
   /** Runs the one of these commands that the arguments name, and exits. */
   public static void run(List<Class<?>> commands, String[] args) {
     Locale.setDefault(Locale.ROOT);
+    NameCache.shorten();
     try {
       var line = new CommandLine(new Main());
       commands.forEach(line::addSubcommand);

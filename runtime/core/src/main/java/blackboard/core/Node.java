@@ -97,15 +97,19 @@ public final class Node implements Network.Receiver, AutoCloseable {
   public void frame(Network.Connection from, ByteBuffer frame) {
     if (agent != null) {
       agent.host().frame(from, frame);
+    } else if (from.isMember() && Handshake.isHandshake(frame)) {
+      enrolment.noteMemberCalled();
+      from.close();
     } else if (from.isMember()
-        && !Handshake.isHandshake(frame)
         && Codec.of(Envelope.class).decode(frame)
             instanceof Envelope.ToNode(long call, long _, byte[] body)) {
-      enrolment
-          .answer(Codec.of(NodeRequest.class).decodeAtMost(Envelope.MAX_ITEMS, body))
-          .map(reply -> new Envelope.Answer(call, Codec.of(NodeReply.class).encode(reply)))
-          .ifPresentOrElse(
-              answer -> from.send(Codec.of(Envelope.class).encode(answer)), from::close);
+      enrolment.answer(
+          Codec.of(NodeRequest.class).decodeAtMost(Envelope.MAX_ITEMS, body),
+          given ->
+              given
+                  .map(reply -> new Envelope.Answer(call, Codec.of(NodeReply.class).encode(reply)))
+                  .ifPresentOrElse(
+                      answer -> from.send(Codec.of(Envelope.class).encode(answer)), from::close));
     } else {
       from.close();
     }

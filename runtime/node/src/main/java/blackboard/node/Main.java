@@ -2,6 +2,7 @@ package blackboard.node;
 
 import blackboard.cli.Conventions;
 import blackboard.net.Address;
+import blackboard.net.NameCache;
 import blackboard.node.cluster.ClusterCommand;
 import blackboard.node.command.CommandException;
 import blackboard.node.data.BackupCommands;
@@ -63,6 +64,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
+    NameCache.shorten();
     named(COMMANDS, args).forEach(Preload::forCommand);
     System.exit(commandLine(args).execute(args));
   }

@@ -29,8 +29,8 @@ import picocli.CommandLine.Option;
     name = "node",
     description = {
       "Runs one node in the foreground.",
-      "Start the first with --create and the others with --join. After that, the data folder knows"
-          + " its cluster."
+      "Start all with the same --join, and run 'cluster create' once. After that, the data folder"
+          + " knows its cluster."
     })
 @SuppressWarnings("NullAway.Init")
 final class NodeCommand implements Callable<Integer> {
@@ -63,7 +63,7 @@ final class NodeCommand implements Callable<Integer> {
       names = "--level",
       paramLabel = "N",
       description =
-          "With --create: 4 lets nodes and clients of 0.4.0 take part. Default: ${DEFAULT-VALUE}.")
+          "For a new cluster: 4 lets 0.4.0's nodes and clients in. Default: ${DEFAULT-VALUE}.")
   private int level = FormatLevel.NEWEST.number();
 
   @Option(

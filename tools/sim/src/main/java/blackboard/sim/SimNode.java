@@ -52,6 +52,9 @@ final class SimNode {
   /** Whether it starts with no --join, as a first node may. */
   boolean lacksJoin;
 
+  /** If there are any, they are its whole --join, and it never starts with --create. */
+  List<String> founders = List.of();
+
   /** Whether its replicas are held to their groups' one history. */
   boolean isAudited = true;
 
@@ -254,10 +257,11 @@ final class SimNode {
         cluster.nodes().stream()
             .filter(other -> other.number != number && !notInJoin.contains(other))
             .toList();
-    List<String> others = seeds.stream().map(SimNode::address).toList();
+    List<String> others =
+        founders.isEmpty() ? seeds.stream().map(SimNode::address).toList() : founders;
     askingForId = mayGoByAddress() && dice.nextBoolean();
     toldItsId = !askingForId && !cluster.picksIds();
-    boolean create = number == 1 && !cluster.isCreated();
+    boolean create = number == 1 && !cluster.isCreated() && founders.isEmpty();
     node =
         new Node(
             new NodeConfig(

@@ -151,6 +151,8 @@ public final class Needs {
           NodeRequest.Abstain _,
           NodeRequest.IssueStopToken _,
           NodeRequest.RedeemStopToken _,
+          NodeRequest.GetWaiting _,
+          NodeRequest.Create _,
           NodeRequest.WantLead _ ->
           anywhere(Need.NODE);
     };

@@ -411,7 +411,7 @@ public final class Agent implements Owner {
   }
 
   public Readings readings() {
-    return meter.readings();
+    return meter.readings(map());
   }
 
   private NodeStatus.Fitness fitness(Optional<String> unfit) {
@@ -581,6 +581,8 @@ public final class Agent implements Owner {
       case NodeRequest.RedeemStopToken claim ->
           keeper.redeem(claim, reply -> answer(caller, reply));
       case NodeRequest.GetIntact _ -> answer(caller, new NodeReply.Intact(lineage.intactGroups()));
+      case NodeRequest.GetWaiting _, NodeRequest.Create _ ->
+          answer(caller, Creation.KNOWS_A_CLUSTER);
       case NodeRequest.Abstain plea -> {
         if (!caller.isClient() && host.abstain(plea)) {
           parts.storage().sync(() -> answer(caller, new NodeReply.Noted()));

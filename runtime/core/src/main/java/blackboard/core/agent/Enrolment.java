@@ -26,9 +26,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out who a starting node is, and gets it a first map. Only an explicit first start makes a
- * cluster: any other empty data folder waits, however long, for a node that has one. A folder whose
- * stay in the cluster is over counts as empty, unless its node knew that it was to stop.
+ * Finds out who a starting node is, and gets it a first map. Only an explicit first start or a
+ * {@link Creation} makes a cluster: any other empty data folder waits, however long, for a node
+ * that has one. A folder whose stay in the cluster is over counts as empty, unless its node knew
+ * that it was to stop.
  */
 public final class Enrolment {
   private static final long RETRY_MILLIS = 200;
@@ -44,6 +45,7 @@ public final class Enrolment {
   private final Storage storage;
   private final BiConsumer<Incarnation, ClusterMap> then;
   private final int firstSeed;
+  private final Creation creation;
   private final Set<String> seeds = new LinkedHashSet<>();
 
   /** Who the folder says that the node is, or last was. */
@@ -55,6 +57,7 @@ public final class Enrolment {
   private int attempts;
   private int refusals;
   private String lastWait = "";
+  private boolean isCreating;
   private boolean closed;
 
   /**
@@ -69,6 +72,12 @@ public final class Enrolment {
     storage = parts.storage();
     firstSeed = parts.random().nextInt(1 + config.join().size());
     addSeeds(config.join());
+    creation =
+        new Creation(
+            config,
+            parts,
+            (address, request, reply) -> ask(address, Envelope.ANY_CLUSTER, request, reply),
+            this::create);
   }
 
   static Member.Profile profile(NodeConfig config, Storage storage) {
@@ -84,20 +93,27 @@ public final class Enrolment {
   public void start() {
     Identity identity = storage.identity().orElse(null);
     Optional<ClusterMap> saved = SavedMap.read(storage);
+    boolean isEmpty = identity == null && saved.filter(map -> map.version() > 1).isEmpty();
+    if (!isEmpty) {
+      creation.noteCluster();
+    }
     if (identity != null) {
       resume(identity, saved.filter(map -> map.cluster() == identity.cluster()));
-    } else if (config.create()
-        && config.join().isEmpty()
-        && saved.filter(map -> map.version() > 1).isEmpty()) {
-      int id = Math.max(1, config.id());
-      long cluster = parts.random().nextLong() | 1;
-      adopt(id, alone(cluster, 1, id, List.of(new Placement.Founder(id, storage.bootId()))));
+    } else if (config.create() && config.join().isEmpty() && isEmpty) {
+      create();
     } else {
       if (config.create() && !config.join().isEmpty()) {
         parts.events().log("a node with --join starts no new cluster, so --create has no effect");
       }
       join();
     }
+  }
+
+  private void create() {
+    isCreating = true;
+    int id = Math.max(1, config.id());
+    long cluster = parts.random().nextLong() | 1;
+    adopt(id, alone(cluster, 1, id, List.of(new Placement.Founder(id, storage.bootId()))));
   }
 
   private void resume(Identity identity, Optional<ClusterMap> saved) {
@@ -211,6 +227,7 @@ public final class Enrolment {
   }
 
   private void join() {
+    isCreating = false;
     if (seeds.isEmpty()) {
       parts
           .events()
@@ -223,7 +240,26 @@ public final class Enrolment {
   }
 
   /** Answers the few calls that cannot wait for the node to serve, since it may wait for them. */
-  public Optional<NodeReply> answer(NodeRequest request) {
+  public void answer(NodeRequest request, Consumer<Optional<NodeReply>> answer) {
+    switch (request) {
+      case NodeRequest.GetWaiting _ when attempts > 0 ->
+          answer.accept(Optional.of(creation.waiting()));
+      case NodeRequest.Create word when attempts > 0 ->
+          creation.create(word, reply -> answer.accept(Optional.of(reply)));
+      case NodeRequest.Introduce _ -> {
+        noteMemberCalled();
+        answer.accept(replyTo(request));
+      }
+      default -> answer.accept(replyTo(request));
+    }
+  }
+
+  /** Notes that a member of some cluster has dialled this node. */
+  public void noteMemberCalled() {
+    creation.noteCluster();
+  }
+
+  private Optional<NodeReply> replyTo(NodeRequest request) {
     if (duringRollCall != null) {
       return request instanceof NodeRequest.Introduce question
           ? Optional.of(Agent.verdict(question, Objects.requireNonNull(self), duringRollCall))
@@ -249,16 +285,24 @@ public final class Enrolment {
   }
 
   private void askSeed() {
+    if (isCreating) {
+      return;
+    }
+    int answers = creation.answers();
     String seed = List.copyOf(seeds).get((firstSeed + attempts++) % seeds.size());
     ask(
         seed,
         Envelope.ANY_CLUSTER,
         new NodeRequest.GetMap(0),
         reply -> {
-          if (reply.orElse(null) instanceof NodeReply.Whole(ClusterMap map)) {
+          // A map that was on its way when the node denied knowing one may be a lost cluster's.
+          if (reply.orElse(null) instanceof NodeReply.Whole(ClusterMap map)
+              && answers == creation.answers()
+              && !isCreating) {
+            creation.noteCluster();
             consider(seed, map);
           } else {
-            retry("waiting for an answer from " + String.join(", ", seeds));
+            retry("waiting for an answer from " + String.join(", ", seeds) + creation.advice());
           }
         });
   }

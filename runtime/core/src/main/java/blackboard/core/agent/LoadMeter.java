@@ -106,7 +106,7 @@ final class LoadMeter {
     return gauge == null ? 0 : gauge.partition.load().parked();
   }
 
-  Readings readings() {
+  Readings readings(ClusterMap map) {
     var replicas = new LinkedHashMap<LocalSpace, List<Partition>>();
     for (Gauge gauge : gauges.values()) {
       replicas.computeIfAbsent(gauge.space, _ -> new ArrayList<>()).add(gauge.partition);
@@ -114,8 +114,12 @@ final class LoadMeter {
     // If a dropped space still has replicas here, its successor comes later and takes the name.
     var byName = new TreeMap<String, Readings.Space>();
     replicas.forEach((space, own) -> byName.put(space.name(), space.readings(own)));
+    int groups = 1 + map.spaces().stream().mapToInt(it -> it.spec().partitions()).sum();
     return new Readings(
-        parts.storage().sizeBytes(), parts.storage().freeBytes(), List.copyOf(byName.values()));
+        groups,
+        parts.storage().sizeBytes(),
+        parts.storage().freeBytes(),
+        List.copyOf(byName.values()));
   }
 
   List<AwaitedRun> awaitedRuns() {

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 /**
  * What a node measures only for its own metrics. It never leaves the process, so it is no format.
  */
-public record Readings(long diskUsedBytes, long diskFreeBytes, List<Space> spaces) {
+public record Readings(int groups, long diskUsedBytes, long diskFreeBytes, List<Space> spaces) {
   /**
    * A space that has replicas here.
    *

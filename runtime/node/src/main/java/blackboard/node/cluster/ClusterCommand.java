@@ -86,6 +86,26 @@ public final class ClusterCommand {
     }
   }
 
+  @Command(
+      name = "create",
+      description = "Makes a new cluster of empty nodes that all wait with the same --join.")
+  void create(
+      @Mixin Where where,
+      @Option(
+              names = "--timeout",
+              paramLabel = "SECONDS",
+              defaultValue = "120",
+              description = "How long to wait for the nodes. Default: ${DEFAULT-VALUE}.")
+          int seconds) {
+    if (Target.isFolder(where.cluster)) {
+      throw new CommandException("this command needs addresses; for a folder, use 'cluster up'");
+    }
+    try (Target target = where.open()) {
+      boolean isNew = new Creator(target.probe(), where::progress).run(Deadline.inSeconds(seconds));
+      where.result(isNew ? "The cluster is created." : "The cluster exists already.");
+    }
+  }
+
   @Command(name = "status", description = "Shows the nodes, and what any partition waits for.")
   void status(
       @Mixin Where where, @Option(names = "--json", description = "Print JSON.") boolean json) {

@@ -117,6 +117,10 @@ final class Probe implements AutoCloseable {
     return node(cluster(), address, request, millis);
   }
 
+  List<String> seeds() {
+    return seeds.get();
+  }
+
   private long cluster() {
     return known.map(ClusterMap::cluster).orElseGet(cluster::getAsLong);
   }

@@ -36,6 +36,11 @@ final class NodeMetrics {
         "disk_used_bytes", "The log and the checkpoints.", Labels.EMPTY, readings.diskUsedBytes());
     node.gauge(
         "disk_free_bytes", "What is left on their disk.", Labels.EMPTY, readings.diskFreeBytes());
+    node.gauge(
+        "groups",
+        "The whole cluster's partitions, and its control group.",
+        Labels.EMPTY,
+        readings.groups());
     readings.spaces().forEach(node::addReadings);
     agesMillis.forEach((bag, millis) ->
         node.gauge(

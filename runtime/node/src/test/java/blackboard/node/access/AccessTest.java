@@ -221,6 +221,12 @@ class AccessTest {
     assertForbidden(
         catchThrowable(() -> clients.get("all").client().node(cluster.address(1), report).join()));
 
+    for (NodeRequest request : List.of(new NodeRequest.GetWaiting(), new NodeRequest.Create(1))) {
+      assertForbidden(
+          catchThrowable(
+              () -> clients.get("all").client().node(cluster.address(1), request).join()));
+    }
+
     var other = clients.get("other").client();
     String program = other.currentMap().join().space("shop").orElseThrow().spec().program();
     assertThat(other.node(cluster.address(1), new NodeRequest.GetJar(program)).join())

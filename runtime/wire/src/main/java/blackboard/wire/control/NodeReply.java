@@ -117,6 +117,14 @@ public sealed interface NodeReply {
   @Since(value = 5, anyLevel = true)
   record Intact(List<Group> groups) implements NodeReply {}
 
+  /**
+   * The node's folder belongs to no cluster, and it has heard of none.
+   *
+   * @param founders its {@code --join} addresses, sorted
+   */
+  @Since(value = 5, anyLevel = true)
+  record Waiting(long bootId, List<String> founders) implements NodeReply {}
+
   /** The caller's map after this reply, if the reply makes it newer. */
   default Optional<ClusterMap> advance(Optional<ClusterMap> had) {
     long version = had.map(ClusterMap::version).orElse(0L);

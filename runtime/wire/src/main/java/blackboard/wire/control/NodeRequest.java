@@ -135,4 +135,16 @@ public sealed interface NodeRequest {
   /** Gets {@link NodeReply.Intact}, or a refusal from a node of 0.4.0. */
   @Since(value = 5, anyLevel = true)
   record GetIntact() implements NodeRequest {}
+
+  /** Gets {@link NodeReply.Waiting} from a node that knows of no cluster. */
+  @Since(value = 5, anyLevel = true)
+  record GetWaiting() implements NodeRequest {}
+
+  /**
+   * The operator's word to start a cluster. Gets {@link NodeReply.Noted} once the node has begun.
+   *
+   * @param bootId that of the node's folder, so that a late copy does nothing to an emptied one
+   */
+  @Since(value = 5, anyLevel = true)
+  record Create(long bootId) implements NodeRequest {}
 }
