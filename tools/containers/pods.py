@@ -17,6 +17,9 @@ from image import Image
 
 NAMESPACE = "default"
 
+# Nothing limits a pod's memory here, and none lives long enough to repay the optimizing compiler.
+JAVA_OPTIONS = "-Xms64m -Xmx400m -XX:TieredStopAtLevel=1"
+
 # A kubelet does not check the certificates of the pods that it probes.
 UNCHECKED = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
 UNCHECKED.check_hostname = False
@@ -74,8 +77,7 @@ class Pod:
         self.log = owner.folder / f"{self.name}.log"
         self.ip = ""
         self.process: subprocess.Popen[bytes] | None = None
-        # No control group limits the memory here, so the heap is given.
-        self.env = owner.image.env | {"BLACKBOARD_JAVA_OPTS": "-Xms64m -Xmx400m"}
+        self.env = owner.image.env | {"BLACKBOARD_JAVA_OPTS": JAVA_OPTIONS}
         for variable in owner.container["env"]:
             self.env[variable["name"]] = self._value_of(variable)
 

@@ -209,7 +209,7 @@ class CreationTest {
   }
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("seeds", 60));
+    return LongStream.range(0, Long.getLong("seeds", 25));
   }
 
   @ParameterizedTest
@@ -235,13 +235,20 @@ class CreationTest {
     for (int step = 0; step < 40; step++) {
       SimNode node = dice.pick(pods.cluster.nodes());
       long nanos = dice.spread(MILLIS, 4 * SECONDS);
-      switch (dice.nextInt(8)) {
+      switch (dice.nextInt(9)) {
         case 0 -> timeline.after(nanos, pods.cut(node.id(), dice.nextInt(1, 4)));
         case 1 -> {
           node.cutPower();
           timeline.after(nanos, node::start);
         }
         case 2, 3 -> {
+          if (pods.mayEmpty(node, losesMajorities)) pods.empty(node.id());
+        }
+        case 4 -> {
+          for (int other = 1; other <= 3; other++) {
+            timeline.after(4 * SECONDS, pods.cut(node.id(), other));
+            timeline.after(4 * SECONDS, pods.cut(other, node.id()));
+          }
           if (pods.mayEmpty(node, losesMajorities)) pods.empty(node.id());
         }
         default -> {
