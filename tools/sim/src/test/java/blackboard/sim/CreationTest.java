@@ -5,12 +5,12 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.core.agent.Creation;
 import blackboard.core.agent.DirectCall;
 import blackboard.core.health.Health;
 import blackboard.wire.Envelope;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.CreationRequest;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import java.util.HashMap;
@@ -61,7 +61,7 @@ class CreationTest {
     }
 
     CompletableFuture<Optional<String>> request(int through) {
-      return Creation.request(SimNode.addressOf(through), this::ask);
+      return CreationRequest.send(SimNode.addressOf(through), this::ask);
     }
 
     String refusal() {

@@ -1,14 +1,11 @@
 package blackboard.core.agent;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import blackboard.wire.Network;
+import blackboard.wire.control.CreationRequest;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -44,41 +41,6 @@ public final class Creation {
     self =
         new NodeReply.Waiting(
             parts.storage().bootId(), config.join().stream().distinct().sorted().toList());
-  }
-
-  /**
-   * Does the operator's part, through any waiting node. The result is empty if a cluster is being
-   * made, and otherwise says why not.
-   */
-  public static CompletableFuture<Optional<String>> request(
-      String anyNode,
-      BiFunction<String, NodeRequest, CompletableFuture<Optional<NodeReply>>> call) {
-    return call.apply(anyNode, new NodeRequest.GetWaiting())
-        .thenCompose(reply ->
-            reply.orElse(null) instanceof NodeReply.Waiting any && !any.founders().isEmpty()
-                ? requestOf(any.founders().getFirst(), call)
-                : completedFuture(Optional.of(objection(anyNode, reply))));
-  }
-
-  private static CompletableFuture<Optional<String>> requestOf(
-      String first, BiFunction<String, NodeRequest, CompletableFuture<Optional<NodeReply>>> call) {
-    return call.apply(first, new NodeRequest.GetWaiting())
-        .thenCompose(reply ->
-            reply.orElse(null) instanceof NodeReply.Waiting waiting
-                ? call.apply(first, new NodeRequest.Create(waiting.bootId()))
-                : completedFuture(reply))
-        .thenApply(reply ->
-            reply.orElse(null) instanceof NodeReply.Noted
-                ? Optional.empty()
-                : Optional.of(objection(first, reply)));
-  }
-
-  private static String objection(String node, Optional<NodeReply> reply) {
-    return switch (reply.orElse(null)) {
-      case NodeReply.Refused(String why) -> node + " says: " + why;
-      case NodeReply.Waiting other -> node + " has other --join addresses: " + other.founders();
-      case null, default -> node + " does not answer";
-    };
   }
 
   /** From now on this process takes part in no creation. */
@@ -135,7 +97,7 @@ public final class Creation {
               && founders.equals(self.founders())) {
             canvass(Stream.concat(bootIds.stream(), Stream.of(bootId)).toList(), answer, then);
           } else {
-            answer.accept(new NodeReply.Refused(objection(next, reply)));
+            answer.accept(new NodeReply.Refused(CreationRequest.objection(next, reply)));
           }
         });
   }

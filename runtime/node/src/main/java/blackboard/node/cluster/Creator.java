@@ -1,8 +1,8 @@
 package blackboard.node.cluster;
 
-import blackboard.core.agent.Creation;
 import blackboard.core.health.Health;
 import blackboard.node.command.CommandException;
+import blackboard.wire.control.CreationRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -18,7 +18,7 @@ record Creator(Probe probe, Consumer<String> progress) {
     String told = "";
     for (int attempt = 0; probe.health().isEmpty(); attempt++) {
       Optional<String> objection =
-          Creation.request(
+          CreationRequest.send(
                   nodes.get(attempt % nodes.size()),
                   (address, request) -> probe.node(address, request, CALL_MILLIS))
               .join();
