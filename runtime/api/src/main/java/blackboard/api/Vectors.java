@@ -1,6 +1,5 @@
 package blackboard.api;
 
-import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -14,9 +13,6 @@ import java.util.Objects;
 public final class Vectors {
   private static final boolean IN_REGISTERS =
       ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent() && Registers.areWide();
-
-  /** So many stay in a core's own cache. */
-  private static final int CACHED_INTS = 1 << 16;
 
   private Vectors() {}
 
@@ -45,14 +41,14 @@ public final class Vectors {
   }
 
   /** With its sign flipped, a sum of up to 32 bits compares as it should. */
-  private static void flip(int[] from, int at, int[] to, int toAt, int count) {
+  static void flip(int[] from, int at, int[] to, int toAt, int count) {
     for (int j = 0; j < count; j++) {
       to[toAt + j] = from[at + j] ^ Integer.MIN_VALUE;
     }
   }
 
   /** The compiler makes vectors of a loop only if all its arrays have the same index. */
-  private static void lowerFlipped(int[] least, int addend, int[] row) {
+  static void lowerFlipped(int[] least, int addend, int[] row) {
     int flipped = addend ^ Integer.MIN_VALUE;
     for (int j = 0; j < least.length; j++) {
       least[j] = Math.min(least[j], flipped + row[j]);
@@ -60,8 +56,7 @@ public final class Vectors {
   }
 
   /**
-   * The same for many rows at once, which is about twice as fast on large matrices, and many times
-   * where neighbouring rows and columns are alike. It lowers
+   * The same for many rows at once, which is about twice as fast on large matrices. It lowers
    * {@code into[ats[i] + j]} to the least {@code rows[lefts[k] + i] + rows[rights[k] + j]}, for i
    * below {@code height} and j below {@code width}. The result's rows must ascend.
    */
@@ -84,58 +79,7 @@ public final class Vectors {
     }
     checkRows(rows.length, lefts, terms, height, -height);
     checkRows(rows.length, rights, terms, width, -width);
-    // Otherwise the result would depend on the order of the work, and so on the processor.
-    int[] factors =
-        rows == into
-                && (overlaps(ats, height, width, lefts, terms, height)
-                    || overlaps(ats, height, width, rights, terms, width))
-            ? rows.clone()
-            : rows;
-    if (IN_REGISTERS && Math.min(height, width) >= Tiles.SIDE) {
-      new Tiles(into, ats, height, width, factors, lefts, rights, terms).multiply();
-    } else if (IN_REGISTERS && width >= Registers.INTS) {
-      int[] addends = new int[terms];
-      for (int i = 0; i < height; i++) {
-        for (int k = 0; k < terms; k++) {
-          addends[k] = factors[lefts[k] + i];
-        }
-        Registers.minPlus(into, ats[i], width, factors, rights, addends, terms);
-      }
-    } else {
-      multiplyPlainly(into, ats, height, width, factors, lefts, rights, terms);
-    }
-  }
-
-  private static boolean overlaps(
-      int[] ats, int height, int width, int[] starts, int terms, int count) {
-    for (int k = 0; k < terms; k++) {
-      int found = Arrays.binarySearch(ats, 0, height, starts[k] - width + 1);
-      int next = found >= 0 ? found : ~found;
-      if (next < height && ats[next] < starts[k] + count) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Each term's row gets an array of its own, for a loop that the compiler turns into vectors. */
-  private static void multiplyPlainly(
-      int[] into, int[] ats, int height, int width, int[] rows, int[] lefts, int[] rights, int terms) {
-    int[][] block = new int[Math.min(terms, 1 + CACHED_INTS / (width + 1))][width];
-    int[] least = new int[width];
-    for (int first = 0; first < terms; first += block.length) {
-      int depth = Math.min(block.length, terms - first);
-      for (int k = 0; k < depth; k++) {
-        System.arraycopy(rows, rights[first + k], block[k], 0, width);
-      }
-      for (int i = 0; i < height; i++) {
-        flip(into, ats[i], least, 0, width);
-        for (int k = 0; k < depth; k++) {
-          lowerFlipped(least, rows[lefts[first + k] + i], block[k]);
-        }
-        flip(least, 0, into, ats[i], width);
-      }
-    }
+    new Tiles(into, ats, height, width, IN_REGISTERS).multiply(rows, lefts, rights, terms);
   }
 
   /**

@@ -38,8 +38,9 @@ final class Dense {
   private static final int BAND = 128;
 
   private static final int PART = 32;
-  private static final int BOUNDARY_BAND = 4096;
+  private static final int BOUNDARY_BAND = 512;
 
+  private final Worksheet sheet;
   private final Room room;
   private final Shape shape;
   private final Shape.Arcs arcs;
@@ -56,7 +57,7 @@ final class Dense {
   /** Then it is at {@code back + rowAt[w] + v}. */
   private final int back;
 
-  final int[] times;
+  private final int[] times;
 
   /** The rows beneath the one that is being built, and what goes to {@link Vectors#minPlus}. */
   private final int[] lower;
@@ -93,9 +94,10 @@ final class Dense {
     return count * STALE_SHARE >= stale.length;
   }
 
-  Dense(Shape shape, Room room) {
-    this.shape = shape;
+  Dense(Worksheet sheet, Room room) {
+    this.sheet = sheet;
     this.room = room;
+    shape = sheet.shape;
     arcs = shape.arcs();
     size = shape.vertices().length;
     own = shape.own();
@@ -122,9 +124,9 @@ final class Dense {
     addends = new int[own];
   }
 
-  /** Brings a worksheet up to date, and returns whether it could. */
-  boolean run(Worksheet sheet) {
-    enterEdges(sheet.edges);
+  /** Returns whether it could. */
+  boolean run() {
+    enterEdges();
     for (int child = 0; child < shape.children().cells().length; child++) {
       Times clique = sheet.child(child);
       if (!clique.isNarrow()) {
@@ -132,53 +134,12 @@ final class Dense {
       }
       enterChild(child, clique.narrow());
     }
-    return eliminate() && sheet.adopt(arcTimes(true), arcTimes(false), clique(), NEVER);
-  }
-
-  /** Returns false if one of the times that were entered is too long. */
-  boolean eliminate() {
-    if (bitsSeen >>> 30 != 0) {
-      return false;
-    }
     if (band > 1) {
       eliminateInBands();
     } else {
       eliminateRows(0, size, 0);
     }
-    return true;
-  }
-
-  /** Whether no sum of two arcs can have been mistaken for no route. */
-  boolean hasShortArcs() {
-    int seen = 0;
-    for (int v = 0; v < own; v++) {
-      seen |= bitsOf(times, rowFrom(v) + v + 1, rowFrom(v) + size);
-      seen |= bitsOf(times, rowTo(v) + v + 1, rowTo(v) + size);
-    }
-    return (seen & NEVER) >>> 30 == 0;
-  }
-
-  /** Must see each of a child's entries. */
-  void noteInputs(int[] entries, int count) {
-    bitsSeen |= bitsOf(entries, 0, count);
-  }
-
-  private static int bitsOf(int[] times, int first, int end) {
-    int seen = 0;
-    for (int i = first; i < end; i++) {
-      seen |= times[i] + 1;
-    }
-    return seen;
-  }
-
-  /** Where the row of times from a vertex has its column 0, or would have it. */
-  int rowFrom(int vertex) {
-    return rowAt[vertex];
-  }
-
-  /** The same for the times to an own vertex. */
-  int rowTo(int vertex) {
-    return back + rowAt[vertex];
+    return bitsSeen >>> 30 == 0 && sheet.adopt(arcTimes(0), arcTimes(back), clique(), NEVER);
   }
 
   /** Builds some rows one by one. They lack only the middles from {@code least} on. */
@@ -242,8 +203,9 @@ final class Dense {
     return to < Math.min(from, own) ? back + rowAt[to] + from : rowAt[from] + to;
   }
 
-  void enterEdges(int[] edges) {
+  private void enterEdges() {
     Shape.Edges pairs = shape.edges();
+    int[] edges = sheet.edges;
     for (int v = 0; v < real; v++) {
       for (int p = pairs.start()[v]; p < pairs.start()[v + 1]; p++) {
         times[place(v, pairs.heads()[p])] = edges[2 * p] & NEVER;
@@ -257,7 +219,11 @@ final class Dense {
     Shape.Children children = shape.children();
     int first = children.start()[child];
     int columns = children.real()[child];
-    noteInputs(clique, children.size(child) * columns);
+    int seen = 0;
+    for (int i = 0, end = children.size(child) * columns; i < end; i++) {
+      seen |= clique[i] + 1;
+    }
+    bitsSeen |= seen;
     // Sorted by local number, the columns before a row's vertex and after it need no test each.
     int[] sorted = new int[columns];
     for (int j = 0; j < columns; j++) {
@@ -332,40 +298,26 @@ final class Dense {
     Vectors.minPlus(times, rowStart + from, columns, times, starts, addends, count);
   }
 
-  private int[] arcTimes(boolean up) {
+  private int[] arcTimes(int part) {
     int[] gathered = room.filled(shape.arcCount(), 0);
+    int[] heads = arcs.heads();
     for (int row = 0; row < own; row++) {
-      copyArcs(row, up, gathered, arcs.start()[row]);
+      int rowStart = part + rowAt[row];
+      int toHead = arcs.headAt()[row] - arcs.start()[row];
+      for (int arc = arcs.start()[row], end = arcs.start()[row + 1]; arc < end; arc++) {
+        gathered[arc] = times[rowStart + heads[toHead + arc]];
+      }
     }
     return gathered;
   }
 
-  /** Copies the times on an own vertex's arcs. */
-  void copyArcs(int vertex, boolean up, int[] into, int at) {
-    int rowStart = up ? rowFrom(vertex) : rowTo(vertex);
-    int count = arcs.count(vertex);
-    if (count == size - vertex - 1) {
-      System.arraycopy(times, rowStart + vertex + 1, into, at, count);
-      return;
-    }
-    int[] heads = arcs.heads();
-    int toHead = arcs.headAt()[vertex] - at;
-    for (int arc = at, end = at + count; arc < end; arc++) {
-      into[arc] = times[rowStart + heads[toHead + arc]];
-    }
-  }
-
   private int[] clique() {
     int[] clique = room.filled(shape.cliqueSize(), 0);
+    int columns = real - own;
     for (int row = own; row < size; row++) {
-      copyEntries(row, clique, (row - own) * (real - own));
+      times[rowAt[row] + row] = NEVER;
+      System.arraycopy(times, rowAt[row] + own, clique, (row - own) * columns, columns);
     }
     return clique;
-  }
-
-  /** Copies a boundary vertex's row of the clique. */
-  void copyEntries(int vertex, int[] into, int at) {
-    times[rowAt[vertex] + vertex] = NEVER;
-    System.arraycopy(times, rowAt[vertex] + own, into, at, real - own);
   }
 }

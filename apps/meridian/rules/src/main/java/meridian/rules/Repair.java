@@ -405,7 +405,7 @@ final class Repair {
         || clique.length() < shape.cliqueSize()) {
       return false;
     }
-    if (repairWide(up, down, clique)) {
+    if (ripple(up, down, clique)) {
       return true;
     }
     var sheet =
@@ -429,9 +429,13 @@ final class Repair {
     return true;
   }
 
-  /** Returns false, having stored nothing, unless the cell is wide and its times are short. */
-  private boolean repairWide(InPlace.Ints up, InPlace.Ints down, InPlace.Ints clique) {
-    if (!WideRepair.suits(shape) || cliques.anyReplaced()) {
+  /** Returns false, having stored nothing, unless the cell is wide and little of it changes. */
+  private boolean ripple(InPlace.Ints up, InPlace.Ints down, InPlace.Ints clique) {
+    long changedEntries = 0;
+    for (Edit.Retimed change : news) {
+      changedEntries += change.times().size();
+    }
+    if (!Ripple.suits(shape, changedEntries) || cliques.anyReplaced()) {
       return false;
     }
     Shape.Children children = shape.children();
@@ -442,8 +446,9 @@ final class Repair {
         return false;
       }
     }
-    var stored = new WideRepair.Stored(edges, up, down, clique, below);
-    Optional<Edit.Retimed> entries = new WideRepair(shape, stored, room).run();
+    var ripple = new Ripple(shape, new Ripple.Stored(edges, up, down, clique, below), room);
+    listChanges(ripple::doubt);
+    Optional<Edit.Retimed> entries = ripple.run();
     entries.filter(some -> some.times().size() > 0).ifPresent(this::tellParent);
     return entries.isPresent();
   }

@@ -48,7 +48,7 @@ final class Worksheet {
   private boolean eliminatesWhole(boolean[] stale, Room room) {
     return Triangles.suits(shape)
         ? new Triangles(this, room).run()
-        : Dense.suits(shape, stale) && new Dense(shape, room).run(this);
+        : Dense.suits(shape, stale) && new Dense(this, room).run();
   }
 
   /**

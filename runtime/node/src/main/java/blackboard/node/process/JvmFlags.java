@@ -93,7 +93,7 @@ public final class JvmFlags {
       // vector.
       flags.add("-XX:CompileCommand=quiet");
       flags.add("-XX:CompileCommand=dontinline,blackboard.api.Registers::*");
-      flags.add("-XX:CompileCommand=dontinline,blackboard.api.TileRegisters::*");
+      flags.add("-XX:CompileCommand=dontinline,blackboard.api.Tiles$InRegisters::*");
       if (Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
         flags.add("-XX:+UseTransparentHugePages");
       }
