@@ -48,6 +48,7 @@ class SampleBytesTest {
   /** The parts of the API that are new, each of which {@code LevelCheck} refuses. */
   private static final List<String> REFUSED_AT_LEVEL_4 =
       List.of(
+          "InPlace$Ints.add(",
           "Rules.pace(",
           "Rule.at(",
           "Rule$With4.with(",

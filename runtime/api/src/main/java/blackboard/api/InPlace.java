@@ -1,5 +1,6 @@
 package blackboard.api;
 
+import java.util.Objects;
 import java.util.function.Function;
 
 /**
@@ -28,6 +29,18 @@ public interface InPlace<R> {
     int get(int index);
 
     void set(int index, int value);
+
+    /**
+     * Adds an amount to {@code count} elements, from the one at {@code first}. The sums may wrap
+     * around. It need not even read them, as long as a task changes the array only in this way and
+     * in ascending order.
+     */
+    default void add(int first, int count, int amount) {
+      Objects.checkFromIndexSize(first, count, length());
+      for (int index = first; index < first + count; index++) {
+        set(index, get(index) + amount);
+      }
+    }
 
     /** Copies all the elements to the start of an array. */
     default void copyTo(int[] into) {

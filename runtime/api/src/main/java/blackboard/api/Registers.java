@@ -22,6 +22,11 @@ final class Registers {
   static final int INTS = INT.length();
   private static final int DOUBLES = DOUBLE.length();
 
+  private static final int SMALL_SIDE = 64;
+
+  /** The rows of so many terms of a small product stay in the first cache. */
+  private static final int CACHED_TERMS = 96;
+
   // Joined with a carried vector, these give the same vector with a class that is known.
   private static final IntVector NO_BITS = IntVector.zero(INT);
   private static final DoubleVector NOTHING = DoubleVector.broadcast(DOUBLE, -0.0);
@@ -78,6 +83,60 @@ final class Registers {
     }
     NO_BITS.or(a).intoArray(into, at + one);
     NO_BITS.or(b).intoArray(into, at + other);
+  }
+
+  /** Whether a product is of whole steps, and so small that {@link Tiles} would copy in vain. */
+  static boolean isSmallBlock(int height, int width) {
+    return height % 4 == 0 && width % (2 * INTS) == 0 && Math.max(height, width) <= SMALL_SIDE;
+  }
+
+  static void minPlusBlock(
+      int[] into, int[] ats, int height, int width, int[] rows, int[] lefts, int[] rights, int terms) {
+    for (int first = 0; first < terms; first += CACHED_TERMS) {
+      int end = Math.min(first + CACHED_TERMS, terms);
+      for (int i = 0; i < height; i += 4) {
+        for (int j = 0; j < width; j += 2 * INTS) {
+          minPlusFourRows(into, ats, i, j, rows, lefts, rights, first, end);
+        }
+      }
+    }
+  }
+
+  private static void minPlusFourRows(
+      int[] into, int[] ats, int i, int j, int[] rows, int[] lefts, int[] rights, int first, int end) {
+    IntVector a0 = IntVector.fromArray(INT, into, ats[i] + j);
+    IntVector a1 = IntVector.fromArray(INT, into, ats[i] + j + INTS);
+    IntVector b0 = IntVector.fromArray(INT, into, ats[i + 1] + j);
+    IntVector b1 = IntVector.fromArray(INT, into, ats[i + 1] + j + INTS);
+    IntVector c0 = IntVector.fromArray(INT, into, ats[i + 2] + j);
+    IntVector c1 = IntVector.fromArray(INT, into, ats[i + 2] + j + INTS);
+    IntVector d0 = IntVector.fromArray(INT, into, ats[i + 3] + j);
+    IntVector d1 = IntVector.fromArray(INT, into, ats[i + 3] + j + INTS);
+    for (int k = first; k < end; k++) {
+      IntVector one = IntVector.fromArray(INT, rows, rights[k] + j);
+      IntVector other = IntVector.fromArray(INT, rows, rights[k] + j + INTS);
+      int left = lefts[k] + i;
+      IntVector addend = IntVector.broadcast(INT, rows[left]);
+      a0 = one.add(addend).lanewise(UMIN, a0);
+      a1 = other.add(addend).lanewise(UMIN, a1);
+      addend = IntVector.broadcast(INT, rows[left + 1]);
+      b0 = one.add(addend).lanewise(UMIN, b0);
+      b1 = other.add(addend).lanewise(UMIN, b1);
+      addend = IntVector.broadcast(INT, rows[left + 2]);
+      c0 = one.add(addend).lanewise(UMIN, c0);
+      c1 = other.add(addend).lanewise(UMIN, c1);
+      addend = IntVector.broadcast(INT, rows[left + 3]);
+      d0 = one.add(addend).lanewise(UMIN, d0);
+      d1 = other.add(addend).lanewise(UMIN, d1);
+    }
+    NO_BITS.or(a0).intoArray(into, ats[i] + j);
+    NO_BITS.or(a1).intoArray(into, ats[i] + j + INTS);
+    NO_BITS.or(b0).intoArray(into, ats[i + 1] + j);
+    NO_BITS.or(b1).intoArray(into, ats[i + 1] + j + INTS);
+    NO_BITS.or(c0).intoArray(into, ats[i + 2] + j);
+    NO_BITS.or(c1).intoArray(into, ats[i + 2] + j + INTS);
+    NO_BITS.or(d0).intoArray(into, ats[i + 3] + j);
+    NO_BITS.or(d1).intoArray(into, ats[i + 3] + j + INTS);
   }
 
   static int leastSum(int[] one, int at, int[] other, int otherAt, int count) {

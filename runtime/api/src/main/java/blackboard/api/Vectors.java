@@ -79,6 +79,10 @@ public final class Vectors {
     }
     checkRows(rows.length, lefts, terms, height, -height);
     checkRows(rows.length, rights, terms, width, -width);
+    if (IN_REGISTERS && into != rows && Registers.isSmallBlock(height, width)) {
+      Registers.minPlusBlock(into, ats, height, width, rows, lefts, rights, terms);
+      return;
+    }
     new Tiles(into, ats, height, width, IN_REGISTERS).multiply(rows, lefts, rights, terms);
   }
 

@@ -36,6 +36,8 @@ class KernelGarbageTest {
     int[] ints = IntStream.range(0, 1000).toArray();
     int[] found = new int[100];
     int[] starts = {0, 1, 2};
+    int[] block = new int[128];
+    int[] ats = {0, 32, 64, 96};
     double[] doubles = new double[200];
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long bytes = 0;
@@ -43,6 +45,7 @@ class KernelGarbageTest {
       bytes = -threads.getCurrentThreadAllocatedBytes();
       for (int i = 0; i < CALLS; i++) {
         Vectors.minPlus(ints, 500, 99, ints, starts, starts, starts.length);
+        Vectors.minPlusMatrices(block, ats, 4, 32, ints, starts, starts, starts.length);
         Vectors.plusTimes(doubles, 100, 64, doubles, starts, doubles, starts.length);
         ints[999] = Vectors.leastSum(ints, 0, ints, 100, 99);
         ints[998] = Vectors.atMost(ints, 0, ints, 100, 99, found);

@@ -45,6 +45,8 @@ class VectorsTest {
       int most = round % 100 == 0 ? 500 : 70;
       checkMatrices(random, random.nextInt(12), random.nextInt(most), random.nextInt(most));
     }
+    checkMatrices(random, 32, 32, 200);
+    checkMatrices(random, 8, 64, 3);
     checkMatrices(random, 9, 300, 400);
     int[] ones = new int[100];
     Arrays.fill(ones, 1);

@@ -260,6 +260,7 @@ public final class Blackboard implements AutoCloseable {
   private Schema check(byte[] jar, @Nullable Layout previous) {
     Schema program = refusing(() -> Programs.loadToDeploy(jar, previous));
     LevelCheck.require(client.level(), program);
+    LevelCheck.requireCalls(client.level(), jar);
     return program;
   }
 

@@ -14,10 +14,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A row that a task has {@link InPlace}. The stored bytes are only read: what the task sets is kept
- * beside them, with a bit for each word, and leaves as a {@link Patch}.
+ * beside them, with a bit for each word or as {@link Additions}, and leaves as a {@link Patch}.
  */
 public final class OpenRow implements InPlace<Object> {
   private static final VarHandle WORDS =
@@ -156,6 +157,9 @@ public final class OpenRow implements InPlace<Object> {
     /** Holds anything where there is no mark. */
     private int[] newer = NO_WORDS;
 
+    /** An array has these or marks, and never both. */
+    private @Nullable Additions additions;
+
     Words(int start, int count) {
       this.start = start;
       this.count = count;
@@ -170,6 +174,9 @@ public final class OpenRow implements InPlace<Object> {
     public int get(int index) {
       checkOpen();
       Objects.checkIndex(index, count);
+      if (additions != null) {
+        return stored(index) + additions.amountAt(index);
+      }
       return marks != NO_MARKS && (marks[index >> 6] & 1L << index) != 0
           ? newer[index]
           : stored(index);
@@ -180,10 +187,25 @@ public final class OpenRow implements InPlace<Object> {
       checkOpen();
       Objects.checkIndex(index, count);
       if (marks == NO_MARKS) {
-        beginChanges();
+        beginMarks();
       }
       newer[index] = value;
       marks[index >> 6] |= 1L << index;
+    }
+
+    @Override
+    public void add(int first, int length, int amount) {
+      checkOpen();
+      if (length == 0 || marks != NO_MARKS || (additions != null && first < additions.end())) {
+        Ints.super.add(first, length, amount);
+        return;
+      }
+      Objects.checkFromIndexSize(first, length, count);
+      if (additions == null) {
+        beginChanges();
+        additions = new Additions(count);
+      }
+      additions.append(first, length, amount);
     }
 
     private void beginChanges() {
@@ -191,8 +213,17 @@ public final class OpenRow implements InPlace<Object> {
         beforeChange.run();
         changed = true;
       }
+    }
+
+    private void beginMarks() {
+      beginChanges();
       newer = ScratchArrays.current().used(count);
       marks = new long[Math.ceilDiv(count, Long.SIZE)];
+      Additions earlier = additions;
+      if (earlier != null) {
+        additions = null;
+        earlier.forEach(this::add);
+      }
     }
 
     @Override
@@ -203,6 +234,10 @@ public final class OpenRow implements InPlace<Object> {
           .order(ByteOrder.LITTLE_ENDIAN)
           .asIntBuffer()
           .get(into, 0, length);
+      if (additions != null) {
+        additions.applyTo(into, first, length);
+        return;
+      }
       int end = Math.min(marks.length, Math.ceilDiv(first + length, Long.SIZE));
       for (int i = first >> 6; i < end; i++) {
         for (long bits = marks[i]; bits != 0; bits &= bits - 1) {
@@ -215,6 +250,13 @@ public final class OpenRow implements InPlace<Object> {
     }
 
     void addTo(Patch.Writer patch) {
+      if (additions != null) {
+        additions.forEach((first, length, amount) -> {
+          for (int index = first; amount != 0 && index < first + length; index++) {
+            patch.add(start - offset + index * Integer.BYTES, amount);
+          }
+        });
+      }
       for (int i = 0; i < marks.length; i++) {
         for (long bits = marks[i]; bits != 0; bits &= bits - 1) {
           int index = i << 6 | Long.numberOfTrailingZeros(bits);

@@ -81,7 +81,7 @@ public final class TopReplayCommand implements Callable<Integer> {
         top.play(series);
       }
     }
-    out.printf("Checksum of all rows: %08x%n", top.checksum());
+    out.printf("Checksum of all times: %08x%n", top.checksum());
     return 0;
   }
 

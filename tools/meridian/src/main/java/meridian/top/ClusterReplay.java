@@ -6,13 +6,11 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import meridian.graph.BadInputException;
 import meridian.index.load.Upload;
 import meridian.rules.Change;
 import meridian.rules.Edit;
@@ -83,34 +81,19 @@ public final class ClusterReplay {
   }
 
   private List<Change> thereAndBack(List<Recording.Run> runs) {
-    Map<Long, int[]> cliques = new HashMap<>();
+    Map<Long, Times> cliques = new HashMap<>();
     List<Change> there = new ArrayList<>();
     List<Change> back = new ArrayList<>();
     for (Change change : runs.stream().flatMap(run -> top.changesIn(run).stream()).toList()) {
       if (change.edit() instanceof Edit.Retimed news) {
-        int[] clique =
-            cliques.computeIfAbsent(
-                news.child(), child -> top.clique(change.cell(), child).narrow().clone());
+        Times clique = cliques.computeIfAbsent(news.child(), child -> top.clique(change.cell(), child));
         there.add(change);
-        back.add(new Change(change.cell(), swap(news, clique)));
+        back.add(new Change(change.cell(), news.inverse(clique)));
+        cliques.put(news.child(), news.applyTo(clique));
       }
     }
     there.addAll(back.reversed());
     return there;
-  }
-
-  /** Makes a change, and returns the one that undoes it. */
-  private static Edit.Retimed swap(Edit.Retimed news, int[] clique) {
-    if (clique.length == 0 || !news.times().isNarrow()) {
-      throw new BadInputException("a replay on a cluster needs times that fit ints");
-    }
-    int[] entries = BitSet.valueOf(news.entries()).stream().toArray();
-    int[] before = new int[entries.length];
-    for (int i = 0; i < entries.length; i++) {
-      before[i] = clique[entries[i]];
-      clique[entries[i]] = news.times().narrow()[i];
-    }
-    return new Edit.Retimed(news.child(), news.entries(), new Times(before, new long[0]));
   }
 
   private void report(List<Outcome> outcomes) {

@@ -94,7 +94,7 @@ public final class ThreadReplay extends Top {
     if (tuple instanceof Change change
         && change.edit() instanceof Edit.Retimed news
         && has(news.child())) {
-      levelOf(news.child()).sentEntries += news.times().size();
+      levelOf(news.child()).sentEntries += news.count();
       levelOf(news.child()).sentBytes += bytes;
     }
   }

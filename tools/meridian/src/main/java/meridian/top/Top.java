@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.zip.CRC32C;
+import java.util.stream.Stream;
 import meridian.graph.BadInputException;
 import meridian.rules.Cell;
 import meridian.rules.Change;
@@ -19,6 +19,7 @@ import meridian.rules.Edit;
 import meridian.rules.Names;
 import meridian.rules.Shape;
 import meridian.rules.Times;
+import meridian.rules.Weights;
 
 /**
  * The cells of a {@link Recording}, built anew from its regions. If parts are missing, it has only
@@ -98,14 +99,25 @@ public class Top extends LocalSpace {
     return (Shape) requireNonNull(shared(Shape.class, Names.key(cell), 0));
   }
 
+  /** Returns a copy. */
   Times clique(long cell, long of) {
-    return ((Clique) requireNonNull(shared(Clique.class, Names.key(cell), of))).times();
+    Times times = ((Clique) requireNonNull(shared(Clique.class, Names.key(cell), of))).times();
+    return new Times(times.narrow().clone(), times.wide().clone());
   }
 
   /** Two builds agree in this if they have computed the same times. */
-  public long checksum() {
-    var sum = new CRC32C();
-    rows().forEach(row -> sum.update(typeOf(row.getClass()).codec().encode(row)));
-    return sum.getValue();
+  public int checksum() {
+    return rows().stream().flatMap(Top::timesIn)
+        .map(times -> Arrays.hashCode(times.narrow()) + Arrays.hashCode(times.wide()))
+        .toList()
+        .hashCode();
+  }
+
+  private static Stream<Times> timesIn(Record row) {
+    return switch (row) {
+      case Weights weights -> Stream.of(weights.up(), weights.down());
+      case Clique clique -> Stream.of(clique.times());
+      default -> Stream.empty();
+    };
   }
 }

@@ -37,19 +37,19 @@ final class CellCliques {
     return stored == null || stored.length() == 0 ? whole(of) : Times.of(room.copy(stored));
   }
 
-  void retime(long of, int[] entries, Times times) {
-    InPlace.Ints stored = replaced.containsKey(of) || !times.isNarrow() ? null : narrow(of);
-    if (stored != null && stored.length() > 0) {
+  void retime(Edit.Retimed news) {
+    long of = news.child();
+    InPlace.Ints stored = replaced.containsKey(of) || !news.times().isNarrow() ? null : narrow(of);
+    if (stored == null || stored.length() == 0) {
+      set(of, news.applyTo(whole(of)));
+    } else if (news.hasShifts()) {
+      Shifts.apply(news.entries(), stored);
+    } else {
+      int[] entries = new Marks(news.entries()).indexes();
       for (int i = 0; i < entries.length; i++) {
-        stored.set(entries[i], times.narrow()[i]);
+        stored.set(entries[i], news.times().narrow()[i]);
       }
-      return;
     }
-    Times clique = whole(of);
-    for (int i = 0; i < entries.length; i++) {
-      clique = clique.with(entries[i], times.get(i));
-    }
-    set(of, clique);
   }
 
   boolean anyReplaced() {

@@ -53,8 +53,45 @@ public sealed interface Edit {
     }
   }
 
-  /** Some entries of a child's clique have new times: those whose bits are set, in order. */
-  record Retimed(long child, long[] entries, Times times) implements Edit {}
+  /**
+   * Some entries of a child's clique have new times: those whose bits are set, in order. Without
+   * times, {@code entries} holds {@link Shifts} instead, since a released type may gain no case.
+   */
+  record Retimed(long child, long[] entries, Times times) implements Edit {
+    static Retimed ofShifts(long child, long[] shifts) {
+      return new Retimed(child, shifts, Times.never(0));
+    }
+
+    boolean hasShifts() {
+      return times.size() == 0;
+    }
+
+    /** How many entries have changed. */
+    public int count() {
+      return hasShifts() ? Shifts.countTimes(entries) : times.size();
+    }
+
+    /** Returns the change that undoes this one, given the clique as it is before both. */
+    public Retimed inverse(Times clique) {
+      return hasShifts()
+          ? ofShifts(child, Shifts.negated(entries))
+          : new Retimed(child, entries, clique.at(new Marks(entries).indexes()));
+    }
+
+    /** Changes a clique where it is, or returns a wider copy that has the changes. */
+    public Times applyTo(Times clique) {
+      if (hasShifts()) {
+        Shifts.apply(entries, clique);
+        return clique;
+      }
+      Times changed = clique;
+      int[] indexes = new Marks(entries).indexes();
+      for (int i = 0; i < indexes.length; i++) {
+        changed = changed.with(indexes[i], times.get(i));
+      }
+      return changed;
+    }
+  }
 
   /** A child has another boundary, or has opened or closed. An open one has an empty clique. */
   record Reshaped(long child, long[] boundary, boolean open, Times clique) implements Edit {}

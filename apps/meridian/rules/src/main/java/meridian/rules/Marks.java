@@ -1,7 +1,6 @@
 package meridian.rules;
 
 import blackboard.api.InPlace;
-import java.util.Arrays;
 
 /** A bit for each time in an array that has changed. */
 record Marks(long[] bits) {
@@ -13,30 +12,12 @@ record Marks(long[] bits) {
     bits[index >> 6] |= 1L << index;
   }
 
-  /** The first marked index from one on, or {@code end} if none comes before that. */
-  int next(int from, int end) {
-    for (int at = from; at < end; at = (at | 63) + 1) {
-      long rest = bits[at >> 6] >>> at;
-      if (rest != 0) {
-        return Math.min(end, at + Long.numberOfTrailingZeros(rest));
-      }
-    }
-    return end;
-  }
-
   int count() {
     int count = 0;
     for (long word : bits) {
       count += Long.bitCount(word);
     }
     return count;
-  }
-
-  void clearBefore(int end) {
-    Arrays.fill(bits, 0, end >> 6, 0);
-    if (end >> 6 < bits.length) {
-      bits[end >> 6] &= -1L << end;
-    }
   }
 
   /** The marked indexes, ascending. */

@@ -91,7 +91,7 @@ final class Repair {
         case Edit.Traffic sent ->
             applyRows(change, change.carried() ? Forwarding.spelledOut(sent, shape) : sent);
         case Edit.Retimed entries -> {
-          cliques.retime(entries.child(), new Marks(entries.entries()).indexes(), entries.times());
+          cliques.retime(entries);
           news.add(entries);
         }
         case Edit.Reshaped child -> {
@@ -350,8 +350,24 @@ final class Repair {
       int child = children.indexOf(change.child());
       int first = children.start()[child];
       int columns = children.real()[child];
+      if (change.hasShifts()) {
+        listShifts(change.entries(), vertices, first, columns, pairs);
+        continue;
+      }
       int row = 0;
       for (int entry : new Marks(change.entries()).indexes()) {
+        while (entry >= (row + 1) * columns) {
+          row++;
+        }
+        pairs.accept(vertices[first + row], vertices[first + entry - row * columns]);
+      }
+    }
+  }
+
+  private static void listShifts(long[] shifts, int[] vertices, int first, int columns, Pairs pairs) {
+    int row = 0;
+    for (long shift : shifts) {
+      for (int entry = Shifts.first(shift), end = Shifts.end(shift); entry != end; entry++) {
         while (entry >= (row + 1) * columns) {
           row++;
         }
@@ -405,7 +421,7 @@ final class Repair {
         || clique.length() < shape.cliqueSize()) {
       return false;
     }
-    if (ripple(up, down, clique)) {
+    if (repairWide(up, down, clique)) {
       return true;
     }
     var sheet =
@@ -429,13 +445,9 @@ final class Repair {
     return true;
   }
 
-  /** Returns false, having stored nothing, unless the cell is wide and little of it changes. */
-  private boolean ripple(InPlace.Ints up, InPlace.Ints down, InPlace.Ints clique) {
-    long changedEntries = 0;
-    for (Edit.Retimed change : news) {
-      changedEntries += change.times().size();
-    }
-    if (!Ripple.suits(shape, changedEntries) || cliques.anyReplaced()) {
+  /** Returns false, having stored nothing, unless the cell is wide and its times are short. */
+  private boolean repairWide(InPlace.Ints up, InPlace.Ints down, InPlace.Ints clique) {
+    if (!WideRepair.suits(shape) || cliques.anyReplaced()) {
       return false;
     }
     Shape.Children children = shape.children();
@@ -446,10 +458,10 @@ final class Repair {
         return false;
       }
     }
-    var ripple = new Ripple(shape, new Ripple.Stored(edges, up, down, clique, below), room);
-    listChanges(ripple::doubt);
-    Optional<Edit.Retimed> entries = ripple.run();
-    entries.filter(some -> some.times().size() > 0).ifPresent(this::tellParent);
+    var wide = new WideRepair(shape, new WideRepair.Stored(edges, up, down, clique, below), room);
+    listChanges(wide::doubt);
+    Optional<Edit.Retimed> entries = wide.run();
+    entries.filter(some -> some.entries().length > 0).ifPresent(this::tellParent);
     return entries.isPresent();
   }
 

@@ -1,8 +1,10 @@
 package blackboard.client.deploy;
 
+import blackboard.api.InPlace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Internal;
+import blackboard.program.ProgramJar;
 import blackboard.program.RuleDef;
 import blackboard.program.Schema;
 import blackboard.wire.FormatLevel;
@@ -19,6 +21,12 @@ public final class LevelCheck {
       refuseIf(rule.epochMillis() != null, "the rule \"" + rule.name() + "\" uses at()");
       refuseIf(rule.inputs().size() > 4, "the rule \"" + rule.name() + "\" has five inputs");
     }
+  }
+
+  /** The same for the parts of the API that only a rule's body uses. */
+  public static void requireCalls(FormatLevel level, byte[] jar) {
+    if (level.isAtLeast(FormatLevel.V5)) return;
+    refuseIf(ProgramJar.calls(jar, InPlace.Ints.class, "add"), "the program uses add() in place");
   }
 
   private static void refuseIf(boolean isNew, String what) {

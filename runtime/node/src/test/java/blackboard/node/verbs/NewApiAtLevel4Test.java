@@ -41,6 +41,27 @@ class NewApiAtLevel4Test {
     }
   }
 
+  record Counts(long id, int[] counts) {}
+
+  record Adding() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.hashed(Long.class);
+      rules
+          .rule("add", rules.bag(Job.class, ids, Job::id))
+          .with(rules.table(Counts.class, ids, Counts::id).slot())
+          .fire((_, row, _) -> row.inPlace().ints(Counts::counts).add(0, 2, 1));
+    }
+  }
+
+  @Test
+  void addingInPlaceIsRefused(@TempDir Path folder) {
+    try (Embedded node = Embedded.start(folder, 4)) {
+      assertThatThrownBy(() -> node.deploy(new Adding()))
+          .hasMessageContainingAll("add()", "cluster finalize");
+    }
+  }
+
   @Test
   void aPaceAndAFifthInputAreRefused(@TempDir Path folder) {
     try (Embedded node = Embedded.start(folder, 4)) {

@@ -1,0 +1,59 @@
+package blackboard.program;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIndexOutOfBoundsException;
+
+import blackboard.api.InPlace;
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class OpenRowTest {
+  record Counts(long id, int[] first, int[] last) {}
+
+  record OneTable() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.table(Counts.class, rules.hashed(Long.class), Counts::id);
+    }
+  }
+
+  private final TupleType type = Schema.of(new OneTable(), null).type(Counts.class);
+  private final Random random = new Random(1);
+
+  @Test
+  void additionsInAnyOrderAndAmongSetsActAsOnPlainArrays() {
+    for (int round = 0; round < 300; round++) {
+      var model = new Counts(1, random.ints(1 + round).toArray(), random.ints(1000).toArray());
+      byte[] bytes = type.codec().encode(model);
+      var row = new OpenRow(type, bytes, 0, bytes.length, () -> {});
+      change(row.ints(counts -> ((Counts) counts).last()), model.last());
+      change(row.ints(counts -> ((Counts) counts).first()), model.first());
+      assertThat(row.toBytes()).isEqualTo(type.codec().encode(model));
+    }
+  }
+
+  private void change(InPlace.Ints stored, int[] model) {
+    for (int end = 0; end < model.length; ) {
+      int first = random.nextInt(80) == 0 ? end / 2 : Math.min(end + random.nextInt(9), model.length);
+      int count = random.nextInt(Math.min(1 << random.nextInt(9), model.length - first) + 1);
+      int amount = random.nextInt() >> random.nextInt(32);
+      stored.add(first, count, amount);
+      for (end = first; end < first + count; end++) {
+        model[end] += amount;
+      }
+      int index = random.nextInt(model.length);
+      if (random.nextInt(80) == 0) {
+        model[index] = amount;
+        stored.set(index, amount);
+      }
+      int[] copy = new int[random.nextInt(model.length - index + 1)];
+      stored.copyTo(index, copy, copy.length);
+      assertThat(copy).isEqualTo(Arrays.copyOfRange(model, index, index + copy.length));
+      assertThat(stored.get(index)).isEqualTo(model[index]);
+    }
+    assertThatIndexOutOfBoundsException().isThrownBy(() -> stored.add(model.length, 1, 1));
+  }
+}
