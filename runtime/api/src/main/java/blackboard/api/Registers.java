@@ -91,7 +91,14 @@ final class Registers {
   }
 
   static void minPlusBlock(
-      int[] into, int[] ats, int height, int width, int[] rows, int[] lefts, int[] rights, int terms) {
+      int[] into,
+      int[] ats,
+      int height,
+      int width,
+      int[] rows,
+      int[] lefts,
+      int[] rights,
+      int terms) {
     for (int first = 0; first < terms; first += CACHED_TERMS) {
       int end = Math.min(first + CACHED_TERMS, terms);
       for (int i = 0; i < height; i += 4) {
@@ -103,7 +110,15 @@ final class Registers {
   }
 
   private static void minPlusFourRows(
-      int[] into, int[] ats, int i, int j, int[] rows, int[] lefts, int[] rights, int first, int end) {
+      int[] into,
+      int[] ats,
+      int i,
+      int j,
+      int[] rows,
+      int[] lefts,
+      int[] rights,
+      int first,
+      int end) {
     IntVector a0 = IntVector.fromArray(INT, into, ats[i] + j);
     IntVector a1 = IntVector.fromArray(INT, into, ats[i] + j + INTS);
     IntVector b0 = IntVector.fromArray(INT, into, ats[i + 1] + j);

@@ -37,7 +37,8 @@ class OpenRowTest {
 
   private void change(InPlace.Ints stored, int[] model) {
     for (int end = 0; end < model.length; ) {
-      int first = random.nextInt(80) == 0 ? end / 2 : Math.min(end + random.nextInt(9), model.length);
+      int first =
+          random.nextInt(80) == 0 ? end / 2 : Math.min(end + random.nextInt(9), model.length);
       int count = random.nextInt(Math.min(1 << random.nextInt(9), model.length - first) + 1);
       int amount = random.nextInt() >> random.nextInt(32);
       stored.add(first, count, amount);

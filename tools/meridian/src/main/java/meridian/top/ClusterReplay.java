@@ -86,7 +86,8 @@ public final class ClusterReplay {
     List<Change> back = new ArrayList<>();
     for (Change change : runs.stream().flatMap(run -> top.changesIn(run).stream()).toList()) {
       if (change.edit() instanceof Edit.Retimed news) {
-        Times clique = cliques.computeIfAbsent(news.child(), child -> top.clique(change.cell(), child));
+        Times clique =
+            cliques.computeIfAbsent(news.child(), child -> top.clique(change.cell(), child));
         there.add(change);
         back.add(new Change(change.cell(), news.inverse(clique)));
         cliques.put(news.child(), news.applyTo(clique));

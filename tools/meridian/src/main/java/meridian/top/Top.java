@@ -107,7 +107,8 @@ public class Top extends LocalSpace {
 
   /** Two builds agree in this if they have computed the same times. */
   public int checksum() {
-    return rows().stream().flatMap(Top::timesIn)
+    return rows().stream()
+        .flatMap(Top::timesIn)
         .map(times -> Arrays.hashCode(times.narrow()) + Arrays.hashCode(times.wide()))
         .toList()
         .hashCode();

@@ -21,8 +21,9 @@ import meridian.rules.Weights;
 import org.junit.jupiter.api.Test;
 
 /**
- * A cell over made-up children, and its parent. Their vertices lie along a line, so that bounds rule
- * middles out as they do on roads, and lookups would meet few of the times that are compared here.
+ * A cell over made-up children, and its parent. Their vertices lie along a line, so that bounds
+ * rule middles out as they do on roads, and lookups would meet few of the times that are compared
+ * here.
  */
 class WideRepairTest {
   private static final long CELL = Names.cell(10, 3);
@@ -51,7 +52,12 @@ class WideRepairTest {
     Weights cell = space.weights(CELL);
     Weights root = space.weights(ROOT);
     return Stream.of(
-            cell.up(), cell.down(), space.clique(CELL, CELL), space.clique(ROOT, CELL), root.up(), root.down())
+            cell.up(),
+            cell.down(),
+            space.clique(CELL, CELL),
+            space.clique(ROOT, CELL),
+            root.up(),
+            root.down())
         .flatMapToLong(times -> IntStream.range(0, times.size()).mapToLong(times::get))
         .toArray();
   }
@@ -124,7 +130,8 @@ class WideRepairTest {
       long[] edge = edges.get(random.nextInt(edges.size()));
       edge[2] = random.nextInt(5000);
       return new Change(
-          CELL, new Edit.Traffic(new long[] {edge[0]}, new long[] {edge[1]}, new int[] {(int) edge[2]}));
+          CELL,
+          new Edit.Traffic(new long[] {edge[0]}, new long[] {edge[1]}, new int[] {(int) edge[2]}));
     }
 
     Edit.Retimed changeBlock(Edit.Reshaped child) {
@@ -134,14 +141,17 @@ class WideRepairTest {
       var entries = new BitSet();
       int column = random.nextBoolean() ? 0 : random.nextInt(columns);
       int end = Math.min(columns, column + (1 << random.nextInt(9)));
-      for (int row = random.nextInt(rows), left = 1 << random.nextInt(8); row < rows && left > 0; row++, left--) {
+      for (int row = random.nextInt(rows), left = 1 << random.nextInt(8);
+          row < rows && left > 0;
+          row++, left--) {
         entries.set(row * columns + column, row * columns + end);
         entries.clear(row * columns + Math.min(row, columns));
       }
       IntUnaryOperator edit = edit();
       entries.stream().forEach(at -> times[at] = edit.applyAsInt(times[at]));
       int[] changed = entries.stream().map(at -> times[at]).toArray();
-      return new Edit.Retimed(child.child(), entries.toLongArray(), new Times(changed, new long[0]));
+      return new Edit.Retimed(
+          child.child(), entries.toLongArray(), new Times(changed, new long[0]));
     }
 
     IntUnaryOperator edit() {

@@ -8,7 +8,9 @@ import blackboard.api.InPlace;
 import java.util.Arrays;
 import java.util.List;
 
-/** Reads the least times by an edge or through one child, a tile at a time, from the stored rows. */
+/**
+ * Reads the least times by an edge or through one child, a tile at a time, from the stored rows.
+ */
 final class DirectTimes {
   /** Vertices of one strip that also follow one another in a child's boundary. */
   private record Span(int position, int lane, int count) {}

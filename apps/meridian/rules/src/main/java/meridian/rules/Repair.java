@@ -364,7 +364,8 @@ final class Repair {
     }
   }
 
-  private static void listShifts(long[] shifts, int[] vertices, int first, int columns, Pairs pairs) {
+  private static void listShifts(
+      long[] shifts, int[] vertices, int first, int columns, Pairs pairs) {
     int row = 0;
     for (long shift : shifts) {
       for (int entry = Shifts.first(shift), end = Shifts.end(shift); entry != end; entry++) {

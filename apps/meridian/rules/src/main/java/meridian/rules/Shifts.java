@@ -44,7 +44,8 @@ final class Shifts {
       shifts = Arrays.copyOf(shifts, 2 * size);
     }
     shifts[size++] =
-        (long) (first << COUNT_BITS | (end - first)) << Integer.SIZE | Integer.toUnsignedLong(amount);
+        (long) (first << COUNT_BITS | (end - first)) << Integer.SIZE
+            | Integer.toUnsignedLong(amount);
     first = end;
   }
 

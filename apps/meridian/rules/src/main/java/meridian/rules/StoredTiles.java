@@ -8,8 +8,8 @@ import blackboard.api.InPlace;
 import blackboard.api.Vectors;
 
 /**
- * Translates between one of a wide cell's stored arrays and its tiles, for one strip of rows at a time. An
- * own vertex's row has its arcs, and a boundary vertex's has its entries of the clique.
+ * Translates between one of a wide cell's stored arrays and its tiles, for one strip of rows at a
+ * time. An own vertex's row has its arcs, and a boundary vertex's has its entries of the clique.
  */
 final class StoredTiles {
   private final InPlace.Ints stored;

@@ -9,8 +9,8 @@ import java.util.Arrays;
 
 /**
  * Tries own vertices as the middles of routes between two strips: those of a tile's rows, and those
- * of its columns. It leaves out each middle whose two legs at their least are longer than the tile's
- * longest time. A strip's vertices are neighbours on the map, so that is most of them.
+ * of its columns. It leaves out each middle whose two legs at their least are longer than the
+ * tile's longest time. A strip's vertices are neighbours on the map, so that is most of them.
  */
 final class TileProducts {
   private final int[] times;

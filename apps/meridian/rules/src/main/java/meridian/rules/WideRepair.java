@@ -13,9 +13,9 @@ import java.util.Optional;
  * Repairs a wide cell by recomputing only the tiles of its {@link TileGrid} that the changes can
  * reach (journal/wide-cells-in-tiles.md).
  *
- * <p>A tile is recomputed if an edge or a child's entry in it has changed, or if a changed arc makes
- * a triangle under it that was or is now as short. The bands of own vertices are settled in order,
- * and the clique last.
+ * <p>A tile is recomputed if an edge or a child's entry in it has changed, or if a changed arc
+ * makes a triangle under it that was or is now as short. The bands of own vertices are settled in
+ * order, and the clique last.
  *
  * <p>It is exact while all times stay below 2^30. Otherwise it gives up, having changed nothing.
  */
@@ -54,7 +54,8 @@ final class WideRepair {
 
   /** The limit follows the boundary's, so that tests of small graphs reach it. */
   static boolean suits(Shape shape) {
-    return shape.vertices().length >= Math.min(LEAST_VERTICES, shape.site().widestBoundary() * 3 / 4)
+    return shape.vertices().length
+            >= Math.min(LEAST_VERTICES, shape.site().widestBoundary() * 3 / 4)
         && Dense.fits(shape)
         && Math.max(shape.arcCount(), shape.cliqueSize()) <= Shifts.MOST_TIMES;
   }
@@ -66,8 +67,18 @@ final class WideRepair {
     times = room.filled(2 * sideInts + grid.strips() * AREA, NEVER);
     var ups = new ArcTiles(grid, times, 0);
     var downs = new ArcTiles(grid, times, sideInts);
-    up = new Side(true, new StoredTiles(shape, grid, stored.up(), times), ups, new TileProducts(grid, times, downs, ups));
-    down = new Side(false, new StoredTiles(shape, grid, stored.down(), times), downs, new TileProducts(grid, times, ups, downs));
+    up =
+        new Side(
+            true,
+            new StoredTiles(shape, grid, stored.up(), times),
+            ups,
+            new TileProducts(grid, times, downs, ups));
+    down =
+        new Side(
+            false,
+            new StoredTiles(shape, grid, stored.down(), times),
+            downs,
+            new TileProducts(grid, times, ups, downs));
     direct = new DirectTimes(shape, grid, stored.edges(), stored.children());
     clique = new StoredTiles(shape, grid, stored.clique(), times);
     stale = new boolean[grid.strips()][grid.strips()];
@@ -97,7 +108,8 @@ final class WideRepair {
   }
 
   private boolean isExact() {
-    return (direct.bitsSeen | up.stored.bitsSeen | down.stored.bitsSeen | clique.bitsSeen) >>> 30 == 0;
+    return (direct.bitsSeen | up.stored.bitsSeen | down.stored.bitsSeen | clique.bitsSeen) >>> 30
+        == 0;
   }
 
   private void read(Side side, int band) {
@@ -111,7 +123,8 @@ final class WideRepair {
   private void settleWithin(int band) {
     direct.read(band, band, turned);
     clearDiagonal(turned);
-    var _ = up.products.lower(turned, band, band, band, -1, up.products.longest(turned, band, band));
+    var _ =
+        up.products.lower(turned, band, band, band, -1, up.products.longest(turned, band, band));
     eliminate(turned);
     TileGrid.transpose(turned, fresh);
     adoptAboveDiagonal(up, band, turned);
@@ -123,7 +136,8 @@ final class WideRepair {
       for (int from = middle + 1; from < SIDE; from++) {
         long first = tile[from * SIDE + middle];
         for (int to = middle + 1; to < SIDE; to++) {
-          tile[from * SIDE + to] = (int) Math.min(tile[from * SIDE + to], first + tile[middle * SIDE + to]);
+          tile[from * SIDE + to] =
+              (int) Math.min(tile[from * SIDE + to], first + tile[middle * SIDE + to]);
         }
       }
     }

@@ -53,6 +53,8 @@ final class HeapBudget {
   private final Executor background;
   private final Account memory;
   private final AtomicBoolean looking = new AtomicBoolean();
+  private final HeapPrefault prefault =
+      new HeapPrefault(JvmFlags.isTight(Runtime.getRuntime().maxMemory()));
   private volatile long nextLookNanos = System.nanoTime();
   private volatile Optional<Verdict> full = Optional.empty();
 
@@ -75,6 +77,7 @@ final class HeapBudget {
     long now = System.nanoTime();
     if (now - nextLookNanos >= 0) {
       nextLookNanos = now + LOOK_GAP_NANOS;
+      prefault.followGrowth();
       if ((full.isPresent() || !surelyRoomy()) && looking.compareAndSet(false, true)) {
         background.execute(this::look);
       }

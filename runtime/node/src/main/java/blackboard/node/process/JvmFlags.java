@@ -48,16 +48,22 @@ public final class JvmFlags {
 
   /**
    * A run waits for whichever node is paused, and a pause that copies into untouched pages is five
-   * times as long. So on a small machine of its own a node takes its usual heap as it starts.
+   * times as long. So on a small machine of its own a node takes its usual heap as it starts. On a
+   * large one it keeps room to spare, which {@link HeapPrefault} touches between the pauses.
    */
   static List<String> forOnlyNode(long memoryBytes, int cores, String usersOptions) {
     List<String> flags = new ArrayList<>(forNode(memoryBytes, cores, usersOptions));
     long heapBytes = largeHeapBytes(memoryBytes);
     if (memoryBytes >= OPTIMIZING_BYTES
-        && heapBytes < 4 * AMPLE_HEAP_BYTES
+        && !isTight(heapBytes)
         && heapBytesIn(usersOptions).isEmpty()) {
       flags.add("-Xms" + megabytes(Math.min(heapBytes * 3 / 8, AMPLE_HEAP_BYTES)));
       flags.add("-XX:+AlwaysPreTouch");
+    }
+    if (memoryBytes >= OPTIMIZING_BYTES
+        && isTight(heapBytesIn(usersOptions).orElse(heapBytes))
+        && !usersOptions.contains("HeapFreeRatio")) {
+      flags.addAll(List.of("-XX:MinHeapFreeRatio=28", "-XX:MaxHeapFreeRatio=40"));
     }
     return flags;
   }
@@ -101,6 +107,11 @@ public final class JvmFlags {
     return flags;
   }
 
+  /** Whether a heap with this limit follows its data closely. */
+  static boolean isTight(long heapBytes) {
+    return heapBytes >= 4 * AMPLE_HEAP_BYTES;
+  }
+
   private static long largeHeapBytes(long memoryBytes) {
     return (memoryBytes - LARGE_OVERHEAD_BYTES) * 15 / 16;
   }
@@ -136,7 +147,7 @@ public final class JvmFlags {
 
   /** ZGC pauses less, but its heap gets no huge pages on a stock Linux, and tasks run slower. */
   private static List<String> large(long heapBytes) {
-    boolean tight = heapBytes >= 4 * AMPLE_HEAP_BYTES;
+    boolean tight = isTight(heapBytes);
     return List.of(
         "-XX:+UseG1GC",
         "-XX:MaxGCPauseMillis=20",
