@@ -2,12 +2,14 @@ package meridian.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.wire.codec.SplitValue;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import meridian.index.region.Errand;
 import meridian.index.region.Far;
+import meridian.rules.Weights;
 import org.junit.jupiter.api.Test;
 
 /** The trials of {@link RandomGraphsTest}, put to one region, whose neighbours come and go. */
@@ -51,6 +53,12 @@ class RandomRegionsTest {
     assertThat(Errand.class.getPermittedSubclasses())
         .allMatch(kind -> kind == Errand.Loan.class || errands.containsKey(kind));
     assertThat(errands.values()).allMatch(count -> count > GRAPHS);
+  }
+
+  /** A check in the constructor of one of their records would have them encoded in every run. */
+  @Test
+  void theTimesOfWideCellsArePatchedWithoutEncodingThem() {
+    assertThat(SplitValue.suits(Weights.class)).isTrue();
   }
 
   private void run(Trial trial) {

@@ -4,6 +4,7 @@ import blackboard.api.View;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
+import blackboard.wire.codec.SplitValue;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Patch;
 import blackboard.wire.space.Reply;
@@ -19,11 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The tuples at one key, over a span of versions. They are held only as records. A patch applies to
- * bytes, so the record is encoded again for it, which costs less than holding both.
+ * bytes, so the record is encoded again for it, if possible without its arrays of ints and longs.
  */
 public final class KeyRows<R> implements View<R> {
   private static final int OVERHEAD_BYTES = 200;
   private static final int ROW_OVERHEAD_BYTES = 64;
+
+  /** A smaller row stays in the processor's cache, where it is as quickly encoded whole. */
+  private static final int LEAST_SPLIT_BYTES = 16 << 10;
 
   /** A thread keeps no larger buffer. */
   private static final long MOST_SCRATCH_BYTES =
@@ -90,6 +94,13 @@ public final class KeyRows<R> implements View<R> {
     for (int i = 0; i < rows.length; i++) {
       Reply.Row row = fetched.get(i);
       rows[i] = row.row();
+      SplitValue split = before == null ? null : before.patchedApart(row, codec);
+      Object tuple = split == null ? null : split.decode();
+      if (split != null && tuple != null) {
+        tuples[i] = tuple;
+        weight += split.length() + ROW_OVERHEAD_BYTES;
+        continue;
+      }
       byte[] bytes = row.bytes();
       int length = bytes.length;
       if (row.patch()) {
@@ -117,6 +128,18 @@ public final class KeyRows<R> implements View<R> {
     this.oddBytes = odd.isEmpty() ? Map.of() : odd;
     this.weightBytes = weight;
     this.rowZero = search(0);
+  }
+
+  /** Patches a large row without encoding its arrays. It returns null for any other change. */
+  private @Nullable SplitValue patchedApart(Reply.Row change, Codec<Object> codec) {
+    if (!change.patch() || weightBytes < LEAST_SPLIT_BYTES || oddBytes.containsKey(change.row())) {
+      return null;
+    }
+    Object tuple = Objects.requireNonNull(search(change.row()));
+    if (!SplitValue.suits(tuple.getClass())) return null;
+    var split = new SplitValue(codec, tuple);
+    Patch.applyInPlace(split, change.bytes());
+    return split;
   }
 
   /** A row as it is stored, in this thread's buffer. */

@@ -7,10 +7,18 @@ import blackboard.wire.space.Key;
 import blackboard.wire.space.Patch;
 import blackboard.wire.space.Reply;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.function.BiFunction;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class KeyRowsTest {
@@ -40,6 +48,79 @@ class KeyRowsTest {
     for (int i = 0; i < marks.length; i++) {
       assertThat(versions.get(i).find(7).orElseThrow().bytes()).isEqualTo(page(marks[i]).bytes());
     }
+  }
+
+  record Inner(int[] ints, long[] longs) {}
+
+  record Mixed(long key, int[] first, String text, List<Inner> inner, Optional<Inner> last) {}
+
+  private static KeyRows<Object> patched(
+      KeyRows<Object> rows, Class<?> type, byte[] from, byte[] to) {
+    List<Reply.Row> patch = List.of(new Reply.Row(0, true, Patch.between(from, to)));
+    return new KeyRows<>(KEY, Codec.ofType(type), rows.fromVersion + 1, patch, rows);
+  }
+
+  private static KeyRows<Object> fetched(Class<?> type, byte[] bytes) {
+    return new KeyRows<>(KEY, Codec.ofType(type), 0, List.of(new Reply.Row(0, false, bytes)), null);
+  }
+
+  /** Its encoding always has one length, though elements may move from one array to another. */
+  private static Mixed mixed(Random random) {
+    int moved = random.nextInt(8) == 0 ? random.nextInt(4) : 0;
+    int mask = random.nextBoolean() ? 0x0100 : -1;
+    IntSupplier word = () -> random.nextInt(4) == 0 ? random.nextInt() & mask : -1;
+    LongSupplier pair = () -> (long) word.getAsInt() << 32 ^ word.getAsInt();
+    BiFunction<Integer, Integer, Inner> inner =
+        (ints, longs) ->
+            new Inner(
+                IntStream.generate(word).limit(ints).toArray(),
+                LongStream.generate(pair).limit(longs).toArray());
+    return new Mixed(
+        pair.getAsLong(),
+        IntStream.generate(word).limit(9).toArray(),
+        random.nextBoolean() ? "abc".repeat(6000) : "abd" + "abc".repeat(5999),
+        List.of(inner.apply(2 * moved, 3 - moved), inner.apply(5, 0)),
+        Optional.of(inner.apply(1, 2)));
+  }
+
+  @Test
+  void everyVersionOfARowWithArraysIsExactWhereverItsPatchesFall() {
+    var random = new Random(3);
+    Codec<Object> codec = Codec.ofType(Mixed.class);
+    List<byte[]> bytes = Stream.generate(() -> codec.encode(mixed(random))).limit(1000).toList();
+    var versions = new ArrayList<>(List.of(fetched(Mixed.class, bytes.getFirst())));
+    for (int i = 1; i < bytes.size(); i++) {
+      versions.add(patched(versions.getLast(), Mixed.class, bytes.get(i - 1), bytes.get(i)));
+    }
+    for (int i = 0; i < bytes.size(); i++) {
+      assertThat(codec.encode(versions.get(i).find(0).orElseThrow())).isEqualTo(bytes.get(i));
+      assertThat(versions.get(i).weightBytes).isEqualTo(versions.getFirst().weightBytes);
+    }
+  }
+
+  private static byte[] inner(int... ints) {
+    return Codec.of(Inner.class).encode(new Inner(ints, new long[3000]));
+  }
+
+  @Test
+  void versionsShareTheArraysThatAPatchLeavesAlone() {
+    KeyRows<Object> first = fetched(Inner.class, inner(1, 2));
+    var after = (Inner) patched(first, Inner.class, inner(1, 2), inner(1, 3)).find(0).orElseThrow();
+    assertThat(after.longs()).isSameAs(((Inner) first.find(0).orElseThrow()).longs());
+  }
+
+  record Sorted(int[] ints, long[] longs) {
+    Sorted {
+      Arrays.sort(ints);
+    }
+  }
+
+  @Test
+  void aRecordThatChangesItsArrayInPlaceIsPatchedFromItsOwnBytes() {
+    KeyRows<Object> rows = fetched(Sorted.class, inner(1, 2, 3));
+    rows = patched(rows, Sorted.class, inner(1, 2, 3), inner(9, 2, 3));
+    rows = patched(rows, Sorted.class, inner(9, 2, 3), inner(8, 2, 3));
+    assertThat(((Sorted) rows.find(0).orElseThrow()).ints()).containsExactly(2, 3, 8);
   }
 
   /** Reading it loses something, so encoding it again gives other bytes. */

@@ -25,6 +25,9 @@ public final class Input {
   /** If there is one, it takes the arrays of ints and longs. */
   @Nullable Outline outline;
 
+  /** If there is one, it has the arrays of ints and longs, which the bytes lack. */
+  @Nullable SplitValue split;
+
   public Input(byte[] bytes) {
     this(bytes, 0, bytes.length);
   }

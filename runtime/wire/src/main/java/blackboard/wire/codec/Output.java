@@ -7,6 +7,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Growable bytes. {@link Input} has a method of the same name to read back each kind of value. */
 public final class Output {
@@ -25,6 +26,9 @@ public final class Output {
 
   /** Whether all NaNs in arrays are written alike, for bytes that are compared and not stored. */
   boolean oneNaN;
+
+  /** If there is one, it takes the arrays of ints and longs. */
+  @Nullable SplitValue split;
 
   public Output() {
     this(64);

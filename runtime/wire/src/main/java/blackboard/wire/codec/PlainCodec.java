@@ -87,8 +87,16 @@ final class PlainCodec extends Codec<Object> {
       }
       case SHORTS -> out.elements(((short[]) value).length, 2).asShortBuffer().put((short[]) value);
       case CHARS -> out.elements(((char[]) value).length, 2).asCharBuffer().put((char[]) value);
-      case INTS -> out.elements(((int[]) value).length, 4).asIntBuffer().put((int[]) value);
-      case LONGS -> out.elements(((long[]) value).length, 8).asLongBuffer().put((long[]) value);
+      case INTS -> {
+        var array = (int[]) value;
+        if (out.split != null) out.split.leaveOut(array, array.length, Integer.BYTES);
+        else out.elements(array.length, Integer.BYTES).asIntBuffer().put(array);
+      }
+      case LONGS -> {
+        var array = (long[]) value;
+        if (out.split != null) out.split.leaveOut(array, array.length, Long.BYTES);
+        else out.elements(array.length, Long.BYTES).asLongBuffer().put(array);
+      }
       case FLOATS -> {
         var array = (float[]) value;
         var room = out.elements(array.length, 4);
@@ -152,6 +160,9 @@ final class PlainCodec extends Codec<Object> {
         if (PackedArrays.comesNext(in)) {
           yield PackedArrays.ints(in);
         }
+        if (in.split != null) {
+          yield in.split.putBack(in, int.class);
+        }
         var from = in.elements(4).asIntBuffer();
         var array = new int[from.remaining()];
         from.get(array);
@@ -163,6 +174,9 @@ final class PlainCodec extends Codec<Object> {
         }
         if (PackedArrays.comesNext(in)) {
           yield PackedArrays.longs(in);
+        }
+        if (in.split != null) {
+          yield in.split.putBack(in, long.class);
         }
         var from = in.elements(8).asLongBuffer();
         var array = new long[from.remaining()];

@@ -2,6 +2,7 @@ package blackboard.wire.space;
 
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
+import blackboard.wire.codec.SplitValue;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -175,6 +176,12 @@ public final class Patch {
     walk(patch, 0, length, row, 1);
   }
 
+  /** The same for a row that is held as a value. */
+  public static void applyInPlace(SplitValue row, byte[] patch) {
+    int length = row.length();
+    walk(patch, 0, length, length < WORD ? 0 : row.word(length - WORD), row, 1);
+  }
+
   /** Changes a row by the next patch of an input, or else throws and leaves it as it was. */
   public static void applyNext(Input in, byte[] row) {
     int start = in.position();
@@ -194,9 +201,18 @@ public final class Patch {
 
   /** Adds or subtracts a patch's amounts, and returns where the patch ends. */
   private static int walk(byte[] patch, int offset, int length, byte[] row, int sign) {
-    // The last word may overlap the one before it, so it is read before that one changes.
+    return walk(patch, offset, length, length < WORD ? 0 : word(row, length - WORD), row, sign);
+  }
+
+  /**
+   * The last word may overlap the one before it, so it is read before that one changes.
+   *
+   * @param row is bytes or a {@link SplitValue}; an interface over both made patching a quarter
+   *     slower
+   */
+  private static int walk(
+      byte[] patch, int offset, int length, int lastWord, Object row, int sign) {
     int last = length - WORD;
-    int lastWord = last < 0 ? 0 : word(row, last);
     int[] recent = new int[SLOTS];
     int done = 0;
     int next = offset;
@@ -227,7 +243,13 @@ public final class Patch {
           recent[slot(amount)] = amount;
         }
         int at = Math.min(done + (int) gap, last);
-        WORDS.set(row, at, (at == last ? lastWord : word(row, at)) + sign * amount);
+        if (row instanceof byte[] bytes) {
+          WORDS.set(bytes, at, (at == last ? lastWord : word(bytes, at)) + sign * amount);
+        } else if (at == last) {
+          ((SplitValue) row).setWord(at, lastWord + sign * amount);
+        } else {
+          ((SplitValue) row).add(at, sign * amount);
+        }
         done = at + WORD;
       }
     } catch (IndexOutOfBoundsException e) {
