@@ -22,4 +22,4 @@ Freshness was 598 ms at the median, **2,458 at the p99** and 3,752 at worst. No 
 | 149 | nothing known | 1,089 | no run was cut |
 | 159 | nothing known | 645 | no run was cut |
 
-The coordinator asks again every 750 ms at this size, so these look like one or two lost messages each. Nodes also called themselves slow 610 times, and handed over their leads.
+The coordinator asks again every 450 ms at this size, so these look like lost messages. Nodes also called themselves slow 610 times, and handed over their leads.
