@@ -2,10 +2,12 @@ package meridian.index;
 
 import blackboard.client.Digest;
 import java.util.List;
+import meridian.index.search.Ascent;
 import meridian.rules.Names;
 import meridian.rules.Shape;
 import meridian.rules.Times;
 import meridian.rules.Weights;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cell's two rows, with direct references to the parts that a climb reads. Each step from a
@@ -43,6 +45,9 @@ public final class CellRows extends Digest {
 
   private final int[] down;
 
+  /** An ascent never changes, so threads may race for this. */
+  private @Nullable Ascent ascent;
+
   CellRows(Shape shape, Weights weights) {
     this.shape = shape;
     this.weights = weights;
@@ -64,6 +69,21 @@ public final class CellRows extends Digest {
     arcCount = weights.up().size();
     up = weights.up().narrow();
     down = weights.down().narrow();
+  }
+
+  /** The way from its boundary through its parent. */
+  public Ascent ascent(CellRows parent, Tables tables) {
+    Ascent known = ascent;
+    if (known == null || !known.fits(parent)) {
+      known = tables.ascent(cell).through(parent, cell);
+      ascent = known;
+    }
+    return known;
+  }
+
+  /** What {@link #ascent} last gave, and so is likely to give next. */
+  public @Nullable Ascent lastAscent() {
+    return ascent;
   }
 
   /** Where the vertices of a group that are lower than {@code limit} end. */

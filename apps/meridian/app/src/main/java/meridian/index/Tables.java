@@ -8,6 +8,7 @@ import meridian.index.region.Borrowing;
 import meridian.index.region.Directory;
 import meridian.index.region.Far;
 import meridian.index.region.Territory;
+import meridian.index.search.Ascent;
 import meridian.index.search.KeptClimbs;
 import meridian.index.search.KeptLengths;
 import meridian.index.traffic.Segment;
@@ -95,6 +96,10 @@ public interface Tables {
     return null;
   }
 
+  default Ascent.Kept ascent(long cell) {
+    return new Ascent.Kept();
+  }
+
   default Ids ids(long pageKey) {
     return new Ids(require(IdPage.class, pageKey));
   }
@@ -145,6 +150,18 @@ public interface Tables {
     public CellGeometry geometry(long cell) {
       CellGeometry cached = view.digest(CellGeometry.RECIPE, Names.key(cell));
       return cached != null ? cached : Tables.super.geometry(cell);
+    }
+
+    @Override
+    public Ascent.Kept ascent(long cell) {
+      Ascent.Kept kept = view.digest(Ascent.Kept.RECIPE, Names.key(cell));
+      return kept != null ? kept : Tables.super.ascent(cell);
+    }
+
+    @Override
+    public Places places(long cell) {
+      CellPlaces cached = view.digest(CellPlaces.RECIPE, Names.key(cell));
+      return cached != null ? cached.places : Tables.super.places(cell);
     }
 
     @Override

@@ -16,6 +16,9 @@ import meridian.index.build.CellTree;
 import meridian.index.build.Depot;
 import meridian.index.build.Register;
 import meridian.index.build.Share;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import meridian.index.search.Ascent;
 import meridian.index.search.KeptClimbs;
 import meridian.rules.Clique;
 import meridian.rules.Names;
@@ -28,6 +31,11 @@ public class Interpreter extends LocalSpace implements Tables {
   static final int PARTITIONS = Integer.getInteger("partitions", 16);
 
   volatile KeptClimbs climbs = new KeptClimbs();
+
+  private volatile Map<Long, CellRows> cells = new ConcurrentHashMap<>();
+
+  /** A mirror keeps a cell's ascent while the cell's own shape stays, and these stay even longer. */
+  private final Map<Long, Ascent.Kept> ascents = new ConcurrentHashMap<>();
 
   /** Loads a graph as the loader would. */
   public void load(Graph graph, List<Origin> origins, CellTree.Sizes sizes) {
@@ -54,6 +62,17 @@ public class Interpreter extends LocalSpace implements Tables {
   @Override
   protected void changed() {
     climbs = new KeptClimbs();
+    cells = new ConcurrentHashMap<>();
+  }
+
+  @Override
+  public CellRows cell(long cell) {
+    return cells.computeIfAbsent(cell, Tables.super::cell);
+  }
+
+  @Override
+  public Ascent.Kept ascent(long cell) {
+    return ascents.computeIfAbsent(cell, _ -> new Ascent.Kept());
   }
 
   @Override

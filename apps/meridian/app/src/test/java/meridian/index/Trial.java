@@ -169,6 +169,10 @@ final class Trial {
     for (long to : targets) {
       reference.check(index.route(origin.name(), to, true), origin.vertices(), to, times);
     }
+    // By now the origin counts as busy, and its times are found in another way.
+    for (long to : targets) {
+      assertThat(index.route(origin.name(), to, false).time()).isEqualTo(times.getOrDefault(to, Route.UNREACHABLE));
+    }
     Map<Long, Long> reached = new HashMap<>();
     int most = 1 + random.nextInt(60);
     OptionalLong next = OptionalLong.empty();

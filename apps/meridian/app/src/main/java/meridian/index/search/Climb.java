@@ -23,36 +23,45 @@ public final class Climb {
    *
    * @param labels may go on past the cell's vertices; an open cell is large and is not swept, so
    *     there they are only those of the vertices at which the climb came in
-   * @param entry the lowest vertex at which the climb came in
-   * @param child which of the cell's children the climb came through; if there is one but no step
-   *     {@code below}, it is in another region
+   * @param ascent from the child that the climb came through; if there is one but no step {@code
+   *     below}, that child is in another region
    * @param seeds the vertices at which the climb began, if it did so in this cell
    * @param seedTimes the labels with which those began
    */
   public record Step(
       CellRows rows,
       long[] labels,
-      int entry,
       @Nullable Step below,
-      int child,
+      @Nullable Ascent ascent,
       int[] seeds,
       long[] seedTimes) {
     private static final int[] NO_SEEDS = {};
 
-    Step(CellRows rows, long[] labels, int entry, @Nullable Step below, int child) {
-      this(rows, labels, entry, below, child, NO_SEEDS, Terminal.NONE.times());
+    Step(CellRows rows, long[] labels, @Nullable Step below, Ascent ascent) {
+      this(rows, labels, below, ascent, NO_SEEDS, Terminal.NONE.times());
     }
 
     /** Begins in a cell. {@code unreached} is asked for labels unless that is open. */
     static Step first(
         CellRows rows, int[] seeds, long[] times, Function<CellRows, long[]> unreached) {
       long[] labels = rows.open ? times : unreached.apply(rows);
-      int entry = Integer.MAX_VALUE;
       for (int i = 0; i < seeds.length && !rows.open; i++) {
         labels[seeds[i]] = times[i];
-        entry = Math.min(entry, seeds[i]);
       }
-      return new Step(rows, labels, entry, null, -1, seeds, times);
+      return new Step(rows, labels, null, null, seeds, times);
+    }
+
+    /** Which of the cell's children the climb came through, or -1. */
+    public int child() {
+      return ascent == null ? -1 : ascent.child;
+    }
+
+    int lowestSeed() {
+      int lowest = Integer.MAX_VALUE;
+      for (int seed : seeds) {
+        lowest = Math.min(lowest, seed);
+      }
+      return lowest;
     }
 
     public Shape shape() {
@@ -72,13 +81,13 @@ public final class Climb {
       if (!rows.open) {
         return label;
       }
-      return child < 0 ? seeds[label] : rows.childVertices[rows.childStart[child] + label];
+      return ascent == null ? seeds[label] : ascent.plan[label];
     }
 
     /** Of a vertex that has one. */
     long labelOf(int vertex) {
       return labels[
-          !rows.open ? vertex : child < 0 ? seedAt(vertex) : shape().positionIn(child, vertex)];
+          !rows.open ? vertex : ascent == null ? seedAt(vertex) : shape().positionIn(child(), vertex)];
     }
 
     /** Which of the seeds a vertex is, or -1. */
@@ -98,7 +107,7 @@ public final class Climb {
 
     /** A vertex's number in the step below, if it had its label there already, and else -1. */
     int sameBelow(int vertex) {
-      int position = below == null ? -1 : shape().positionIn(child, vertex);
+      int position = below == null ? -1 : shape().positionIn(child(), vertex);
       return below != null
               && position >= 0
               && below.labels[below.rows.own + position] == labelOf(vertex)
@@ -175,55 +184,45 @@ public final class Climb {
   private Step first(Terminal end, Far.@Nullable Start far) {
     if (far != null) {
       Far.Entrance entrance = far.await();
-      CellRows parent = touched(entrance.parent().cell());
+      CellRows parent = tables.cell(entrance.parent().cell());
+      long child = parent.childCells[entrance.child()];
       least = Arrays.stream(entrance.labels()).min().orElse(Times.NEVER);
-      return entered(parent, entrance.child(), entrance.labels(), 0, null);
+      return entered(parent, tables.ascent(child).through(parent, child), entrance.labels(), 0, null);
     }
-    CellRows home = touched(end.cell());
+    CellRows home = tables.cell(end.cell());
+    scratch.touched += Touch.forClimb(home, forward);
+    lookAhead(home);
     Step first = Step.first(home, end.locals(home), end.times(), this::labelsFor);
-    scratch.touched += Touch.forSweep(home, forward, first.entry);
+    scratch.touched += Touch.forSweep(home, forward, first.lowestSeed());
     return first;
   }
 
   private Step above(Step below) {
-    CellRows parent = touched(below.rows.parent);
-    int child = Arrays.binarySearch(parent.childCells, below.rows.cell);
-    return entered(parent, child, below.labels, below.rows.own, below);
+    CellRows child = below.rows;
+    CellRows parent = ahead != null && ahead.cell == child.parent ? ahead : tables.cell(child.parent);
+    return entered(parent, child.ascent(parent, tables), below.labels, child.own, below);
   }
 
-  private CellRows touched(long cell) {
-    CellRows rows = ahead;
-    if (rows == null || rows.cell != cell) {
-      rows = tables.cell(cell);
-      scratch.touched += Touch.forClimb(rows, forward);
-    }
-    // The waits for the next cell pass while this one's arrays come in.
-    CellRows next = rows.parent == Names.NO_CELL ? null : tables.cellAtHand(rows.parent);
-    if (next != null) {
-      scratch.touched += Touch.forClimb(next, forward);
-    }
-    ahead = next;
-    return rows;
+  /** The waits for the next cell pass while this one's arrays come in. */
+  private void lookAhead(CellRows rows) {
+    scratch.touched += Touch.forPlan(rows.lastAscent());
+    ahead = rows.parent == Names.NO_CELL ? null : tables.cellAtHand(rows.parent);
   }
 
   /** A cell with the labels of one child's boundary, which begin at an offset. */
   private Step entered(
-      CellRows parent, int child, long[] boundary, int offset, @Nullable Step below) {
-    int entry = Integer.MAX_VALUE;
-    int first = parent.childStart[child];
-    int size = parent.childStart[child + 1] - first;
+      CellRows parent, Ascent ascent, long[] boundary, int offset, @Nullable Step below) {
     if (parent.open) {
-      long[] few = Arrays.copyOfRange(boundary, offset, offset + size);
-      return new Step(parent, few, entry, below, child);
+      long[] few = Arrays.copyOfRange(boundary, offset, offset + ascent.width);
+      return new Step(parent, few, below, ascent);
     }
+    lookAhead(parent);
+    scratch.touched += Touch.forSweep(ascent, parent.narrowTimes(forward));
     long[] labels = labelsFor(parent);
-    for (int i = 0; i < size; i++) {
-      int vertex = parent.childVertices[first + i];
-      labels[vertex] = boundary[offset + i];
-      entry = Math.min(entry, vertex);
+    for (int i = 0; i < ascent.width; i++) {
+      labels[ascent.plan[i]] = boundary[offset + i];
     }
-    scratch.touched += Touch.forSweep(parent, forward, entry);
-    return new Step(parent, labels, entry, below, child);
+    return new Step(parent, labels, below, ascent);
   }
 
   private long[] labelsFor(CellRows rows) {
@@ -232,7 +231,7 @@ public final class Climb {
 
   private Step keep(Step step, KeptClimbs.Kept origin) {
     if (!step.rows.open) {
-      Sweep.run(step.rows, forward, step.labels, step.entry, keptBound, scratch);
+      Sweep.run(step, forward, keptBound, scratch);
     }
     origin.offer(step);
     return step;
@@ -273,7 +272,7 @@ public final class Climb {
   /** Settles the top cell, as far as labels below a bound go. */
   public void sweep(long bound) {
     if (kept == null) {
-      Sweep.run(top.rows, forward, top.labels, top.entry, bound, scratch);
+      Sweep.run(top, forward, bound, scratch);
     }
   }
 
@@ -337,7 +336,7 @@ public final class Climb {
 
   private static Hop entranceTo(Step step, int vertex) {
     long label = step.labelOf(vertex);
-    if (step.below != null || step.child < 0) {
+    if (step.below != null || step.child() < 0) {
       throw new IllegalStateException(
           "no arc gives vertex "
               + vertex
@@ -346,6 +345,6 @@ public final class Climb {
               + " its time "
               + label);
     }
-    return new Hop(step.shape(), ~step.child, vertex, label);
+    return new Hop(step.shape(), ~step.child(), vertex, label);
   }
 }

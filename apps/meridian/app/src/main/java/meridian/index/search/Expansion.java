@@ -94,13 +94,24 @@ abstract class Expansion {
   private boolean inChild(Shape shape, int from, int to, long time) {
     long[] children = shape.children().cells();
     for (int child = 0; child < children.length; child++) {
-      int first = shape.positionIn(child, from);
-      int second = first < 0 ? -1 : shape.positionIn(child, to);
+      int first = positionIn(shape.children(), child, from);
+      int second = first < 0 ? -1 : positionIn(shape.children(), child, to);
       if (second >= 0 && tryBelow(children[child], first, second, time)) {
         return true;
       }
     }
     return false;
+  }
+
+  /** A binary search would have to wait for the name of each vertex that it passes. */
+  private static int positionIn(Shape.Children children, int child, int vertex) {
+    int first = children.start()[child];
+    for (int i = first, end = children.start()[child + 1]; i < end; i++) {
+      if (children.vertices()[i] == vertex) {
+        return i - first;
+      }
+    }
+    return -1;
   }
 
   /** Finds the edges of a route with this time between two of a cell's boundary, if it has one. */

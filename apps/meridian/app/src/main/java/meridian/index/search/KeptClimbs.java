@@ -6,6 +6,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
+import meridian.index.Tables;
 import meridian.rules.Names;
 import meridian.rules.Standing;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +21,21 @@ public final class KeptClimbs {
 
   private static final int ORIGIN_BYTES = 512;
   private static final int STEP_BYTES = 64;
+  private static final int BUSY_LOOKUPS = 8;
+  private static final int SLOTS = 251;
 
   /** One origin and its steps, each settled as far as the origin's limit. */
   public final class Kept {
     private final Standing origin;
     private final AtomicReferenceArray<Climb.Step> steps =
         new AtomicReferenceArray<>(Names.MAX_LEVEL + 1);
+
+    /** Each cell has one slot, and displaces whatever is there. */
+    private Arrivals.@Nullable AtBoundary @Nullable [] arrivals;
+
+    private int lookups;
+
+    private volatile Climb.@Nullable Step summit;
 
     private Kept(Standing origin) {
       this.origin = origin;
@@ -37,6 +47,42 @@ public final class KeptClimbs {
 
     Climb.@Nullable Step stepIn(long cell) {
       return steps.get(Names.level(cell));
+    }
+
+    /** The last step of its whole climb. */
+    Climb.Step summit(Tables tables, long bound) {
+      Climb.Step known = summit;
+      if (known == null) {
+        known = new Climb(tables, this, bound, null, Scratch.FORWARD.get()).finish(bound).top();
+        summit = known;
+      }
+      return known;
+    }
+
+    /** Counts a lookup, roughly, and says whether more are likely to follow in this run. */
+    boolean isBusy() {
+      return (lookups >= BUSY_LOOKUPS || ++lookups >= BUSY_LOOKUPS) && freeBytes.get() >= 0;
+    }
+
+    Arrivals.@Nullable AtBoundary arrivalsAt(long cell) {
+      var slots = arrivals;
+      Arrivals.AtBoundary known = slots == null ? null : slots[slotOf(cell)];
+      return known != null && known.cell() == cell ? known : null;
+    }
+
+    void offer(Arrivals.AtBoundary found) {
+      var slots = arrivals;
+      if (take(STEP_BYTES + (long) Long.BYTES * (found.times().length + (slots == null ? SLOTS : 0)))) {
+        if (slots == null) {
+          slots = new Arrivals.AtBoundary[SLOTS];
+          arrivals = slots;
+        }
+        slots[slotOf(found.cell())] = found;
+      }
+    }
+
+    private static int slotOf(long cell) {
+      return Names.number(cell) % SLOTS;
     }
 
     void offer(Climb.Step step) {

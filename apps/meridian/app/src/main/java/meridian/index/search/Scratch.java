@@ -20,6 +20,7 @@ public final class Scratch {
 
   private final long[][] labelsByLevel = new long[LEVELS][];
   private long[] row = EMPTY;
+  private int[] ints = {};
 
   /** Where the sums of {@link Touch} go. */
   int touched;
@@ -37,6 +38,14 @@ public final class Scratch {
     }
     Arrays.fill(labelsByLevel[level], 0, size, Times.NEVER);
     return labelsByLevel[level];
+  }
+
+  /** Room for at least this many ints. */
+  int[] ints(int size) {
+    if (ints.length < size) {
+      ints = new int[2 * size];
+    }
+    return ints;
   }
 
   /** Room for at least this many times. */

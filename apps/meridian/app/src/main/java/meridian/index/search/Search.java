@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class Search {
   private static final long NOT_FOUND = -1;
 
+  /** To sweep a lower cell costs less than to look for a bound first. */
+  private static final int FIRST_LARGE_LEVEL = 3;
+
   private final Tables tables;
   private final @Nullable Far far;
   private final long mostWork;
@@ -72,12 +75,23 @@ public final class Search {
   /** The route from an origin of one vertex, whose limit is this search's bound. */
   public Route from(KeptClimbs.Kept origin, Terminal to) {
     long from = origin.origin().members()[0];
+    long bound = best;
+    if (far == null && bound < Times.NEVER && origin.isBusy()) {
+      Climb.Step summit = origin.summit(tables, bound);
+      if (!summit.rows().open) {
+        long time = new Arrivals(tables, origin, summit, bound).timeTo(to);
+        if (time == bound || detail == Route.Detail.NONE) {
+          return time == bound ? Route.NONE : new Route(time);
+        }
+        best = time + 1;
+      }
+    }
     Far.Start afar = farStart(from, to);
     Climb back =
         afar == null || origin.stepIn(afar.cell()) != null
             ? climbTo(to)
             : climbWhileAsking(afar, to);
-    Climb out = new Climb(tables, origin, best, afar, Scratch.FORWARD.get());
+    Climb out = new Climb(tables, origin, bound, afar, Scratch.FORWARD.get());
     return between(out, back, Terminal.of(from), to);
   }
 
@@ -117,7 +131,7 @@ public final class Search {
         leaveIfLong(next);
         next.sweep(room);
         promising = next.ascend(room);
-        boundByBoundaries(out.top().below(), back.top().below());
+        boundByBoundaries(out, back);
       }
     }
     return promising
@@ -163,33 +177,38 @@ public final class Search {
    * Two near places on either side of a high cut meet only in a high cell. But their low cells both
    * border that cut, which shows how long the route can be before the large cells are swept.
    */
-  private void boundByBoundaries(Climb.@Nullable Step one, Climb.@Nullable Step other) {
-    if (one == null || other == null || Names.level(one.rows().cell) == 0) {
+  private void boundByBoundaries(Climb out, Climb back) {
+    Climb.Step one = out.top().below();
+    Climb.Step other = back.top().below();
+    if (one == null || other == null || out.cell() == back.cell() || Math.min(out.level(), back.level()) < FIRST_LARGE_LEVEL) {
       return;
     }
     long[] names = one.rows().vertices;
     long[] otherNames = other.rows().vertices;
-    int i = one.rows().own;
-    int j = other.rows().own;
-    while (i < names.length && j < otherNames.length) {
+    // Names ascend with their cells, and a vertex that both share lies above both.
+    long lowest = Names.vertex(Math.max(out.cell(), back.cell()), 0);
+    int i = one.rows().real - 1;
+    int j = other.rows().real - 1;
+    while (i >= one.rows().own && j >= other.rows().own && Math.min(names[i], otherNames[j]) >= lowest) {
       int order = Long.compare(names[i], otherNames[j]);
       if (order == 0) {
         best = Math.min(best, one.labels()[i] + other.labels()[j] + 1);
       }
-      i += order <= 0 ? 1 : 0;
-      j += order >= 0 ? 1 : 0;
+      i -= order >= 0 ? 1 : 0;
+      j -= order <= 0 ? 1 : 0;
     }
   }
 
-  /** A far start has no step below, so its labels give that bound as they come in. */
+  /** Climbs that come in from two children give such a bound where they share a vertex. */
   private void boundByEntrance(Climb.Step ahead, Climb.Step behind) {
-    for (int vertex = 0, size = ahead.size(); vertex < size; vertex++) {
-      best = Math.min(best, ahead.labels()[vertex] + behind.labels()[vertex] + 1);
+    Ascent ascent = behind.ascent();
+    for (int i = 0; ascent != null && i < ascent.width; i++) {
+      best = Math.min(best, ahead.labels()[ascent.plan[i]] + behind.labels()[ascent.plan[i]] + 1);
     }
   }
 
   private void sweepTogether(Climb out, Climb back) {
-    if (out.top().below() == null && out.top().child() >= 0) {
+    if (out.top().below() == null || out.top().child() != back.top().child()) {
       boundByEntrance(out.top(), back.top());
     }
     out.sweep(best - back.least());

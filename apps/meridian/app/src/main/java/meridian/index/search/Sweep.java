@@ -10,49 +10,91 @@ final class Sweep {
   private static final boolean IN_VECTORS =
       ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent() && VectorSweep.LANES >= 4;
 
-  private static final int SHORTEST_VECTOR_ROW = 8;
+  private static final int FEWEST_VECTOR_ROWS = 3;
 
-  private Sweep() {}
+  private final CellRows cell;
+  private final boolean forward;
+  private final int[] narrow;
+  private final long[] labels;
+  private final long bound;
+  private final Scratch scratch;
 
-  /** Follows the arcs of every vertex from {@code entry} on whose label is below a bound. */
-  static void run(
-      CellRows cell, boolean forward, long[] labels, int entry, long bound, Scratch scratch) {
-    int[] narrow = cell.narrowTimes(forward);
-    int own = cell.own;
-    int vertex = entry;
-    while (vertex < own) {
-      int rows = 1;
-      long label = labels[vertex];
-      if (label < bound) {
-        int start = cell.start[vertex];
-        int count = cell.start[vertex + 1] - start;
-        boolean grouped = count >= SHORTEST_VECTOR_ROW && cell.joined[vertex + 1];
-        boolean inVectors = IN_VECTORS && narrow.length > 0;
-        // A cell's first row goes alone, and the rest of its group, often all the cell, follows.
-        if (inVectors && grouped && start >= VectorSweep.LANES) {
-          rows = cell.groupEnd(vertex, own) - vertex;
-          long[] lined = scratch.row(count + VectorSweep.LANES);
-          VectorSweep.run(cell, vertex, rows, narrow, labels, bound, lined);
-        } else if (!inVectors && grouped && count > Times.LONG_ROW) {
-          int limit = Math.min(own, vertex + count - Times.LONG_ROW + 1);
-          rows = (cell.groupEnd(vertex, limit) - vertex) / 2 * 2;
-          Times times = cell.times(forward);
-          block(cell.shape.arcs(), vertex, rows, times, labels, bound, scratch.row(count));
-        } else if (narrow.length > 0) {
-          relax(narrow, start, count, label, cell.heads, cell.headAt[vertex], labels);
-        } else {
-          cell.times(forward).relax(start, count, label, cell.heads, cell.headAt[vertex], labels);
-        }
-      }
-      vertex += rows;
+  private Sweep(Climb.Step step, boolean forward, long bound, Scratch scratch) {
+    this.cell = step.rows();
+    this.forward = forward;
+    this.narrow = cell.narrowTimes(forward);
+    this.labels = step.labels();
+    this.bound = bound;
+    this.scratch = scratch;
+  }
+
+  /** Follows the arcs of every vertex whose label is below a bound. */
+  static void run(Climb.Step step, boolean forward, long bound, Scratch scratch) {
+    var sweep = new Sweep(step, forward, bound, scratch);
+    Ascent ascent = step.ascent();
+    if (ascent == null) {
+      sweep.from(step.lowestSeed());
+    } else {
+      sweep.along(ascent);
     }
   }
 
-  private static void relax(
-      int[] times, int first, int count, long base, int[] heads, int firstHead, long[] labels) {
+  private void from(int lowest) {
+    int vertex = lowest;
+    while (vertex < cell.own) {
+      int end = vertex + 1;
+      if (labels[vertex] < bound) {
+        end = cell.groupEnd(vertex, cell.own);
+        int start = cell.start[vertex];
+        int count = cell.start[vertex + 1] - start;
+        group(vertex, end - vertex, start, count, cell.heads, cell.headAt[vertex]);
+      }
+      vertex = end;
+    }
+  }
+
+  private void along(Ascent ascent) {
+    int[] plan = ascent.plan;
+    for (int at = ascent.width; at < plan.length; at += Ascent.HEADER + plan[at + 3]) {
+      group(plan[at], plan[at + 1], plan[at + 2], plan[at + 3], plan, at + Ascent.HEADER);
+    }
+  }
+
+  /** The last four arguments are those of the group's first row. */
+  private void group(int first, int rows, int start, int count, int[] heads, int firstHead) {
+    boolean inVectors = IN_VECTORS && narrow.length > 0;
+    int at = start;
+    for (int row = 0; row < rows; at += count - row++) {
+      int vertex = first + row;
+      int left = rows - row;
+      int size = count - row;
+      int head = firstHead + row;
+      if (labels[vertex] >= bound) {
+        continue;
+      }
+      if (inVectors && left >= FEWEST_VECTOR_ROWS && at >= VectorSweep.LANES) {
+        long[] lined = scratch.row(size + VectorSweep.LANES);
+        VectorSweep.run(narrow, vertex, left, at, size, heads, head, labels, bound, lined);
+        return;
+      }
+      if (!inVectors && left > 1 && size > Times.LONG_ROW) {
+        int done = Math.min(left, size - Times.LONG_ROW + 1) / 2 * 2;
+        block(vertex, done);
+        group(vertex + done, left - done, cell.start[vertex + done], size - done, heads, head + done);
+        return;
+      }
+      relax(at, size, labels[vertex], heads, head);
+    }
+  }
+
+  private void relax(int start, int count, long label, int[] heads, int firstHead) {
+    if (narrow.length == 0) {
+      cell.times(forward).relax(start, count, label, heads, firstHead, labels);
+      return;
+    }
     for (int j = 0; j < count; j++) {
       int head = heads[firstHead + j];
-      labels[head] = Math.min(labels[head], base + (times[first + j] & Times.NEVER));
+      labels[head] = Math.min(labels[head], label + (narrow[start + j] & Times.NEVER));
     }
   }
 
@@ -60,11 +102,13 @@ final class Sweep {
    * Follows the arcs of an even number of vertices in one group. Their heads' labels are first
    * lined up as the rows are, which lets the rows be added in as vectors.
    */
-  private static void block(
-      Shape.Arcs arcs, int first, int rows, Times times, long[] labels, long bound, long[] lined) {
+  private void block(int first, int rows) {
+    Shape.Arcs arcs = cell.shape.arcs();
+    Times times = cell.times(forward);
     int[] heads = arcs.heads();
     int firstHead = arcs.headAt()[first];
     int count = arcs.count(first);
+    long[] lined = scratch.row(count);
     for (int j = 0; j < count; j++) {
       lined[j] = labels[heads[firstHead + j]];
     }

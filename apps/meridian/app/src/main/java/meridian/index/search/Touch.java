@@ -1,9 +1,9 @@
 package meridian.index.search;
 
 import meridian.index.CellRows;
-import meridian.rules.Names;
 import meridian.rules.Shape;
 import meridian.rules.Weights;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one number from each cache line that a lookup is about to need. The lookup would wait for
@@ -16,20 +16,42 @@ final class Touch {
   /** Of a larger array a lookup reads little, and in long runs that the processor foresees. */
   private static final int MOST_INTS = 4096;
 
+  /** A bound may spare a sweep most of a larger group. */
+  private static final int MOST_GROUP_INTS = 512;
+
+  private static final int FEW_INTS = 400;
+
   private Touch() {}
 
-  /** For a climb that comes to a cell: the first line of each array, which has its length. */
+  /** For a climb that begins in a cell: the first line of each array, which has its length. */
   static int forClimb(CellRows cell, boolean forward) {
-    int sum =
-        cell.narrowTimes(forward).length
-            + cell.heads.length
-            + cell.start.length
-            + cell.headAt.length
-            + cell.joined.length
-            + cell.vertices.length;
-    return Names.level(cell.cell) == 0
-        ? sum + cell.natives.length
-        : sum + cell.childCells.length + cell.childStart.length + cell.childVertices.length;
+    return cell.narrowTimes(forward).length
+        + cell.heads.length
+        + cell.start.length
+        + cell.headAt.length
+        + cell.joined.length
+        + cell.natives.length;
+  }
+
+  /** For a climb that is about to leave a cell. */
+  static int forPlan(@Nullable Ascent ascent) {
+    return ascent == null ? 0 : lines(ascent.plan, 0);
+  }
+
+  /** For a sweep that comes from a child. */
+  static int forSweep(Ascent ascent, int[] times) {
+    int[] plan = ascent.plan;
+    int sum = 0;
+    for (int at = ascent.width; at < plan.length; at += Ascent.HEADER + plan[at + 3]) {
+      int rows = plan[at + 1];
+      int start = plan[at + 2];
+      int size = Ascent.arcsIn(rows, plan[at + 3]);
+      int end = Math.min(times.length, start + Math.min(size + INTS_PER_LINE - 1, MOST_GROUP_INTS));
+      for (int i = start; i < end; i += INTS_PER_LINE) {
+        sum += times[i];
+      }
+    }
+    return sum;
   }
 
   /** For a sweep that begins at a vertex. */
@@ -40,7 +62,6 @@ final class Touch {
     return lines(cell.start, entry)
         + lines(cell.headAt, entry)
         + (cell.joined[entry] == cell.joined[cell.own] ? 1 : 0)
-        + (int) (cell.vertices[Math.min(cell.own, cell.size - 1)] + cell.vertices[cell.size - 1])
         + lines(cell.heads, cell.headAt[entry])
         + lines(cell.narrowTimes(forward), cell.start[entry]);
   }
@@ -49,29 +70,24 @@ final class Touch {
   static int forPath(Shape shape, Weights weights) {
     Shape.Arcs arcs = shape.arcs();
     Shape.Children children = shape.children();
-    boolean all = children.cells().length == 0;
-    int sum =
-        start(shape.edges().start(), all)
-            + start(shape.edges().heads(), all)
-            + start(arcs.belowStart(), all)
-            + start(arcs.below(), all)
-            + start(arcs.start(), all)
-            + start(arcs.headAt(), all)
-            + start(arcs.heads(), all)
-            + start(weights.up().narrow(), all)
-            + start(weights.down().narrow(), all)
-            + start(weights.edges(), all)
-            + children.start().length
-            + lines(children.vertices(), 0);
+    int[][] arrays = {
+      shape.edges().start(), shape.edges().heads(), arcs.belowStart(), arcs.below(), arcs.start(),
+      arcs.headAt(), arcs.heads(), weights.up().narrow(), weights.down().narrow(), weights.edges(),
+      children.start(), children.vertices()
+    };
     long[] names = shape.vertices();
-    for (int i = 0; all && i < Math.min(names.length, MOST_INTS); i += INTS_PER_LINE / 2) {
+    int sum = names.length + arcs.joined().length + children.cells().length;
+    for (int[] each : arrays) {
+      sum += each.length;
+    }
+    boolean isLeaf = children.cells().length == 0;
+    for (int[] each : arrays) {
+      sum += isLeaf || each.length <= FEW_INTS ? lines(each, 0) : 0;
+    }
+    for (int i = 0; isLeaf && i < Math.min(names.length, MOST_INTS); i += INTS_PER_LINE / 2) {
       sum += (int) names[i];
     }
     return sum;
-  }
-
-  private static int start(int[] values, boolean andTheRest) {
-    return andTheRest ? lines(values, 0) : values.length;
   }
 
   private static int lines(int[] values, int from) {

@@ -5,7 +5,6 @@ import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
-import meridian.index.CellRows;
 import meridian.rules.Times;
 
 /** A {@link Sweep}'s way through a group of rows, where the JVM has the module for vectors. */
@@ -25,33 +24,22 @@ final class VectorSweep {
    *
    * @param lined room for the first row and one vector
    */
-  static void run(
-      CellRows cell, int first, int rows, int[] times, long[] labels, long bound, long[] lined) {
-    int[] heads = cell.heads;
-    int count = cell.start[first + 1] - cell.start[first];
+  static void run(int[] times, int first, int rows, int start, int count, int[] heads, int firstHead, long[] labels, long bound, long[] lined) {
     int pad = -count & (LANES - 1);
     int end = pad + count;
-    int head = cell.headAt[first] - pad;
+    int head = firstHead - pad;
     for (int j = pad; j < end; j++) {
       lined[j] = labels[heads[head + j]];
     }
-    for (int row = 0; row < rows; row++) {
+    for (int row = 0, offset = start - pad; row < rows; offset += count - ++row) {
       if (row > 0) {
         labels[first + row] = lined[pad + row - 1];
       }
       long label = labels[first + row];
       if (label < bound) {
-        int offset = cell.start[first + row + 1] - end;
         for (int j = (pad + row) & -LANES; j < end; j += LANES) {
-          var widened =
-              (LongVector)
-                  IntVector.fromArray(INTS, times, offset + j)
-                      .convertShape(VectorOperators.I2L, LONGS, 0);
-          widened
-              .and(Times.NEVER)
-              .add(label)
-              .min(LongVector.fromArray(LONGS, lined, j))
-              .intoArray(lined, j);
+          var widened = (LongVector) IntVector.fromArray(INTS, times, offset + j).convertShape(VectorOperators.I2L, LONGS, 0);
+          widened.and(Times.NEVER).add(label).min(LongVector.fromArray(LONGS, lined, j)).intoArray(lined, j);
         }
       }
     }
