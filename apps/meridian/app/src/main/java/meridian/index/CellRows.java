@@ -3,7 +3,6 @@ package meridian.index;
 import blackboard.client.Digest;
 import java.util.List;
 import meridian.index.search.Ascent;
-import meridian.index.search.Passage;
 import meridian.rules.Names;
 import meridian.rules.Shape;
 import meridian.rules.Times;
@@ -40,9 +39,6 @@ public final class CellRows extends Digest {
   public final int[] headAt;
   public final int[] heads;
   public final boolean[] joined;
-
-  /** The latest path across it, if it is a leaf. One never changes, so threads may race here. */
-  public @Nullable Passage passage;
 
   /** Empty if the times are wide. */
   private final int[] up;

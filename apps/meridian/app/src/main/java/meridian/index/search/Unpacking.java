@@ -8,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
-import meridian.index.CellRows;
 import meridian.index.Homes;
 import meridian.index.Route;
 import meridian.index.Tables;
@@ -175,7 +174,7 @@ public final class Unpacking extends Expansion {
   @Override
   boolean tryBelow(long cell, int first, int second, long time) {
     if (far == null || !far.isServed(cell)) {
-      return Names.level(cell) == 0 ? tryLeaf(cell, first, second, time) : super.tryBelow(cell, first, second, time);
+      return super.tryBelow(cell, first, second, time);
     }
     Supplier<Errand.Finding> passage =
         far.send(cell, new Errand.Passage(cell, first, second, time));
@@ -187,23 +186,6 @@ public final class Unpacking extends Expansion {
     long[] trail = firstFound(List.of(passage));
     vertices.add(trail);
     return trail.length > 0;
-  }
-
-  private boolean tryLeaf(long cell, int first, int second, long time) {
-    CellRows leaf = tables.cell(cell);
-    Passage known = Passage.find(leaf.passage, first, second, time);
-    if (known != null) {
-      vertices.add(known.vertices());
-      hasFreeEdge |= known.mayHaveFreeEdge();
-      return true;
-    }
-    int before = vertices.size();
-    if (!super.tryBelow(cell, first, second, time)) {
-      return false;
-    }
-    long[] found = Arrays.copyOfRange(vertices.buffer, before, vertices.size());
-    leaf.passage = new Passage(first, second, time, found, hasFreeEdge, Passage.withRoom(leaf.passage));
-    return true;
   }
 
   private void dropLoops() {
