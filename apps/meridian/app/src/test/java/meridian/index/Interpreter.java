@@ -2,6 +2,8 @@ package meridian.index;
 
 import blackboard.wire.space.PartitionTable;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import meridian.cut.Overview;
@@ -16,8 +18,6 @@ import meridian.index.build.CellTree;
 import meridian.index.build.Depot;
 import meridian.index.build.Register;
 import meridian.index.build.Share;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import meridian.index.search.Ascent;
 import meridian.index.search.KeptClimbs;
 import meridian.rules.Clique;
@@ -34,7 +34,9 @@ public class Interpreter extends LocalSpace implements Tables {
 
   private volatile Map<Long, CellRows> cells = new ConcurrentHashMap<>();
 
-  /** A mirror keeps a cell's ascent while the cell's own shape stays, and these stay even longer. */
+  /**
+   * A mirror keeps a cell's ascent while the cell's own shape stays, and these stay even longer.
+   */
   private final Map<Long, Ascent.Kept> ascents = new ConcurrentHashMap<>();
 
   /** Loads a graph as the loader would. */

@@ -171,7 +171,8 @@ final class Trial {
     }
     // By now the origin counts as busy, and its times are found in another way.
     for (long to : targets) {
-      assertThat(index.route(origin.name(), to, false).time()).isEqualTo(times.getOrDefault(to, Route.UNREACHABLE));
+      assertThat(index.route(origin.name(), to, false).time())
+          .isEqualTo(times.getOrDefault(to, Route.UNREACHABLE));
     }
     Map<Long, Long> reached = new HashMap<>();
     int most = 1 + random.nextInt(60);

@@ -1,6 +1,5 @@
 package meridian.index.search;
 
-import java.util.Arrays;
 import meridian.index.CellRows;
 import meridian.index.Tables;
 import meridian.rules.Names;

@@ -33,7 +33,9 @@ public final class Ascent {
     }
   }
 
-  /** A group begins with its first vertex, its count of rows, and its first row's start and size. */
+  /**
+   * A group begins with its first vertex, its count of rows, and its first row's start and size.
+   */
   static final int HEADER = 4;
 
   private final Shape shape;

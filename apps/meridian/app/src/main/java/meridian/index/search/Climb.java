@@ -87,7 +87,9 @@ public final class Climb {
     /** Of a vertex that has one. */
     long labelOf(int vertex) {
       return labels[
-          !rows.open ? vertex : ascent == null ? seedAt(vertex) : shape().positionIn(child(), vertex)];
+          !rows.open
+              ? vertex
+              : ascent == null ? seedAt(vertex) : shape().positionIn(child(), vertex)];
     }
 
     /** Which of the seeds a vertex is, or -1. */
@@ -187,7 +189,8 @@ public final class Climb {
       CellRows parent = tables.cell(entrance.parent().cell());
       long child = parent.childCells[entrance.child()];
       least = Arrays.stream(entrance.labels()).min().orElse(Times.NEVER);
-      return entered(parent, tables.ascent(child).through(parent, child), entrance.labels(), 0, null);
+      return entered(
+          parent, tables.ascent(child).through(parent, child), entrance.labels(), 0, null);
     }
     CellRows home = tables.cell(end.cell());
     scratch.touched += Touch.forClimb(home, forward);
@@ -199,7 +202,8 @@ public final class Climb {
 
   private Step above(Step below) {
     CellRows child = below.rows;
-    CellRows parent = ahead != null && ahead.cell == child.parent ? ahead : tables.cell(child.parent);
+    CellRows parent =
+        ahead != null && ahead.cell == child.parent ? ahead : tables.cell(child.parent);
     return entered(parent, child.ascent(parent, tables), below.labels, child.own, below);
   }
 

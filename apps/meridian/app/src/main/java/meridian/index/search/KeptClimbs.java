@@ -21,7 +21,12 @@ public final class KeptClimbs {
 
   private static final int ORIGIN_BYTES = 512;
   private static final int STEP_BYTES = 64;
-  private static final int BUSY_LOOKUPS = 8;
+
+  /** An origin is busy after many lookups in one run, or after a few that came soon. */
+  private static final int MANY_LOOKUPS = 64;
+
+  private static final int FEW_LOOKUPS = 8;
+  private static final long SOON_NANOS = 30_000_000;
   private static final int SLOTS = 251;
 
   /** One origin and its steps, each settled as far as the origin's limit. */
@@ -33,8 +38,8 @@ public final class KeptClimbs {
     /** Each cell has one slot, and displaces whatever is there. */
     private Arrivals.@Nullable AtBoundary @Nullable [] arrivals;
 
+    private final long madeNanos = System.nanoTime();
     private int lookups;
-
     private volatile Climb.@Nullable Step summit;
 
     private Kept(Standing origin) {
@@ -59,9 +64,14 @@ public final class KeptClimbs {
       return known;
     }
 
-    /** Counts a lookup, roughly, and says whether more are likely to follow in this run. */
+    /** Counts a lookup, roughly, and says whether enough will follow to repay {@link Arrivals}. */
     boolean isBusy() {
-      return (lookups >= BUSY_LOOKUPS || ++lookups >= BUSY_LOOKUPS) && freeBytes.get() >= 0;
+      if (lookups < MANY_LOOKUPS
+          && ++lookups == FEW_LOOKUPS
+          && System.nanoTime() - madeNanos < SOON_NANOS) {
+        lookups = MANY_LOOKUPS;
+      }
+      return lookups >= MANY_LOOKUPS && freeBytes.get() >= 0;
     }
 
     Arrivals.@Nullable AtBoundary arrivalsAt(long cell) {
@@ -72,7 +82,8 @@ public final class KeptClimbs {
 
     void offer(Arrivals.AtBoundary found) {
       var slots = arrivals;
-      if (take(STEP_BYTES + (long) Long.BYTES * (found.times().length + (slots == null ? SLOTS : 0)))) {
+      if (take(
+          STEP_BYTES + (long) Long.BYTES * (found.times().length + (slots == null ? SLOTS : 0)))) {
         if (slots == null) {
           slots = new Arrivals.AtBoundary[SLOTS];
           arrivals = slots;

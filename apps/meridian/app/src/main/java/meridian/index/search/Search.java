@@ -180,7 +180,10 @@ public final class Search {
   private void boundByBoundaries(Climb out, Climb back) {
     Climb.Step one = out.top().below();
     Climb.Step other = back.top().below();
-    if (one == null || other == null || out.cell() == back.cell() || Math.min(out.level(), back.level()) < FIRST_LARGE_LEVEL) {
+    if (one == null
+        || other == null
+        || out.cell() == back.cell()
+        || Math.min(out.level(), back.level()) < FIRST_LARGE_LEVEL) {
       return;
     }
     long[] names = one.rows().vertices;
@@ -189,7 +192,9 @@ public final class Search {
     long lowest = Names.vertex(Math.max(out.cell(), back.cell()), 0);
     int i = one.rows().real - 1;
     int j = other.rows().real - 1;
-    while (i >= one.rows().own && j >= other.rows().own && Math.min(names[i], otherNames[j]) >= lowest) {
+    while (i >= one.rows().own
+        && j >= other.rows().own
+        && Math.min(names[i], otherNames[j]) >= lowest) {
       int order = Long.compare(names[i], otherNames[j]);
       if (order == 0) {
         best = Math.min(best, one.labels()[i] + other.labels()[j] + 1);

@@ -80,7 +80,8 @@ final class Sweep {
       if (!inVectors && left > 1 && size > Times.LONG_ROW) {
         int done = Math.min(left, size - Times.LONG_ROW + 1) / 2 * 2;
         block(vertex, done);
-        group(vertex + done, left - done, cell.start[vertex + done], size - done, heads, head + done);
+        group(
+            vertex + done, left - done, cell.start[vertex + done], size - done, heads, head + done);
         return;
       }
       relax(at, size, labels[vertex], heads, head);

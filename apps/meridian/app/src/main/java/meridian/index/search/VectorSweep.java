@@ -24,7 +24,17 @@ final class VectorSweep {
    *
    * @param lined room for the first row and one vector
    */
-  static void run(int[] times, int first, int rows, int start, int count, int[] heads, int firstHead, long[] labels, long bound, long[] lined) {
+  static void run(
+      int[] times,
+      int first,
+      int rows,
+      int start,
+      int count,
+      int[] heads,
+      int firstHead,
+      long[] labels,
+      long bound,
+      long[] lined) {
     int pad = -count & (LANES - 1);
     int end = pad + count;
     int head = firstHead - pad;
@@ -38,8 +48,15 @@ final class VectorSweep {
       long label = labels[first + row];
       if (label < bound) {
         for (int j = (pad + row) & -LANES; j < end; j += LANES) {
-          var widened = (LongVector) IntVector.fromArray(INTS, times, offset + j).convertShape(VectorOperators.I2L, LONGS, 0);
-          widened.and(Times.NEVER).add(label).min(LongVector.fromArray(LONGS, lined, j)).intoArray(lined, j);
+          var widened =
+              (LongVector)
+                  IntVector.fromArray(INTS, times, offset + j)
+                      .convertShape(VectorOperators.I2L, LONGS, 0);
+          widened
+              .and(Times.NEVER)
+              .add(label)
+              .min(LongVector.fromArray(LONGS, lined, j))
+              .intoArray(lined, j);
         }
       }
     }
