@@ -146,9 +146,13 @@ public final class Checks {
   }
 
   /** Whether this is a budget check, which changes nothing that a method computes. */
-  static boolean isCheck(CodeElement element) {
-    return element instanceof InvokeDynamicInstruction call
-        && call.bootstrapMethod().owner().equals(SELF);
+  public static boolean isCheck(CodeElement element) {
+    return switch (element) {
+      case InvokeDynamicInstruction call -> call.bootstrapMethod().owner().equals(SELF);
+      case InvokeInstruction call ->
+          call.owner().asSymbol().equals(SELF) && call.typeSymbol().equals(MTD_void);
+      default -> false;
+    };
   }
 
   /** The classes to load, by internal name, without the methods that the program cannot reach. */

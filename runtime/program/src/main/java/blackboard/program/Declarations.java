@@ -9,12 +9,14 @@ import blackboard.api.Rules;
 import blackboard.api.Snapshot;
 import blackboard.api.Table;
 import blackboard.api.Tiers;
+import blackboard.program.bytecode.LambdaSite;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.PartitionTable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,9 +27,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects what a program declares, and refuses its mistakes with the line that made them. */
 @SuppressWarnings("unchecked") // The compiler checked the program's types against the public API.
-final class Declarations implements Rules {
+public final class Declarations implements Rules {
   private final @Nullable Layout previous;
   private final Map<TupleType, String> typeLines = new LinkedHashMap<>();
+  private final Map<TupleType, PlaceCode> placeCodes = new HashMap<>();
   private final List<RuleDraft> drafts = new ArrayList<>();
   private final List<RuleDraft> expiries = new ArrayList<>();
   private final List<QueryDef> queries = new ArrayList<>();
@@ -60,7 +63,8 @@ final class Declarations implements Rules {
     closed = true;
     var types = new ArrayList<>(typeLines.keySet());
     types.sort(Comparator.comparingInt(TupleType::id));
-    return new Schema(program, layout(types), types, rules(), queries, joiners, paceMillis);
+    return new Schema(
+        program, layout(types), types, placeCodes, rules(), queries, joiners, paceMillis);
   }
 
   private List<RuleDef> rules() {
@@ -284,6 +288,7 @@ final class Declarations implements Rules {
         new TupleType(
             this, id, record, bag, (Keying<?>) keys, (Field<Object, Object>) key, row, codec);
     typeLines.put(type, Lines.here());
+    placeCodes.put(type, new PlaceCode(type, key, LambdaSite.here()));
     return type;
   }
 

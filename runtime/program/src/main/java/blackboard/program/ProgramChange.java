@@ -20,12 +20,20 @@ public record ProgramChange(Layout stored, @Nullable Schema present, Schema next
     return next.types().stream()
         .filter(type -> type.id() < stored.types().size())
         .filter(type ->
-            !type.surelyPlacesLike(presentType(type.id()))
+            !surelyStaysInPlace(type)
                 || lacksConstants(type)
                 || regroups(type.id())
                 || becomesSeenWhole(type))
         .map(TupleType::id)
         .toList();
+  }
+
+  private boolean surelyStaysInPlace(TupleType type) {
+    TupleType before = presentType(type.id());
+    return present != null
+        && before != null
+        && (type.surelyPlacesLike(before)
+            || next.placeCodeOf(type).isLike(present.placeCodeOf(before)));
   }
 
   public @Nullable TupleType presentType(int id) {

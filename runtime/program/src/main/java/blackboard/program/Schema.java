@@ -19,6 +19,7 @@ public final class Schema {
   private final Program program;
   private final Layout layout;
   private final List<TupleType> types;
+  private final Map<TupleType, PlaceCode> placeCodes;
   private final List<RuleDef> rules;
   private final List<QueryDef> queries;
   private final List<TupleType> joiners;
@@ -32,6 +33,7 @@ public final class Schema {
       Program program,
       Layout layout,
       List<TupleType> types,
+      Map<TupleType, PlaceCode> placeCodes,
       List<RuleDef> rules,
       List<QueryDef> queries,
       List<TupleType> joiners,
@@ -41,6 +43,7 @@ public final class Schema {
     this.program = program;
     this.layout = layout;
     this.types = List.copyOf(types);
+    this.placeCodes = Map.copyOf(placeCodes);
     this.rules = List.copyOf(rules);
     this.queries = List.copyOf(queries);
     byId = new TupleType[layout.types().size()];
@@ -68,6 +71,10 @@ public final class Schema {
    */
   public static Schema of(Program program, @Nullable Layout previous) {
     return new Declarations(previous).define(program);
+  }
+
+  PlaceCode placeCodeOf(TupleType type) {
+    return Objects.requireNonNull(placeCodes.get(type));
   }
 
   public Program program() {

@@ -159,7 +159,7 @@ final class Sieve {
     return out.toArray();
   }
 
-  private static Set<String> storedAsGiven(Class<?> record) {
+  static Set<String> storedAsGiven(Class<?> record) {
     Optional<List<CodeElement>> constructor = canonicalConstructor(record);
     if (constructor.isEmpty()) return Set.of();
     Map<Integer, String> names = new HashMap<>();
@@ -187,7 +187,7 @@ final class Sieve {
     return given;
   }
 
-  private static Optional<List<CodeElement>> canonicalConstructor(Class<?> record) {
+  static Optional<List<CodeElement>> canonicalConstructor(Class<?> record) {
     List<Class<?>> types =
         Arrays.stream(record.getRecordComponents())
             .<Class<?>>map(RecordComponent::getType)

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import blackboard.client.Backup;
 import blackboard.client.Deployment;
 import blackboard.client.Restore;
+import blackboard.client.SpaceInfo;
 import blackboard.node.Embedded;
 import java.io.IOException;
 import java.net.http.HttpClient;
@@ -25,6 +26,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import meridian.graph.Dimacs;
 import meridian.graph.Graph;
+import meridian.index.MeridianSpace;
 import meridian.index.load.Loader;
 import meridian.osm.OpenStreetMap;
 import org.junit.jupiter.api.Test;
@@ -69,6 +71,18 @@ class ReleasedSpaceTest {
           assertThat(answer(service, lines.get(i))).as(lines.get(i)).isEqualTo(lines.get(i + 1));
         }
       }
+    }
+  }
+
+  /** A hold would stop all traffic while nearly the whole index is read. */
+  @Test
+  void thisReleasesRulesReplaceTheLastOnesWithoutAHold() throws Exception {
+    try (Embedded node = Embedded.start()) {
+      restoreNewest(node, SPACE);
+      SpaceInfo before = node.client().find(SPACE).orElseThrow();
+      MeridianSpace.deploy(node.client(), before, MeridianSpace::rules);
+      assertThat(node.client().find(SPACE).orElseThrow().revision())
+          .isEqualTo(before.revision() + 1);
     }
   }
 

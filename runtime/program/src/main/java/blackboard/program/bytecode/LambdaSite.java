@@ -1,6 +1,7 @@
 package blackboard.program.bytecode;
 
 import blackboard.program.Checks;
+import blackboard.program.Declarations;
 import blackboard.program.ProgramLoader;
 import blackboard.program.RuleDraft;
 import blackboard.program.TupleType;
@@ -28,9 +29,9 @@ import java.util.Set;
 public record LambdaSite(Class<?> caller, String method, String descriptor, int offset) {
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
-  private static final Set<String> TAKE_FUNCTIONS = Set.of("when", "take", "merge");
+  private static final Set<String> TAKE_FUNCTIONS = Set.of("when", "take", "merge", "table");
   private static final Set<Class<?>> OURS =
-      Set.of(LambdaSite.class, RuleDraft.class, TupleType.class);
+      Set.of(LambdaSite.class, Declarations.class, RuleDraft.class, TupleType.class);
 
   /** The code of a function. Its own parameters come after what it has captured. */
   public record Code(DirectMethodHandleDesc method, CodeModel body) {}
