@@ -8,6 +8,9 @@ import java.util.stream.Stream;
 public record SortedIds(Column values, int count) {
   private static final int MOST_SORTED_IN_HEAP = 1 << 16;
 
+  /** A cursor looks so many ranks around its last before it searches them all. */
+  private static final int NEAR = 256;
+
   /** Sorts the first longs of a column without their repeats, and discards that column. */
   public static SortedIds of(Column ids, long length, Columns columns) {
     sort(ids, 0, length);
@@ -59,14 +62,35 @@ public record SortedIds(Column values, int count) {
 
   /** The rank of an id, or -1 if it is not among them. */
   public int rankOf(long id) {
-    return new Cursor().rankOf(id);
+    int rank = nearest(id);
+    return count > 0 && at(rank) == id ? rank : -1;
+  }
+
+  /** Always starting from the whole range keeps a search's first steps in the caches. */
+  private int nearest(long id) {
+    long offset = count == 0 ? -1 : id - at(0);
+    boolean gapless = offset >= 0 && offset < count && at((int) offset) == id;
+    return gapless ? (int) offset : search(id, 0, count - 1);
+  }
+
+  /** The first rank of a range whose id is not less, or else its last. */
+  private int search(long id, int low, int high) {
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (at(middle) < id) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 
   public Cursor cursor() {
     return new Cursor();
   }
 
-  /** Finds an id the sooner, the nearer it is to the last. It is for one thread. */
+  /** Finds an id sooner if it is near the last. It is for one thread. */
   public final class Cursor {
     private int last;
 
@@ -77,28 +101,12 @@ public record SortedIds(Column values, int count) {
       if (count == 0) {
         return -1;
       }
-      // Two ranks differ by no more than their ids do, and by just that where no id is skipped.
-      boolean later = id > at(last);
-      long gap = later ? id - at(last) : at(last) - id;
-      long reach = gap < 0 ? count : Math.min(gap, count);
-      int farthest = Math.clamp(later ? last + reach : last - reach, 0, count - 1);
-      last =
-          at(farthest) == id
-              ? farthest
-              : search(id, Math.min(last, farthest), Math.max(last, farthest));
-      return at(last) == id ? last : -1;
-    }
-
-    private int search(long id, int low, int high) {
-      while (low < high) {
-        int middle = (low + high) >>> 1;
-        if (at(middle) < id) {
-          low = middle + 1;
-        } else {
-          high = middle;
-        }
+      int low = Math.max(0, last - NEAR);
+      int high = Math.min(count - 1, last + NEAR);
+      if (at(last) != id) {
+        last = at(low) <= id && id <= at(high) ? search(id, low, high) : nearest(id);
       }
-      return low;
+      return at(last) == id ? last : -1;
     }
   }
 }

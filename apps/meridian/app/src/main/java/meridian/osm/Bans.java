@@ -2,13 +2,13 @@ package meridian.osm;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.graph.Columns;
 import meridian.graph.Plane;
+import meridian.graph.RecordList;
 import meridian.graph.SpatialGraph;
 
 /** Turns restrictions of every form into one: the sequences of segments that no car may drive. */
@@ -16,32 +16,38 @@ final class Bans {
   /** The nodes of a restricted movement; the last is -1 if it leads off the roads for cars. */
   private record Movement(int from, List<Integer> via, int to) {}
 
-  private final NumberedRoads roads;
+  private final PlacedRestriction placed;
   private final SpatialGraph graph;
   private final Runs runs;
 
-  /** The ways of the restriction at hand, each of which is asked for several times. */
-  private final Map<Long, List<Integer>> lines = new HashMap<>();
-
-  private Bans(NumberedRoads roads, SpatialGraph graph, Runs runs) {
-    this.roads = roads;
+  private Bans(PlacedRestriction placed, SpatialGraph graph, Runs runs) {
+    this.placed = placed;
     this.graph = graph;
     this.runs = runs;
   }
 
+  /** Uses up the restrictions. */
   static Runs of(
-      Extract extract, NumberedRoads roads, SpatialGraph graph, Columns columns, Report report) {
+      RecordList<PlacedRestriction> restrictions,
+      SpatialGraph graph,
+      Columns columns,
+      Report report) {
     var runs = new Runs(graph.edgeCount(), columns);
-    extract.restrictions.forEach((rule, id) -> {
-      var bans = new Bans(roads, graph, runs);
-      List<Movement> movements = bans.movements(rule);
-      if (movements.isEmpty()) {
-        report.leftOut(
-            "turn restrictions whose members are no route that a car could take", "relation " + id);
-      }
-      movements.forEach(movement -> bans.ban(movement, rule.isOnly(), movements));
-    });
+    for (int index = 0; index < restrictions.size(); index++) {
+      new Bans(restrictions.get(index), graph, runs).banAll(report);
+    }
+    restrictions.discard();
     return runs;
+  }
+
+  private void banAll(Report report) {
+    List<Movement> movements = movements(placed.rule());
+    if (movements.isEmpty()) {
+      report.leftOut(
+          "turn restrictions whose members are no route that a car could take",
+          "relation " + placed.id());
+    }
+    movements.forEach(movement -> ban(movement, placed.rule().isOnly(), movements));
   }
 
   private List<Movement> movements(Restriction rule) {
@@ -75,7 +81,7 @@ final class Bans {
   }
 
   private List<Integer> vertices(long way) {
-    return lines.computeIfAbsent(way, roads::vertices);
+    return Objects.requireNonNull(placed.lines().get(way));
   }
 
   private boolean leadsOff(long way, int vertex) {
@@ -101,7 +107,7 @@ final class Bans {
     if (rule.viaWays().length > 0) {
       vias = vertices(fromWay).stream().distinct().map(start -> chain(start, rule.viaWays()));
     } else if (rule.viaNodes().length > 0) {
-      vias = Stream.of(Arrays.stream(rule.viaNodes()).mapToObj(roads::vertexOf).toList());
+      vias = Stream.of(placed.via());
     } else {
       List<Integer> shared = new ArrayList<>(vertices(fromWay));
       shared.retainAll(rule.to().length == 1 ? vertices(rule.to()[0]) : List.of());

@@ -2,7 +2,6 @@ package meridian.osm;
 
 import java.util.Arrays;
 import java.util.OptionalDouble;
-import java.util.stream.IntStream;
 import meridian.graph.Column;
 import meridian.graph.Columns;
 import meridian.graph.Earth;
@@ -19,9 +18,6 @@ import meridian.graph.StreetMap;
  * segment speeds can name it.
  */
 final class Network {
-  /** The roads are worked through by so many districts, so that few pages are in use at once. */
-  private static final int DISTRICTS = 256;
-
   private static final int LOCAL = 1;
   private static final int FERRY = 2;
 
@@ -41,9 +37,10 @@ final class Network {
   private final Column flags;
   private boolean hasZones;
 
+  /** Uses up the list of roads. */
   Network(NumberedRoads numbered, Columns columns) {
     this.numbered = numbered;
-    RecordList<Road> roads = byDistrict(numbered, columns);
+    RecordList<Road> roads = numbered.byDistrict(numbered.roads, Road::someNode, columns);
     int count = numbered.order.count();
     Column first = columns.longs(count + 1L);
     Column wayIds = columns.longs(roads.size());
@@ -92,20 +89,6 @@ final class Network {
   /** Frees what the finished map does not keep. */
   void discard() {
     flags.discard();
-  }
-
-  private static RecordList<Road> byDistrict(NumberedRoads numbered, Columns columns) {
-    RecordList<Road> roads = numbered.roads;
-    Column districts = columns.bytes(roads.size());
-    IntStream.range(0, roads.size())
-        .parallel()
-        .forEach(index -> {
-          long vertex = Arrays.stream(roads.get(index).nodes()).reduce(0, Math::max);
-          districts.setByte(index, (int) (vertex * DISTRICTS / (numbered.order.count() + 1L)));
-        });
-    RecordList<Road> grouped = roads.grouped(DISTRICTS, districts::byteAt, columns);
-    districts.discard();
-    return grouped;
   }
 
   private static void forEachStep(Road road, Steps out) {

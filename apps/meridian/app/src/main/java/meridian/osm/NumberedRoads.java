@@ -1,8 +1,11 @@
 package meridian.osm;
 
+import blackboard.api.Packed;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import meridian.graph.Column;
 import meridian.graph.Columns;
 import meridian.graph.Plane;
@@ -20,6 +23,11 @@ import meridian.rules.WayPage;
  * (journal/a-map-in-columns.md).
  */
 final class NumberedRoads {
+  /** Work goes through the map by so many districts, so that few pages are in use at once. */
+  private static final int DISTRICTS = 256;
+
+  private record Line(@Packed long[] vertices) {}
+
   final SpatialOrder order;
 
   /** Both have the ways in the order of their ids: with vertices, and as they are published. */
@@ -32,6 +40,7 @@ final class NumberedRoads {
 
   private final Report report;
   private final Column wayIds;
+  private final RecordList<Line> lines;
   private final List<RoadNodes.Passage> passages;
   private final Column passageIndexes;
 
@@ -58,12 +67,15 @@ final class NumberedRoads {
     passageIndexes = columns.ints(order.count());
     Column vertices = verticesByPlace(nodes, used, columns);
     roads = new RecordList<>(Road.class, columns);
+    lines = new RecordList<>(Line.class, columns);
     for (int index = 0; index < byPlaces.size(); index++) {
       Road placed = byPlaces.get(index);
-      roads.add(
+      Road road =
           placed
               .with(sides.keepsLeft(placed) ? Street.KEEP_LEFT : 0)
-              .renumbered(place -> place < 0 ? -1 : vertices.intAt(place)));
+              .renumbered(place -> place < 0 ? -1 : vertices.intAt(place));
+      roads.add(road);
+      lines.add(new Line(road.nodes()));
     }
     byPlaces.discard();
     vertices.discard();
@@ -145,12 +157,28 @@ final class NumberedRoads {
     int index = new SortedIds(wayIds, ways.size()).rankOf(way);
     return index < 0
         ? List.of()
-        : Arrays.stream(roads.get(index).nodes()).mapToObj(vertex -> (int) vertex).toList();
+        : Arrays.stream(lines.get(index).vertices()).mapToObj(vertex -> (int) vertex).toList();
+  }
+
+  /** Uses up a list, and returns its records by the district of a vertex that each has. */
+  <T extends Record> RecordList<T> byDistrict(
+      RecordList<T> records, ToIntFunction<T> vertexOf, Columns columns) {
+    Column districts = columns.bytes(records.size());
+    IntStream.range(0, records.size())
+        .parallel()
+        .forEach(index -> {
+          long vertex = vertexOf.applyAsInt(records.get(index));
+          districts.setByte(index, (int) (vertex * DISTRICTS / (order.count() + 1L)));
+        });
+    RecordList<T> grouped = records.grouped(DISTRICTS, districts::byteAt, columns);
+    districts.discard();
+    records.discard();
+    return grouped;
   }
 
   /** Frees what the finished map does not keep. */
   void discard() {
-    roads.discard();
+    lines.discard();
     wayIds.discard();
     passageIndexes.discard();
   }

@@ -62,8 +62,8 @@ public final class OpenStreetMap {
     var network = new Network(roads, columns);
     SpatialGraph graph = network.graph;
     pace.mention("working out turns");
-    Runs bans = Bans.of(extract, roads, graph, columns, report);
-    extract.restrictions.discard();
+    Runs bans =
+        Bans.of(PlacedRestriction.byDistrict(extract, roads, columns), graph, columns, report);
     roads.discard();
     report.lines().forEach(notes);
     if (graph.edgeCount() == 0) {

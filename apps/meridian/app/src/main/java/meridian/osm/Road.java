@@ -20,6 +20,10 @@ record Road(long[] nodes, CarProfile profile, Street street) {
     return nodes[index - 1] >= 0 && nodes[index] >= 0 && nodes[index - 1] != nodes[index];
   }
 
+  int someNode() {
+    return (int) Arrays.stream(nodes).reduce(0, Math::max);
+  }
+
   CarProfile.Direction direction(boolean forward) {
     return forward ? profile.forward() : profile.backward();
   }
