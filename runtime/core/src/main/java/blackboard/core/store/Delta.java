@@ -4,6 +4,7 @@ import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.Patch;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +63,20 @@ public final class Delta {
   void add(int tree, Leaf leaf, int index, JournalCursor cursor) {
     step(PUT, tree, leaf.high(index), leaf.low(index), leaf.row(index));
     leaf.write(index, cursor, out);
+  }
+
+  /** Adds a last row, and returns all that was written. A large row is then copied only once. */
+  byte[] finishWith(int tree, Leaf leaf, int index, JournalCursor cursor) {
+    step(PUT, tree, leaf.high(index), leaf.low(index), leaf.row(index));
+    out.unsigned(leaf.length(index));
+    byte[] whole = Arrays.copyOf(out.array(), out.size() + leaf.length(index));
+    return leaf.look(
+        index,
+        cursor,
+        bytes -> {
+          System.arraycopy(bytes, 0, whole, out.size(), bytes.length);
+          return whole;
+        });
   }
 
   /** Adds a row that replaces {@code before}: only its changed bytes, if it is large. */

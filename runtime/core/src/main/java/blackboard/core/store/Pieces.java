@@ -1,6 +1,7 @@
 package blackboard.core.store;
 
 import blackboard.wire.codec.Output;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
 import java.util.function.Consumer;
@@ -8,12 +9,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A frozen store as deltas of bounded size which, applied to an empty store, give it back. */
 public final class Pieces implements Iterator<byte[]> {
+  private static final byte[] NO_BYTES = {};
+
   private final Store store;
   private final int pieceBytes;
   private final Consumer<Output> header;
   private int tree;
 
-  /** The row of {@link #tree} that starts the next piece, or none for its first. */
+  /** The key in {@link #tree} at which the next piece starts, or none for its first. */
   private @Nullable Row next;
 
   /** {@code header} writes what precedes each delta. */
@@ -41,19 +44,24 @@ public final class Pieces implements Iterator<byte[]> {
     header.accept(out);
     int start = out.size();
     var delta = new Delta(out);
+    var finished = new ArrayList<byte[]>(1);
     Page.Visitor fill =
         (leaf, index) -> {
-          if (out.size() - start >= pieceBytes) {
-            next = leaf.toRow(index, store.cursor());
+          if (!finished.isEmpty() || out.size() - start >= pieceBytes) {
+            next = new Row(leaf.high(index), leaf.low(index), leaf.row(index), NO_BYTES);
             return false;
           }
-          delta.add(tree, leaf, index, store.cursor());
+          if (leaf.length(index) >= pieceBytes - (out.size() - start)) {
+            finished.add(delta.finishWith(tree, leaf, index, store.cursor()));
+          } else {
+            delta.add(tree, leaf, index, store.cursor());
+          }
           return true;
         };
     while (hasNext() && store.scanInPlace(tree, next, fill)) {
       tree++;
       next = null;
     }
-    return out.toArray();
+    return finished.isEmpty() ? out.toArray() : finished.getFirst();
   }
 }

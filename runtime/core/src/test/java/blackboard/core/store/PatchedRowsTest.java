@@ -7,6 +7,8 @@ import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.Patch;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -53,6 +55,28 @@ class PatchedRowsTest {
       row[random.nextInt(from, row.length)] = (byte) random.nextInt();
     }
     return state.then(row);
+  }
+
+  /** Such garbage fills a heap between two collections, and the next must then grow it. */
+  @Test
+  void anImageCopiesEachLargeRowOnce() {
+    int rowBytes = 1 << 20;
+    var store = new Store();
+    var patch = new Patch.Writer();
+    patch.add(0, 7);
+    for (int row = 0; row < 8; row++) {
+      store.put(0, 0, 0, row, new byte[rowBytes]);
+      store.patch(0, 0, 0, row, patch.finish());
+    }
+    var pieces = new ArrayList<byte[]>();
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    new Pieces(store.fork(), 1000, _ -> {}).forEachRemaining(pieces::add);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(12L * rowBytes);
+
+    var copy = new Store();
+    pieces.forEach(piece -> Delta.apply(new Input(piece), copy));
+    assertThat(copy.get(0, 0, 0, 7)).isEqualTo(store.get(0, 0, 0, 7));
   }
 
   @Test
