@@ -9,6 +9,7 @@ import java.lang.invoke.VarHandle;
 import java.lang.reflect.Array;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -160,6 +161,8 @@ public final class OpenRow implements InPlace<Object> {
     /** An array has these or marks, and never both. */
     private @Nullable Additions additions;
 
+    private @Nullable IntBuffer view;
+
     Words(int start, int count) {
       this.start = start;
       this.count = count;
@@ -230,10 +233,13 @@ public final class OpenRow implements InPlace<Object> {
     public void copyTo(int first, int[] into, int length) {
       checkOpen();
       Objects.checkFromIndexSize(first, length, count);
-      ByteBuffer.wrap(bytes, start + first * Integer.BYTES, length * Integer.BYTES)
-          .order(ByteOrder.LITTLE_ENDIAN)
-          .asIntBuffer()
-          .get(into, 0, length);
+      if (view == null) {
+        view =
+            ByteBuffer.wrap(bytes, start, count * Integer.BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .asIntBuffer();
+      }
+      view.get(first, into, 0, length);
       if (additions != null) {
         additions.applyTo(into, first, length);
         return;
@@ -252,8 +258,8 @@ public final class OpenRow implements InPlace<Object> {
     void addTo(Patch.Writer patch) {
       if (additions != null) {
         additions.forEach((first, length, amount) -> {
-          for (int index = first; amount != 0 && index < first + length; index++) {
-            patch.add(start - offset + index * Integer.BYTES, amount);
+          if (amount != 0) {
+            patch.addToEach(start - offset + first * Integer.BYTES, length, amount);
           }
         });
       }

@@ -69,6 +69,18 @@ public final class Patch {
       done = offset + WORD;
     }
 
+    /** The same for one or more words side by side. After the first, each takes the same byte. */
+    public void addToEach(int offset, int words, int amount) {
+      add(offset, amount);
+      int end = size + words - 1;
+      if (end > bytes.length) {
+        bytes = Arrays.copyOf(bytes, 2 * end);
+      }
+      Arrays.fill(bytes, size, end, (byte) slot(amount));
+      size = end;
+      done = offset + words * WORD;
+    }
+
     private void step(int gap, int amount) {
       if (size + LONGEST_STEP_BYTES > bytes.length) {
         bytes = Arrays.copyOf(bytes, 4 * bytes.length);
