@@ -49,6 +49,7 @@ class SampleBytesTest {
   private static final List<String> REFUSED_AT_LEVEL_4 =
       List.of(
           "InPlace$Ints.add(",
+          "Bag.leasedInOrder(",
           "Rules.pace(",
           "Rule.at(",
           "Rule$With4.with(",

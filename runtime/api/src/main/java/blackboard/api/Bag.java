@@ -21,6 +21,12 @@ public interface Bag<K, B> {
    */
   Bag<K, B> inOrder();
 
+  /**
+   * As {@link #inOrder}, and clients' leases and takes keep the order at a key too. They get only
+   * its oldest tuples, and none while any at that key is leased. Rules do not wait for a lease.
+   */
+  Bag<K, B> leasedInOrder();
+
   /** Removes each tuple that is still here after this long. */
   Bag<K, B> expireAfter(Duration age);
 

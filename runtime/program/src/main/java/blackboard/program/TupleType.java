@@ -58,6 +58,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   private boolean ignoresWaiting;
   private boolean guarded;
   private boolean inOrder;
+  private boolean leasedInOrder;
   private @Nullable AddedFields lacked;
 
   TupleType(
@@ -356,12 +357,30 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     return inOrder;
   }
 
+  /** Whether no client may get a tuple while an older one, or a leased one, is at its key. */
+  public boolean isLeasedInOrder() {
+    return leasedInOrder;
+  }
+
+  public Optional<String> whyNoLease() {
+    return bag && merge == null
+        ? Optional.empty()
+        : Optional.of("only a bag without a merge can be leased, and %s is none".formatted(name));
+  }
+
   // The rest is what the program calls.
 
   @Override
   public Bag<Object, Object> inOrder() {
     owner.require(merge == null, name + " has a merge, so its tuples have no order to keep");
     inOrder = true;
+    return this;
+  }
+
+  @Override
+  public Bag<Object, Object> leasedInOrder() {
+    var _ = inOrder();
+    leasedInOrder = true;
     return this;
   }
 

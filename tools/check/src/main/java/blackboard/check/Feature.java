@@ -9,6 +9,9 @@ public enum Feature {
   /** A keyed take was repeated, over eleven minutes after it began. */
   LONG_WAIT,
   LEASE,
+  LEASE_IN_ORDER,
+  /** A record was appended from a source, and drained again. */
+  CONNECTORS,
   /** A watch gave events. */
   WATCH,
   /** A mirror showed rows. */

@@ -248,6 +248,22 @@ public final class Session {
         });
   }
 
+  public <T extends Record> CompletableFuture<List<Leased<T>>> lease(
+      Match<T> match, int most, Duration length) {
+    long began = clock.getAsLong();
+    leasing = true;
+    return change(space -> space.lease(match, most, length, Duration.ZERO))
+        .thenApply(leased -> {
+          leased.forEach(it -> history.leases.add(new History.Lease(since(began), it.tuple())));
+          return leased;
+        });
+  }
+
+  /** For a workload that leases by other means. */
+  public void noteLeasing() {
+    leasing = true;
+  }
+
   /** Completes a lease, and tells whether it was in time. */
   public CompletableFuture<Boolean> complete(Leased<?> leased, List<? extends Record> outputs) {
     long began = clock.getAsLong();

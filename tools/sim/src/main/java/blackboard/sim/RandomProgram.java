@@ -281,6 +281,8 @@ record RandomProgram(
       types.add(rules.table(Many.class, keys, Many::key, Many::row));
       types.add(rules.table(Flat.class, keys, Flat::key));
       rules.bag(Rare.class, keys, Rare::key);
+      rules.bag(OrderedWorkers.Queued.class, keys, OrderedWorkers.Queued::key).leasedInOrder();
+      rules.bag(Connectors.Streamed.class, keys, Connectors.Streamed::key);
     }
 
     void declareRules() {

@@ -37,6 +37,8 @@ final class RandomWorkload implements Workload {
   private final boolean lasting;
   private final boolean leases;
   private final List<Watcher> watchers = new ArrayList<>();
+  private final OrderedWorkers orderedWorkers = new OrderedWorkers();
+  private Optional<Connectors> connectors = Optional.empty();
   private List<RandomProgram> programs = List.of();
 
   RandomWorkload(Dice dice, int mostTuplesPerWrite) {
@@ -76,6 +78,19 @@ final class RandomWorkload implements Workload {
             .mapToObj(
                 it -> new RandomProgram(seed, it, keyCount, inRuns, tiers, timed, gain, partitions))
             .toList();
+  }
+
+  /** Gives some seeds connectors, which a cluster at level 4 would refuse. */
+  void allowConnectors(int partitions) {
+    if (Math.floorMod(seed, 7) < 2) {
+      connectors = Optional.of(new Connectors(keyCount, partitions));
+    }
+  }
+
+  @Override
+  public CompletableFuture<?> windDown(Session session) {
+    orderedWorkers.conclude(session);
+    return connectors.isPresent() ? connectors.get().windDown(session) : completedFuture(true);
   }
 
   @Override
@@ -124,6 +139,10 @@ final class RandomWorkload implements Workload {
     if (leases) {
       actors.add(this::work);
     }
+    if (leases && Math.floorMod(seed, 5) < 2) {
+      actors.addAll(orderedWorkers.actors());
+    }
+    connectors.ifPresent(it -> actors.addAll(it.actors()));
     if (gain != null && !gain.staysJoint()) {
       actors.add(RandomWorkload::joinOrPart);
     }

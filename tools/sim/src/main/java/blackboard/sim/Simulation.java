@@ -141,6 +141,7 @@ final class Simulation {
     this.plan = plan;
     if (plan.workload instanceof RandomWorkload random) {
       random.fitTo(plan.partitions);
+      if (first.isAtLeast(FormatLevel.V5)) random.allowConnectors(plan.partitions);
     }
     Sizes sizes = Sizes.draw(world.dice()).startingAt(first);
     world.note(plan + " " + sizes);

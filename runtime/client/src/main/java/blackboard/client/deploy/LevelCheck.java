@@ -7,6 +7,7 @@ import blackboard.client.Internal;
 import blackboard.program.ProgramJar;
 import blackboard.program.RuleDef;
 import blackboard.program.Schema;
+import blackboard.program.TupleType;
 import blackboard.wire.FormatLevel;
 
 /** Refuses, at level 4, the programs that a node of 0.4.0 could not load. */
@@ -17,6 +18,9 @@ public final class LevelCheck {
   public static void require(FormatLevel level, Schema program) {
     if (level.isAtLeast(FormatLevel.V5)) return;
     refuseIf(program.paceMillis() > 0, "the program uses pace()");
+    refuseIf(
+        program.types().stream().anyMatch(TupleType::isLeasedInOrder),
+        "the program uses leasedInOrder()");
     for (RuleDef rule : program.rules()) {
       refuseIf(rule.epochMillis() != null, "the rule \"" + rule.name() + "\" uses at()");
       refuseIf(rule.inputs().size() > 4, "the rule \"" + rule.name() + "\" has five inputs");

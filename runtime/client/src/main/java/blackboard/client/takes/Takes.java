@@ -206,8 +206,15 @@ public record Takes<T extends Record>(
       return Futures.ended(List.of(decoded))
           .thenCompose(well ->
               well
-                  ? handOver(handover, decoded.resultNow(), goOn)
+                  ? handOver(handover, inOrder(decoded.resultNow(), outcome), goOn)
                   : fail(handover, decoded.exceptionNow()));
+    }
+
+    /** A keyed call hands over all its tuples or none. */
+    private Decoding.Decoded<T> inOrder(Decoding.Decoded<T> decoded, Taking.Outcome outcome) {
+      return keyed || decoded.refused().isEmpty() || !decoded.type().isLeasedInOrder()
+          ? decoded
+          : Decoding.keepingOrder(decoded, outcome.found());
     }
 
     private Handover<T> handover(Taking.Order order, Taking.Outcome outcome) {

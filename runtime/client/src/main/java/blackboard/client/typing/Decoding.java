@@ -8,7 +8,10 @@ import blackboard.client.Match;
 import blackboard.program.TupleType;
 import blackboard.program.budget.Budget;
 import blackboard.wire.codec.Output;
+import blackboard.wire.space.Found;
+import blackboard.wire.space.Key;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -94,6 +97,25 @@ public final class Decoding {
       }
     }
     return new Decoded<>(decoded.type(), tuples, refused, error, decoded.cutShort());
+  }
+
+  /** Also refuses the tuples that follow a refused one at its key. */
+  public static <T> Decoded<T> keepingOrder(Decoded<T> decoded, List<Found> found) {
+    Set<Key> blocked = new HashSet<>();
+    Set<Integer> refused = new TreeSet<>();
+    List<T> tuples = new ArrayList<>();
+    Iterator<T> made = decoded.tuples().iterator();
+    for (int i = 0; i < found.size(); i++) {
+      Key key = found.get(i).position().key();
+      T tuple = decoded.refused().contains(i) ? null : made.next();
+      if (tuple == null || blocked.contains(key)) {
+        blocked.add(key);
+        refused.add(i);
+      } else {
+        tuples.add(tuple);
+      }
+    }
+    return new Decoded<>(decoded.type(), tuples, refused, decoded.error(), decoded.cutShort());
   }
 
   private static <T extends Record> CompletableFuture<Decoded<T>> start(

@@ -180,20 +180,23 @@ public final class Types {
   public WriteBatch batch(List<? extends Record> tuples) {
     var batch = new WriteBatch(this);
     var scratch = new Output();
-    for (Record each : tuples) {
-      Tuple tuple = encode(each, scratch);
-      TupleType type = Objects.requireNonNull(schema.type(tuple.type()));
-      Key key =
-          programCode(
-              type,
-              () ->
-                  type.keyOf(
-                      type.recordClass().isInstance(each)
-                          ? each
-                          : type.codec().decode(tuple.bytes())));
-      batch.add(partitionOf(type, key), tuple);
-    }
+    tuples.forEach(each -> addTo(batch, each, scratch));
     return batch;
+  }
+
+  /** Adds nothing if it throws. */
+  public void addTo(WriteBatch batch, Record each, Output scratch) {
+    Tuple tuple = encode(each, scratch);
+    TupleType type = Objects.requireNonNull(schema.type(tuple.type()));
+    Key key =
+        programCode(
+            type,
+            () ->
+                type.keyOf(
+                    type.recordClass().isInstance(each)
+                        ? each
+                        : type.codec().decode(tuple.bytes())));
+    batch.add(partitionOf(type, key), tuple);
   }
 
   /** For tuples that another revision has encoded. */

@@ -53,6 +53,8 @@ public final class Needs {
               Request.Write.class,
               Request.Remove.class,
               Request.RemoveUpTo.class,
+              Request.Append.class,
+              Request.Drain.class,
               Request.Take.class,
               Request.Withdraw.class,
               Request.EndHandover.class,

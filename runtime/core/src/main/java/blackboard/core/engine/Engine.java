@@ -205,6 +205,11 @@ public final class Engine {
     matcher.remove(spot.type(), spot.high(), spot.low(), row);
   }
 
+  /** Stores the triggers that have only just arrived, for a caller that must see their order. */
+  public void storeArrivals() {
+    matcher.storeFresh();
+  }
+
   /** Tells the engine that a tuple at a key has been leased or parked. */
   public void setAside(Spot spot) {
     matcher.changed(spot.type(), spot.high(), spot.low());

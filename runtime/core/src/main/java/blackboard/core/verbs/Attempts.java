@@ -225,7 +225,7 @@ final class Attempts {
     byte[] bytes = Outgoing.REPLIES.encode(reply);
     if (call.request instanceof Request.Take take && reply instanceof Reply.Delivered) {
       sessions.recordTaken(take, bytes);
-    } else {
+    } else if (!(reply instanceof Reply.Drained)) {
       sessions.record(id, bytes);
     }
     replyBytes += bytes.length;

@@ -61,17 +61,18 @@ record Changes(
   /** Whether a change depends on the tuples, so that in runs it must wait for a finished state. */
   static boolean needsFinishedRun(Request.Change change) {
     return switch (change) {
-      case Request.Take _, Request.Unpark _ -> true;
+      case Request.Take _, Request.Drain _, Request.Unpark _ -> true;
       case Request.Complete _, Request.Renew _, Request.Withdraw _, Request.EndHandover _ -> false;
       case Request.Write _, Request.Remove _, Request.RemoveUpTo _, Request.Remember _ -> false;
       case Request.StartWatch _, Request.StopWatch _ -> false;
-      case Request.Import _, Request.ImportPiece _ -> false;
+      case Request.Append _, Request.Import _, Request.ImportPiece _ -> false;
     };
   }
 
   /** Whether, in runs, it is saved at once and waits in the inbox. */
   static boolean joinsNextRun(Request request) {
     return request instanceof Request.Write
+        || request instanceof Request.Append
         || request instanceof Request.Remove
         || request instanceof Request.RemoveUpTo
         || request instanceof Request.Complete;
@@ -81,9 +82,15 @@ record Changes(
     room.admit(change, turn.engine());
     return switch (change) {
       case Request.Write write -> write(write, turn);
+      case Request.Append append ->
+          new Sources(context, ledger).append(append, it -> write(it, turn));
       case Request.Remove remove -> remove(remove, turn);
       case Request.RemoveUpTo fenced -> remove(fenced.removal(), turn);
       case Request.Take take -> take(take, turn);
+      case Request.Drain drain -> {
+        refuseIfHeld();
+        yield new Drains(context, ledger, leases, earmarks).drain(drain, turn, replyAllowance(0));
+      }
       case Request.Withdraw _ -> new Ready(new Reply.Untaken());
       case Request.EndHandover end -> endHandover(end, turn);
       case Request.Complete complete -> complete(complete, turn);
@@ -238,14 +245,15 @@ record Changes(
 
   private Outcome take(Request.Take take, Turn turn) {
     var search = new Search(turn.engine().schema(), take.filter(), true);
-    TupleType type = search.type;
-    if (take.leaseMillis() > 0 && (!type.isBag() || type.merge() != null)) {
-      throw Refusal.invalid(
-          "only a bag without a merge can be leased, and %s is none".formatted(type.name()));
+    if (take.leaseMillis() > 0) {
+      Leases.requireLeasable(search.type);
     }
     // A deploy must judge whatever could come back.
     if (take.leaseMillis() > 0 || take.taker().mayGiveBack()) {
       refuseIfHeld();
+    }
+    if (search.type.isLeasedInOrder()) {
+      turn.engine().storeArrivals();
     }
     search.narrowTo(take.taker().fit());
     earmarks.hideFrom(search);
@@ -434,8 +442,12 @@ record Changes(
     var lapsed = new ArrayList<Integer>();
     Map<Leases.Held, Integer> standing = standing(engine, named, lapsed);
     var outputs = new ArrayList<Edit.Output>();
+    List<Leases.Held> overtaking;
     try {
       admitOutputs();
+      overtaking =
+          new CompletionOrder(context, leases).overtaking(standing.keySet(), engine.schema());
+      overtaking.forEach(held -> lapsed.add(standing.remove(held)));
       for (Request.Completion each : complete.completions()) {
         newerClients().checkTuples(complete.id(), each.outputs(), engine);
       }
@@ -444,13 +456,7 @@ record Changes(
       standing.keySet().forEach(leases::keepForNow);
       throw refusal;
     }
-    Optional<Outcome> wait =
-        turn.mayMeetReservations()
-            ? turn.need(
-                standing.keySet().stream()
-                    .map(Leases.Held::spot)
-                    .collect(Collectors.toCollection(LinkedHashSet::new)))
-            : Optional.empty();
+    Optional<Outcome> wait = turn.needKeysOf(standing.keySet());
     if (wait.isPresent()) {
       standing.keySet().forEach(leases::keepForNow);
       return wait.get();
@@ -465,6 +471,8 @@ record Changes(
           Reply.Why.BUSY,
           "an output lies in an earlier tier, and must wait for the first joint run; try again");
     }
+    overtaking.forEach(held -> leases.renew(held, 0));
+    lapsed.sort(null);
     var consumed = new ArrayList<Edit.Remove>();
     for (Leases.Held held : standing.keySet()) {
       consumed.add(new Edit.Remove(held.spot(), held.row()));

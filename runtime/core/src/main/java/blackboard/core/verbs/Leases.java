@@ -6,6 +6,7 @@ import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
+import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.Key;
@@ -43,6 +44,9 @@ public final class Leases {
    * The end of a lease that was completed, while its tuple waits for the next run to consume it.
    */
   private static final long COMPLETED = Long.MAX_VALUE;
+
+  /** The end of a lease in one of the batches of {@link Drains}, which never runs out. */
+  private static final long IN_BATCH = COMPLETED - 1;
 
   private static final long RELEASED = 0;
 
@@ -135,6 +139,26 @@ public final class Leases {
         : Content.Leasing.LEASED;
   }
 
+  static void requireLeasable(TupleType type) {
+    type.whyNoLease()
+        .ifPresent(why -> {
+          throw Refusal.invalid(why);
+        });
+  }
+
+  /** Sets a tuple aside until it is removed. */
+  void grantTo(long holder, Spot spot, long row) {
+    store(spot, row, holder, IN_BATCH);
+  }
+
+  /** All that {@link #grantTo} has given a holder, by key and age. */
+  List<Held> heldBy(long holder, int type) {
+    var wanted = new Term(holder, IN_BATCH);
+    var all = new ArrayList<Held>();
+    scan(firstSpot(type), 0, held -> !held.term.equals(wanted) || all.add(held));
+    return all;
+  }
+
   Lease grant(Spot spot, long row, long millis, long salt) {
     long token = salt + context.newNumber();
     begun.add(new Begun(store(spot, row, token, endAfter(millis)), context.clockMillis));
@@ -153,14 +177,20 @@ public final class Leases {
     if (row < 0 || lease.partition() != context.partition) {
       return null;
     }
-    byte[] stored = context.store.get(Trees.leased(lease.type()), key.high(), key.low(), row);
+    var spot = new Spot(lease.type(), key.high(), key.low());
+    Term term = standingTerm(spot, row, asOfMillis);
+    return term == null || term.token != lease.token() ? null : new Held(spot, row, term);
+  }
+
+  /** Whether a tuple has a lease that its worker may still complete. */
+  boolean stands(Spot spot, long row) {
+    return standingTerm(spot, row, judgedMillis) != null;
+  }
+
+  private @Nullable Term standingTerm(Spot spot, long row, long asOfMillis) {
+    byte[] stored = context.store.get(Trees.leased(spot.type()), spot.high(), spot.low(), row);
     Term term = stored == null ? null : TERMS.decode(stored);
-    return term == null
-            || term.token != lease.token()
-            || term.endMillis <= asOfMillis
-            || term.endMillis == COMPLETED
-        ? null
-        : new Held(new Spot(lease.type(), key.high(), key.low()), row, term);
+    return term == null || term.endMillis <= asOfMillis || term.endMillis >= IN_BATCH ? null : term;
   }
 
   /** With no time left, its tuple returns as soon as leases are next expired. */
@@ -338,7 +368,7 @@ public final class Leases {
   }
 
   private void index(Held held) {
-    if (held.term.endMillis != COMPLETED) {
+    if (held.term.endMillis < IN_BATCH) {
       byEnd.add(held);
     }
     if (byEnd.size() > FEWEST_INDEXED && byEnd.size() > rowCount() / LEASES_PER_INDEXED) {

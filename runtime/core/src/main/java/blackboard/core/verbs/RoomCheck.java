@@ -32,6 +32,9 @@ record RoomCheck(Context context, LeadersRoom room, Leases leases) {
     }
     switch (change) {
       case Request.Write write -> admitTuples(weight(write.tuples(), engine));
+      case Request.Append append -> admitTuples(weight(append.tuples(), engine));
+      // It stores no reply, and only one batch of leases, which shrinks as the node fills.
+      case Request.Drain _ -> {}
       case Request.Import part ->
           admit(
               Level.LIMIT,

@@ -63,6 +63,7 @@ public final class Search {
   private List<Fit.Seen> only = List.of();
   private boolean anyTooWide;
   private int mostBytes = MAX_BYTES;
+  private @Nullable KeyHeads heads;
 
   /** With {@code takeable}, tuples that are leased, parked or cannot be decoded do not match. */
   public Search(Schema schema, Filter filter, boolean takeable) {
@@ -70,6 +71,9 @@ public final class Search {
     key = filter.key();
     added = schema.addedFields(type.id());
     this.takeable = takeable;
+    if (takeable && type.isLeasedInOrder()) {
+      keepOrderAtKeys();
+    }
     int known = storedType(schema, type.id()).fields().size();
     if (filter.fields().stream().anyMatch(equal -> equal.field() >= known)) {
       throw new Refusal(
@@ -135,7 +139,18 @@ public final class Search {
         && fields.test(parcel.bytes());
   }
 
+  /** From now on no tuple matches that would pass an older one, or whose key has a lease. */
+  void keepOrderAtKeys() {
+    heads = new KeyHeads(type.id());
+  }
+
   public boolean matches(Store store, Row row) {
+    return heads == null
+        ? matchesAlone(store, row)
+        : heads.matches(store, row, it -> matchesAlone(store, it));
+  }
+
+  private boolean matchesAlone(Store store, Row row) {
     if (takeable && (Tuples.isWithheld(store, type, row) || isEarmarked.test(row))) {
       return false;
     }
@@ -225,6 +240,16 @@ public final class Search {
       visitNamed(store, visitor);
       return;
     }
+    Optional<Position> rest = after;
+    do {
+      rest = visitUpToBlockedKey(store, rest, visitor);
+    } while (rest.isPresent());
+  }
+
+  /** Any number of tuples may queue behind a lease, so this says where to go on after them. */
+  private Optional<Position> visitUpToBlockedKey(
+      Store store, Optional<Position> after, Store.Visitor visitor) {
+    @Nullable Position[] rest = {null};
     Key first = key.orElse(new Key(Long.MIN_VALUE, Long.MIN_VALUE));
     Position from = after.orElse(new Position(first, Long.MIN_VALUE));
     store.scan(
@@ -236,8 +261,13 @@ public final class Search {
           if (key.isPresent() && (row.high() != first.high() || row.low() != first.low())) {
             return false;
           }
+          if (heads != null && heads.isBehindMiss(row)) {
+            rest[0] = new Position(new Key(row.high(), row.low()), Long.MAX_VALUE);
+            return false;
+          }
           return (after.isPresent() && isAt(row, from)) || visitor.visit(row);
         });
+    return Optional.ofNullable(rest[0]);
   }
 
   private void visitNamed(Store store, Store.Visitor visitor) {

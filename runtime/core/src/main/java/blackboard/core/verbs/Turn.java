@@ -4,11 +4,15 @@ import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Spot;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
+import blackboard.wire.space.Position;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -41,6 +45,25 @@ record Turn(
     return spots.stream().anyMatch(this::isBlocked)
         ? Optional.of(new Outcome.AwaitsKeys(spots))
         : Optional.empty();
+  }
+
+  /** The same for the keys of some leases. */
+  Optional<Outcome> needKeysOf(Collection<Leases.Held> leases) {
+    return mayMeetReservations()
+        ? need(
+            leases.stream()
+                .map(Leases.Held::spot)
+                .collect(Collectors.toCollection(LinkedHashSet::new)))
+        : Optional.empty();
+  }
+
+  /** The matches at free keys that one look finds after a position. */
+  List<Row> matchesAfter(Position after, Search search, Store store, int most) {
+    var rest = new Search.Stretch(Optional.of(after), stretch.mostMissedBytes());
+    return search
+        .first(
+            store, rest, most, row -> !isBlocked(new Spot(search.type.id(), row.high(), row.low())))
+        .rows();
   }
 
   /**

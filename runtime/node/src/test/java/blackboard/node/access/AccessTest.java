@@ -13,6 +13,8 @@ import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.Space;
+import blackboard.client.streams.Appender;
+import blackboard.client.streams.Drainer;
 import blackboard.client.transport.Futures;
 import blackboard.core.mesh.Handshake;
 import blackboard.core.mesh.Peers;
@@ -167,6 +169,9 @@ class AccessTest {
     inShop("read", it -> it.count(NOTES));
     inShop("read", it -> it.explain(NOTES, 1));
     inShop("read", it -> it.parked(1));
+    inShop("write", it -> Futures.await(Appender.open(it.async(), "log")));
+    inShop(
+        "write", it -> Futures.await(new Drainer(it.async(), "Note", "sink", 1, 1).finish(0, 0)));
     inShop("read", it -> it.await(ZERO));
     inShop("read", it -> it.query(new Total(0, 1), Long.class));
     inShop("read", it -> it.once("watch").watch(NOTES));

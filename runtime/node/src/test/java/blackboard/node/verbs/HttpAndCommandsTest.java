@@ -460,6 +460,29 @@ class HttpAndCommandsTest extends OnCluster {
   }
 
   @Test
+  void leasesKeepTheOrderAtAKeyIfTheBagAsks() throws Exception {
+    String source =
+        """
+        import blackboard.api.*;
+        public class Orders implements Program {
+          public record Status(long id, String text) {}
+          public void define(Rules rules) {
+            rules.bag(Status.class, rules.hashed(Long.class), Status::id).leasedInOrder();
+          }
+        }
+        """;
+    String space = nodes.http(1).orElseThrow() + "/v1/spaces/orders";
+    String lease = space + "/tuples/Status/lease?lease_ms=600000";
+    send("PUT", space + "?source=Orders.java&partitions=2", source).ok();
+    post(space + "/tuples/Status", "{'id':1,'text':'WAITING'} {'id':1,'text':'PAID'}").ok();
+    String first = post(lease, "").json().get("lease").asString();
+    assertThat(post(lease, "").json().get("tuples")).isEmpty();
+    post(space + "/leases/" + first + "/complete", "").ok();
+    assertThat(post(lease, "").ok()).contains("PAID");
+    send("DELETE", space, "").ok();
+  }
+
+  @Test
   void aReadThatWaitsGivesEveryMatchOrNone() throws Exception {
     Space space = deploy(new Workshop());
     String name = "--space=" + space.spec().name();

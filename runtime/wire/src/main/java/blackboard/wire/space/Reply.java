@@ -1,5 +1,6 @@
 package blackboard.wire.space;
 
+import blackboard.wire.codec.Since;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -180,6 +181,13 @@ public sealed interface Reply {
 
   /** A call got nothing, since the first match has so many bytes, and its caller room for fewer. */
   record TooLarge(int bytes) implements Reply {}
+
+  @Since(5)
+  record Appended(SourceProgress progress) implements Reply {}
+
+  /** A holder's latest batch. It has no tuples once it is consumed. */
+  @Since(5)
+  record Drained(long batch, List<byte[]> tuples, int revision) implements Reply {}
 
   /** The partition is past the change's last revision. No copy of the change has applied. */
   record Passed(int lastRevision, int revision) implements Reply {}

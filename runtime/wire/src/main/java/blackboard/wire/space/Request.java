@@ -1,5 +1,6 @@
 package blackboard.wire.space;
 
+import blackboard.api.Packed;
 import blackboard.wire.codec.Since;
 import java.util.List;
 import java.util.Optional;
@@ -49,6 +50,39 @@ public sealed interface Request {
       return removal.id();
     }
   }
+
+  /**
+   * Writes those of a source's tuples that the partition has not had. It must have had all of its
+   * earlier ones. Gets {@link Reply.Appended}, and only while the partition is at this revision.
+   *
+   * @param program that revision's, which has placed the tuples
+   * @param savedBelow as in {@link SourceProgress}
+   * @param positions each tuple's place in the source, rising
+   */
+  @Since(5)
+  record Append(
+      RequestId id,
+      Key source,
+      int revision,
+      String program,
+      long savedBelow,
+      @Packed long[] positions,
+      List<Tuple> tuples)
+      implements Change {
+    @Override
+    public int lastRevision() {
+      return revision;
+    }
+  }
+
+  /**
+   * Consumes a holder's batch if its number is at most {@code doneBatch}, and then leases it up to
+   * {@code most} tuples as the next. Gets {@link Reply.Drained}. A repeat is safe by itself, so its
+   * reply is not stored.
+   */
+  @Since(5)
+  record Drain(RequestId id, int type, long holder, long doneBatch, int most, int mostBytes)
+      implements Change {}
 
   /**
    * Takes up to {@code most} matches that are here now. Gets {@link Reply.Delivered}, {@link

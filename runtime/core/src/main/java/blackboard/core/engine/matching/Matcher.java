@@ -247,6 +247,14 @@ public final class Matcher {
     }
     if (Tuples.remove(store, type, high, low, row)) {
       changed(type, high, low);
+      freeThoseBehind(role, high, low);
+    }
+  }
+
+  /** Clients may be waiting for the tuples that one which has gone, or its lease, held up. */
+  private void freeThoseBehind(@Nullable Role role, long high, long low) {
+    if (role != null && role.type().isLeasedInOrder() && audience.isListening()) {
+      audience.freed(new Spot(role.type().id(), high, low));
     }
   }
 
@@ -279,6 +287,7 @@ public final class Matcher {
       schedule(role, tuple);
       crowds.returned(tuple);
       changed(type, high, low);
+      freeThoseBehind(role, high, low);
     }
   }
 

@@ -61,6 +61,12 @@ public final class Trees {
   /** The partition's format level, from level 5 on. */
   public static final long META_LEVEL = 64;
 
+  /** Also in {@link #META}, from level 5 on, at (this, a source): how far that is appended. */
+  public static final long META_SOURCES = 80;
+
+  /** Also in {@link #META}, from level 5 on, at (this, holder, type): a drain's latest batch. */
+  public static final long META_DRAINS = 81;
+
   /** (partition, 0, sequence): chunks that were sent and are not yet acknowledged. */
   public static final int OUTBOX = 1;
 

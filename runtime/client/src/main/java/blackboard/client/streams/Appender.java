@@ -1,0 +1,224 @@
+package blackboard.client.streams;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.client.AsyncSpace;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.BlackboardException.Unknown;
+import blackboard.client.transport.Futures;
+import blackboard.client.transport.Partitions;
+import blackboard.client.typing.Types;
+import blackboard.client.writes.WriteBatch;
+import blackboard.program.Schema;
+import blackboard.wire.codec.Output;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.SourceProgress;
+import blackboard.wire.space.Tuple;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+
+/**
+ * Writes the records of a source exactly once and in order, however many clients send them and
+ * whenever they do. Each client must send all records in order from a position before which all are
+ * saved, with one batch at a time.
+ *
+ * <p>It serves one revision of the program. After any failure, open another and send the batch
+ * again.
+ */
+public final class Appender {
+  /**
+   * A partition's marks under another revision, whose program may have placed records elsewhere.
+   */
+  private record Earlier(Types program, long[] ends, long lastEnd) {}
+
+  private final AsyncSpace space;
+  private final Partitions partitions;
+  private final Key source;
+  private final Types types;
+  private long savedBelow;
+  private List<Earlier> earlier = List.of();
+
+  private Appender(AsyncSpace space, String source, Types types) {
+    this.space = space;
+    this.partitions = space.open.partitions;
+    this.source = Streams.hash(source);
+    this.types = types;
+  }
+
+  /** Asks every partition what it has had from a source. */
+  public static CompletableFuture<Appender> open(AsyncSpace space, String source) {
+    return Futures.guarded(
+            () -> {
+              Streams.requireLevel(space);
+              return space.deployedAfter(space.open.partitions.enteredRevision() - 1);
+            })
+        .thenCompose(types -> space.settingOut(new Appender(space, source, types)::learnProgress));
+  }
+
+  private CompletableFuture<Appender> learnProgress() {
+    return partitions
+        .onAll(partition -> send(partition, 0, new long[0], List.of()))
+        .thenCompose(progress -> {
+          savedBelow = progress.stream().mapToLong(SourceProgress::savedBelow).max().orElseThrow();
+          Map<Integer, String> programs = new TreeMap<>();
+          progress.stream()
+              .flatMap(it -> it.marks().stream())
+              .filter(it -> it.revision() != types.spec.revision() && it.end() > savedBelow)
+              .forEach(it -> programs.put(it.revision(), it.program()));
+          return Futures.all(
+              programs.entrySet().stream()
+                  .map(it ->
+                      load(it.getValue())
+                          .thenApply(program -> earlier(it.getKey(), program, progress)))
+                  .toList());
+        })
+        .thenApply(all -> {
+          earlier = all;
+          return this;
+        });
+  }
+
+  private CompletableFuture<Types> load(String program) {
+    if (program.equals(types.spec.program())) return completedFuture(types);
+    return space
+        .open
+        .past
+        .allBut(spec -> !spec.program().equals(program), space.timeoutMillis)
+        .thenApply(found ->
+            found.stream()
+                .findFirst()
+                .orElseThrow(() ->
+                    new Refused(
+                        Reason.NOT_FOUND,
+                        "a batch was saved in part under a program that the space no longer keeps, so nobody can tell which of its records are missing")));
+  }
+
+  private static Earlier earlier(int revision, Types program, List<SourceProgress> progress) {
+    long[] ends =
+        progress.stream()
+            .mapToLong(it ->
+                it.marks().stream()
+                    .filter(mark -> mark.revision() == revision)
+                    .mapToLong(SourceProgress.Mark::end)
+                    .findAny()
+                    .orElse(0))
+            .toArray();
+    return new Earlier(program, ends, Arrays.stream(ends).max().orElseThrow());
+  }
+
+  /** All records before this position were saved when this was opened. */
+  public long savedBelow() {
+    return savedBelow;
+  }
+
+  /** Throws {@link Refused} if this revision has no such type. */
+  public void requireType(String name) {
+    var _ = types.named(name);
+  }
+
+  /** Begins the batch of all records from one position to just before another. */
+  public Batch batch(long from, long end) {
+    return new Batch(from, end);
+  }
+
+  /** Some records, as tuples for their partitions. */
+  public final class Batch {
+    private final long from;
+    private final long end;
+    private final WriteBatch tuples = new WriteBatch(types);
+    private final LongStream.Builder positions = LongStream.builder();
+    private final Output scratch = new Output();
+
+    private Batch(long from, long end) {
+      this.from = from;
+      this.end = end;
+    }
+
+    /**
+     * Adds the next record, unless it is known to be saved. Throws {@link Refused} if a program
+     * does not accept it. It is then left out, and the caller must deal with it before {@link
+     * #save}.
+     *
+     * @param reading makes the record's tuple for any revision's program
+     */
+    public void add(long position, Function<Schema, Record> reading) {
+      if (position < savedBelow) return;
+      for (Earlier it : earlier) {
+        if (position < it.lastEnd) {
+          Tuple then = it.program.encode(reading.apply(it.program.schema), scratch);
+          if (position < it.ends[it.program.partitionOf(then)]) return;
+        }
+      }
+      types.addTo(tuples, reading.apply(types.schema), scratch);
+      positions.add(position);
+    }
+
+    public CompletableFuture<Void> save() {
+      long[] inOrder = positions.build().toArray();
+      var byPiece = Arrays.stream(tuples.indexesByPiece()).mapToLong(i -> inOrder[i]).iterator();
+      Map<WriteBatch.Piece, long[]> ofPiece = new HashMap<>();
+      tuples
+          .allPieces()
+          .forEach(piece ->
+              ofPiece.put(
+                  piece,
+                  LongStream.generate(byPiece::nextLong).limit(piece.tuples.size()).toArray()));
+      return space.settingOut(() ->
+          Futures.all(
+                  tuples.pieces.values().stream()
+                      .map(pieces -> sendInTurn(pieces, ofPiece))
+                      .toList())
+              .thenRun(this::noteEnd));
+    }
+
+    /** A partition would take a piece that overtook another as proof that it has had that one. */
+    private CompletableFuture<SourceProgress> sendInTurn(
+        List<WriteBatch.Piece> pieces, Map<WriteBatch.Piece, long[]> ofPiece) {
+      var sent = completedFuture(SourceProgress.NONE);
+      for (WriteBatch.Piece piece : pieces) {
+        sent =
+            sent.thenCompose(_ ->
+                send(
+                    piece.partition,
+                    from,
+                    Objects.requireNonNull(ofPiece.get(piece)),
+                    piece.tuples));
+      }
+      return sent;
+    }
+
+    /** This only spares a successor from reading the batch again, so nobody waits for it. */
+    private void noteEnd() {
+      var _ = send(partitions.home(source), end, new long[0], List.of());
+    }
+  }
+
+  private CompletableFuture<SourceProgress> send(
+      int partition, long saved, long[] positions, List<Tuple> tuples) {
+    int revision = types.spec.revision();
+    return partitions
+        .change(
+            partition,
+            id ->
+                new Request.Append(
+                    id, source, revision, types.spec.program(), saved, positions, tuples),
+            Reply.Appended.class,
+            space.timeoutMillis)
+        .thenApply(Reply.Appended::progress)
+        .exceptionallyCompose(failure ->
+            CompletableFuture.failedFuture(
+                partitions.hasPassed(revision)
+                    ? new Unknown(Reason.BUSY, "the space has a new revision")
+                    : failure));
+  }
+}
