@@ -17,6 +17,7 @@
     <module>runtime/cli</module>
     <module>runtime/node</module>
     <module>connectors/topics</module>
+    <module>connectors/kafka</module>
     <module>apps/meridian/rules</module>
     <module>apps/meridian/app</module>
     <module>tools/check</module>

@@ -113,11 +113,11 @@ build() (
     die "the build failed"
   fi
   gather runtime/node "$fresh/lib/blackboard"
-  gather tools/blackboard "$fresh"/lib/{blackboard-tools,blackboard}
-  gather connectors/topics "$fresh"/lib/{kafka,blackboard}
-  # Meridian's parser needs the reader's flags, so only Kafka's own jars stay apart.
-  rm "$fresh"/lib/kafka/blackboard-*.jar
+  gather connectors/kafka "$fresh"/lib/{kafka,blackboard}
+  gather tools/blackboard "$fresh"/lib/{blackboard-tools,blackboard,kafka}
   gather apps/meridian/app "$fresh"/lib/{meridian,kafka}
+  # All of Meridian's commands share one parser, which needs the flags for topics.
+  cp "$fresh"/lib/kafka/blackboard-topics-*.jar "$fresh/lib/meridian"
   gather tools/meridian "$fresh"/lib/{meridian-tools,meridian,kafka}
   ln -sfn "${fresh##*/}" "$builds/current"
   remove_unused_builds

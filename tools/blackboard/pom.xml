@@ -5,6 +5,7 @@
   <artifactId>blackboard-tools</artifactId>
 
   <dependencies>
+    <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-kafka</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-node</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-tools-check</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>org.hdrhistogram</groupId><artifactId>HdrHistogram</artifactId></dependency>

@@ -8,8 +8,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -35,14 +37,37 @@ public class Topics {
     try (Admin admin = Admin.create(settings)) {
       var all = Map.of(new TopicPartition(name, number), RecordsToDelete.beforeOffset(-1));
       switch (verb) {
-        case "create" ->
-            admin.createTopics(List.of(new NewTopic(name, number, (short) 1))).all().get();
+        case "create" -> {
+          var topics = Stream.of(name.split(",")).map(it -> new NewTopic(it, number, (short) 1));
+          admin.createTopics(topics.toList()).all().get();
+        }
+        case "watch-group", "watch-topic" -> {
+          for (long sum = 0; sum < number; Thread.sleep(100)) {
+            sum = verb.equals("watch-group") ? committed(admin, name) : written(admin, name);
+            System.out.println(sum);
+          }
+        }
         case "delete" -> admin.deleteTopics(List.of(name)).all().get();
         case "empty" -> admin.deleteRecords(all).all().get();
         case "forget-group" -> admin.deleteConsumerGroups(List.of(name)).all().get();
         default -> throw new IllegalArgumentException(verb);
       }
     }
+  }
+
+  private static long committed(Admin admin, String group) throws Exception {
+    var offsets = admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get();
+    return offsets.values().stream().mapToLong(it -> it.offset()).sum();
+  }
+
+  /** This counts the markers of transactions too, which are about a thousandth. */
+  private static long written(Admin admin, String topic) throws Exception {
+    Map<TopicPartition, OffsetSpec> ends = new HashMap<>();
+    var found = admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic);
+    for (var it : found.partitions()) {
+      ends.put(new TopicPartition(topic, it.partition()), OffsetSpec.latest());
+    }
+    return admin.listOffsets(ends).all().get().values().stream().mapToLong(it -> it.offset()).sum();
   }
 
   /** Sends standard input, through any outage. */

@@ -102,7 +102,7 @@ class Process:
 
     def write(self, lines: Iterable[str]) -> None:
         assert self.child.stdin
-        self.child.stdin.write("".join(line + "\n" for line in lines).encode())
+        self.child.stdin.writelines(f"{line}\n".encode() for line in lines)
         self.child.stdin.flush()
 
     def finish(self) -> None:
@@ -187,6 +187,17 @@ class Rig:
         command = ["timeout", PATIENCE_SECONDS, *self.topics("dump", topic, least)]
         with subprocess.Popen(map(str, command), stdout=subprocess.PIPE, text=True) as dump:
             yield from (line.rstrip("\n").split("\t") for line in dump.stdout or [])
+
+    def require_set_aside(self, topic: str, causes: dict[str, str]) -> None:
+        """Just the records with these values are rejected, each for a cause with those words."""
+
+        def are_all_there() -> bool:
+            aside = list(self.dump(f"{topic}.rejected", len(causes)))
+            for _, text, cause, _ in aside:
+                require(text in causes and causes[text] in cause, f"{text} is rejected: {cause}")
+            return {it[1] for it in aside} == set(causes)
+
+        until("every bad record is set aside", are_all_there)
 
     def blackboard(self, *arguments: Any) -> str:
         return run(self.home / "blackboard", *arguments, "--cluster", self.cluster)

@@ -15,10 +15,12 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from events import Events
+from mishaps import check_mishaps
 from rig import HERE, Broken, Rig, say
 from traffic import Traffic
 
-FLOWS = {"traffic": Traffic}
+FLOWS = {"events": Events, "traffic": Traffic}
 RECORDS_PER_TICK = 1000
 TICK_SECONDS = 0.05
 
@@ -85,6 +87,10 @@ def check(rig: Rig, options: argparse.Namespace) -> None:
         rig.start_cluster(*((1, 1000) if options.quick else (3, 3000)))
         return together(*(lambda it=it: FLOWS[it](rig) for it in options.flows.split(",")))
 
+    if options.mishaps:
+        together(lambda: rig.start_cluster(1, 1000), rig.start_broker)
+        check_mishaps(rig)
+        return
     flows, _ = together(start_flows, rig.start_broker)
     together(*(lambda it=it: it.connect(1 if options.quick else 2) for it in flows))
     if options.quick:
@@ -99,6 +105,7 @@ def main() -> int:
     add = parser.add_argument
     add("--bin", type=Path, default=HERE.parent.parent, help="the launchers' folder")
     add("--quick", action="store_true", help="a few records and no faults, as ./test runs it")
+    add("--mishaps", action="store_true", help="lost offsets, records and topics, and no faults")
     add("--flows", default=",".join(FLOWS), help="default: %(default)s")
     add("--faults", help="some of those that a run prints, with commas; default: all")
     add("--rounds", type=int, default=1, help="how often each fault comes")

@@ -125,14 +125,8 @@ class Traffic:
     def check(self) -> None:
         self.producer.finish()
         until("every edge has its last weight", lambda: self.observe() or self.seen == self.wanted)
-        until("every bad record is set aside", self.has_set_aside_all)
+        self.rig.require_set_aside("traffic", self.bad)
         for connector in self.connectors:
             connector.stop(signal.SIGTERM)
         self.observe()
         say(f"traffic: {self.count:,} records held, of which {len(self.bad)} were set aside")
-
-    def has_set_aside_all(self) -> bool:
-        aside = list(self.rig.dump("traffic.rejected", len(self.bad)))
-        for _, text, cause, _ in aside:
-            require(text in self.bad and self.bad[text] in cause, f"{text} is rejected: {cause}")
-        return {it[1] for it in aside} == set(self.bad)

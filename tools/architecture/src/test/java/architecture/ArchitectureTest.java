@@ -39,7 +39,8 @@ class ArchitectureTest {
     "core, api wire program",
     "check, api wire program client",
     "node, api wire program net web client cli core",
-    "tools, api wire program net web client cli core node check",
+    "kafka, program client node topics",
+    "tools, api wire program net web client cli core node check kafka",
     "sim, api wire program client core check"
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String below) {

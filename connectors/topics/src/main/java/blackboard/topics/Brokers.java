@@ -119,16 +119,20 @@ public final class Brokers implements AutoCloseable {
         await(admin().describeTopics(List.of(topic)).allTopicNames()).get(topic));
   }
 
-  /** It asks first, so that a user who has made the topic needs no right to create one. */
-  public void createIfMissing(NewTopic topic) {
+  /**
+   * Returns the topic's count of partitions. It asks first, so that a user who has made the topic
+   * needs no right to create one.
+   */
+  public int createIfMissing(NewTopic topic) {
     try {
-      var _ = describe(topic.name());
+      return describe(topic.name()).partitions().size();
     } catch (UnknownTopicOrPartitionException _) {
       try {
-        var _ = await(admin().createTopics(List.of(topic)).topicId(topic.name()));
+        await(admin().createTopics(List.of(topic)).all());
       } catch (TopicExistsException _) {
         // Another thread or process was first.
       }
+      return topic.numPartitions();
     }
   }
 

@@ -136,6 +136,10 @@ public final class OwnedPartition {
     }
   }
 
+  public synchronized boolean isRevoked() {
+    return isRevoked;
+  }
+
   public synchronized void requireOwned() {
     if (isRevoked) throw new Revoked();
   }
@@ -202,9 +206,5 @@ public final class OwnedPartition {
   synchronized void revoke() {
     isRevoked = true;
     notifyAll();
-  }
-
-  synchronized boolean isRevoked() {
-    return isRevoked;
   }
 }

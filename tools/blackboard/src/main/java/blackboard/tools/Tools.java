@@ -1,12 +1,13 @@
 package blackboard.tools;
 
+import blackboard.kafka.KafkaCommand;
 import blackboard.node.Main;
 import blackboard.tools.bench.BenchCommand;
 import blackboard.tools.chaos.ChaosCommand;
 import java.util.List;
 import picocli.CommandLine;
 
-/** The {@code blackboard} command with the tools' commands added. */
+/** The {@code blackboard} command with the tools' commands added. Its help lists all. */
 public final class Tools {
   private Tools() {}
 
@@ -15,6 +16,7 @@ public final class Tools {
   }
 
   public static CommandLine commandLine(String... args) {
-    return Main.commandLine(List.of(BenchCommand.class, ChaosCommand.class), args);
+    return Main.commandLine(
+        List.of(KafkaCommand.class, BenchCommand.class, ChaosCommand.class), args);
   }
 }

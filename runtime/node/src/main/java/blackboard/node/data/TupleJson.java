@@ -32,11 +32,13 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.StreamWriteConstraints;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
@@ -155,6 +157,50 @@ public final class TupleJson {
 
   void tuples(Schema program, String type, InputStream json, Consumer<Record> each) {
     values(json, type + " objects", tupleReader(program, type, each));
+  }
+
+  /**
+   * A connector's threads make a parser for every record, and would contend for the usual pool of
+   * buffers. A server's virtual threads need that one.
+   */
+  private static final class ShortTexts {
+    static final JsonFactory FACTORY =
+        mapper()
+            .tokenStreamFactory()
+            .rebuild()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .build();
+  }
+
+  /** Makes a reader of texts that each hold one object. */
+  public static Function<byte[], Record> readerOfOne(Schema program, String name) {
+    TupleType type = typeIn(program, name);
+    JsonMapper itsMapper = mapperOf(program);
+    int required = program.layout().types().get(type.id()).required();
+    return json -> {
+      try (JsonParser parser = ShortTexts.FACTORY.createParser(ObjectReadContext.empty(), json)) {
+        if (parser.nextToken() != JsonToken.START_OBJECT)
+          throw new JsonMistake("it must be a JSON object");
+        var reader = new ValueReader(itsMapper, parser);
+        Record tuple = programCode(name, () -> reader.tuple(type.recordClass(), required));
+        if (parser.nextToken() != null) throw new JsonMistake("it must be one object");
+        return tuple;
+      } catch (JsonMistake e) {
+        throw invalid(name + e.place() + ": " + e.getMessage());
+      } catch (JacksonException e) {
+        throw invalid("the JSON" + where(e.getLocation()) + ": " + syntax(e));
+      }
+    };
+  }
+
+  /** A tuple's key, as {@link #match} reads one. */
+  public byte[] keyOf(TupleType type, Record tuple) {
+    Object key = programCode(type.name(), () -> type.rawKeyOf(tuple));
+    Scalar scalar = Scalar.of(type.keyClass());
+    if (!(key instanceof Long) && (scalar == null || !scalar.isText()))
+      return write(new Answer(key));
+    return (key instanceof Enum<?> constant ? constant.name() : key.toString()).getBytes(UTF_8);
   }
 
   /** The tuples of a text, as any revision reads them. */

@@ -1,0 +1,12 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent><groupId>dev.blackboard</groupId><artifactId>blackboard-parent</artifactId><version>0.4.0</version><relativePath>../../pom.xml</relativePath></parent>
+  <artifactId>blackboard-kafka</artifactId>
+
+  <dependencies>
+    <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-topics</artifactId><version>${project.version}</version></dependency>
+    <!-- This has the tuples' JSON, and the commands' options. -->
+    <dependency><groupId>dev.blackboard</groupId><artifactId>blackboard-node</artifactId><version>${project.version}</version></dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,99 @@
+"""What Kafka may forget or lose while a connector is away. It must go on exactly, or refuse."""
+
+import signal
+
+from events import connector
+from rig import HERE, Process, Rig, require, say, until
+
+SPACE = ["--space", "echo"]
+
+
+def positions(rig: Rig, count: int) -> None:
+    rig.produce("source", (f'1\t{{"vehicle":1,"at":{i},"speed":0}}' for i in range(count)))
+
+
+def stored(rig: Rig) -> int:
+    return int(rig.blackboard("count", "Position", *SPACE))
+
+
+def reader(rig: Rig) -> Process:
+    return connector(rig, "mishap-in", "in", "Position", "source", "--group", "in")
+
+
+def writer(rig: Rig, *more: str) -> Process:
+    return connector(rig, "mishap-out", "out", "Counted", "sink", "--group", "out", *more)
+
+
+def read_until(rig: Rig, count: int) -> None:
+    process = reader(rig)
+    until(f"{count} are stored", lambda: process.require_alive() or stored(rig) >= count)
+    process.stop(signal.SIGTERM)
+    require(stored(rig) == count, "records were doubled")
+
+
+def check_reading(rig: Rig) -> None:
+    positions(rig, 100)
+    read_until(rig, 100)
+
+    say("the group's offsets expire")
+    rig.admin("forget-group", "in")
+    positions(rig, 10)
+    read_until(rig, 110)
+
+    say("the topic is made again")
+    rig.admin("delete", "source")
+    rig.admin("create", "source", 1)
+    positions(rig, 5)
+    read_until(rig, 115)
+
+    say("another connection uses the group")
+    other = connector(rig, "mishap-other", "in", "Event", "source", "--group", "in")
+    other.require_refusal("Use another --group")
+
+    say("unread records expire, and then the offsets too")
+    positions(rig, 5)
+    rig.admin("empty", "source")
+    reader(rig).require_refusal("deleted or lost")
+    rig.admin("forget-group", "in")
+    reader(rig).require_refusal("deleted or lost")
+
+
+def check_writing(rig: Rig) -> None:
+    def write(key: str) -> None:
+        rig.blackboard("write", "Event", f'{{"key":"{key}","number":1}}', *SPACE)
+
+    def send(count: int, *flags: str) -> None:
+        process = writer(rig, *flags)
+        require(len(list(rig.dump("sink", count))) == count, "records were lost or doubled")
+        process.stop(signal.SIGTERM)
+        require(int(rig.blackboard("count", "Counted", *SPACE)) == 0, "tuples are left")
+
+    write("a")
+    send(1)
+
+    say("a tuple is too large for the producer")
+    write("b" * 2000)
+    settings = rig.folder / "client.properties"
+    usual = settings.read_text()
+    settings.write_text(usual + "max.request.size=1000\n")
+    writer(rig).require_refusal("max.request.size")
+    settings.write_text(usual)
+
+    say("the progress is lost while a batch is open")
+    rig.admin("delete", "out.progress")
+    writer(rig).require_refusal("--resend")
+    send(2, "--resend")
+
+    say("the password is wrong")
+    settings.write_text(usual.replace('password="test"', 'password="other"'))
+    for process in reader(rig), writer(rig):
+        process.require_refusal("blackboard: Authentication failed")
+    settings.write_text(usual)
+
+
+def check_mishaps(rig: Rig) -> None:
+    rig.blackboard("deploy", *SPACE, HERE / "Echo.java")
+    rig.admin("create", "source,sink", 1)
+    check_reading(rig)
+    check_writing(rig)
+    say("mishaps: all held")
