@@ -127,7 +127,10 @@ final class TimedWrites {
     @Override
     public OptionalLong fingerprint() {
       MessageDigest digest = Digests.sha256();
-      String target = call.rawPath() + new TreeMap<>(call.parameters()) + "\n";
+      var parameters = new TreeMap<>(call.parameters());
+      // Each attempt has a date of its own.
+      parameters.remove(SentAt.PARAMETER);
+      String target = call.rawPath() + parameters + "\n";
       digest.update(target.getBytes(StandardCharsets.UTF_8));
       return OptionalLong.of(ByteBuffer.wrap(digest.digest(call.body())).getLong());
     }

@@ -113,6 +113,8 @@ class FeedsTest {
       rig.serve(_ -> {});
 
       assertThat(rig.ok("POST /v1/speeds?ttl=5000", "2,3,10", KEY)).isEqualTo(speed);
+      String dated = "POST /v1/speeds?ttl=5000&sent_at=" + (System.currentTimeMillis() + 4000);
+      assertThat(rig.ok(dated, "2,3,10", KEY)).isEqualTo(speed);
       assertThat(rig.ok("PUT /v1/incidents/a", incident, otherKey)).isEqualTo(closure);
       assertThat(rig.send("POST /v1/speeds?ttl=9000", "2,3,10", KEY).statusCode()).isEqualTo(400);
       rig.loader(3, _ -> {}).load(town("from:w40 via:n2 to:w20"), List.of(), true);
