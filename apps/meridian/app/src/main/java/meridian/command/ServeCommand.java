@@ -45,7 +45,7 @@ public final class ServeCommand implements Callable<Integer> {
       paramLabel = "SECONDS",
       description =
           "The longest to prepare for full load before listening. Default: ${DEFAULT-VALUE}.")
-  private int warmUp = 20;
+  private int warmUp = 600;
 
   @Option(
       names = "--max-lag",

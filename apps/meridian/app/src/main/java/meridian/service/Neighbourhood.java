@@ -1,5 +1,6 @@
 package meridian.service;
 
+import blackboard.wire.FormatLevel;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -28,6 +29,12 @@ final class Neighbourhood implements Territory.Neighbours {
 
   private static final long RELIST_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /**
+   * This bit of an entry's id marks a service that is still warming up. It may ask the others, so
+   * that it has its connections when the first request comes, but nobody asks it.
+   */
+  private static final long STARTING = 1L << 31;
+
   private static final Duration PROBE_WAIT = Duration.ofSeconds(5);
 
   final Agreement<MirrorView> runs = new Agreement<>(System::nanoTime);
@@ -43,7 +50,8 @@ final class Neighbourhood implements Territory.Neighbours {
   private volatile @Nullable Peer[] chosen;
 
   private volatile boolean listed;
-  private long listedNanos = System.nanoTime() - RELIST_NANOS;
+  private @Nullable Outpost written;
+  private long writtenNanos;
   private CompletableFuture<?> probe = CompletableFuture.completedFuture(true);
   private boolean closed;
 
@@ -70,25 +78,45 @@ final class Neighbourhood implements Territory.Neighbours {
   /**
    * Reads the list and keeps it right. It may wait for the cluster.
    *
-   * @param url where this service listens, once it is ready for the others' questions
+   * @param url where this service listens, or will
+   * @param isReady whether it takes the others' questions yet
    */
-  void keepList(MirrorView view, Optional<String> url, String address) {
+  void keepList(MirrorView view, String url, boolean isReady, String address, FormatLevel level) {
     List<Outpost> all = new ArrayList<>();
     view.at(Outpost.class, Outpost.KEY).forEach(all::add);
-    listed = all.stream().anyMatch(each -> each.token() == token);
+    List<Outpost> own = all.stream().filter(each -> each.token() == token).toList();
+    listed = !own.isEmpty();
     all.removeIf(each -> each.regions() != region.count() || each.token() == token);
     all.removeIf(each -> each.region() < 0 || each.region() >= region.count());
     network.execute(() -> meet(all));
-    if (!listed && url.isPresent() && System.nanoTime() - listedNanos >= RELIST_NANOS) {
-      listedNanos = System.nanoTime();
-      long id = (long) url.get().hashCode() << Integer.SIZE | region.index();
-      space.write(new Outpost(id, region.index(), region.count(), url.get(), address, token));
+    if (isReady || level.isAtLeast(FormatLevel.V5)) {
+      long id = ((long) url.hashCode() << Integer.SIZE) | region.index() | (isReady ? 0 : STARTING);
+      list(new Outpost(id, region.index(), region.count(), url, address, token), own);
     }
     for (Peer peer : peers) {
       if (peer.downForNanos() > FORGET_NANOS) {
-        space.remove(Match.of(Outpost.class).at(Outpost.KEY), peer.outpost.id());
+        strikeOff(peer.outpost);
       }
     }
+  }
+
+  /** Makes an entry this service's only one, without a moment in which it has none. */
+  private void list(Outpost wanted, List<Outpost> own) {
+    if (own.contains(wanted)) {
+      own.stream().filter(each -> !each.equals(wanted)).forEach(this::strikeOff);
+    } else if (!wanted.equals(written) || System.nanoTime() - writtenNanos >= RELIST_NANOS) {
+      written = wanted;
+      writtenNanos = System.nanoTime();
+      space.write(wanted);
+    }
+  }
+
+  private void strikeOff(Outpost entry) {
+    space.remove(Match.of(Outpost.class).at(Outpost.KEY), entry.id());
+  }
+
+  private static boolean isReady(Peer peer) {
+    return (peer.outpost.id() & STARTING) == 0;
   }
 
   private void meet(List<Outpost> outposts) {
@@ -110,7 +138,7 @@ final class Neighbourhood implements Territory.Neighbours {
 
   /** On the network's thread, ten times a second. */
   void tick() {
-    peers.forEach(peer -> peer.tick(listed));
+    peers.forEach(peer -> peer.tick(listed && isReady(peer)));
     if (probe.isDone() && runs.isOverdue()) {
       long nanos = System.nanoTime();
       probe = mirror.fresh(PROBE_WAIT).thenRun(() -> runs.clusterWorked(nanos));
@@ -156,7 +184,7 @@ final class Neighbourhood implements Territory.Neighbours {
   }
 
   List<Peer> peers() {
-    return peers;
+    return peers.stream().filter(Neighbourhood::isReady).toList();
   }
 
   /** Null for this service's own region, and for one whose services are all down. */

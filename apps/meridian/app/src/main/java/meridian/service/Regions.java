@@ -1,5 +1,6 @@
 package meridian.service;
 
+import blackboard.client.Client;
 import blackboard.client.BlackboardException;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -35,7 +36,7 @@ final class Regions implements AutoCloseable {
 
   private record Begun(CompletableFuture<Response> reply) {}
 
-  private record Joined(Neighbourhood neighbours, Mirror mirror) {}
+  private record Joined(Neighbourhood neighbours, Mirror mirror, Client client) {}
 
   final Region own;
   final LongAdder forwarded = new LongAdder();
@@ -46,6 +47,10 @@ final class Regions implements AutoCloseable {
   private final Searchers searchers;
   private final String host;
   private final String address;
+
+  /** It stands for the service's URL until that listens. */
+  private final String intendedAddress;
+
   private final BooleanSupplier isWarm;
   private final Thread lister =
       Thread.ofPlatform().daemon().name("list-region").unstarted(this::keepList);
@@ -73,6 +78,7 @@ final class Regions implements AutoCloseable {
       throw e;
     }
     address = new Address(host, listener.address().port()).toString();
+    intendedAddress = host + ":" + options.port();
     helpers =
         Executors.newFixedThreadPool(
             options.threads(), Thread.ofPlatform().daemon().name("answer-regions").factory());
@@ -95,9 +101,9 @@ final class Regions implements AutoCloseable {
   }
 
   /** Call it before anything reads the mirror. */
-  void join(Space space, Mirror mirror) {
+  void join(Client client, Space space, Mirror mirror) {
     joined =
-        new Joined(new Neighbourhood(own, network, space, mirror, answering::announce), mirror);
+        new Joined(new Neighbourhood(own, network, space, mirror, answering::announce), mirror, client);
   }
 
   void leave() {
@@ -144,10 +150,11 @@ final class Regions implements AutoCloseable {
       while (true) {
         Thread.sleep(LIST_MILLIS);
         Joined now = joined;
+        Optional<String> listening = url;
         try {
           if (now != null) {
             now.neighbours.keepList(
-                now.mirror.latest(), url.filter(_ -> isWarm.getAsBoolean()), address);
+                now.mirror.latest(), listening.orElse(intendedAddress), listening.isPresent() && isWarm.getAsBoolean(), address, now.client.level());
           }
         } catch (BlackboardException _) {
           // The services that know each other go on, and the next round tries again.

@@ -1,5 +1,7 @@
 package meridian.service;
 
+import meridian.index.region.Far;
+import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.client.AsyncSpace;
@@ -41,6 +43,10 @@ final class ServiceWarmup {
 
   private static final int REPLY_MILLIS = 5000;
   private static final int LOOKUPS_PER_ROUND = 100;
+
+  /** The first has a far start, and the others are forwarded. They are work for live services. */
+  private static final int FAR_LOOKUPS_PER_ROUND = 10;
+
   private static final int LOOKUPS_PER_FRESH_ONE = 2000;
   private static final int ROUNDS_PER_STATUS = 10;
   private static final int CONNECTIONS_PER_THREAD = 34;
@@ -184,6 +190,17 @@ final class ServiceWarmup {
         TrafficCsv.append(rows, new TrafficRow(pair[0], pair[1], weight));
       }
     }
+    // Until the cache is full, a far vertex would make the service fetch out of turn.
+    for (int i = 0; filledNanos.isDone() && i < FAR_LOOKUPS_PER_ROUND; i++) {
+      long near = index.randomPair(random, stage, 0)[0];
+      String path = random.nextInt(8) == 0 ? "&path=true" : "";
+      String form = i == 0 ? "from=%d&to=%d" : "from=%1$d&to=%1$d";
+      farVertex(index, random)
+          .ifPresent(far -> {
+            requests.add("GET /v1/route?" + form.formatted(far, near) + "&stale=ok" + path + headers + "\r\n");
+            TrafficCsv.append(rows, new TrafficRow(far, far, TrafficRow.RESET));
+          });
+    }
     if (random.nextInt(ROUNDS_PER_STATUS) == 0) {
       requests.add("GET /v1/status" + headers + "\r\n");
     }
@@ -191,6 +208,14 @@ final class ServiceWarmup {
         "POST /v1/traffic%sIdempotency-Key: %d\r\nContent-Length: %d\r\n\r\n%s"
             .formatted(headers, random.nextLong(), rows.length(), rows));
     return requests;
+  }
+
+  /** A vertex of another region, if one at random has a service that can be asked. */
+  private static OptionalLong farVertex(RoadIndex index, RandomGenerator random) {
+    Far far = index.far();
+    long[] ids = index.catalog().firstIds();
+    long id = ids[random.nextInt(ids.length)];
+    return far != null && far.hasService(far.ownerOf(id)) ? OptionalLong.of(id) : OptionalLong.empty();
   }
 
   private static String near(RoadIndex index, long node, RandomGenerator random) {

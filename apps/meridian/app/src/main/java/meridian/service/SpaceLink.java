@@ -165,7 +165,7 @@ final class SpaceLink implements AutoCloseable {
         var cursors = Cursors.of(cluster.client(), space.spec());
         Mirror mirror = space.mirror(options.cacheBytes(), RoadIndex.TABLES);
         if (regions != null) {
-          regions.join(space, mirror);
+          regions.join(cluster.client(), space, mirror);
         }
         mirror.releaseViewsAfter(VIEW_GRACE);
         open =

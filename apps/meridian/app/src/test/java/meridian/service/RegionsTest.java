@@ -1,5 +1,6 @@
 package meridian.service;
 
+import blackboard.client.Space;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -132,6 +133,22 @@ class RegionsTest {
     }
   }
 
+  /** A service that never gets warm reaches all the others, which do not count on it. */
+  private static void startWithoutGettingWarm(Path folder, ServiceClient other) throws IOException {
+    var region = Region.parse("2/" + REGIONS, Optional.empty(), 0);
+    try (var cluster = Blackboard.connect(folder.resolve("c").toString());
+        var searchers = new Searchers(1, new Admission(new Account(1 << 30)));
+        var cold = new Regions(region, Service.Options.privately(true), searchers, () -> false)) {
+      Space space = MeridianSpace.open(cluster, cluster.find(ClusterOptions.USUAL_SPACE).orElseThrow());
+      cold.join(cluster.client(), space, space.mirror(1 << 20, RoadIndex.TABLES));
+      while (cold.peers().stream().filter(Peer::isUp).count() < REGIONS) {
+        LockSupport.parkNanos(20_000_000);
+      }
+
+      assertThat(other.get("/v1/regions").at("/regions/1/services")).hasSize(1);
+    }
+  }
+
   /**
    * Speed is not asserted. One driver alone would count half as many updates and lookups, and find
    * wrong answers.
@@ -244,6 +261,7 @@ class RegionsTest {
 
       benchWithTwoDrivers(shell, services);
       beginAgainAtALaterRun(folder, whole);
+      startWithoutGettingWarm(folder, client(services.getFirst()));
 
       Process lost = services.remove(1).process();
       new ProcessBuilder("sh", "-c", "kill -STOP " + lost.pid()).start().onExit().join();

@@ -129,8 +129,12 @@ public final class Far {
 
   /** Whether only other regions hold a cell, and one's service is there to ask. */
   public boolean isServed(long cell) {
-    int holder = territory.holderOf(plan, cell);
-    return isForeign(holder) && territory.neighbours.isServed(holder);
+    return hasService(territory.holderOf(plan, cell));
+  }
+
+  /** Whether a region is another's, whose service is there to ask. */
+  public boolean hasService(int owner) {
+    return isForeign(owner) && territory.neighbours.isServed(owner);
   }
 
   /** Whether even a cell's shape and places are only in another region, which can be asked. */
