@@ -79,6 +79,7 @@ public final class Mirror implements AutoCloseable {
   private final Object publishing = new Object();
   private Consumer<MirrorView> viewListener = _ -> {};
   private volatile BiPredicate<Class<?>, Long> passing = (_, _) -> false;
+  private volatile BiPredicate<Class<?>, Long> unwanted = (_, _) -> false;
   private volatile boolean hasEvicted;
   private volatile String trouble = "";
   private volatile Reply.Version announced = new Reply.Version(-1, 0);
@@ -201,6 +202,18 @@ public final class Mirror implements AutoCloseable {
    */
   public void holdInPassing(BiPredicate<Class<?>, Long> keys) {
     passing = keys;
+  }
+
+  /**
+   * Names the keys that are dropped from now on, instead of being fetched again, when their changes
+   * are too many to be pushed. The next view then does not wait for them.
+   */
+  public void skipRefetching(BiPredicate<Class<?>, Long> keys) {
+    unwanted = keys;
+  }
+
+  boolean refetches(Class<?> table, Key key) {
+    return !unwanted.test(table, key.high());
   }
 
   boolean isGuest(Class<?> table, Key key) {

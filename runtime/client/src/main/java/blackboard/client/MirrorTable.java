@@ -231,6 +231,8 @@ final class MirrorTable {
               Patching.along(parts.get(partition), key, current ? rows : null, binding.codec());
           if (made != null) {
             put(made, rows);
+          } else if (!mirror.refetches(recordClass, key)) {
+            evict(key);
           } else {
             warming.add(want(key, rows, next, current && rows.takesPatches() ? patched : whole));
           }

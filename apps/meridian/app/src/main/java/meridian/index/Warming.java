@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -26,6 +27,9 @@ import meridian.rules.Streets;
 /**
  * Fills a new mirror in bulk, which is far quicker than one miss at a time. It also reads each row,
  * so that no lookup has to decode it.
+ *
+ * <p>A map that is not served yet is fetched gently, since the service and the nodes are at work:
+ * one small batch at a time, with rests that grow when either is slow.
  */
 final class Warming {
   private static final int CELLS_AT_ONCE = 400;
@@ -34,6 +38,13 @@ final class Warming {
 
   /** A batch of pages takes 8 MiB, and those in flight must be a small part of the cache. */
   private static final long CACHE_BYTES_PER_BATCH = 512 << 20;
+
+  /** So many leaves take about a megabyte, and each level's cells are at least twice as large. */
+  private static final int LEAVES_GENTLY = 128;
+
+  private static final int PAGES_GENTLY = 32;
+  private static final int RESTS_PER_BATCH = 3;
+  private static final long LONGEST_REST_NANOS = 500_000_000;
 
   private final Mirror mirror;
   private final Catalog catalog;
@@ -69,13 +80,19 @@ final class Warming {
   private void readIds(
       int[] pages, BooleanSupplier hasRoom, BiFunction<MirrorView, long[], ?> reader) {
     Queue<CompletableFuture<?>> batches = new ArrayDeque<>();
-    for (int first = 0; first < pages.length && hasRoom.getAsBoolean(); first += PAGES_AT_ONCE) {
+    int first = 0;
+    while (first < pages.length && hasRoom.getAsBoolean()) {
+      boolean gently = isEarly();
+      int end = Math.min(pages.length, first + (gently ? PAGES_GENTLY : PAGES_AT_ONCE));
       long[] keys =
-          Arrays.stream(pages, first, Math.min(pages.length, first + PAGES_AT_ONCE))
+          Arrays.stream(pages, first, end)
               .mapToLong(page -> Catalog.pageKey(catalog.map(), page))
               .toArray();
       batches.add(mirror.latest().compute(view -> reader.apply(view, keys)));
-      if (batches.size() > Math.min(BATCHES_IN_FLIGHT, maxBytes / CACHE_BYTES_PER_BATCH)) {
+      first = end;
+      if (gently) {
+        var _ = restAfter(batches.remove());
+      } else if (batches.size() > Math.min(BATCHES_IN_FLIGHT, maxBytes / CACHE_BYTES_PER_BATCH)) {
         batches.remove().join();
       }
     }
@@ -86,19 +103,33 @@ final class Warming {
     LongArrayDeque waiting = LongArrayDeque.from(catalog.root());
     Queue<CompletableFuture<long[]>> batches = new ArrayDeque<>();
     while (true) {
+      boolean gently = isEarly();
       // Past the bound the mirror would evict the upper cells, which came first.
       while (!waiting.isEmpty()
-          && batches.size() < BATCHES_IN_FLIGHT
+          && batches.size() < (gently ? 1 : BATCHES_IN_FLIGHT)
           && mirror.sizeBytes() < maxBytes / 4 * 3) {
-        long[] cells = new long[Math.min(CELLS_AT_ONCE, waiting.size())];
+        int most = gently ? LEAVES_GENTLY >> Names.level(waiting.getFirst()) : CELLS_AT_ONCE;
+        long[] cells = new long[Math.clamp(most, 1, waiting.size())];
         Arrays.setAll(cells, _ -> waiting.removeFirst());
         batches.add(start(tables -> read(tables, cells, notingPages)));
       }
       if (batches.isEmpty()) {
         return;
       }
-      waiting.addLast(batches.remove().join());
+      waiting.addLast(gently ? restAfter(batches.remove()) : batches.remove().join());
     }
+  }
+
+  private boolean isEarly() {
+    return start(tables -> new RoadIndex(tables).catalog().map() < catalog.map()).join();
+  }
+
+  private static <T> T restAfter(CompletableFuture<T> batch) {
+    long startNanos = System.nanoTime();
+    T result = batch.join();
+    LockSupport.parkNanos(
+        Math.min(LONGEST_REST_NANOS, RESTS_PER_BATCH * (System.nanoTime() - startNanos)));
+    return result;
   }
 
   private <T> CompletableFuture<T> start(Function<Tables, T> reader) {
@@ -150,6 +181,8 @@ final class Warming {
   private static void readCell(Tables tables, long cell) {
     Shape shape = tables.shape(cell);
     tables.weights(cell);
+    // This makes the digest, which the first lookups would otherwise all have to do at once.
+    var _ = tables.cellAtHand(cell);
     tables.places(cell);
     if (shape.open()) {
       Arrays.stream(shape.children().cells()).forEach(child -> tables.clique(cell, child));

@@ -1,11 +1,11 @@
 package meridian.service;
 
-import blackboard.wire.FormatLevel;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
 import blackboard.web.HttpError;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Network;
 import java.security.SecureRandom;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package meridian.service;
 
-import blackboard.client.Client;
 import blackboard.client.BlackboardException;
+import blackboard.client.Client;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
@@ -103,7 +103,8 @@ final class Regions implements AutoCloseable {
   /** Call it before anything reads the mirror. */
   void join(Client client, Space space, Mirror mirror) {
     joined =
-        new Joined(new Neighbourhood(own, network, space, mirror, answering::announce), mirror, client);
+        new Joined(
+            new Neighbourhood(own, network, space, mirror, answering::announce), mirror, client);
   }
 
   void leave() {
@@ -154,7 +155,11 @@ final class Regions implements AutoCloseable {
         try {
           if (now != null) {
             now.neighbours.keepList(
-                now.mirror.latest(), listening.orElse(intendedAddress), listening.isPresent() && isWarm.getAsBoolean(), address, now.client.level());
+                now.mirror.latest(),
+                listening.orElse(intendedAddress),
+                listening.isPresent() && isWarm.getAsBoolean(),
+                address,
+                now.client.level());
           }
         } catch (BlackboardException _) {
           // The services that know each other go on, and the next round tries again.

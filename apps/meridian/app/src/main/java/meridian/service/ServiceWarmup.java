@@ -1,7 +1,5 @@
 package meridian.service;
 
-import meridian.index.region.Far;
-import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.client.AsyncSpace;
@@ -17,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -31,6 +30,7 @@ import meridian.graph.TrafficCsv;
 import meridian.graph.TrafficRow;
 import meridian.index.RoadIndex;
 import meridian.index.position.Located;
+import meridian.index.region.Far;
 
 /**
  * Sends made-up requests to a private copy of the service, which saves nothing, so that the JVM has
@@ -197,7 +197,13 @@ final class ServiceWarmup {
       String form = i == 0 ? "from=%d&to=%d" : "from=%1$d&to=%1$d";
       farVertex(index, random)
           .ifPresent(far -> {
-            requests.add("GET /v1/route?" + form.formatted(far, near) + "&stale=ok" + path + headers + "\r\n");
+            requests.add(
+                "GET /v1/route?"
+                    + form.formatted(far, near)
+                    + "&stale=ok"
+                    + path
+                    + headers
+                    + "\r\n");
             TrafficCsv.append(rows, new TrafficRow(far, far, TrafficRow.RESET));
           });
     }
@@ -215,7 +221,9 @@ final class ServiceWarmup {
     Far far = index.far();
     long[] ids = index.catalog().firstIds();
     long id = ids[random.nextInt(ids.length)];
-    return far != null && far.hasService(far.ownerOf(id)) ? OptionalLong.of(id) : OptionalLong.empty();
+    return far != null && far.hasService(far.ownerOf(id))
+        ? OptionalLong.of(id)
+        : OptionalLong.empty();
   }
 
   private static String near(RoadIndex index, long node, RandomGenerator random) {

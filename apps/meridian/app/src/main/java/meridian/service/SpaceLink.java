@@ -96,13 +96,11 @@ final class SpaceLink implements AutoCloseable {
   final TimedWrites timedWrites = new TimedWrites(this);
   private volatile Optional<String> cacheWarning = Optional.empty();
   private volatile @Nullable Open open;
+  private volatile @Nullable NextMap nextMap;
   private volatile String trouble = "the graph is being loaded";
   private volatile boolean isFilled;
   private volatile boolean warm;
   private volatile boolean closed;
-
-  /** The last map that was fetched before it was served. */
-  private volatile long warmedAhead;
 
   private CompletableFuture<Long> sighting = CompletableFuture.completedFuture(0L);
 
@@ -140,7 +138,6 @@ final class SpaceLink implements AutoCloseable {
     try {
       while (!closed) {
         warmUp();
-        warmAhead();
         watchMap();
         firstWarming.countDown();
         cache.set(cachedBytes());
@@ -177,6 +174,8 @@ final class SpaceLink implements AutoCloseable {
                 MeridianSpace.hasDoors(space.spec()),
                 cursors,
                 Currency.of(space, mirror));
+        nextMap =
+            new NextMap(cluster.client(), space, mirror, options.cacheBytes(), this::cachedNewMap);
       } else {
         rulesUpgrade.consider(spec.get());
       }
@@ -195,9 +194,9 @@ final class SpaceLink implements AutoCloseable {
   private void forget() {
     Open old = open;
     open = null;
+    nextMap = null;
     warm = false;
     isFilled = false;
-    warmedAhead = 0;
     cacheWarning = Optional.empty();
     if (old != null) {
       if (regions != null) {
@@ -278,22 +277,8 @@ final class SpaceLink implements AutoCloseable {
     return regions;
   }
 
-  /** Fetches the next map while the old one is served, so that the switch slows no lookup. */
-  private void warmAhead() {
-    Open now = open;
-    if (!warm || now == null) {
-      return;
-    }
-    try {
-      Catalog next = now.mirror().latest().compute(SpaceLink::newestMap).join();
-      if (next.map() > warmedAhead) {
-        RoadIndex.warm(now.space(), now.mirror(), options.cacheBytes(), next);
-        warmedAhead = next.map();
-        log.accept("Cached the new map; the cache has %,d MiB".formatted(cachedBytes() >> 20));
-      }
-    } catch (NotLoadedException | BlackboardException | CompletionException _) {
-      // Not built yet, or abandoned; and a lookup fetches what it lacks.
-    }
+  private void cachedNewMap() {
+    log.accept("Cached the new map; the cache has %,d MiB".formatted(cachedBytes() >> 20));
   }
 
   /** Learns ahead of need what writes and cursors must know of the served map. It never waits. */
@@ -305,20 +290,16 @@ final class SpaceLink implements AutoCloseable {
     now.currency().renew();
     try {
       feedAge.share(now.space(), now.mirror().latest());
+      NextMap next = nextMap;
+      if (warm && next != null) {
+        next.prepare();
+      }
       if (sighting.isDone()) {
         sighting = now.mirror().latest().compute(now.cursors()::note);
       }
     } catch (BlackboardException _) {
       // The space is gone, and the next refresh lets go of it.
     }
-  }
-
-  private static Catalog newestMap(MirrorView view) {
-    return RoadIndex.releases(view)
-        .next()
-        .map(next -> RoadIndex.ofSpare(view, next.map()))
-        .orElseGet(() -> RoadIndex.of(view))
-        .catalog();
   }
 
   private Open opened() {

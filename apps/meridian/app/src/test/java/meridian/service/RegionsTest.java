@@ -1,6 +1,5 @@
 package meridian.service;
 
-import blackboard.client.Space;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import blackboard.client.Blackboard;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
+import blackboard.client.Space;
 import blackboard.wire.memory.Account;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -139,7 +139,8 @@ class RegionsTest {
     try (var cluster = Blackboard.connect(folder.resolve("c").toString());
         var searchers = new Searchers(1, new Admission(new Account(1 << 30)));
         var cold = new Regions(region, Service.Options.privately(true), searchers, () -> false)) {
-      Space space = MeridianSpace.open(cluster, cluster.find(ClusterOptions.USUAL_SPACE).orElseThrow());
+      Space space =
+          MeridianSpace.open(cluster, cluster.find(ClusterOptions.USUAL_SPACE).orElseThrow());
       cold.join(cluster.client(), space, space.mirror(1 << 20, RoadIndex.TABLES));
       while (cold.peers().stream().filter(Peer::isUp).count() < REGIONS) {
         LockSupport.parkNanos(20_000_000);

@@ -11,4 +11,7 @@ public record FeedTime(long kind, long epochMillis) {
 
   /** When the nodes were found to have room for {@link Annotations} of every edge. */
   public static final long ANNOTATED = 2;
+
+  /** When a service last said that it is still fetching the next map. */
+  public static final long FETCHING = 3;
 }

@@ -86,6 +86,32 @@ class MirrorKeysTest {
     }
   }
 
+  record Tile(long key, long row, byte[] bytes) {}
+
+  record Tiles() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.table(Tile.class, rules.hashed(Long.class), Tile::key, Tile::row);
+    }
+  }
+
+  @Test
+  void aKeyThatIsNotToBeFetchedAgainIsDroppedWhenItsChangeIsTooLargeToPush() {
+    try (Embedded node = Embedded.start()) {
+      Space space = node.deploy(new Tiles());
+      space.write(new Tile(1, 0, new byte[1]));
+      try (Mirror mirror = space.mirror(64 << 20, List.of(Tile.class))) {
+        assertThat(mirror.latest().at(Tile.class, 1)).hasSize(1);
+        mirror.skipRefetching((_, key) -> key == 1);
+        space.write(new Tile(1, 1, new byte[9 << 20]));
+        MirrorView view = mirror.fresh(Duration.ofSeconds(30)).join();
+
+        assertThat(mirror.sizeBytes()).isZero();
+        assertThat(view.at(Tile.class, 1)).hasSize(2);
+      }
+    }
+  }
+
   @Test
   void aRowThatItsRecordRefusesFailsNoOtherKeyOfAPrefetch() {
     try (Embedded node = Embedded.start()) {

@@ -12,13 +12,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -72,10 +72,16 @@ public final class Release {
 
   private static final int CELLS_PER_RUN = 1000;
 
-  /** About the pace at which a service fetches a map, which it starts when that is built. */
-  private static final long EDGES_WARMED_PER_SECOND = 2_000_000;
+  /** A service that fetches the next map says so every second. */
+  private static final long SERVICES_SILENCE_MILLIS = 3000;
 
-  private static final long LONGEST_WARMING_SECONDS = 60;
+  /** A small map is fetched at about this pace, so its loader need not wait for that silence. */
+  private static final long EDGES_FETCHED_PER_MILLI = 2000;
+
+  /** A service that is slower than this does not hold the release up. */
+  private static final long LEAST_EDGES_FETCHED_PER_MILLI = 100;
+
+  private static final Duration LONGEST_FETCHING = Duration.ofMinutes(30);
 
   /** How soon a loader that the rules have given up stops its upload. */
   private static final long OWNING_NANOS = Duration.ofSeconds(1).toNanos();
@@ -199,11 +205,8 @@ public final class Release {
               .anyMatch(it -> it.kind() == FeedTime.ANNOTATED));
       listOldMap(succession);
       Catalog catalog = upload(next);
-      long warmNanos = System.nanoTime() + warmingNanos();
+      awaitServices();
       carryOver(succession, next);
-      while (warmNanos - System.nanoTime() > 0) {
-        LockSupport.parkNanos(warmNanos - System.nanoTime());
-      }
       switchTo(catalog, next, origins);
     } catch (RuntimeException e) {
       abandon(e);
@@ -346,9 +349,30 @@ public final class Release {
     return catalog;
   }
 
-  private long warmingNanos() {
-    long millis = plan.overview().edgeCount() * 1000L / EDGES_WARMED_PER_SECOND;
-    return Duration.ofMillis(Math.min(millis, LONGEST_WARMING_SECONDS * 1000)).toNanos();
+  /**
+   * They fetch the map once it is built. Carrying traffic over meanwhile would add to that load.
+   */
+  private void awaitServices() {
+    long edges = plan.overview().edgeCount();
+    Duration silence =
+        Duration.ofMillis(Math.min(SERVICES_SILENCE_MILLIS, edges / EDGES_FETCHED_PER_MILLI));
+    long mostMillis = Math.min(LONGEST_FETCHING.toMillis(), edges / LEAST_EDGES_FETCHED_PER_MILLI);
+    long endNanos = System.nanoTime() + Duration.ofMillis(mostMillis).toNanos();
+    progress.accept("letting the services fetch the new map");
+    Optional<FeedTime> note = fetchingNote();
+    Optional<FeedTime> before;
+    do {
+      before = note;
+      new CompletableFuture<Boolean>()
+          .completeOnTimeout(true, silence.toNanos(), TimeUnit.NANOSECONDS)
+          .join();
+      own();
+      note = fetchingNote();
+    } while (!note.equals(before) && endNanos - System.nanoTime() > 0);
+  }
+
+  private Optional<FeedTime> fetchingNote() {
+    return read(mirror, view -> view.at(FeedTime.class, Catalog.KEY).find(FeedTime.FETCHING));
   }
 
   private void carryOver(VertexMatching succession, Register next) {
