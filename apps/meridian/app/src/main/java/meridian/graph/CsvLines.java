@@ -1,5 +1,6 @@
 package meridian.graph;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayDeque;
@@ -48,12 +49,27 @@ final class CsvLines extends Reader {
 
   /** A line's cells if it stood alone. A quote that does not close on it hides no separator. */
   static List<String> cells(String line, char separator) {
+    if (line.indexOf('"') < 0) {
+      return split(line, separator);
+    }
     return Objects.requireNonNull(CELLS.get(separator))
         .matcher(line)
         .results()
         .limit(MOST_CELLS)
         .map(cell -> Objects.requireNonNullElse(cell.group("quoted"), "") + cell.group("rest"))
         .toList();
+  }
+
+  /** Every request's first line is split, and the pattern would cost as much as fifty rows. */
+  private static List<String> split(String line, char separator) {
+    List<String> cells = new ArrayList<>();
+    for (int start = 0; start < line.length() && cells.size() < MOST_CELLS; ) {
+      int found = line.indexOf(separator, start);
+      int end = found < 0 ? line.length() : found;
+      cells.add(line.substring(start, end));
+      start = end + 1;
+    }
+    return cells;
   }
 
   private static Pattern cell(char separator) {

@@ -1,5 +1,7 @@
 package meridian.service;
 
+import tools.jackson.databind.json.JsonMapper;
+import blackboard.web.JsonBytes;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Saved;
 import blackboard.web.Call;
@@ -35,11 +37,6 @@ final class Traffic {
   private static final int MAX_ROWS = 200_000;
   private static final int LARGE_BODY_BYTES = 32 << 10;
   private static final int CHANGES_PER_PAGE = 100_000;
-
-  private record Receipt(
-      List<@Nullable Long> runs,
-      List<Remark> rejected,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Remark> warnings) {}
 
   /** Reads a body, and makes tuples of its rows. */
   private interface Reader {
@@ -184,21 +181,40 @@ final class Traffic {
         call,
         () ->
             link.write(call, isLarge(call), translator, SentAt.bound(call, how))
-                .thenApply(outcome -> {
-                  onSaved.accept(outcome);
-                  return receipt(outcome);
-                }));
+                // All writes pass the client's one thread, which so has no time for their replies.
+                .thenApplyAsync(
+                    outcome -> {
+                      onSaved.accept(outcome);
+                      return receipt(outcome);
+                    },
+                    call.executor()));
   }
 
   private Response receipt(Writer.Outcome outcome) {
-    savedRows.add(outcome.runs().length - outcome.rejections().size());
-    return Response.json(
-        new Receipt(
-            Arrays.stream(outcome.runs())
-                .<@Nullable Long>mapToObj(run -> run < 0 ? null : run)
-                .toList(),
-            outcome.rejections(),
-            outcome.warnings()));
+    long[] runs = outcome.runs();
+    savedRows.add(runs.length - outcome.rejections().size());
+    JsonBytes json = new JsonBytes(8 * runs.length + 32).raw("{\"runs\":[");
+    for (int row = 0; row < runs.length; row++) {
+      if (runs[row] < 0) {
+        json.beforeItem(row).raw("null");
+      } else {
+        json.beforeItem(row).number(runs[row]);
+      }
+    }
+    append(json.raw("],\"rejected\":"), outcome.rejections());
+    if (!outcome.warnings().isEmpty()) {
+      append(json.raw(",\"warnings\":"), outcome.warnings());
+    }
+    return Response.encodedJson(json.raw('}').take());
+  }
+
+  private static void append(JsonBytes json, List<Remark> remarks) {
+    if (remarks.isEmpty()) {
+      json.raw("[]");
+    } else {
+      byte[] encoded = JsonMapper.shared().writeValueAsBytes(remarks);
+      json.raw(encoded, encoded.length);
+    }
   }
 
   CompletableFuture<Response> changes(Call call) {
