@@ -6,6 +6,7 @@
 #   tools/storms.sh storms    two services and 20 added edges: three surges, then a hub's shutdown
 #   tools/storms.sh dump      speeds for half of the edges, beside the main job
 #   tools/storms.sh outage    the same speeds, which all fall due while the cluster is down
+#   tools/storms.sh pace      the nodes' cores with and without fresh lookups, and a lone closure
 #
 # Further arguments go to `meridian bench` for storms, and otherwise to `meridian traffic`.
 # EDGES, PREPARED and PORT are as in that script. RATE is the main job's, 40000 by default.
@@ -21,8 +22,8 @@ if [[ ${1:-} == prepare ]]; then
     shuf >"$PREPARED/dump.csv"
   exit
 fi
-[[ ${1:-} =~ ^(storms|dump|outage)$ ]] || {
-  echo "usage: ${0##*/} prepare | storms | dump | outage" >&2
+[[ ${1:-} =~ ^(storms|dump|outage|pace)$ ]] || {
+  echo "usage: ${0##*/} prepare | storms | dump | outage | pace" >&2
   exit 2
 }
 
@@ -120,6 +121,34 @@ outage() {
   start=$EPOCHREALTIME
   until [[ $(times stale=ok) == "$loaded" ]]; do sleep 0.1; done
   echo "The speeds were gone $(seconds_since "$start") s later"
+}
+
+node_ticks() {
+  local file
+  for file in "$work"/cluster/*.pid; do cat "/proc/$(<"$file")/stat"; done |
+    awk '{ ticks += $14 + $15 } END { print ticks }'
+}
+
+# cores_during WHAT COMMAND...
+cores_during() {
+  local start=$EPOCHREALTIME before
+  before=$(node_ticks)
+  "${@:2}"
+  awk -v ticks=$(($(node_ticks) - before)) -v seconds="$(seconds_since "$start")" -v what="$1" \
+    'BEGIN { printf "The nodes took %.1f cores %s\n", ticks / 100 / seconds, what }'
+}
+
+pace() {
+  local from to
+  serve 0
+  start_bench --warm-up 30 --seconds 33
+  sleep 36
+  cores_during "under the main job" sleep 12
+  cores_during "with a tenth more lookups that are fresh" \
+    "$home/tools/pace.py" fresh "$port" $((${RATE:-40000} / 8)) 12
+  end_bench
+  IFS=, read -r from to _ <"$PREPARED/dump.csv"
+  "$home/tools/pace.py" closure "$port" "$from" "$to"
 }
 
 cp -a "$PREPARED/cluster" "$work"

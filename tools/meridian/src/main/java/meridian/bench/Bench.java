@@ -252,10 +252,8 @@ public final class Bench {
                 loop,
                 pools(
                     loop,
-                    shared.plan.hasSurges()
-                        ? TrafficLane.MAX_OPEN
-                        : updates / senders / UPDATES_PER_CONNECTION),
-                subject.workload().traffic(seed - i),
+                    (updates / UPDATES_PER_CONNECTION + TrafficLane.requestsFor(shared.plan.surgeRows())) / senders),
+subject.workload().traffic(seed - i),
                 senders);
         trafficLanes.add(lane);
         tick(loop, lane::sendDue);

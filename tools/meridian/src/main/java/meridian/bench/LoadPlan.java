@@ -99,8 +99,10 @@ public record LoadPlan(
     return during(Event.Kind.SHUTDOWN, CLOSING_SECONDS, second);
   }
 
-  boolean hasSurges() {
-    return events.stream().anyMatch(event -> event.kind() == Event.Kind.SURGE);
+  /** How many rows each surge has, or 0 if there is none. */
+  double surgeRows() {
+    boolean any = events.stream().anyMatch(event -> event.kind() == Event.Kind.SURGE);
+    return any ? SURGE_SECONDS * updatesPerSecond : 0;
   }
 
   /** When the feed hands over the updates of a moment. Their delays count from then. */

@@ -27,7 +27,7 @@ final class TrafficLane {
   private static final int MAX_ROWS = 200;
   private static final int MIN_REQUESTS_PER_SECOND = 50;
   private static final int RETRY_MILLIS = 100;
-  static final int MAX_OPEN = 300;
+  private static final int MAX_OPEN = 300;
   private static final int MAX_DRAWS_AT_ONCE = 16;
 
   /** A request that is this late at the end is never sent, and counts as failed. */
@@ -81,13 +81,18 @@ final class TrafficLane {
     due = shared.plan.updatesPerSecond() > 0 ? -shared.plan.warmUpSeconds() : shared.plan.seconds();
   }
 
+  /** How many requests a surge of so many rows has. */
+  static double requestsFor(double rows) {
+    return rows / MAX_ROWS;
+  }
+
   void sendDue() {
     double now = shared.clock.now();
     for (int i = 0; i < MAX_DRAWS_AT_ONCE && open < MAX_OPEN && due <= now && mayDraw(); i++) {
       drawn.add(draw());
       due = after(due);
     }
-    while (open < MAX_OPEN && !drawn.isEmpty() && drawn.element().handedOver() <= now) {
+    while (!drawn.isEmpty() && drawn.element().handedOver() <= now) {
       Drawn rows = drawn.element();
       var request =
           new TrafficRequest(
