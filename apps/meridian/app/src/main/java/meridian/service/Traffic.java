@@ -122,16 +122,20 @@ final class Traffic {
       long now = Math.ceilDiv(System.currentTimeMillis(), 1000);
       var stamp =
           new Stamp(ttlSeconds.isPresent() ? now + ttlSeconds.getAsLong() : 0, observedMillis);
-      return byWay
+      TrafficBatch batch = byWay
           ? rows.waySpeeds(speeds, stamp, index.ways(), Traffic::requireFewSegments)
           : rows.speeds(speeds, stamp);
+      // Any other request may repeat one that 0.4.0 took, and must make the same tuples.
+      return isTimed() ? batch.packed() : batch;
+    }
+
+    private boolean isTimed() {
+      return ttlSeconds.isPresent() || newestMillis != 0;
     }
 
     @Override
     public CompletableFuture<Saved> save(AsyncSpace space, List<Record> tuples) {
-      return ttlSeconds.isEmpty() && newestMillis == 0
-          ? saver.save(space, tuples)
-          : link.timedWrites.saveSpeeds(call, space, tuples);
+      return isTimed() ? link.timedWrites.saveSpeeds(call, space, tuples) : saver.save(space, tuples);
     }
 
     void noteSaved(Writer.Outcome outcome) {

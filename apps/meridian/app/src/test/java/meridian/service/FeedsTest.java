@@ -2,6 +2,7 @@ package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import meridian.index.Graphs;
 import blackboard.client.Match;
 import blackboard.node.Embedded;
 import java.net.http.HttpResponse;
@@ -183,6 +184,25 @@ class FeedsTest {
             .contains(one[2]);
       }
       assertThat(rig.changes()).containsExactly("[3,4,\"closed\"]");
+    }
+  }
+
+  @Test
+  void sectorsNameTheirMap() throws Exception {
+    try (var rig = new FeedRig(Embedded.start())) {
+      rig.loader(3, _ -> {}).load(Graphs.grid(40), List.of(), false);
+      rig.serve(_ -> {});
+      JsonNode before = rig.ok("POST /v1/sectors", "1 2 1599 999999");
+      int[] sectors = before.path("sectors").valueStream().mapToInt(JsonNode::asInt).toArray();
+      assertThat(sectors[0]).isEqualTo(sectors[1]).isNotEqualTo(sectors[2]);
+      assertThat(sectors[3]).isZero();
+      assertThat(rig.send("POST /v1/sectors", "1 x").statusCode()).isEqualTo(400);
+
+      rig.loader(3, _ -> {}).load(town("from:w10 via:n2 to:w40"), List.of(), true);
+      assertThat(rig.changes()).isEmpty();
+      JsonNode after = rig.ok("POST /v1/sectors?by=way", "10 99");
+      assertThat(after.path("sectors")).hasSize(2);
+      assertThat(after.path("map")).isNotEqualTo(before.path("map"));
     }
   }
 

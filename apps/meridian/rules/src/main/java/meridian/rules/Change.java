@@ -11,6 +11,13 @@ public record Change(long cell, Edit edit, boolean feed, boolean carried) {
     this(cell, edit, false, false);
   }
 
+  /** The same in fewer bytes, which the rules of 0.4.0 cannot read. */
+  public Change packed() {
+    return edit instanceof Edit.Traffic rows
+        ? new Change(cell, PackedRows.pack(rows), feed, carried)
+        : this;
+  }
+
   /**
    * Children go before parents. But a new edge reaches back to cells that have had their turn, so
    * what it causes waits for all other work, and then goes level by level. Otherwise each leaf

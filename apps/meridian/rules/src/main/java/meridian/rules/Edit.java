@@ -2,7 +2,7 @@ package meridian.rules;
 
 /** What can happen to a cell. */
 public sealed interface Edit {
-  /** Traffic rows in order, each for an edge whose {@link Names#entry} is this cell. */
+  /** Traffic rows in order, each for an edge whose {@link Names#entry} is this cell. They may be {@link PackedRows packed}. */
   record Traffic(long[] from, long[] to, int[] weights) implements Edit {
     public static final int CLOSED = -1;
     public static final int RESET = -2;
@@ -43,8 +43,16 @@ public sealed interface Edit {
     /** The incident in {@code from} no longer closes any edge of this cell. */
     static final int UNBLOCK_ALL = -13;
 
+    /** The only weight of {@link PackedRows}. */
+    static final int PACKED = -14;
+
     static Traffic of(int instruction, long operand) {
       return new Traffic(new long[] {operand}, new long[1], new int[] {instruction});
+    }
+
+    /** The rows one by one, whichever form they came in. */
+    public Traffic unpacked() {
+      return PackedRows.unpack(this);
     }
 
     /** Whether a row with this weight gives one edge a weight, a speed or a closure of its own. */

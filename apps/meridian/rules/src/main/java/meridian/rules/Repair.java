@@ -88,8 +88,10 @@ final class Repair {
   private void run(List<Change> changes) {
     for (Change change : changes) {
       switch (change.edit()) {
-        case Edit.Traffic sent ->
-            applyRows(change, change.carried() ? Forwarding.spelledOut(sent, shape) : sent);
+        case Edit.Traffic sent -> {
+          Edit.Traffic rows = sent.unpacked();
+          applyRows(change, change.carried() ? Forwarding.spelledOut(rows, shape) : rows);
+        }
         case Edit.Retimed entries -> {
           cliques.retime(entries);
           news.add(entries);

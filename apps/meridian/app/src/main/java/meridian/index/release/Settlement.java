@@ -197,9 +197,13 @@ final class Settlement {
   }
 
   private static List<TrafficRow> rowsOf(Change change, Tables tables) {
-    if (!(change.edit() instanceof Edit.Traffic(long[] from, long[] to, int[] weights))) {
+    if (!(change.edit() instanceof Edit.Traffic sent)) {
       return List.of();
     }
+    Edit.Traffic rows = sent.unpacked();
+    long[] from = rows.from();
+    long[] to = rows.to();
+    int[] weights = rows.weights();
     return IntStream.range(0, weights.length)
         .filter(i -> Edit.Traffic.isPlain(weights[i]) && tables.standsForSegment(from[i], to[i]))
         .mapToObj(i -> new TrafficRow(tables.id(from[i]), tables.id(to[i]), weights[i]))

@@ -59,6 +59,13 @@ public record TrafficBatch(
     return new TrafficBatch(tuples, tupleOfRow, furtherTuples, rejections, all.toList(), newEnds);
   }
 
+  /** The same, with each change {@link Change#packed packed}. */
+  public TrafficBatch packed() {
+    List<Record> shorter =
+        tuples.stream().map(it -> it instanceof Change change ? change.packed() : it).toList();
+    return new TrafficBatch(shorter, tupleOfRow, furtherTuples, rejections, warnings, newEnds);
+  }
+
   /** Rows that are a tuple each, of which some are wanted. */
   public static TrafficBatch ofTuples(int rows, IntPredicate wanted, IntFunction<Record> tuple) {
     List<Record> tuples = new ArrayList<>();
