@@ -252,8 +252,10 @@ public final class Bench {
                 loop,
                 pools(
                     loop,
-                    (updates / UPDATES_PER_CONNECTION + TrafficLane.requestsFor(shared.plan.surgeRows())) / senders),
-subject.workload().traffic(seed - i),
+                    (updates / UPDATES_PER_CONNECTION
+                            + TrafficLane.requestsFor(shared.plan.surgeRows()))
+                        / senders),
+                subject.workload().traffic(seed - i),
                 senders);
         trafficLanes.add(lane);
         tick(loop, lane::sendDue);

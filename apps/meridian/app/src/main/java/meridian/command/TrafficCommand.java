@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
@@ -38,6 +39,8 @@ import picocli.CommandLine.Parameters;
 public final class TrafficCommand implements Callable<Integer> {
   private static final int ROWS_PER_REQUEST = 10_000;
 
+  private static final int DUMP_CONNECTIONS = 8;
+  private static final int TOPIC_CONNECTIONS = 4;
   private static final int MOST_CONNECTIONS = 64;
   private static final int DUMP_ROWS_PER_REQUEST = 50_000;
 
@@ -80,8 +83,12 @@ public final class TrafficCommand implements Callable<Integer> {
       names = "--connections",
       paramLabel = "N",
       description =
-          "How many requests a file of speeds, or a topic, has under way. Default: ${DEFAULT-VALUE}.")
-  private int connections = 4;
+          "How many requests a file of speeds, or a topic, has under way. Default: "
+              + DUMP_CONNECTIONS
+              + ", or "
+              + TOPIC_CONNECTIONS
+              + " for a topic.")
+  private @Nullable Integer connections;
 
   @Option(
       names = "--scratch",
@@ -97,7 +104,7 @@ public final class TrafficCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     speeds |= ways;
-    Flags.within("--connections", connections, 1, MOST_CONNECTIONS);
+    Flags.within("--connections", connections(), 1, MOST_CONNECTIONS);
     String target = target();
     if (file.isEmpty() == (kafka == null)) {
       throw new BadInputException("give either a FILE, or --kafka and --topic");
@@ -105,7 +112,7 @@ public final class TrafficCommand implements Callable<Integer> {
     if (kafka != null) {
       TopicOptions.Reading topic = kafka;
       return service.use(
-          client -> new TopicTraffic(client, target, speeds, ways, connections).follow(topic));
+          client -> new TopicTraffic(client, target, speeds, ways, connections()).follow(topic));
     }
     boolean isFile =
         !file.equals("-") && (Files.isRegularFile(Path.of(file)) || Files.notExists(Path.of(file)));
@@ -116,6 +123,11 @@ public final class TrafficCommand implements Callable<Integer> {
       read(_ -> {}, (_, _, _) -> {});
     }
     return service.use(client -> send(client, target));
+  }
+
+  private int connections() {
+    return Objects.requireNonNullElse(
+        connections, kafka == null ? DUMP_CONNECTIONS : TOPIC_CONNECTIONS);
   }
 
   private String target() {
@@ -180,7 +192,7 @@ public final class TrafficCommand implements Callable<Integer> {
   private int sendDump(ServiceClient client, String target) {
     var sender = new TrafficSender(client, target, file, false);
     int most = ways ? ROWS_PER_REQUEST : DUMP_ROWS_PER_REQUEST;
-    var limits = new Dump.Limits(connections, most, DUMP_BLOCK_ROWS, DUMP_HEAP_BYTES, scratch);
+    var limits = new Dump.Limits(connections(), most, DUMP_BLOCK_ROWS, DUMP_HEAP_BYTES, scratch);
     try {
       new Dump(client, sender, ways, limits)
           .send(rows -> open(in -> TrafficCsv.readSpeeds(in, file, ways, this::warn, rows)));

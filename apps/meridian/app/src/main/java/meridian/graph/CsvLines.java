@@ -1,9 +1,9 @@
 package meridian.graph;
 
-import java.util.ArrayList;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,17 +1,14 @@
 package meridian.service;
 
-import tools.jackson.databind.json.JsonMapper;
-import blackboard.web.JsonBytes;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Saved;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
+import blackboard.web.JsonBytes;
 import blackboard.web.Response;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +27,7 @@ import meridian.index.traffic.TrafficBatch.Remark;
 import meridian.index.traffic.TrafficRows;
 import meridian.rules.Stamp;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Takes traffic in, and lists what it has changed. */
 final class Traffic {
@@ -122,9 +120,10 @@ final class Traffic {
       long now = Math.ceilDiv(System.currentTimeMillis(), 1000);
       var stamp =
           new Stamp(ttlSeconds.isPresent() ? now + ttlSeconds.getAsLong() : 0, observedMillis);
-      TrafficBatch batch = byWay
-          ? rows.waySpeeds(speeds, stamp, index.ways(), Traffic::requireFewSegments)
-          : rows.speeds(speeds, stamp);
+      TrafficBatch batch =
+          byWay
+              ? rows.waySpeeds(speeds, stamp, index.ways(), Traffic::requireFewSegments)
+              : rows.speeds(speeds, stamp);
       // Any other request may repeat one that 0.4.0 took, and must make the same tuples.
       return isTimed() ? batch.packed() : batch;
     }
@@ -135,7 +134,9 @@ final class Traffic {
 
     @Override
     public CompletableFuture<Saved> save(AsyncSpace space, List<Record> tuples) {
-      return isTimed() ? link.timedWrites.saveSpeeds(call, space, tuples) : saver.save(space, tuples);
+      return isTimed()
+          ? link.timedWrites.saveSpeeds(call, space, tuples)
+          : saver.save(space, tuples);
     }
 
     void noteSaved(Writer.Outcome outcome) {

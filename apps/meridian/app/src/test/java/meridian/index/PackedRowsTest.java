@@ -31,8 +31,10 @@ class PackedRowsTest {
 
   private static Change change(Random random, int rows, int homes) {
     long[] firsts = random.longs(homes).toArray();
-    long[] from = random.ints(rows, 0, homes).mapToLong(i -> firsts[i] + random.nextInt(256)).toArray();
-    long[] to = random.ints(rows, 0, homes).mapToLong(i -> firsts[i] + random.nextInt(256)).toArray();
+    long[] from =
+        random.ints(rows, 0, homes).mapToLong(i -> firsts[i] + random.nextInt(256)).toArray();
+    long[] to =
+        random.ints(rows, 0, homes).mapToLong(i -> firsts[i] + random.nextInt(256)).toArray();
     int[] weights = random.ints(rows).map(it -> it < 0 ? it % 14 : it).toArray();
     return new Change(7, new Edit.Traffic(from, to, weights));
   }

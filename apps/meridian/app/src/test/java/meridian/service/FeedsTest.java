@@ -2,7 +2,6 @@ package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import meridian.index.Graphs;
 import blackboard.client.Match;
 import blackboard.node.Embedded;
 import java.net.http.HttpResponse;
@@ -18,6 +17,7 @@ import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import meridian.command.TrafficCommand;
 import meridian.graph.Graph;
+import meridian.index.Graphs;
 import meridian.index.MeridianSpace;
 import meridian.osm.MapText;
 import meridian.rules.Catalog;

@@ -2,7 +2,10 @@ package meridian.rules;
 
 /** What can happen to a cell. */
 public sealed interface Edit {
-  /** Traffic rows in order, each for an edge whose {@link Names#entry} is this cell. They may be {@link PackedRows packed}. */
+  /**
+   * Traffic rows in order, each for an edge whose {@link Names#entry} is this cell. They may be
+   * {@link PackedRows packed}.
+   */
   record Traffic(long[] from, long[] to, int[] weights) implements Edit {
     public static final int CLOSED = -1;
     public static final int RESET = -2;

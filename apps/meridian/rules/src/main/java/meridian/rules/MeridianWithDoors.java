@@ -26,6 +26,7 @@ public final class MeridianWithDoors implements Program {
     var deliveries = rules.bag(Delivery.class, doors, Delivery::door).inOrder();
     rules
         .rule("open door", deliveries)
-        .fire((delivery, out) -> delivery.changes().forEach(change -> out.emit(changes, change.packed())));
+        .fire((delivery, out) ->
+            delivery.changes().forEach(change -> out.emit(changes, change.packed())));
   }
 }

@@ -43,7 +43,8 @@ final class PackedRows {
     }
     return prefixCount > rows.length
         ? plain
-        : new Edit.Traffic(Arrays.copyOf(prefixes, prefixCount), rows, new int[] {Edit.Traffic.PACKED});
+        : new Edit.Traffic(
+            Arrays.copyOf(prefixes, prefixCount), rows, new int[] {Edit.Traffic.PACKED});
   }
 
   /** Negative if there are too many prefixes. */
