@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class SimNetwork {
   private static final long CONNECT_TIMEOUT_NANOS = 3 * SECONDS;
 
+  private static final long RESEND_NANOS = 60 * Timeline.MILLIS;
   private static final int READ_BYTES = 512;
   private static final int PACKET_BYTES = 1500;
 
@@ -49,6 +50,7 @@ final class SimNetwork {
   private final Map<Direction, Cut> cuts = new HashMap<>();
   private final List<Direction> narrowed = new ArrayList<>();
   private final Map<String, Long> delayNanos = new HashMap<>();
+  private final Map<String, Double> lossShares = new HashMap<>();
   private final Map<Direction, Long> nanosPerByte = new HashMap<>();
   private final Set<End> open = new LinkedHashSet<>();
   private final List<End> stalled = new ArrayList<>();
@@ -159,6 +161,21 @@ final class SimNetwork {
   Runnable delay(String sender, long nanos) {
     delayNanos.merge(sender, nanos, Long::sum);
     return () -> delayNanos.merge(sender, -nanos, Long::sum);
+  }
+
+  /**
+   * Has a share of what an address sends and gets wait for TCP to send it again, until the result
+   * is run.
+   */
+  Runnable losePackets(String address, double share) {
+    lossShares.put(address, share);
+    return () -> lossShares.remove(address);
+  }
+
+  private boolean losesAPacket(String from, String to) {
+    return !lossShares.isEmpty()
+        && dice.chance(
+            Math.max(lossShares.getOrDefault(from, 0.0), lossShares.getOrDefault(to, 0.0)));
   }
 
   boolean isCutSince(String from, String to, long nanos) {
@@ -313,6 +330,9 @@ final class SimNetwork {
         coverage.count("network: frames late");
         noteCutOff(
             Stream.of(process.address(), remote), timeline.nanos(), timeline.nanos() + nanos);
+      }
+      if (losesAPacket(process.address(), remote)) {
+        nanos += RESEND_NANOS;
       }
       Long pace = nanosPerByte.get(new Direction(process.address(), remote));
       if (pace != null && !outgoing.isEmpty()) {

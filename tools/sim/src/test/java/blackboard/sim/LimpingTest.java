@@ -17,6 +17,7 @@ class LimpingTest {
 
   enum Part {
     LINK,
+    PACKETS,
     DISK,
     PROCESSOR
   }
@@ -25,14 +26,14 @@ class LimpingTest {
   private long key;
 
   @ParameterizedTest
-  @CsvSource({"LINK, round trips", "DISK, disk", "PROCESSOR, processor"})
+  @CsvSource({"LINK, round trips", "PACKETS, lose packets", "DISK, disk", "PROCESSOR, processor"})
   void itsWorkMovesAwayAndComesBackOnceItIsWell(Part part, String word) {
     work(8);
     long usual = work(3);
     SimNode victim = script.leader(script.partition(0));
     Runnable mend = slowDown(victim, part);
 
-    work(4);
+    work(part == Part.PACKETS ? 10 : 4);
     assertThat(leaders()).doesNotContain(victim);
     assertThat(work(20)).isLessThan(usual * 3 / 2);
     assertThat(script.health().slowNodes()).containsExactly(victim.id());
@@ -46,7 +47,7 @@ class LimpingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"LINK", "DISK", "PROCESSOR"})
+  @CsvSource({"LINK", "PACKETS", "DISK", "PROCESSOR"})
   void nothingMovesWhenAllAreSlow(Part part) {
     work(8);
     List<SimNode> before = leaders();
@@ -103,6 +104,7 @@ class LimpingTest {
   private Runnable slowDown(SimNode node, Part part) {
     return switch (part) {
       case LINK -> script.world.network().delay(node.address(), 50 * MILLIS);
+      case PACKETS -> script.world.network().losePackets(node.address(), 0.05);
       case DISK -> {
         node.slowDownDisk(100);
         yield node::mendDisk;

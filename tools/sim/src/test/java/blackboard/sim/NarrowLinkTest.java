@@ -36,6 +36,20 @@ class NarrowLinkTest {
     assertThatRunsGoOn();
   }
 
+  @Test
+  void whenOneOfANodesLinksStallsItsIdleOnesAreTriedToo() {
+    var wide = new Script(6, 6, new TreeSum(false));
+    SimNode leader = wide.leader(wide.partition(0));
+    List<Integer> followers = wide.placement(wide.partition(0)).replicas();
+    wide.cluster.nodes().forEach(it -> wide.world.network().narrow(leader.address(), it.address()));
+    long key = wide.onePerPartition().getFirst().key();
+    var _ = wide.space.write(new TreeSum.Note(key, wide.world.dice().longs(1000).toArray()));
+    wide.runFor(1300 * MILLIS);
+
+    assertThat(leader.diagnosis().orElseThrow().symptoms().links())
+        .anyMatch(link -> !followers.contains(link.peer()));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aClientGoesRoundItsLink(boolean fromClient) {

@@ -209,7 +209,7 @@ public final class Receivers {
   /** A sender that stays silent is asked ever less often. */
   private static long claimMillis(Receiver receiver, long sinceMillis) {
     long waitedMillis = Math.max(0, receiver.heardMillis - sinceMillis);
-    return sinceMillis + waitedMillis + OWED_MILLIS + Math.min(waitedMillis / 4, 10 * OWED_MILLIS);
+    return sinceMillis + waitedMillis + OWED_MILLIS + Math.min(waitedMillis / 10, 10 * OWED_MILLIS);
   }
 
   /** Accepts about so many bytes of the owed chunks, which it holds; true if none is left. */

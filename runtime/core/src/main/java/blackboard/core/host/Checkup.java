@@ -88,13 +88,7 @@ final class Checkup {
   private void examine() {
     List<Links.Partner> partners = links.takePartners();
     Processor processor = owner.processor();
-    int roundTrip =
-        partners.stream()
-            .mapToInt(Links.Partner::roundTripMillis)
-            .sorted()
-            .skip(Math.max(0, partners.size() - 1) / 2)
-            .findFirst()
-            .orElse(0);
+    int roundTrip = Comparison.roundTripMillis(partners);
     int sync = syncs.takeMedian().orElse(0);
     // Late ticks show what the system's count of waiting does not: a throttled or stopped process.
     int stretch =

@@ -28,6 +28,29 @@ record Comparison(Vitals own, boolean isBusy, List<Links.Partner> partners) {
    */
   private static final int WAIT_FACTOR = 4;
 
+  /**
+   * Few lost packets leave most round trips alone, yet nearly every run waits for one. So each beat
+   * that was lately lost counts as this much, and a loss of 2% reaches the limit.
+   */
+  private static final int MILLIS_PER_LOST_BEAT = 6;
+
+  /** The figure for its links that a node tells its partners. */
+  static int roundTripMillis(List<Links.Partner> partners) {
+    return ofBetterHalf(
+        partners, it -> it.roundTripMillis() + it.lostBeats() * MILLIS_PER_LOST_BEAT);
+  }
+
+  /** A link is as bad from either end, but only a slow node has mostly bad ones. */
+  private static int ofBetterHalf(
+      List<Links.Partner> partners, ToIntFunction<Links.Partner> figure) {
+    return partners.stream()
+        .mapToInt(figure)
+        .sorted()
+        .skip(Math.max(0, partners.size() - 1) / 2)
+        .findFirst()
+        .orElse(0);
+  }
+
   /** How the node is out of line, if it is, in words for a user. */
   Optional<String> symptom() {
     return symptom(1);
@@ -65,10 +88,13 @@ record Comparison(Vitals own, boolean isBusy, List<Links.Partner> partners) {
   private Optional<String> links(double share) {
     int usual = usual(Vitals::roundTripMillis);
     double limit = LEAST_ROUND_TRIP_MILLIS + ROUND_TRIP_FACTOR * usual;
-    return own.roundTripMillis() < usual + share * (limit - usual)
-        ? Optional.empty()
-        : Optional.of(
-            "its round trips take %d ms, and its partners' %d"
+    if (own.roundTripMillis() < usual + share * (limit - usual)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        2 * ofBetterHalf(partners, Links.Partner::roundTripMillis) < own.roundTripMillis()
+            ? "most of its links lose packets, far more than its partners' do"
+            : "its round trips take %d ms, and its partners' %d"
                 .formatted(own.roundTripMillis(), usual));
   }
 

@@ -549,6 +549,7 @@ public final class Host implements Network.Receiver {
         replica.abortImage(peer);
         replica.raft.peerLost(peer);
       }
+      detours.linkFailed(peer);
       calls.peerLost(peer);
     }
 

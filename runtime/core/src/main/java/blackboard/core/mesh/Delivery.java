@@ -16,6 +16,9 @@ final class Delivery {
   /** This is several packets at any MTU, so that a link which loses many seldom passes. */
   static final int PROOF_BYTES = 64 << 10;
 
+  /** This is more than one packet even of 9,000 bytes. */
+  static final int TRIAL_BYTES = 12 << 10;
+
   static final String FAILURE = "it beats, but what is sent to it does not arrive";
 
   private static final int MOST_DOUBLINGS = 6;
@@ -47,16 +50,21 @@ final class Delivery {
   Optional<String> loss() {
     if (hasFailed) {
       return Optional.of(FAILURE);
-    } else if (sinceChangeMillis < Pauses.MEMORY_MILLIS) {
+    } else if (sinceChangeMillis < RecentCount.MEMORY_MILLIS) {
       return Optional.of(
           "until %d s ago, what was sent to it did not arrive"
               .formatted(Math.ceilDiv(sinceChangeMillis, 1000)));
     } else if (pauses.areFrequent()) {
       return Optional.of(
           "what was sent to it was held up for %d ms or more %d times in %d s"
-              .formatted(Pauses.LEAST_MILLIS, pauses.count(), Pauses.MEMORY_MILLIS / 1000));
+              .formatted(Pauses.LEAST_MILLIS, pauses.count(), RecentCount.MEMORY_MILLIS / 1000));
     }
     return Optional.empty();
+  }
+
+  /** Whether a frame is overdue, though perhaps not yet for long enough to fail the link. */
+  boolean isPaused() {
+    return pauses.isPaused();
   }
 
   boolean isResting() {

@@ -80,6 +80,16 @@ public final class Detours {
     return isOpen(way);
   }
 
+  /**
+   * Seeks a way round a link that has just failed, so that no message is lost to start the search.
+   */
+  public void linkFailed(int node) {
+    if (!direct.reachable(node) && !ways.containsKey(node) && !peers.isLargeCluster()) {
+      way(node).wantedTick = tick;
+      seek(node, way(node), 0);
+    }
+  }
+
   /** While a way is wanted its failed link must stay, or the node would seem reachable again. */
   public boolean needs(int node) {
     return ways.containsKey(node);

@@ -101,6 +101,7 @@ final class Link implements Network.Receiver {
   private long peerAheadNanos;
 
   private final RoundTrips roundTrips = new RoundTrips();
+  private final RecentCount lostBeats = new RecentCount();
   private Vitals vitals = Vitals.UNKNOWN;
 
   Link(int node, Links links, Limits limits, Rhythm rhythm) {
@@ -135,6 +136,17 @@ final class Link implements Network.Receiver {
 
   OptionalInt takeRoundTripMillis() {
     return outbound == null ? OptionalInt.empty() : roundTrips.takeMillis();
+  }
+
+  int lostBeats() {
+    return lostBeats.count();
+  }
+
+  /** Sends a large frame, so that the link fails now if it cannot carry one. */
+  void tryLargeFrame() {
+    if (outbound != null && welcomed && !down && !delivery.isPaused()) {
+      transmit(outbound, new Proof(new byte[Delivery.TRIAL_BYTES]).frame());
+    }
   }
 
   boolean isOpening() {
@@ -300,6 +312,7 @@ final class Link implements Network.Receiver {
     sinceHeardMillis += millis;
     hiccups.pass(millis);
     delivery.tick(millis);
+    lostBeats.tick(millis);
     sinceBeatMillis += millis;
     if (sinceBeatMillis >= Math.min(sentPromiseMillis, HostTimings.LOOSE_BEAT_MILLIS)) {
       int nextMillis = links.beatMillis(node);
@@ -415,6 +428,9 @@ final class Link implements Network.Receiver {
         transmit(on, new Proof(new byte[Delivery.PROOF_BYTES]).frame());
       }
       heard(receipt.beat());
+      if (delivery.isPaused() && !delivery.hasFailed()) {
+        links.tryLargeFrames();
+      }
     }
     if (hadFailed != delivery.hasFailed()) {
       sendBeat();
@@ -430,6 +446,7 @@ final class Link implements Network.Receiver {
     if (welcomed && silentMillis <= rhythm.mostPatienceMillis()) {
       hiccups.note(silentMillis - heardPromiseMillis);
     }
+    countIfLost(beat);
     silentMillis = 0;
     sinceHeardMillis = 0;
     heardPromiseMillis = Math.clamp(beat.nextMillis(), 1, HostTimings.IDLE_LINK_MILLIS);
@@ -458,6 +475,18 @@ final class Link implements Network.Receiver {
         givenUp = false;
         links.found(node);
       }
+    }
+  }
+
+  /** TCP sends a lost beat again no sooner than the next one shows the gap. */
+  private void countIfLost(Beat beat) {
+    long nanos = links.nanos();
+    rhythm.noteAwake(nanos);
+    long lateNanos = peerAheadNanos - (beat.sentNanos() - nanos);
+    if (welcomed
+        && lateNanos > heardPromiseMillis * 900_000L
+        && rhythm.isNotTheCauseOf(lateNanos, nanos)) {
+      lostBeats.add();
     }
   }
 

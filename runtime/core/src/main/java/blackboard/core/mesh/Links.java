@@ -38,6 +38,8 @@ public final class Links implements Detours.Direct {
 
   private static final int MOST_OPENING = 2;
 
+  private static final int TRIAL_GAP_MILLIS = 2000;
+
   private static final int REFUSAL_LINGER_MILLIS = 1000;
 
   /** Hears what happens on the links. */
@@ -95,6 +97,7 @@ public final class Links implements Detours.Direct {
   private Vitals vitals = Vitals.UNKNOWN;
   private int syncWaitMillis;
   private long presentMillis;
+  private long untilTrialMillis;
   private Optional<String> withdrawal = Optional.empty();
 
   public Links(
@@ -137,7 +140,7 @@ public final class Links implements Detours.Direct {
   }
 
   /** A node that shares a group or a call with this one, and has lately answered. */
-  public record Partner(int roundTripMillis, Vitals vitals) {}
+  public record Partner(int roundTripMillis, int lostBeats, Vitals vitals) {}
 
   /** The partners, as they have been since this was last called. */
   public List<Partner> takePartners() {
@@ -145,7 +148,7 @@ public final class Links implements Detours.Direct {
     for (Link link : byNode.values()) {
       OptionalInt millis = link.takeRoundTripMillis();
       if (millis.isPresent() && listener.needs(link.node)) {
-        partners.add(new Partner(millis.getAsInt(), link.vitals()));
+        partners.add(new Partner(millis.getAsInt(), link.lostBeats(), link.vitals()));
       }
     }
     return partners;
@@ -243,6 +246,7 @@ public final class Links implements Detours.Direct {
   public void tick() {
     rhythm.tick(loop.nanos());
     presentMillis += beatMillis();
+    untilTrialMillis -= beatMillis();
     announceRoom();
     for (Link link : List.copyOf(byNode.values())) {
       link.tick(beatMillis());
@@ -331,6 +335,17 @@ public final class Links implements Detours.Direct {
     return peers.level().isAtLeast(FormatLevel.V5)
         ? new Receipt(beat, readFrames, on.receivedBytes(), !on.isReading()).frame()
         : beat.frame();
+  }
+
+  /**
+   * One link has stopped delivering, and the fault may be this node's. Its links would then fail
+   * one after another, each when it is first given something large, and each would cost a stall.
+   */
+  void tryLargeFrames() {
+    if (untilTrialMillis <= 0 && !isCrowded() && peers.level().isAtLeast(FormatLevel.V5)) {
+      untilTrialMillis = TRIAL_GAP_MILLIS;
+      byNode.values().forEach(Link::tryLargeFrame);
+    }
   }
 
   boolean canDoWithout(int node) {

@@ -1,7 +1,5 @@
 package blackboard.core.mesh;
 
-import java.util.ArrayDeque;
-
 /**
  * Counts how often a link has lately stopped delivering for a moment. TCP hides a lost packet, but
  * not the time that it waits before sending it again. The count is only shown to operators.
@@ -10,22 +8,16 @@ final class Pauses {
   /** Linux waits at least 200 ms, of which two receipts may see a beat less. */
   static final int LEAST_MILLIS = 150;
 
-  static final int MEMORY_MILLIS = 10_000;
-
   /** A sound link loses a packet now and then. */
   private static final int LOSSY_COUNT = 3;
 
-  private final ArrayDeque<Long> beganMillis = new ArrayDeque<>();
-  private long nowMillis;
+  private final RecentCount begun = new RecentCount();
   private long heldMillis;
   private boolean wasAwaited;
   private boolean isPaused;
 
   void tick(int millis) {
-    nowMillis += millis;
-    while (!beganMillis.isEmpty() && nowMillis - beganMillis.getFirst() > MEMORY_MILLIS) {
-      beganMillis.removeFirst();
-    }
+    begun.tick(millis);
   }
 
   /** Takes a receipt, as {@link Delivery#stalls} has read it. */
@@ -36,8 +28,12 @@ final class Pauses {
     boolean wasPaused = isPaused && heldMillis > 0;
     isPaused = wasPaused || heldMillis - roundTripMillis >= LEAST_MILLIS;
     if (isPaused && !wasPaused) {
-      beganMillis.add(nowMillis);
+      begun.add();
     }
+  }
+
+  boolean isPaused() {
+    return isPaused;
   }
 
   boolean areFrequent() {
@@ -45,6 +41,6 @@ final class Pauses {
   }
 
   int count() {
-    return beganMillis.size();
+    return begun.count();
   }
 }

@@ -5,10 +5,15 @@ import blackboard.core.limits.Limits;
 
 /** How often this node beats, how well it keeps that time, and so how patient it is with others. */
 final class Rhythm {
+  /** Events that are closer than this may have been held up together. */
+  private static final long BURST_NANOS = 2_000_000;
+
   private final Limits limits;
   private final Peers peers;
   private final Hiccups own = new Hiccups();
   private long lastTickNanos;
+  private long awakeNanos;
+  private long awakeBeforeBurstNanos;
   private boolean lastTickWasLate;
   private long sinceStarvedMillis = HostTimings.STARVED_MEMORY_MILLIS;
 
@@ -16,6 +21,8 @@ final class Rhythm {
     this.limits = limits;
     this.peers = peers;
     lastTickNanos = nanos;
+    awakeNanos = nanos;
+    awakeBeforeBurstNanos = nanos;
   }
 
   int beatMillis() {
@@ -38,6 +45,7 @@ final class Rhythm {
     int lateMillis =
         Math.clamp((nanos - lastTickNanos) / 1_000_000 - beatMillis(), 0, Integer.MAX_VALUE);
     lastTickNanos = nanos;
+    noteAwake(nanos);
     lastTickWasLate = lateMillis > beatMillis() / 2;
     own.pass(beatMillis());
 
@@ -46,6 +54,18 @@ final class Rhythm {
     }
     sinceStarvedMillis =
         lateMillis > HostTimings.STARVED_MILLIS ? 0 : sinceStarvedMillis + beatMillis();
+  }
+
+  void noteAwake(long nanos) {
+    if (nanos - awakeNanos > BURST_NANOS) {
+      awakeBeforeBurstNanos = awakeNanos;
+    }
+    awakeNanos = nanos;
+  }
+
+  /** Whether this node ran so lately that it cannot itself have made a beat this late. */
+  boolean isNotTheCauseOf(long lateNanos, long nanos) {
+    return nanos - awakeBeforeBurstNanos < lateNanos * 3 / 4 && !wasHeldUp(nanos);
   }
 
   /** Whether this node has just been late for a tick, or is so now. */
