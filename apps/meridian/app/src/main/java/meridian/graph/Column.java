@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,13 @@ public final class Column {
   private MemorySegment bytes = MemorySegment.NULL;
   private @Nullable FileChannel file;
 
+  /**
+   * The same bytes, while they are in no file. A segment is slow until its code is compiled, and a
+   * small map is read by then (journal/a-map-in-columns.md).
+   */
+  private @Nullable ByteBuffer small;
+
+
   Column(Columns columns, long size) {
     this.columns = columns;
     growTo(size);
@@ -31,27 +39,27 @@ public final class Column {
 
   /** The byte at an index, from 0 to 255. */
   public int byteAt(long index) {
-    return Byte.toUnsignedInt(bytes.get(JAVA_BYTE, index));
+    return Byte.toUnsignedInt(small != null ? small.get((int) index) : bytes.get(JAVA_BYTE, index));
   }
 
   public int intAt(long index) {
-    return bytes.getAtIndex(JAVA_INT, index);
+    return small != null ? small.getInt(4 * (int) index) : bytes.getAtIndex(JAVA_INT, index);
   }
 
   public long longAt(long index) {
-    return bytes.getAtIndex(JAVA_LONG, index);
+    return small != null ? small.getLong(8 * (int) index) : bytes.getAtIndex(JAVA_LONG, index);
   }
 
   public void setByte(long index, int value) {
-    bytes.set(JAVA_BYTE, index, (byte) value);
+    if (small != null) { small.put((int) index, (byte) value); } else { bytes.set(JAVA_BYTE, index, (byte) value); }
   }
 
   public void setInt(long index, int value) {
-    bytes.setAtIndex(JAVA_INT, index, value);
+    if (small != null) { small.putInt(4 * (int) index, value); } else { bytes.setAtIndex(JAVA_INT, index, value); }
   }
 
   public void setLong(long index, long value) {
-    bytes.setAtIndex(JAVA_LONG, index, value);
+    if (small != null) { small.putLong(8 * (int) index, value); } else { bytes.setAtIndex(JAVA_LONG, index, value); }
   }
 
   /** Returns the sum. */
@@ -117,8 +125,7 @@ public final class Column {
   }
 
   /** Frees its disk now, rather than when it is collected. The column is then empty. */
-  public void discard() {
-    bytes = MemorySegment.NULL;
+  public void discard() { bytes = MemorySegment.NULL; small = null;
     try (FileChannel closing = file) {
       file = null;
       if (closing != null && closing.isOpen()) {
@@ -138,12 +145,13 @@ public final class Column {
   private void growTo(long size) {
     if (size < Columns.LEAST_FILE_BYTES) {
       bytes = Arena.ofAuto().allocate(size, Long.BYTES).copyFrom(bytes);
+small = bytes.asByteBuffer().order(ByteOrder.nativeOrder());
       return;
     }
     try {
       if (file == null) {
         file = columns.newFile();
-        bytes = mapped(file, size).copyFrom(bytes);
+        bytes = mapped(file, size).copyFrom(bytes); small = null;
       } else {
         bytes.unload();
         bytes = mapped(file, size);
