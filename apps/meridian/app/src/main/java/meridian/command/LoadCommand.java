@@ -78,7 +78,7 @@ public final class LoadCommand implements Runnable {
   @Option(
       names = "--scratch",
       paramLabel = "DIR",
-      description = "For temporary files, 50 bytes an edge. Default: ${DEFAULT-VALUE}.")
+      description = "For temporary files, 50 to 70 bytes an edge. Default: ${DEFAULT-VALUE}.")
   private Path scratch = Columns.TEMPORARY.folder();
 
   private int vertices;

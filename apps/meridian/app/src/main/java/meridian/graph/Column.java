@@ -31,7 +31,6 @@ public final class Column {
    */
   private @Nullable ByteBuffer small;
 
-
   Column(Columns columns, long size) {
     this.columns = columns;
     growTo(size);
@@ -51,15 +50,27 @@ public final class Column {
   }
 
   public void setByte(long index, int value) {
-    if (small != null) { small.put((int) index, (byte) value); } else { bytes.set(JAVA_BYTE, index, (byte) value); }
+    if (small != null) {
+      small.put((int) index, (byte) value);
+    } else {
+      bytes.set(JAVA_BYTE, index, (byte) value);
+    }
   }
 
   public void setInt(long index, int value) {
-    if (small != null) { small.putInt(4 * (int) index, value); } else { bytes.setAtIndex(JAVA_INT, index, value); }
+    if (small != null) {
+      small.putInt(4 * (int) index, value);
+    } else {
+      bytes.setAtIndex(JAVA_INT, index, value);
+    }
   }
 
   public void setLong(long index, long value) {
-    if (small != null) { small.putLong(8 * (int) index, value); } else { bytes.setAtIndex(JAVA_LONG, index, value); }
+    if (small != null) {
+      small.putLong(8 * (int) index, value);
+    } else {
+      bytes.setAtIndex(JAVA_LONG, index, value);
+    }
   }
 
   /** Returns the sum. */
@@ -125,7 +136,9 @@ public final class Column {
   }
 
   /** Frees its disk now, rather than when it is collected. The column is then empty. */
-  public void discard() { bytes = MemorySegment.NULL; small = null;
+  public void discard() {
+    bytes = MemorySegment.NULL;
+    small = null;
     try (FileChannel closing = file) {
       file = null;
       if (closing != null && closing.isOpen()) {
@@ -145,13 +158,14 @@ public final class Column {
   private void growTo(long size) {
     if (size < Columns.LEAST_FILE_BYTES) {
       bytes = Arena.ofAuto().allocate(size, Long.BYTES).copyFrom(bytes);
-small = bytes.asByteBuffer().order(ByteOrder.nativeOrder());
+      small = bytes.asByteBuffer().order(ByteOrder.nativeOrder());
       return;
     }
     try {
       if (file == null) {
         file = columns.newFile();
-        bytes = mapped(file, size).copyFrom(bytes); small = null;
+        bytes = mapped(file, size).copyFrom(bytes);
+        small = null;
       } else {
         bytes.unload();
         bytes = mapped(file, size);
