@@ -21,6 +21,8 @@ final class ArcTiles {
 
   private final int[] times;
   private final int[] zeros = new int[SIDE];
+  private final int[] rowAt = new int[SIDE];
+  private final int[] leastByLane = new int[SIDE];
 
   /** Where each strip's first leg lies. */
   final int[] stripAt;
@@ -80,32 +82,41 @@ final class ArcTiles {
 
   /** Must follow each time that a tile is written. */
   void bound(int band, int strip) {
-    int lanes = unreached[strip];
-    for (int vertex = band * SIDE; vertex < (band + 1) * SIDE; vertex++) {
-      int at = legAt(vertex, strip);
-      int time = Vectors.leastSum(times, at, zeros, 0, SIDE);
-      least[strip][vertex] = Math.min(least[strip][vertex], time);
-      for (int rest = time == NEVER ? 0 : lanes; rest != 0; rest &= rest - 1) {
-        if (times[at + Integer.numberOfTrailingZeros(rest)] != NEVER) {
-          lanes ^= Integer.lowestOneBit(rest);
-        }
-      }
+    if (unreached[strip] != 0 && !reachLanes(legAt(band * SIDE, strip), strip)) {
+      return;
     }
-    unreached[strip] = lanes;
+    for (int vertex = band * SIDE; vertex < (band + 1) * SIDE; vertex++) {
+      int time = Vectors.leastSum(times, legAt(vertex, strip), zeros, 0, SIDE);
+      least[strip][vertex] = Math.min(least[strip][vertex], time);
+    }
+  }
+
+  /** Notes the lanes to which a tile has a route, and returns whether there is any. */
+  private boolean reachLanes(int tileAt, int strip) {
+    for (int lane = 0; lane < SIDE; lane++) {
+      rowAt[lane] = tileAt + lane * SIDE;
+      leastByLane[lane] = NEVER;
+    }
+    Vectors.minPlus(leastByLane, 0, SIDE, times, rowAt, zeros, SIDE);
+    int reached = 0;
+    for (int lane = 0; lane < SIDE; lane++) {
+      reached |= (leastByLane[lane] - NEVER) >>> 31 << lane;
+    }
+    unreached[strip] &= ~reached;
+    return reached != 0;
   }
 
   /** Takes a tile's new times, given a bit for each row that differs. */
   void replace(int band, int strip, int[] tile, int rows) {
     changed[strip][band] = rows;
     int tileAt = legAt(band * SIDE, strip);
-    int[] start = new int[1];
     for (int rest = rows; rest != 0; rest &= rest - 1) {
       int row = Integer.numberOfTrailingZeros(rest);
       lesserAt[strip][band * SIDE + row] = spareAt == end ? NOWHERE : spareAt;
       if (spareAt < end) {
-        start[0] = row * SIDE;
+        rowAt[0] = row * SIDE;
         System.arraycopy(times, tileAt + row * SIDE, times, spareAt, SIDE);
-        Vectors.minPlus(times, spareAt, SIDE, tile, start, zeros, 1);
+        Vectors.minPlus(times, spareAt, SIDE, tile, rowAt, zeros, 1);
         spareAt += SIDE;
       }
     }

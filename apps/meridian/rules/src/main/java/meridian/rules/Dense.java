@@ -83,6 +83,12 @@ final class Dense {
     return Math.min(MAX_SPREAD * times + SMALL_ELEMENTS, 2 * real * real + SOURCE_ELEMENTS);
   }
 
+  /** The limit follows the boundary's, so that tests of small graphs reach it. */
+  static boolean outgrowsCache(Shape shape) {
+    long widest = shape.site().widestBoundary();
+    return shape.arcCount() >= Math.min(LEAST_ARCS_FOR_BANDS, widest * widest / 2);
+  }
+
   static boolean suits(Shape shape, boolean[] stale) {
     if (!fits(shape)) {
       return false;
@@ -102,9 +108,7 @@ final class Dense {
     size = shape.vertices().length;
     own = shape.own();
     real = shape.real();
-    // The limit follows the boundary's, so that tests of small graphs reach it.
-    long widest = shape.site().widestBoundary();
-    band = shape.arcCount() < Math.min(LEAST_ARCS_FOR_BANDS, widest * widest / 2) ? 1 : BAND;
+    band = outgrowsCache(shape) ? BAND : 1;
     rowAt = new int[size];
     int end = 0;
     for (int v = 0; v < own; v++) {

@@ -450,7 +450,11 @@ final class Repair {
 
   /** Returns false, having stored nothing, unless the cell is wide and its times are short. */
   private boolean repairWide(InPlace.Ints up, InPlace.Ints down, InPlace.Ints clique) {
-    if (!WideRepair.suits(shape) || cliques.anyReplaced()) {
+    long changedEntries = 0;
+    for (Edit.Retimed change : news) {
+      changedEntries += change.count();
+    }
+    if (!WideRepair.suits(shape, changedEntries) || cliques.anyReplaced()) {
       return false;
     }
     Shape.Children children = shape.children();

@@ -23,6 +23,9 @@ final class WideRepair {
   /** A cell with fewer vertices fits a core's cache, where {@link Dense} is as fast or faster. */
   private static final int LEAST_VERTICES = 600;
 
+  /** So is one with few arcs, if its children change one entry for so many of its times. */
+  private static final int MUCH_CHANGED_SHARE = 10;
+
   /** A cell's arrays, where they are stored. */
   record Stored(
       InPlace.Ints edges,
@@ -53,10 +56,12 @@ final class WideRepair {
   private final int[] turned = new int[AREA];
 
   /** The limit follows the boundary's, so that tests of small graphs reach it. */
-  static boolean suits(Shape shape) {
+  static boolean suits(Shape shape, long changedEntries) {
+    boolean changesMuch = MUCH_CHANGED_SHARE * changedEntries > 2L * shape.arcCount() + shape.cliqueSize();
     return shape.vertices().length
             >= Math.min(LEAST_VERTICES, shape.site().widestBoundary() * 3 / 4)
         && Dense.fits(shape)
+        && (!changesMuch || Dense.outgrowsCache(shape))
         && Math.max(shape.arcCount(), shape.cliqueSize()) <= Shifts.MOST_TIMES;
   }
 
@@ -119,8 +124,11 @@ final class WideRepair {
     }
   }
 
-  /** The arcs within a band depend on each other both ways, and are too few to be worth a test. */
+  /** The arcs within a band depend on each other both ways, so one tile holds both directions. */
   private void settleWithin(int band) {
+    if (!stale[band][band] && !up.products.hasChangedLegs(band, band, band)) {
+      return;
+    }
     direct.read(band, band, turned);
     clearDiagonal(turned);
     var _ =
