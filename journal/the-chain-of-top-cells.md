@@ -62,7 +62,7 @@ showed that run. The figures are for successive 20 s, after 30 to 40 s of warmin
 | and two mended loops (f9bd1fbd), with the usual heap | 3.8 | 1.3, 0.93, 0.84, 0.93 | 2.1, 1.5, 1.3, 2.1 |
 | the same in three tiers | 0.8 | 2.7, 3.0, 2.5, 2.4 | 4.5, 4.2, 3.5, 3.6 |
 
-In three tiers a run holds 50,000 updates, so most wide cells go back to tiles and runs stay slow. The spikes past 2 s, about one a minute, are not explained.
+In three tiers a run holds 50,000 updates, so most wide cells go back to tiles and runs stay slow. The spikes past 2 s, about one a minute, were [explained later](spikes-in-freshness.md).
 
 On the whole graph, with 47 nodes and 16 services, a run then came six times a second and freshness p99 was 1.4 s; see [two-billion-edges.md](two-billion-edges.md).
 
@@ -94,6 +94,7 @@ Blocks would not shorten a task, because nearly every row changes somewhere. The
 | Testing in bands that fit the cache | No gain by itself: 593 against 551. The cost seems to be in its 300,000 short calls. |
 
 What remains in a task is a third for loading and transposing the matrices, whatever has changed. Most changed arcs belong to a few boundary vertices whose whole row moves, and those could be rebuilt as rows.
+[Tiles](wide-cells-in-tiles.md) have since replaced `Ripple`.
 
 **The compiler is a risk.** A tile of 4 by 4 vectors was compiled in one JVM to make an object of every vector, and ran over 100 times slower, so the tile is 4 by 2. Once, at 50 million edges,
 one node of three allocated 2.8 GB a second and took steps of 200 ms. The same is suspected of a kernel that had been inlined into a rule, but it was not seen again.

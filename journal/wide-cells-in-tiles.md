@@ -44,7 +44,7 @@ The first bound needs one pass, while the arcs are read. The second needs two, a
 | All triangles, at 0.009 to 0.026 ns | 1.7 billion | 15 to 44 |
 | Those that are left for tests and changed tiles | about 12% | 2 to 5 |
 
-That is 5 to 10 ms, where the task took 59 to 76 and now takes 22 to 32. The rest is spread widely: no other method has over 5%.
+That is 5 to 10 ms, where the task took 59 to 76 and now takes 22 to 32. Products and the pieces of children take two fifths of it, and the rest is spread widely.
 
 ## The first try: a flat cost
 

@@ -57,7 +57,8 @@ final class WideRepair {
 
   /** The limit follows the boundary's, so that tests of small graphs reach it. */
   static boolean suits(Shape shape, long changedEntries) {
-    boolean changesMuch = MUCH_CHANGED_SHARE * changedEntries > 2L * shape.arcCount() + shape.cliqueSize();
+    boolean changesMuch =
+        MUCH_CHANGED_SHARE * changedEntries > 2L * shape.arcCount() + shape.cliqueSize();
     return shape.vertices().length
             >= Math.min(LEAST_VERTICES, shape.site().widestBoundary() * 3 / 4)
         && Dense.fits(shape)
