@@ -279,6 +279,11 @@ final class Auditor {
     }
 
     @Override
+    public List<Group> children() {
+      return machine.children();
+    }
+
+    @Override
     public boolean awaitsImage() {
       boolean awaits = machine.awaitsImage();
       world.coverage().add("memory: a machine waited for an image", awaits ? 1 : 0);

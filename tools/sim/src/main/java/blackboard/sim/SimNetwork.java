@@ -56,6 +56,8 @@ final class SimNetwork {
   private final List<End> stalled = new ArrayList<>();
   private final Map<String, List<Span>> cutOffs = new HashMap<>();
   private int endCount;
+  private long handshakeNanos;
+  private long frameCount;
 
   SimNetwork(Timeline timeline, Dice dice, Weather weather, Coverage coverage) {
     this.timeline = timeline;
@@ -155,6 +157,16 @@ final class SimNetwork {
     addresses
         .filter(cutOffs::containsKey)
         .forEach(address -> cutOffsOf(address).add(new Span(began, ended)));
+  }
+
+  /** From now on, each connection takes this much longer to open, as it does with TLS. */
+  void slowDownHandshakes(long nanos) {
+    handshakeNanos = nanos;
+  }
+
+  /** How many frames have been sent. */
+  long frameCount() {
+    return frameCount;
   }
 
   /** Holds up all that an address sends, until the result is run. */
@@ -260,6 +272,7 @@ final class SimNetwork {
     }
 
     private void enqueue(byte[][] parts) {
+      frameCount++;
       outgoing.add(parts);
       outgoingBytes += length(parts);
       transmitSoon();
@@ -338,7 +351,7 @@ final class SimNetwork {
       if (pace != null && !outgoing.isEmpty()) {
         nanos += pace * length(outgoing.element());
       }
-      timeline.after(nanos, this::transmit);
+      timeline.after(nanos + (peer == null ? handshakeNanos : 0), this::transmit);
     }
 
     void transmit() {

@@ -474,6 +474,11 @@ public final class Agent implements Owner {
   }
 
   @Override
+  public List<Integer> allRelays() {
+    return grid.rowAndColumn();
+  }
+
+  @Override
   public Optional<String> full() {
     return parts.full();
   }

@@ -3,39 +3,52 @@ package blackboard.core.agent;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * Keeps a node's links few when its partitions talk to all others. The members stand in a square by
+ * Keeps a node's links few when its partitions talk to all others. The members stand in rows by
  * their slots, and a post goes along its sender's row, then along its receiver's column. So 1,000
  * nodes need 62 links each in place of 999, and what shares a link shares frames and system calls.
  */
 final class Grid {
   private final ClusterMap map;
   private final int ownSlot;
-  private final int side;
+  private final int width;
 
-  /** The node in each slot, or 0 if it is down or empty. */
+  /** The node in each slot, or 0 if it is empty, down or about to leave. */
   private final int[] bySlot;
 
   Grid(ClusterMap map, int self) {
     this.map = map;
     ownSlot = map.member(self).map(Member::slot).orElse(0);
     int slots = map.members().stream().mapToInt(Member::slot).max().orElse(0) + 1;
-    side = (int) Math.ceil(Math.sqrt(slots));
-    bySlot = new int[side * side];
+    // A new width replaces nearly every link, so it changes only when the cluster grows fourfold.
+    width = Integer.highestOneBit((int) Math.sqrt(2.0 * slots));
+    bySlot = new int[width * Math.ceilDiv(slots, width)];
     for (Member member : map.members()) {
-      bySlot[member.slot()] = member.up() ? member.id() : 0;
+      bySlot[member.slot()] = member.up() && !member.draining() ? member.id() : 0;
     }
+  }
+
+  /** The other nodes in this one's row and column. */
+  List<Integer> rowAndColumn() {
+    int column = ownSlot % width;
+    return IntStream.concat(
+            IntStream.range(ownSlot - column, ownSlot - column + width),
+            IntStream.iterate(column, slot -> slot < bySlot.length, slot -> slot + width))
+        .filter(slot -> slot != ownSlot && bySlot[slot] != 0)
+        .mapToObj(slot -> bySlot[slot])
+        .toList();
   }
 
   /** The nodes that are up at the corners between this one and another, own row first. */
   List<Integer> relays(int node) {
     int slot = map.member(node).map(Member::slot).orElse(ownSlot);
-    if (slot / side == ownSlot / side || slot % side == ownSlot % side) {
+    if (slot / width == ownSlot / width || slot % width == ownSlot % width) {
       return List.of();
     }
-    int corner = bySlot[ownSlot - ownSlot % side + slot % side];
-    int otherCorner = bySlot[slot - slot % side + ownSlot % side];
+    int corner = bySlot[ownSlot - ownSlot % width + slot % width];
+    int otherCorner = bySlot[slot - slot % width + ownSlot % width];
     if (corner == 0 || otherCorner == 0) {
       return corner == otherCorner ? List.of() : List.of(Math.max(corner, otherCorner));
     }

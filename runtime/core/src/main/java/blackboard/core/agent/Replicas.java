@@ -441,6 +441,7 @@ final class Replicas {
         .filter(status -> status.leader() != self && status.sure() && isReady(group))
         .filter(status -> status.voters().contains(self))
         .filter(Replicas::isApplied)
+        .filter(_ -> host.openLinksToLead())
         .map(GroupStatus::leader)
         .orElse(0);
   }

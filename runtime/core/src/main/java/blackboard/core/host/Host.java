@@ -69,6 +69,7 @@ public final class Host implements Network.Receiver {
   private final Founding founding;
   private final PlannedStops plannedStops;
   private final DiskWatch disk;
+  private final StandbyLinks standby;
   private final Map<Group, Replica> byGroup = new ConcurrentHashMap<>();
   private final List<Replica> replicas = new ArrayList<>();
   private final ArrayDeque<Replica> unflushed = new ArrayDeque<>();
@@ -98,7 +99,9 @@ public final class Host implements Network.Receiver {
     entries = memory.open(Use.ENTRIES);
     links = new Links(cluster, node, address, loop, random, limits, owner, new FromLinks());
     detours = new Detours(node, links, owner);
-    router = new LeaderRouter(node, owner, links, detours, this::replica);
+    plannedStops = new PlannedStops(storage, owner);
+    router = new LeaderRouter(node, owner, links, detours, this::replica, plannedStops::contains);
+    standby = new StandbyLinks(node, owner, links, router, replicas);
     shared =
         new Facilities(
             node,
@@ -131,7 +134,6 @@ public final class Host implements Network.Receiver {
             dispatcher::serve);
     calls = new NodeCalls(cluster, node, loop, owner, router, detours, dispatcher::serve, random);
     disk = new DiskWatch(links, storage);
-    plannedStops = new PlannedStops(storage, owner);
     founding = new Founding(node, storage);
     loop.schedule(links.beatMillis(), this::tick);
   }
@@ -256,6 +258,11 @@ public final class Host implements Network.Receiver {
   /** False while this node hands over whatever it leads. */
   public boolean isFitToLead() {
     return !stopping && shared.checkup().isFitToLead();
+  }
+
+  /** Hurries to open the links that a leader would need, and says whether none is left to try. */
+  public boolean openLinksToLead() {
+    return standby.hurry();
   }
 
   /** Takes no more leads, and tells the partners that this node is about to stop. */
@@ -415,7 +422,7 @@ public final class Host implements Network.Receiver {
           receive(detoured.from(), detoured.message());
         }
       }
-      case PeerMessage.Knock _ -> {} // It means something only on a detour.
+      case PeerMessage.Knock _ -> standby.knocked();
       case PeerMessage.Bridge bridge -> {
         if (owner.address(bridge.node()).isPresent()) {
           detours.hear(bridge);
@@ -489,6 +496,7 @@ public final class Host implements Network.Receiver {
     sinceChoresMillis += links.beatMillis();
     if (sinceChoresMillis >= HostTimings.CHORE_MILLIS) {
       detours.tick(sinceChoresMillis);
+      standby.tick(sinceChoresMillis);
       sinceChoresMillis = 0;
       doChores();
     }

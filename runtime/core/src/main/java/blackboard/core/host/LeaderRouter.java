@@ -12,6 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,7 @@ final class LeaderRouter {
   private final Links links;
   private final Detours detours;
   private final Function<Group, @Nullable Replica> replicas;
+  private final IntPredicate isStopping;
   private final Map<Group, Integer> hints = new HashMap<>();
 
   /**
@@ -35,12 +38,16 @@ final class LeaderRouter {
    */
   private final Map<Group, Integer> misses = new HashMap<>();
 
+  private long postCount;
+
   LeaderRouter(
       int self,
       Owner owner,
       Links links,
       Detours detours,
-      Function<Group, @Nullable Replica> replicas) {
+      Function<Group, @Nullable Replica> replicas,
+      IntPredicate isStopping) {
+    this.isStopping = isStopping;
     this.self = self;
     this.owner = owner;
     this.links = links;
@@ -53,6 +60,7 @@ final class LeaderRouter {
   }
 
   void receive(Post post) {
+    postCount++;
     learn(post.from(), post.origin());
     route(post);
   }
@@ -65,7 +73,8 @@ final class LeaderRouter {
     }
     // Only the origin's hints are ever corrected, so two other nodes' could point at each other.
     boolean informed = post.origin() == self || (local != null && local.raft.leader() != 0);
-    int leader = informed ? knownLeader(post.to()) : 0;
+    int known = informed ? knownLeader(post.to()) : 0;
+    int leader = isGone(known) ? 0 : known;
     if (post.origin() != self) {
       dispatch(post.origin(), new Hint(post.to(), leader));
     }
@@ -75,8 +84,9 @@ final class LeaderRouter {
             : otherReplica(post.to(), post.hops() + misses.getOrDefault(post.to(), 0));
     if (next != 0 && post.hops() < MAX_HOPS) {
       Post onward = post.onward();
-      // Only the first hop is relayed, so that a post can get round a link that is cut.
-      if (post.hops() == 0 && post.lingerMillis() != Leadership.DIRECT) {
+      // A later hop is relayed only to save a handshake, so that it can get round a cut link.
+      if (post.lingerMillis() != Leadership.DIRECT
+          && (post.hops() == 0 || !links.linked().contains(next))) {
         dispatch(next, onward);
       } else {
         detours.send(next, onward);
@@ -85,18 +95,50 @@ final class LeaderRouter {
   }
 
   private void dispatch(int node, PeerMessage message) {
+    int chosen = 0;
     for (int relay : owner.relays(node)) {
-      if (links.isLively(relay) && !links.vitalsOf(relay).limps()) {
-        links.send(relay, new Relayed(node, message));
-        return;
+      if (isFitToRelay(relay) && (chosen == 0 || (!links.isOpen(chosen) && links.isOpen(relay)))) {
+        chosen = relay;
       }
     }
-    detours.send(node, message);
+    if (chosen != 0) {
+      links.send(chosen, new Relayed(node, message));
+    } else {
+      detours.send(node, message);
+    }
+  }
+
+  private boolean isFitToRelay(int node) {
+    return links.isLively(node) && !links.vitalsOf(node).limps() && !isStopping.test(node);
+  }
+
+  /** How many posts have come from other nodes. */
+  long postCount() {
+    return postCount;
+  }
+
+  /** The node, if any, to which a post for a group would go now. */
+  Stream<Integer> firstChoice(Group group) {
+    return Stream.of(knownLeader(group), otherReplica(group, misses.getOrDefault(group, 0)))
+        .filter(node -> node != 0 && !isGone(node))
+        .limit(1);
+  }
+
+  /**
+   * Whether the map says that a node is down or has left, and no link says otherwise. In a large
+   * cluster most nodes have no link on which they could have noticed.
+   */
+  private boolean isGone(int node) {
+    return owner.isLargeCluster()
+        && !owner.isUp(node)
+        && !links.isOpen(node)
+        && !detours.leadTo(node);
   }
 
   /** The origin has no link on which to notice that a node is gone, so its relay finds another. */
   void passOn(Relayed relayed) {
-    if (relayed.message() instanceof Post post && !isLively(relayed.node())) {
+    if (relayed.message() instanceof Post post
+        && (!isLively(relayed.node()) || isGone(relayed.node()))) {
       route(post);
     } else if (relayed.node() != self) {
       detours.send(relayed.node(), relayed.message());
@@ -150,7 +192,8 @@ final class LeaderRouter {
     for (int i = 0; i < holders.size(); i++) {
       int node = holders.get((turn + i) % holders.size());
       if (node != self && reaches(node)) {
-        if (isLively(node)) {
+        // A map that is out of date must not steer the search for a newer one.
+        if (isLively(node) && (group.equals(Group.CONTROL) || !isGone(node))) {
           return node;
         }
         overdue = node;

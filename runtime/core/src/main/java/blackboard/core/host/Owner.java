@@ -29,6 +29,11 @@ public interface Owner extends Peers {
     return List.of();
   }
 
+  /** Every node that {@link #relays} may name, or to which this one may have to pass a post. */
+  default List<Integer> allRelays() {
+    return List.of();
+  }
+
   /** How the process has fared since this was last asked. */
   default Processor processor() {
     return Processor.IDLE;

@@ -51,6 +51,7 @@ final class Replica implements Environment {
   final Actor actor;
   final ReplicaGate gate;
   private final Feed feed;
+  private final Machine machine;
   private final Retention retention;
   final Allowances allowances = new Allowances();
   final Headroom headroom = new Headroom();
@@ -73,6 +74,7 @@ final class Replica implements Environment {
 
   Replica(Facilities shared, GroupLog stored, Machine machine, Members founders) {
     this.shared = shared;
+    this.machine = machine;
     self = shared.node();
     loop = shared.loop();
     limits = shared.limits();
@@ -116,6 +118,10 @@ final class Replica implements Environment {
   /** Whether this replica leads and its machine is taking calls. */
   boolean isServing() {
     return tenure != null && !raft.isHandingOver();
+  }
+
+  List<Group> children() {
+    return machine.children();
   }
 
   boolean leads() {

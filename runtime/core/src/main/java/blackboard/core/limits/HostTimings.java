@@ -59,6 +59,9 @@ public final class HostTimings {
    */
   public static final int IDLE_LINK_MILLIS = 20_000;
 
+  /** A busy large cluster opens each standby link within this long, and then uses it as often. */
+  public static final int STANDBY_KNOCK_MILLIS = 30_000;
+
   /** A link on which nothing has arrived for this long counts as cut. TCP has tried three times. */
   public static final int STALLED_LINK_MILLIS = 700;
 

@@ -1,6 +1,7 @@
 package blackboard.core.machine;
 
 import blackboard.wire.Group;
+import java.util.List;
 
 /**
  * The state of one replica of a group. The host calls it from one thread at a time, except {@link
@@ -49,6 +50,11 @@ public interface Machine {
   /** Whether its steps hold up its whole space more than others' do. Any thread may ask. */
   default boolean isUrgent() {
     return false;
+  }
+
+  /** The groups that report straight to this one's leader. Any thread may ask. */
+  default List<Group> children() {
+    return List.of();
   }
 
   /** A client's call to any replica. Runs on a reader thread, beside the other methods. */

@@ -115,6 +115,10 @@ final class Link implements Network.Receiver {
     return givenUp;
   }
 
+  boolean isOpen() {
+    return outbound != null && welcomed && !down;
+  }
+
   /** Whether its beat is late, though perhaps not yet late enough to give it up. */
   boolean isOverdue() {
     return silentMillis

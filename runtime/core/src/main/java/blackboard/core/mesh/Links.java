@@ -135,6 +135,12 @@ public final class Links implements Detours.Direct {
     return link == null || !(link.isGivenUp() || (link.isOverdue() && !rhythm.isShortOfTime()));
   }
 
+  /** Whether a message for a node would need no handshake. */
+  public boolean isOpen(int node) {
+    Link link = byNode.get(node);
+    return link != null && link.isOpen();
+  }
+
   public int beatMillis() {
     return rhythm.beatMillis();
   }
@@ -305,7 +311,7 @@ public final class Links implements Detours.Direct {
 
   /** Both ends count the same idle time, so a close that comes after half of it is no failure. */
   boolean retireIfUnneeded(Link link) {
-    if (link.idleMillis() < HostTimings.IDLE_LINK_MILLIS / 2 || listener.needs(link.node)) {
+    if (link.idleMillis() < mostIdleMillis() / 2 || listener.needs(link.node)) {
       return false;
     }
     link.retire();

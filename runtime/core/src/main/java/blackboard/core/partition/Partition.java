@@ -14,6 +14,7 @@ import blackboard.core.machine.Image;
 import blackboard.core.machine.Leadership;
 import blackboard.core.machine.Machine;
 import blackboard.core.progress.Phase;
+import blackboard.core.progress.ReportTree;
 import blackboard.core.room.Footprint;
 import blackboard.core.room.LeadersRoom;
 import blackboard.core.room.LeadersSurroundings;
@@ -41,6 +42,7 @@ import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -108,6 +110,7 @@ public final class Partition implements Machine {
   private @Nullable TupleOverheads weights;
   private volatile boolean practiceWanted;
   private volatile boolean urgent;
+  private volatile PartitionTable table;
   private volatile long nextTimerMillis = Long.MAX_VALUE;
   private volatile int revision;
   private volatile long storedBytes;
@@ -123,7 +126,7 @@ public final class Partition implements Machine {
     this.group = group;
     this.spec = spec;
     this.surroundings = surroundings;
-    PartitionTable table = Layout.tableOf(spec);
+    table = Layout.tableOf(spec);
     oldStates = surroundings.oldStates().open(surroundings.quota(), this::giveUp);
     held = new HeldStates(oldStates::add);
     snapshots =
@@ -413,6 +416,13 @@ public final class Partition implements Machine {
   }
 
   @Override
+  public List<Group> children() {
+    return ReportTree.childrenOf(group.partition(), table)
+        .mapToObj(child -> new Group(group.space(), child))
+        .toList();
+  }
+
+  @Override
   public boolean isUrgent() {
     return urgent;
   }
@@ -466,7 +476,8 @@ public final class Partition implements Machine {
     Schema schema = surroundings.program().map(Surroundings.Loaded::schema).orElse(null);
     if (schema != null && schema != weighed) {
       weighed = schema;
-      snapshots.allowAhead(schema.layout().table(spec.partitions()).runsAhead(group.partition()));
+      table = schema.layout().table(spec.partitions());
+      snapshots.allowAhead(table.runsAhead(group.partition()));
       weights = new TupleOverheads(schema);
     }
     return store.heapBytes() + taskBytes(store);

@@ -37,14 +37,6 @@ import org.jspecify.annotations.Nullable;
 public final class Reporter {
   static final long REPEAT_MILLIS = 200;
 
-  private static final int FAN_OUT = 32;
-
-  /**
-   * A space in tiers with no more partitions than this reports straight to its coordinator. Each
-   * level of a tree costs a probe a hop, and a report the wait for a busy partition's commit.
-   */
-  private static final int MOST_UNRELAYED = 256;
-
   /** A busy free-running partition goes quiet after every batch; the end needs only the last. */
   private static final long FREE_RUNNING_GAP_MILLIS = 4;
 
@@ -77,8 +69,7 @@ public final class Reporter {
   private final OtherLeaders peers;
   private final int parent;
   private final int firstChild;
-  private final int fanOut;
-  private final int beforeFirst;
+  private final ReportTree tree;
   private final @Nullable Heard[] children;
   private final @Nullable Phase[] probedPhases;
   private final boolean[] probeAgain;
@@ -101,29 +92,19 @@ public final class Reporter {
   private @Nullable Heard reported;
   private long reportedMillis;
 
-  /**
-   * A tier's tree has partition 0 at its root, and then the tier's other partitions in their order.
-   *
-   * @param partition 0, or one of the tier's
-   */
+  /** The partition is 0, or one of the tier's. */
   public Reporter(int partition, PartitionTable table, int tier, long term, OtherLeaders peers) {
     this.term = term;
     this.partition = partition;
     this.peers = peers;
-    fanOut = table.tiers() > 1 && table.partitions() <= MOST_UNRELAYED ? MOST_UNRELAYED : FAN_OUT;
-    beforeFirst = Math.max(0, table.first(tier) - 1);
-    parent = parentOf(partition);
-    firstChild = beforeFirst + (partition == 0 ? 0 : partition - beforeFirst) * fanOut + 1;
-    children = new Heard[Math.clamp(table.first(tier + 1) - firstChild, 0, fanOut)];
+    tree = new ReportTree(table, tier);
+    parent = tree.parentOf(partition);
+    firstChild = tree.firstChild(partition);
+    children = new Heard[tree.childCount(partition)];
     probedPhases = new Phase[children.length];
     probeAgain = new boolean[children.length];
     Arrays.fill(probeAgain, true);
     newestTerms = new long[children.length];
-  }
-
-  private int parentOf(int member) {
-    int parentsPlace = (member - beforeFirst - 1) / fanOut;
-    return parentsPlace <= 0 ? 0 : beforeFirst + parentsPlace;
   }
 
   public void probed(Phase phase, Probe probe) {
@@ -151,8 +132,8 @@ public final class Reporter {
     owed.clear();
     for (Due due : dues) {
       int branch = due.to();
-      while (branch != partition && branch != 0 && parentOf(branch) != partition) {
-        branch = parentOf(branch);
+      while (branch != partition && branch != 0 && tree.parentOf(branch) != partition) {
+        branch = tree.parentOf(branch);
       }
       owed.computeIfAbsent(branch, _ -> new ArrayList<>()).add(due);
     }

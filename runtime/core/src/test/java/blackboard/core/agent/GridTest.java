@@ -13,6 +13,13 @@ import org.junit.jupiter.api.Test;
 
 class GridTest {
   @Test
+  void aJoinPastASquareNumberLeavesTheRelaysAsTheyWere() {
+    Grid before = new Grid(new PaperCluster(99).map(), 42);
+    Grid after = new Grid(new PaperCluster(101).map(), 42);
+    assertThat(after.rowAndColumn()).containsAll(before.rowAndColumn());
+  }
+
+  @Test
   void aThousandNodesReachEachOtherOverFewLinksAndAroundTheDead() {
     var cluster = new PaperCluster(1000);
     cluster.dead.addAll(List.of(40, 333, 900));
