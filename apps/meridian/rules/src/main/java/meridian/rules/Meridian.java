@@ -23,7 +23,7 @@ import java.util.function.IntUnaryOperator;
  */
 public final class Meridian implements Program {
   /** With its run, a row then shows within half a second (journal/paced-runs.md). */
-  private static final long PACE_MILLIS = 250;
+  static final Duration PACE = Duration.ofMillis(250);
 
   /**
    * Where tuples lie.
@@ -59,6 +59,7 @@ public final class Meridian implements Program {
 
   static Parts defineWithoutTiers(Rules rules, IntUnaryOperator stage) {
     rules.inRuns();
+    rules.pace(PACE);
     Parts parts = define(rules, Placing.withoutTiers(rules, stage));
     // Doors take only the start of their range, which is in the first tier once there are tiers.
     MeridianWithDoors.defineDoors(rules, rules.ranged(32L * Delivery.KEY_END), parts.changes());
@@ -72,7 +73,6 @@ public final class Meridian implements Program {
   record Parts(Table<?, ?> joiner, Bag<Long, Change> changes) {}
 
   static Parts define(Rules rules, Placing placing) {
-    rules.pace(Duration.ofMillis(PACE_MILLIS));
     Keys<Long> cells = placing.cells();
     IntUnaryOperator stage = placing.stage();
     var shapes = rules.table(Shape.class, cells, shape -> Names.key(shape.cell()));

@@ -1,5 +1,6 @@
 package meridian.rules;
 
+import java.time.Duration;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 
@@ -12,6 +13,9 @@ public final class TallMeridian implements Program {
 
   /** A graph whose root is lower would leave more than one tier idle. */
   public static final int LEAST_LEVEL = 9;
+
+  /** A run through all these tiers takes half a second, which leaves less time to wait for one. */
+  static final Duration PACE = Duration.ofMillis(125);
 
   @Override
   public void define(Rules rules) {

@@ -16,7 +16,7 @@ public final class TallMeridianWithDoors implements Program {
 
   @Override
   public void define(Rules rules) {
-    Bag<Long, Change> changes = TieredMeridian.define(rules, new int[] {4, 39, 11, 4, 4, 1, 1});
+    Bag<Long, Change> changes = TieredMeridian.define(rules, new int[] {4, 36, 10, 8, 4, 1, 1});
     MeridianWithDoors.defineDoors(rules, rules.ranged(DOOR_KEYS_END), changes);
   }
 }

@@ -43,6 +43,7 @@ public final class TieredMeridian implements Program {
 
   static Bag<Long, Change> define(Rules rules, int[] shares) {
     Tiers tiers = rules.inTiers(shares);
+    rules.pace(shares.length < TallMeridian.TIERS ? Meridian.PACE : TallMeridian.PACE);
     var numbers = rules.hashed(Long.class);
     var placing =
         new Meridian.Placing(
