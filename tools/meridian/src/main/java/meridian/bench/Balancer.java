@@ -1,6 +1,7 @@
 package meridian.bench;
 
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -9,11 +10,15 @@ import meridian.graph.BadInputException;
 import meridian.service.ServiceClient;
 import tools.jackson.databind.JsonNode;
 
-/** Chooses a lookup's service: any in turn, or its region's, as a load balancer would. */
+/**
+ * Chooses a request's service as a load balancer would: any in turn, or by region and then by the
+ * fewest open requests.
+ */
 final class Balancer {
   /** For each span of ids, by its first, the numbers of its region's services. */
   private final TreeMap<Long, int[]> bySpan = new TreeMap<>();
 
+  private final List<int[]> regions = new ArrayList<>();
   private final int serviceCount;
 
   private Balancer(int serviceCount) {
@@ -40,6 +45,7 @@ final class Balancer {
             "--by-region needs a service of region %s in --url, spelled as GET /v1/regions has it"
                 .formatted(region.path("region")));
       }
+      balancer.regions.add(own);
       region.path("ids").forEach(span -> balancer.bySpan.put(span.get(0).asLong(), own));
     }
     if (balancer.bySpan.isEmpty()) {
@@ -50,9 +56,25 @@ final class Balancer {
   }
 
   /** The service for a trip to a vertex, given a count of the caller's requests. */
-  int serviceFor(long to, int turn) {
+  int serviceFor(long to, int turn, List<HttpPool> pools) {
     Map.Entry<Long, int[]> span = bySpan.floorEntry(to);
-    return span == null ? any(turn) : span.getValue()[Math.floorMod(turn, span.getValue().length)];
+    return span == null ? any(turn) : leastBusy(span.getValue(), turn, pools);
+  }
+
+  /** The service for traffic, which any region takes. */
+  int serviceForTraffic(int turn, List<HttpPool> pools) {
+    return regions.isEmpty()
+        ? any(turn)
+        : leastBusy(regions.get(Math.floorMod(turn, regions.size())), turn / regions.size(), pools);
+  }
+
+  /** Those that are equally busy take turns. */
+  private static int leastBusy(int[] services, int turn, List<HttpPool> pools) {
+    int best = services[Math.floorMod(turn, services.length)];
+    for (int service : services) {
+      best = pools.get(service).open() < pools.get(best).open() ? service : best;
+    }
+    return best;
   }
 
   int any(int turn) {

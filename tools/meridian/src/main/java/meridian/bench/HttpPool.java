@@ -136,6 +136,11 @@ final class HttpPool {
     }
   }
 
+  /** How many of its requests have no reply yet. A handshake counts as one. */
+  int open() {
+    return waiting.size() + connections.size() - idleRegulars.size() - idleSpares.size();
+  }
+
   private void growIfDue() {
     int count = connections.size() + connecting;
     boolean due = count == 0 || System.nanoTime() - connectedNanos >= connectEveryNanos;

@@ -70,7 +70,7 @@ final class LookupLane {
       }
       return;
     }
-    int service = shared.balancer.serviceFor(lookup.to(), turn++);
+    int service = shared.balancer.serviceFor(lookup.to(), turn++, services);
     services
         .get(service)
         .get(lookup.target(), new Outstanding(List.of(new Due(lookup, scheduled)), service));

@@ -170,7 +170,7 @@ final class TrafficLane {
           }
         };
     services
-        .get((int) (turn % services.size()))
+        .get(shared.balancer.serviceForTraffic((int) turn, services))
         .post("/v1/traffic", keyPrefix + request.number, body, listener);
   }
 

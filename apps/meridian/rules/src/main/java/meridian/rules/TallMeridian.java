@@ -1,8 +1,8 @@
 package meridian.rules;
 
-import java.time.Duration;
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import java.time.Duration;
 
 /**
  * {@link TieredMeridian} for a graph of many levels. Runs can follow each other only as fast as the
