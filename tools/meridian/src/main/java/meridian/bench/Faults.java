@@ -2,7 +2,6 @@ package meridian.bench;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 
 /** Kills and adds nodes of a local cluster at the plan's moments. */
@@ -34,10 +33,17 @@ record Faults(CommandedCluster cluster, LoadPlan plan, Clock clock, Consumer<Str
     }
   }
 
+  /** The nodes take turns, so that as many kills as nodes try the failover of every leader. */
+  private long killsBefore(int second) {
+    return plan.events().stream()
+        .filter(event -> event.kind() == LoadPlan.Event.Kind.KILL && event.second() < second)
+        .count();
+  }
+
   private void kill(int second) {
     List<CommandedCluster.Node> running =
         cluster.nodes().stream().filter(node -> node.process().isPresent()).toList();
-    CommandedCluster.Node victim = running.get(ThreadLocalRandom.current().nextInt(running.size()));
+    CommandedCluster.Node victim = running.get((int) (killsBefore(second) % running.size()));
     clock.sleepUntil(second);
     victim.process().ifPresent(ProcessHandle::destroyForcibly);
     progress.accept("Killed node " + victim.id() + " with SIGKILL");
