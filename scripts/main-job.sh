@@ -10,6 +10,7 @@
 #   GRAPH, COORDS   files to use in place of a generated graph
 #   MAP=1           generate an OpenStreetMap map, on which --positions can be given
 #   RELEASE_AT      load the graph again with --replace, this many seconds after the driver starts
+#   NODES_NICE      the niceness of each node's session; by default 5 for three nodes
 #   SERVERS         another checkout or release, whose nodes, loader and services run
 #   DRIVER          another checkout or release, whose `meridian bench` runs
 #   SAVE_TO         only generate and load, and keep the result in this new folder
@@ -21,6 +22,7 @@ servers=${SERVERS:-$home}
 driver=${DRIVER:-$home}
 seed=${SEED:-$RANDOM}
 nodes=${NODES:-3}
+nice=${NODES_NICE:-$(awk "BEGIN { n = log($nodes) / log(1.25); printf \"%.0f\", (n < 19 ? n : 19) }")}
 port=${PORT:-7400}
 work=$(mktemp -d "${TMPDIR:-/var/tmp}/main-job-XXXXXX")
 services=()
@@ -42,6 +44,17 @@ largest() {
   ps -o rss= -p "$*" | awk '$1 > most { most = $1 } END { print int(most / 1024) }'
 }
 
+# Linux shares busy cores equally among sessions, and each node has its own. Three nodes would so
+# outweigh a service that needs twice their cores. This gives them one session's weight together, as
+# CPU requests would in a deployment; see journal/sharing-the-cores.md. A step of niceness is 1.25 times.
+weigh_nodes() {
+  local file group
+  for file in "$work"/cluster/*.pid; do
+    group=/proc/$(<"$file")/autogroup
+    [[ $(<"$group") == *" $nice" ]] || echo "$nice" >"$group"
+  done 2>/dev/null
+}
+
 # Both files and processes may vanish while they are counted.
 watch_room() {
   local second
@@ -49,6 +62,7 @@ watch_room() {
   for ((second = 0; ; second++)); do
     ((second % 30)) || echo "After $second s, in MB: a node $(largest "$(cat "$work"/cluster/*.pid | xargs)")," \
       "a service $(largest "${services[@]}"), all data $(du -sm "$work/cluster" 2>/dev/null | cut -f1)"
+    weigh_nodes
     sleep 1
   done >&2
 }
