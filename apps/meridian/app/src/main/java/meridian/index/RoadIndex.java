@@ -79,12 +79,6 @@ import org.jspecify.annotations.Nullable;
  * an origin that does not exist gets a {@link NotFoundException}.
  */
 public final class RoadIndex {
-  /** The first tier has at least one in so many of the partitions. */
-  private static final int FIRST_PART = 8;
-
-  /** The same for a tier of doors. */
-  private static final int DOORS_PART = 32;
-
   /** A brief lookup searches singly for no more of a set's members than this. */
   private static final int FEW_MEMBERS = 8;
 
@@ -105,8 +99,6 @@ public final class RoadIndex {
           Streets.class,
           WayPage.class,
           Outpost.class);
-
-  public static final int MAX_MEMBERS = 1_000_000;
 
   private final Tables tables;
   private final Catalog catalog;
@@ -197,7 +189,7 @@ public final class RoadIndex {
     long[] sources =
         space
             .scan(Match.of(Standing.class))
-            .filter(one -> isOf(map.map(), one))
+            .filter(one -> Standings.isOf(map.map(), one))
             .mapToLong(Standing::source)
             .toArray();
     return mirror.latest().compute(view -> of(view).originNames(sources)).join();
@@ -373,12 +365,12 @@ public final class RoadIndex {
         best = detail == Detail.NONE ? route : route(Snap.node(member), to, detail);
       }
     }
-    return best.time() < bound(kept.origin()) ? best : Route.NONE;
+    return best.time() < Standings.bound(kept.origin()) ? best : Route.NONE;
   }
 
   private Route route(KeptClimbs.Kept kept, Terminal end, Detail detail) {
     Standing origin = kept.origin();
-    Search search = search(zones.costBound(bound(origin)), detail);
+    Search search = search(zones.costBound(Standings.bound(origin)), detail);
     return origin.isSet()
         ? search.fromSet(origin.source(), catalog.root(), end)
         : search.from(kept, end);
@@ -424,7 +416,7 @@ public final class RoadIndex {
     Standing standing = standing(origin);
     ReachPage page =
         Reach.page(
-            nodes, standing, bound(standing), start.stream().map(nodes::end).findFirst(), most);
+            nodes, standing, Standings.bound(standing), start.stream().map(nodes::end).findFirst(), most);
     OldZones.of(nodes)
         .ifPresent(old ->
             old.checkReach(
@@ -475,46 +467,12 @@ public final class RoadIndex {
   /** The tuple that adds an origin, or replaces the one of that name. */
   public Record define(Origin origin) {
     return new Define(
-        standing(origin, nodes::start, zones::sharesSource, catalog.map()), catalog.map());
+        Standings.standing(origin, nodes::start, zones::sharesSource, catalog.map()), catalog.map());
   }
 
   /** The tuple that removes an origin, if there is one of this name when it is applied. */
   public Record remove(String origin) {
-    return removal(origin, catalog.map());
-  }
-
-  public static Record removal(String origin, long map) {
-    return new Define(new Standing(source(origin, map), origin, new long[0], new long[0], -1), map);
-  }
-
-  /** Every origin, by name, from a fresh run. */
-  public static List<Origin> origins(Space space) {
-    while (true) {
-      long map = servedMap(space);
-      List<Standing> all = space.readAll(Match.of(Standing.class));
-      refuseIfDamaged(space.freshVersion().parked());
-      if (servedMap(space) == map) {
-        return all.stream()
-            .filter(standing -> isOf(map, standing))
-            .map(RoadIndex::origin)
-            .sorted(Comparator.comparing(Origin::name))
-            .toList();
-      }
-    }
-  }
-
-  private static long servedMap(Space space) {
-    return space.read(Match.of(Catalog.class).at(Catalog.KEY)).map(Catalog::map).orElse(0L);
-  }
-
-  /** Whether an origin belongs to this map. */
-  public static boolean isOf(long map, Standing origin) {
-    return origin.source() == source(origin.name(), map);
-  }
-
-  /** The number of an origin's map, which is all that tells the low halves of its sources apart. */
-  public static long mapOf(Standing origin) {
-    return Integer.toUnsignedLong((int) (origin.source() ^ source(origin.name(), 0)));
+    return Standings.removal(origin, catalog.map());
   }
 
   /**
@@ -635,7 +593,7 @@ public final class RoadIndex {
     refuseIfDamaged(tables.parkedCount());
   }
 
-  private static void refuseIfDamaged(long parked) {
+  static void refuseIfDamaged(long parked) {
     if (parked > 0) {
       throw new BlackboardException.Refused(
           BlackboardException.Reason.UNAVAILABLE,
@@ -647,52 +605,8 @@ public final class RoadIndex {
     return Optional.of(new Atlas(tables, catalog.root())).filter(Atlas::hasCoordinates);
   }
 
-  /** Its members are the ids that may share a source, or else the first. Lookups find the rest. */
-  public static Standing standing(
-      Origin origin, LongUnaryOperator names, LongPredicate sharesSource, long map) {
-    if (origin.vertices().length == 0 || origin.vertices().length > MAX_MEMBERS) {
-      throw new BadInputException(
-          "origin %s has %d vertices; it needs from 1 to %d"
-              .formatted(origin.name(), origin.vertices().length, MAX_MEMBERS));
-    }
-    long[] members =
-        Arrays.stream(origin.vertices())
-            .filter(sharesSource)
-            .map(names)
-            .distinct()
-            .sorted()
-            .toArray();
-    return new Standing(
-        source(origin.name(), map),
-        origin.name(),
-        origin.vertices(),
-        members.length > 0 ? members : new long[] {names.applyAsLong(origin.vertices()[0])},
-        origin.limit().orElse(-1));
-  }
-
-  public static Origin origin(Standing standing) {
-    OptionalLong limit =
-        standing.limit() < 0 ? OptionalLong.empty() : OptionalLong.of(standing.limit());
-    return new Origin(standing.name(), standing.ids().clone(), limit);
-  }
-
-  /** A later map's origins lie in the first tier, even in a space whose keys ignore its tiers. */
-  private static long source(String name, long map) {
-    UUID digest = UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
-    long hash = digest.getMostSignificantBits() ^ digest.getLeastSignificantBits() ^ (map << 2);
-    int part = map < Catalog.FIRST_MAP_BEHIND_NEW_DOORS ? FIRST_PART : DOORS_PART;
-    while (map != 0 && PartitionTable.spread(Names.source(hash), part) != 0) {
-      hash += 1L << 34;
-    }
-    return Names.source(hash);
-  }
-
-  private static long bound(Standing origin) {
-    return origin.limit() < 0 || origin.limit() >= Times.NEVER ? Times.NEVER : origin.limit() + 1;
-  }
-
   private Standing standing(String name) {
-    return Optional.ofNullable(tables.get(Standing.class, source(name, catalog.map())))
+    return Optional.ofNullable(tables.get(Standing.class, Standings.source(name, catalog.map())))
         .filter(standing -> standing.name().equals(name))
         .orElseThrow(() -> NotFoundException.origin(name));
   }

@@ -26,6 +26,7 @@ import meridian.graph.Origin;
 import meridian.graph.OriginsCsv;
 import meridian.index.ReachPage;
 import meridian.index.RoadIndex;
+import meridian.index.Standings;
 import meridian.index.traffic.TrafficBatch;
 
 /** Adds, removes and lists origins, and pages through what one reaches. */
@@ -58,7 +59,7 @@ final class Origins implements AutoCloseable {
         call,
         () ->
             CompletableFuture.supplyAsync(
-                () -> Response.json(Map.of("origins", RoadIndex.origins(space))),
+                () -> Response.json(Map.of("origins", Standings.origins(space))),
                 Thread::startVirtualThread));
   }
 

@@ -148,7 +148,7 @@ class GrowthTest {
     assertThat(mostScratchBytes).isLessThan(Math.min(foreseen, 4 << 20));
 
     var reference = new Reference(graph);
-    long[] members = RoadIndex.origin(((Define) batch.tuples().get(7)).origin()).vertices();
+    long[] members = Standings.origin(((Define) batch.tuples().get(7)).origin()).vertices();
     var times = reference.times(Long.MAX_VALUE, members);
     for (long to = 1; to <= graph.vertexCount(); to += 97) {
       reference.check(index.route("s7", to, true), members, to, times);

@@ -141,7 +141,7 @@ class LoaderTest {
     assertThatThrownBy(() -> endToEnd("half")).isInstanceOf(NotLoadedException.class);
     loader("half").load(road(3), List.of(), false);
     assertThat(endToEnd("half")).isEqualTo(2997);
-    assertThat(RoadIndex.origins(space("half"))).isEmpty();
+    assertThat(Standings.origins(space("half"))).isEmpty();
   }
 
   private static GraphParts parts(Graph graph) {

@@ -29,6 +29,7 @@ import meridian.graph.StoredMap;
 import meridian.graph.StoredSplit;
 import meridian.index.Nodes;
 import meridian.index.RoadIndex;
+import meridian.index.Standings;
 import meridian.index.traffic.Segment;
 import meridian.rules.Catalog;
 import meridian.rules.Edit;
@@ -73,7 +74,7 @@ public final class Register implements Segment.Finder {
             : new StreetRows(whole.nodes(), whole.streets());
     for (Origin origin : origins) {
       Standing numbered =
-          RoadIndex.standing(origin, id -> vertexOf(parts, id), this::sharesSource, map);
+          Standings.standing(origin, id -> vertexOf(parts, id), this::sharesSource, map);
       for (long member : numbered.isSet() ? numbered.members() : new long[0]) {
         sourcesByMember.putIfAbsent((int) member, new LongArrayList());
         sourcesByMember.get((int) member).add(numbered.source());
@@ -83,7 +84,7 @@ public final class Register implements Segment.Finder {
 
   /** Refuses origins that could not be built. */
   public static void check(GraphParts parts, List<Origin> origins) {
-    origins.forEach(origin -> RoadIndex.standing(origin, id -> vertexOf(parts, id), _ -> true, 0));
+    origins.forEach(origin -> Standings.standing(origin, id -> vertexOf(parts, id), _ -> true, 0));
   }
 
   private static int vertexOf(GraphParts parts, long id) {
@@ -173,7 +174,7 @@ public final class Register implements Segment.Finder {
   }
 
   public Standing standing(Origin origin) {
-    return RoadIndex.standing(origin, this::startOf, this::sharesSource, map);
+    return Standings.standing(origin, this::startOf, this::sharesSource, map);
   }
 
   /** The keys of all that it makes, and of a spare catalog. */
@@ -181,7 +182,7 @@ public final class Register implements Segment.Finder {
     return LongStream.concat(
             LongStream.of(keys(map, pageCount())),
             origins.stream()
-                .mapToLong(one -> RoadIndex.standing(one, id -> id, _ -> true, map).source()))
+                .mapToLong(one -> Standings.standing(one, id -> id, _ -> true, map).source()))
         .toArray();
   }
 

@@ -32,6 +32,7 @@ import meridian.graph.StoredMap;
 import meridian.graph.StoredParts;
 import meridian.index.MeridianSpace;
 import meridian.index.RoadIndex;
+import meridian.index.Standings;
 import meridian.index.build.Assembly;
 import meridian.index.build.CellTree;
 import meridian.index.build.Register;
@@ -207,7 +208,7 @@ public final class Loader {
   public long originCount() {
     Space space = loadedSpace(true).orElseThrow().within(PATIENCE);
     long map = space.read(Match.of(Catalog.class).at(Catalog.KEY)).orElseThrow().map();
-    return space.scan(Match.of(Standing.class)).filter(one -> RoadIndex.isOf(map, one)).count();
+    return space.scan(Match.of(Standing.class)).filter(one -> Standings.isOf(map, one)).count();
   }
 
   private Settings settings(Space space, Job job) {

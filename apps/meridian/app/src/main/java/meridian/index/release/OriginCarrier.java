@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import meridian.graph.Origin;
 import meridian.index.RoadIndex;
+import meridian.index.Standings;
 import meridian.index.build.Register;
 import meridian.index.load.Permit;
 import meridian.rules.Define;
@@ -41,7 +42,7 @@ final class OriginCarrier {
   private static Map<String, Standing> of(long map, List<Standing> all) {
     Map<String, Standing> byName = new TreeMap<>();
     for (Standing one : all) {
-      if (RoadIndex.isOf(map, one)) {
+      if (Standings.isOf(map, one)) {
         byName.put(one.name(), one);
       }
     }
@@ -56,7 +57,7 @@ final class OriginCarrier {
       if (!wanted.containsKey(name) || !areAlike(old, atStart.get(name))) {
         long[] kept = LongStream.of(old.ids()).filter(succession::keepsVertex).toArray();
         if (kept.length > 0) {
-          wanted.put(name, new Origin(name, kept, RoadIndex.origin(old).limit()));
+          wanted.put(name, new Origin(name, kept, Standings.origin(old).limit()));
         }
         if (kept.length < old.ids().length) {
           var lost = LongStream.of(old.ids()).filter(id -> !succession.keepsVertex(id));
@@ -79,7 +80,7 @@ final class OriginCarrier {
         changes.add(new Define(standing, next.map()));
       }
     }
-    built.keySet().forEach(name -> changes.add(RoadIndex.removal(name, next.map())));
+    built.keySet().forEach(name -> changes.add(Standings.removal(name, next.map())));
     permit.save(changes);
     return changes.isEmpty();
   }

@@ -27,6 +27,7 @@ import meridian.graph.BadInputException;
 import meridian.graph.Pace;
 import meridian.graph.StoredMap;
 import meridian.index.RoadIndex;
+import meridian.index.Standings;
 import meridian.index.build.Assembly;
 import meridian.index.build.Depot;
 import meridian.index.build.Register;
@@ -489,7 +490,7 @@ public final class Release {
   private static boolean isOld(Parked.Task task, Catalog next) {
     return switch (task.trigger()) {
       case Change change -> !next.has(change.cell());
-      case Define define -> !RoadIndex.isOf(next.map(), define.origin());
+      case Define define -> !Standings.isOf(next.map(), define.origin());
       default -> false;
     };
   }

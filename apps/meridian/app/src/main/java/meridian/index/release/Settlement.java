@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import meridian.graph.TrafficRow;
 import meridian.index.RoadIndex;
+import meridian.index.Standings;
 import meridian.index.Tables;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
@@ -78,7 +79,7 @@ final class Settlement {
   }
 
   private boolean isRetired(Standing origin) {
-    return RoadIndex.mapOf(origin) <= old.map();
+    return Standings.mapOf(origin) <= old.map();
   }
 
   private void reportOrigins() {
