@@ -11,10 +11,12 @@ final class Sweep {
       ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent() && VectorSweep.LANES >= 4;
 
   private static final int FEWEST_VECTOR_ROWS = 3;
+  private static final long[] NONE = {};
 
   private final CellRows cell;
   private final boolean forward;
   private final int[] narrow;
+  private final long[] wide;
   private final long[] labels;
   private final long bound;
   private final Scratch scratch;
@@ -23,6 +25,7 @@ final class Sweep {
     this.cell = step.rows();
     this.forward = forward;
     this.narrow = cell.narrowTimes(forward);
+    this.wide = narrow.length > 0 ? NONE : cell.times(forward).wide();
     this.labels = step.labels();
     this.bound = bound;
     this.scratch = scratch;
@@ -62,7 +65,6 @@ final class Sweep {
 
   /** The last four arguments are those of the group's first row. */
   private void group(int first, int rows, int start, int count, int[] heads, int firstHead) {
-    boolean inVectors = IN_VECTORS && narrow.length > 0;
     int at = start;
     for (int row = 0; row < rows; at += count - row++) {
       int vertex = first + row;
@@ -72,12 +74,12 @@ final class Sweep {
       if (labels[vertex] >= bound) {
         continue;
       }
-      if (inVectors && left >= FEWEST_VECTOR_ROWS && at >= VectorSweep.LANES) {
+      if (IN_VECTORS && left >= FEWEST_VECTOR_ROWS && at >= VectorSweep.LANES) {
         long[] lined = scratch.row(size + VectorSweep.LANES);
-        VectorSweep.run(narrow, vertex, left, at, size, heads, head, labels, bound, lined);
+        VectorSweep.run(narrow, wide, vertex, left, at, size, heads, head, labels, bound, lined);
         return;
       }
-      if (!inVectors && left > 1 && size > Times.LONG_ROW) {
+      if (!IN_VECTORS && left > 1 && size > Times.LONG_ROW) {
         int done = Math.min(left, size - Times.LONG_ROW + 1) / 2 * 2;
         block(vertex, done);
         group(

@@ -25,7 +25,7 @@ final class VectorSweep {
    * @param lined room for the first row and one vector
    */
   static void run(
-      int[] times,
+      int[] narrow, long[] wide,
       int first,
       int rows,
       int start,
@@ -46,11 +46,15 @@ final class VectorSweep {
         labels[first + row] = lined[pad + row - 1];
       }
       long label = labels[first + row];
-      if (label < bound) {
+      if (label < bound && narrow.length == 0) {
+        for (int j = (pad + row) & -LANES; j < end; j += LANES) {
+          LongVector.fromArray(LONGS, wide, offset + j).add(label).min(LongVector.fromArray(LONGS, lined, j)).intoArray(lined, j);
+        }
+      } else if (label < bound) {
         for (int j = (pad + row) & -LANES; j < end; j += LANES) {
           var widened =
               (LongVector)
-                  IntVector.fromArray(INTS, times, offset + j)
+                  IntVector.fromArray(INTS, narrow, offset + j)
                       .convertShape(VectorOperators.I2L, LONGS, 0);
           widened
               .and(Times.NEVER)
