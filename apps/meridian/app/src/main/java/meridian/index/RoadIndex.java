@@ -1,24 +1,17 @@
 package meridian.index;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
-import blackboard.wire.space.PartitionTable;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
-import java.util.function.LongUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import meridian.graph.BadInputException;
@@ -353,11 +346,11 @@ public final class RoadIndex {
 
   private Route best(String origin, Snap to, Detail detail) {
     KeptClimbs.Kept kept = tables.climbs().of(origin, this::standing);
-    long[] others = zones.separateMembers(kept.origin());
+    long[] others = kept.separateMembers(zones);
     if (others.length > FEW_MEMBERS && mostWork < Long.MAX_VALUE) {
       throw new LongSearchException();
     }
-    Route cheapest = new Trips(tables, nodes).to(to, end -> route(kept, end, detail));
+    Route cheapest = new Trips(tables, nodes).to(to, end -> cheapest(kept, to, end, detail));
     Route best = zones.answer(cheapest, () -> zones.networks(kept.origin()), to);
     for (long member : others) {
       Route route = route(Snap.node(member), to, false);
@@ -368,9 +361,34 @@ public final class RoadIndex {
     return best.time() < Standings.bound(kept.origin()) ? best : Route.NONE;
   }
 
+  /**
+   * A route that crosses a zone costs more than any limit, though its time may be within one. It
+   * takes a search with no bound, which is spared where such a route would be banned anyway.
+   */
+  private Route cheapest(KeptClimbs.Kept kept, Snap to, Terminal end, Detail detail) {
+    Standing origin = kept.origin();
+    Route cheap = route(kept, end, detail);
+    if (cheap.reachable()
+        || !zones.exist()
+        || firstBound(origin) == Times.NEVER
+        || zones.bans(Times.CROSSING, () -> zones.networks(origin), () -> zones.networks(to))) {
+      return cheap;
+    }
+    Search search = search(Times.NEVER, detail);
+    return origin.isSet()
+        ? search.fromSet(origin.source(), catalog.root(), end)
+        : search.between(Terminal.of(origin.members()[0]), end);
+  }
+
+  /** A regional service may lack an origin's networks, so it looks for crossings at once. */
+  private long firstBound(Standing origin) {
+    long bound = Standings.bound(origin);
+    return zones.exist() && far() != null ? zones.costBound(bound) : bound;
+  }
+
   private Route route(KeptClimbs.Kept kept, Terminal end, Detail detail) {
     Standing origin = kept.origin();
-    Search search = search(zones.costBound(Standings.bound(origin)), detail);
+    Search search = search(firstBound(origin), detail);
     return origin.isSet()
         ? search.fromSet(origin.source(), catalog.root(), end)
         : search.from(kept, end);
@@ -416,7 +434,11 @@ public final class RoadIndex {
     Standing standing = standing(origin);
     ReachPage page =
         Reach.page(
-            nodes, standing, Standings.bound(standing), start.stream().map(nodes::end).findFirst(), most);
+            nodes,
+            standing,
+            Standings.bound(standing),
+            start.stream().map(nodes::end).findFirst(),
+            most);
     OldZones.of(nodes)
         .ifPresent(old ->
             old.checkReach(
@@ -467,7 +489,8 @@ public final class RoadIndex {
   /** The tuple that adds an origin, or replaces the one of that name. */
   public Record define(Origin origin) {
     return new Define(
-        Standings.standing(origin, nodes::start, zones::sharesSource, catalog.map()), catalog.map());
+        Standings.standing(origin, nodes::start, zones::sharesSource, catalog.map()),
+        catalog.map());
   }
 
   /** The tuple that removes an origin, if there is one of this name when it is applied. */
@@ -563,8 +586,9 @@ public final class RoadIndex {
 
   /** Where a trip from an origin to a place finishes. */
   public Snap finishFor(String origin, TripEnd to) {
-    Standing standing = tables.climbs().of(origin, this::standing).origin();
-    long[] others = zones.separateMembers(standing);
+    KeptClimbs.Kept kept = tables.climbs().of(origin, this::standing);
+    Standing standing = kept.origin();
+    long[] others = kept.separateMembers(zones);
     return to.finishFor(
         others.length == 0
             ? standing.members()

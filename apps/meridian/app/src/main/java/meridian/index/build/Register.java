@@ -28,7 +28,6 @@ import meridian.graph.SplitNode;
 import meridian.graph.StoredMap;
 import meridian.graph.StoredSplit;
 import meridian.index.Nodes;
-import meridian.index.RoadIndex;
 import meridian.index.Standings;
 import meridian.index.traffic.Segment;
 import meridian.rules.Catalog;

@@ -31,7 +31,6 @@ import meridian.graph.Pace;
 import meridian.graph.StoredMap;
 import meridian.graph.StoredParts;
 import meridian.index.MeridianSpace;
-import meridian.index.RoadIndex;
 import meridian.index.Standings;
 import meridian.index.build.Assembly;
 import meridian.index.build.CellTree;

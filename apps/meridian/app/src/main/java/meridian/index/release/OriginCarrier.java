@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import meridian.graph.Origin;
-import meridian.index.RoadIndex;
 import meridian.index.Standings;
 import meridian.index.build.Register;
 import meridian.index.load.Permit;

@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
 import meridian.index.Tables;
+import meridian.index.Zones;
 import meridian.rules.Names;
 import meridian.rules.Standing;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public final class KeptClimbs {
     private final long madeNanos = System.nanoTime();
     private int lookups;
     private volatile Climb.@Nullable Step summit;
+    private volatile long @Nullable [] separateMembers;
 
     private Kept(Standing origin) {
       this.origin = origin;
@@ -52,6 +54,16 @@ public final class KeptClimbs {
 
     Climb.@Nullable Step stepIn(long cell) {
       return steps.get(Names.level(cell));
+    }
+
+    /** To list these reads every member of a set, so it is done once. */
+    public long[] separateMembers(Zones zones) {
+      long[] known = separateMembers;
+      if (known == null) {
+        known = zones.separateMembers(origin);
+        separateMembers = known;
+      }
+      return known;
     }
 
     /** The last step of its whole climb. */

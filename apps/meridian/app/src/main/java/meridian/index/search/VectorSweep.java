@@ -25,7 +25,8 @@ final class VectorSweep {
    * @param lined room for the first row and one vector
    */
   static void run(
-      int[] narrow, long[] wide,
+      int[] narrow,
+      long[] wide,
       int first,
       int rows,
       int start,
@@ -48,7 +49,10 @@ final class VectorSweep {
       long label = labels[first + row];
       if (label < bound && narrow.length == 0) {
         for (int j = (pad + row) & -LANES; j < end; j += LANES) {
-          LongVector.fromArray(LONGS, wide, offset + j).add(label).min(LongVector.fromArray(LONGS, lined, j)).intoArray(lined, j);
+          LongVector.fromArray(LONGS, wide, offset + j)
+              .add(label)
+              .min(LongVector.fromArray(LONGS, lined, j))
+              .intoArray(lined, j);
         }
       } else if (label < bound) {
         for (int j = (pad + row) & -LANES; j < end; j += LANES) {
