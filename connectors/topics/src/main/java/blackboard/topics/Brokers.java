@@ -38,8 +38,9 @@ public final class Brokers implements AutoCloseable {
   private static final Map<String, String> FIXED_FOR_PRODUCERS =
       Map.of("enable.idempotence", "true", "acks", "all");
 
+  /** A busy partition that is resumed has to wait for the open fetch of the idle ones. */
   private static final Map<String, String> USUAL_FOR_CONSUMERS =
-      Map.of("max.poll.records", "20000", "receive.buffer.bytes", "-1");
+      Map.of("fetch.max.wait.ms", "20", "max.poll.records", "20000", "receive.buffer.bytes", "-1");
   private static final Map<String, String> USUAL_FOR_PRODUCERS =
       Map.of("batch.size", "131072", "linger.ms", "100", "send.buffer.bytes", "-1");
 
