@@ -30,6 +30,10 @@ The price is one commit to Kafka for each batch, and 25 s for a partition whose 
 
 The note's end matters too. If the old owner's batch did apply, a successor whose first batch was shorter would set some edges back for a moment. So it waits until it has fetched that far.
 
+`tools/kafka/run.py --faults late-rows` pauses a reader for 40 s, and delivers its request afterwards. With `sent_at` stripped on the way, an edge's weight went back from 49,634 to 14,634. With it, none went back.
+
+My first version missed one thing: a request with a `ttl` is known under its key by its parameters, so a retry with a new date was refused as another request. I found that by reading, since the fault runs send weights.
+
 ## One reader for all
 
 A worker that waits for its destination must not stop the consumer's polls, or every long outage would become a rebalance. So each partition has a thread, and the consumer pauses a partition that has 2 MB waiting.

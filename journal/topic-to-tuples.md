@@ -46,3 +46,18 @@ An earlier run of the first build gave 374. I expected JSON to be the limit. A f
 
 The cores were full, and the nodes use three quarters of them: about 3.5 µs for a record in each replica. Over both directions a third of their samples are in `PageKeys.find`, which is cache misses in a bag of 10 million tuples.
 Sorting each batch by key was not tried, since the leader's inserts are only 12% of those samples, and followers get sorted entries already.
+
+Two inputs were not tuned for. With 96 partitions and 5 million keys, the rate was 460,000 in and 613,000 out. With every record at one key it was only 88,000 in, on idle cores.
+A consumer has one fetch open at a broker. While the busy partition was paused, that fetch named only empty ones, and lasted Kafka's usual 500 ms. With `fetch.max.wait.ms` at 20 the same input gave 440,000, and the usual one 517,000.
+
+## Under faults
+
+`tools/kafka/run.py` sends numbered events through `kafka in`, a counting rule and `kafka out`, with two processes of each. No record was lost, doubled or out of order in these runs.
+
+| Faults | Records |
+|---|--:|
+| 16: connectors killed, stopped and paused; one node and all nodes killed; the broker killed and paused; deploys | 4,986,000 |
+| The same once each, with Meridian's reader beside them | 4,166,000 |
+| The broker killed, and away for 17.5 minutes | 348,000 |
+
+All had one broker, so no run saw a Kafka partition change its leader. A restart by `SIGTERM` usually stalled the flow for 2 to 6 s, and once, on busy cores, for about 17 s, which I did not trace.

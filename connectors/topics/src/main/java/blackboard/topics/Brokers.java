@@ -41,6 +41,7 @@ public final class Brokers implements AutoCloseable {
   /** A busy partition that is resumed has to wait for the open fetch of the idle ones. */
   private static final Map<String, String> USUAL_FOR_CONSUMERS =
       Map.of("fetch.max.wait.ms", "20", "max.poll.records", "20000", "receive.buffer.bytes", "-1");
+
   private static final Map<String, String> USUAL_FOR_PRODUCERS =
       Map.of("batch.size", "131072", "linger.ms", "100", "send.buffer.bytes", "-1");
 
