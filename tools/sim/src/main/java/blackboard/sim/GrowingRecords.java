@@ -21,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
@@ -56,14 +57,20 @@ final class GrowingRecords {
   }
 
   /** Ends soon after the trial is told to stop, and adds to its verdict. */
-  static CompletableFuture<?> run(World world, SimClients clients, Session trial) {
+  static CompletableFuture<?> run(
+      World world, SimClients clients, Session trial, Predicate<SpaceSpec> needsDeploy) {
     return clients
         .create(SPACE, new Narrow(world.dice().nextBoolean()), world.dice().nextInt(1, 4), false)
         .thenCompose(_ -> clients.open(SPACE))
-        .thenCompose(session -> new GrowingRecords(world, clients, trial, session).act());
+        .thenCompose(
+            session -> new GrowingRecords(world, clients, trial, session).act(needsDeploy));
   }
 
-  private CompletableFuture<?> act() {
+  private CompletableFuture<?> act(Predicate<SpaceSpec> needsDeploy) {
+    Reviser.deployWhenAsked(
+        world,
+        () -> needsDeploy.test(spec),
+        () -> clients.upgradeJudged(spec.id(), new Wide(inRuns, false)));
     // The takers begin under the first program.
     var takers = repeat(this::take).thenCombine(repeat(this::take), Boolean::logicalAnd);
     return deploy(new Wide(inRuns, false))

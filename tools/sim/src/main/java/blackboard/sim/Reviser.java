@@ -10,6 +10,7 @@ import blackboard.wire.space.SpaceSpec;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Pauses rules, upgrades, gains tiers and rolls back during a storm, and ends on the workload's
@@ -50,14 +51,21 @@ final class Reviser {
 
   /** After an accepted loss, status may ask for a deploy, and the operator then makes one. */
   void deployWhenAsked(int space, BooleanSupplier isAsked) {
+    deployWhenAsked(world, isAsked, () -> deployAgain(space));
+  }
+
+  static void deployWhenAsked(
+      World world, BooleanSupplier isAsked, Supplier<CompletableFuture<?>> deploy) {
     world
         .timeline()
         .after(
             5 * Timeline.SECONDS,
             () ->
                 world.demand(
-                    isAsked.getAsBoolean() ? deployAgain(space) : completedFuture(true),
-                    _ -> deployWhenAsked(space, isAsked)));
+                    isAsked.getAsBoolean()
+                        ? deploy.get().thenApply(_ -> true)
+                        : completedFuture(true),
+                    _ -> deployWhenAsked(world, isAsked, deploy)));
   }
 
   private CompletableFuture<Boolean> deployAgain(int space) {

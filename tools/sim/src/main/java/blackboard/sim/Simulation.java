@@ -324,7 +324,7 @@ final class Simulation {
 
   private CompletableFuture<?> grow(Session session) {
     return plan.stormNanos < 10 * SECONDS && world.dice().chance(0.1)
-        ? GrowingRecords.run(world, clients, session)
+        ? GrowingRecords.run(world, clients, session, this::needsDeploy)
         : completedFuture(true);
   }
 
