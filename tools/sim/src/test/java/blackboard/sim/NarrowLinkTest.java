@@ -30,6 +30,17 @@ class NarrowLinkTest {
   }
 
   @Test
+  void aFollowerThatIsCutFromItsLeaderHoldsNoPostsForAnElection() {
+    long usualNanos = timeOfARun();
+    List<String> one = List.of(coordinator.address());
+    List<String> other = List.of(others.getFirst().address());
+    script.world.network().cut(one, other);
+    script.world.network().cut(other, one);
+
+    assertThat(timeOfARun() - usualNanos).isLessThan(800 * MILLIS);
+  }
+
+  @Test
   void runsGoOnBesideANodeThatCanSendNothingLarge() {
     others.forEach(other -> narrow(coordinator.address(), other.address()));
 

@@ -66,6 +66,7 @@ final class Replica implements Environment {
   private @Nullable ImageReceiver receiver;
   private @Nullable Tenure tenure;
   private Standing reported = new Standing(0, false, false, Members.NONE);
+  private int lastLeader;
   private long countedBytes;
   private boolean flushDue;
   private boolean awaitingRoom;
@@ -140,9 +141,15 @@ final class Replica implements Environment {
     List<Integer> voters = raft.members().voters();
     return voters.contains(self)
         && !raft.isElectionStuck()
+        && !isOnlyCutFromLastLeader()
         // It makes no attempt, so it would never find out that the others have a leader.
         && !raft.lacksCommitted()
         && 2 * missingVoters().size() < voters.size();
+  }
+
+  /** A leader that answers by a detour keeps its other followers, so no election will succeed. */
+  private boolean isOnlyCutFromLastLeader() {
+    return !reachable(lastLeader) && shared.router().reaches(lastLeader);
   }
 
   /** Whether this replica must find out if the node dies, or may need its vote without delay. */
@@ -577,6 +584,7 @@ final class Replica implements Environment {
         || reported.serving() != isServing()
         || reported.sure() != log.sure()
         || reported.members() != members) {
+      lastLeader = raft.leader() == 0 ? lastLeader : raft.leader();
       reported = new Standing(raft.leader(), isServing(), log.sure(), members);
       reviewRoom();
       loop.execute(() -> owner.changed(group));
