@@ -35,6 +35,22 @@ class PlannedStopTest {
   }
 
   @Test
+  void aRestartedNodeIsColdUntilItHasItsLeadsBack() {
+    script.runFor(15 * SECONDS);
+    SimNode node = script.leader(script.partition(0));
+    List<Integer> partner = List.of(script.placement(script.partition(0)).replicas().getLast());
+    node.terminate();
+    script.runFor(SECONDS);
+    node.start();
+    script.rest();
+    assertThat(script.health().coldPartnersOf(partner)).containsExactly(node.id());
+    assertThat(script.health().coldPartnersOf(List.of(node.id()))).isEmpty();
+
+    script.runFor(10 * SECONDS);
+    assertThat(script.health().coldPartnersOf(partner)).isEmpty();
+  }
+
+  @Test
   void nodesThatAllStopTogetherDoNotWaitForEachOther() {
     script.runFor(15 * SECONDS);
     script.cluster.nodes().forEach(SimNode::terminate);

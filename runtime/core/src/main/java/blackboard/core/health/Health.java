@@ -13,6 +13,7 @@ import blackboard.wire.control.Standing;
 import blackboard.wire.control.Symptoms;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,9 @@ public record Health(
     Map<Integer, NodeStatus> nodes,
     List<GroupHealth> groups,
     Map<Integer, Symptoms> symptoms) {
+  /** A node that still lacks its leads this long after its start is no longer waited for. */
+  private static final int WARMING_MILLIS = 60_000;
+
   /**
    * The state of one group.
    *
@@ -194,6 +198,29 @@ public record Health(
             .allMatch(each ->
                 each.leader() == each.placement().leader()
                     || slowNodes().contains(each.placement().leader()));
+  }
+
+  /**
+   * The partners of these nodes that have only just started, and have yet to take their own leads
+   * back. Their code is still too cold to stand in for anyone.
+   */
+  public List<Integer> coldPartnersOf(Collection<Integer> stopped) {
+    return groups.stream()
+        .filter(it -> it.leader() != it.placement().leader())
+        .map(it -> it.placement().leader())
+        .distinct()
+        .filter(node -> !stopped.contains(node) && hasJustStarted(node))
+        .filter(node ->
+            groups.stream()
+                .map(GroupHealth::voters)
+                .anyMatch(it -> it.contains(node) && !Collections.disjoint(it, stopped)))
+        .sorted()
+        .toList();
+  }
+
+  private boolean hasJustStarted(int node) {
+    Symptoms told = symptoms.get(node);
+    return told != null && told.presentMillis() < WARMING_MILLIS;
   }
 
   /** The groups that would lose their majority of current replicas if these nodes stopped. */

@@ -229,7 +229,7 @@ public final class ClusterCommand {
 
   @Command(
       name = "can-stop",
-      description = "Succeeds if every partition keeps its majority without some nodes.")
+      description = "Succeeds if every partition keeps a warm majority without some nodes.")
   void canStop(
       @Mixin Where where,
       @Parameters(paramLabel = "NODE", arity = "1..*", split = ",", description = "Node ids.")
@@ -246,6 +246,12 @@ public final class ClusterCommand {
         throw new CommandException(
             "stopping %s now would leave no majority for %s; see 'cluster status'"
                 .formatted(Health.name(nodes), health.describe(stranded)));
+      }
+      List<Integer> cold = health.coldPartnersOf(nodes);
+      if (!cold.isEmpty()) {
+        throw new CommandException(
+            "the work of %s would pass to %s, still warming up after a start; ask again in a few seconds"
+                .formatted(Health.name(nodes), Health.name(cold)));
       }
       where.result("It is safe to stop " + Health.name(nodes) + ".");
     }

@@ -318,6 +318,7 @@ class ClusterCommandTest {
   void statusNamesWhatIsMissingAndRemoveEndsTheWait() {
     start(3);
     cluster.awaitHealthy(PATIENCE);
+    cluster.await(health -> health.coldPartnersOf(List.of(2)).isEmpty(), PATIENCE, true);
     succeed("can-stop", "2");
     assertThat(fail("can-stop", "2,3")).contains("partitions 0-5 of post");
     assertThat(fail("remove", "3")).contains("is running");
