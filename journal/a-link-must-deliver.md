@@ -56,5 +56,5 @@ It was not made unfit, as a node with a hung disk is. A lossy follower delays no
 
 ## Left
 
-- A loss of 5% is below the quartile, and still costs acknowledgements their limit.
+- A loss of 5% is below the quartile. [Late beats](the-fault-table.md#what-worked) show it, but only after about 6 s.
 - Status names a slow node, but not a cut link. Only the two nodes' logs do.

@@ -20,6 +20,7 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | Bug | Cause, and an idea |
 |---|---|
 | Keyed calls need the control group | [For 16 minutes after a deploy that holds the space](bugs/jar-from-one-node.md), if the key's home is lost too. |
+| A majority of emptied disks goes unnoticed | This is outside the guarantees. The group goes on from the remaining voter, which may lack commits, and begins no era. A vote could say that its log is empty, and a candidate could then wait for `--accept-data-loss`. But a voter that never got its first entries looks the same, so the log would also have to record who has held any. |
 | A regrouping lacks room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
 | `repair cell` is parked for its memory | Seen on changed builds only. `CellSize.taskBytes` seems to leave out the old weights and second copies of the children's cliques. |
 
