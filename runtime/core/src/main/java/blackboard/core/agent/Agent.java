@@ -1,13 +1,11 @@
 package blackboard.core.agent;
 
 import blackboard.core.control.MapHistory;
-import blackboard.core.control.OperatorChanges;
 import blackboard.core.control.Tree;
 import blackboard.core.host.Host;
 import blackboard.core.host.Owner;
 import blackboard.core.host.Processor;
 import blackboard.core.host.Threads;
-import blackboard.core.limits.HostTimings;
 import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Caller;
 import blackboard.wire.Envelope;
@@ -54,6 +52,7 @@ public final class Agent implements Owner {
   private final Jars jars;
   private final LoadMeter meter;
   private final Replicas replicas;
+  private final ProgramRequests programs;
   private final PartnerSurvey partners;
   private final Withdrawal withdrawal;
   private final Lineage lineage;
@@ -114,6 +113,7 @@ public final class Agent implements Owner {
     jars = new Jars(parts.storage(), calls, this::anyPeer);
     meter = new LoadMeter(self, config, parts, host, calls);
     replicas = new Replicas(self, map.cluster(), config, parts, host, calls, jars, meter, feed);
+    programs = new ProgramRequests(self, parts, jars, replicas);
     partners =
         new PartnerSurvey(self, parts.network(), host, config.tuning(), this::map, this::status);
     withdrawal = new Withdrawal(self, parts, host, meter.overload, partners);
@@ -379,31 +379,8 @@ public final class Agent implements Owner {
   }
 
   public NodeStatus status() {
-    List<String> problems = new ArrayList<>(replicas.problems());
-    problems.addAll(meter.overload.problems());
-    Optional<String> unfit = host.withdrawal().map(why -> host.diskHang().orElse(why));
-    if (unfit.isPresent()) {
-      problems.remove(unfit.get());
-      problems.addFirst("it is unfit, and counts as dead: " + unfit.get());
-    } else if (host.diskHang().filter(why -> !problems.contains(why)).isPresent()) {
-      problems.add(host.diskHang().orElseThrow());
-    } else if (map().version() == 0) {
-      problems.add("it has lost its map, and waits for another from a node that --join names");
-    } else if (!joinProblem.isEmpty()) {
-      problems.add(joinProblem);
-    } else {
-      feed.problem().ifPresent(problems::add);
-    }
-    return new NodeStatus(
-        map().cluster(),
-        incarnation,
-        map().version(),
-        parts.cpuNanos().getAsLong(),
-        meter.current(),
-        problems,
-        replicas.statuses(),
-        meter.overload.memory(),
-        fitness(unfit));
+    return new StatusReport(parts, host, replicas, meter, feed)
+        .make(map(), incarnation, joinProblem);
   }
 
   public NodeReply.Diagnosis diagnosis() {
@@ -412,16 +389,6 @@ public final class Agent implements Owner {
 
   public Readings readings() {
     return meter.readings(map());
-  }
-
-  private NodeStatus.Fitness fitness(Optional<String> unfit) {
-    boolean stalled =
-        unfit.isPresent() || parts.storage().hasSavedNothingFor(HostTimings.HUNG_DISK_MILLIS);
-    return new NodeStatus.Fitness(
-        host.successions().elections(),
-        host.successions().handovers(),
-        stalled ? unfit : host.ailment(),
-        stalled);
   }
 
   @Override
@@ -538,33 +505,8 @@ public final class Agent implements Owner {
         long version = (!saving && saved.tokens().equals(map().tokens()) ? map() : saved).version();
         answer(caller, new NodeReply.Security(version, parts.events().certificateWarnings()));
       }
-      case NodeRequest.GetJar(String program)
-          when !caller.maySee(
-              program, map().spaces().stream().map(ClusterMap.Space::spec).toList()) ->
-          answer(caller, new NodeReply.Refused("none of the token's spaces runs that program"));
-      case NodeRequest.GetJar(String program) ->
-          jars.get(
-              program,
-              jar ->
-                  answer(
-                      caller,
-                      jar.<NodeReply>map(NodeReply.Jar::new)
-                          .orElse(new NodeReply.Refused("node " + self + " lacks that program"))));
-      // A second copy may not fit beside the first, and going back to it needs none.
-      case NodeRequest.TryProgram trial
-          when replicas.hasLoaded(OperatorChanges.nameOf(trial.jar())) ->
-          answer(caller, new NodeReply.Noted());
-      case NodeRequest.TryProgram(byte[] jar, byte[] layout) ->
-          LocalSpace.define(
-              parts,
-              jar,
-              layout,
-              _ -> answer(caller, new NodeReply.Noted()),
-              why ->
-                  answer(
-                      caller,
-                      new NodeReply.Refused(
-                          "node " + self + NodeRequest.TryProgram.FAILURE + why)));
+      case NodeRequest.GetJar(String program) -> programs.giveJar(caller, program, map());
+      case NodeRequest.TryProgram trial -> programs.tryToLoad(caller, trial);
       case NodeRequest.Reserve room -> answer(caller, meter.overload.reserve(room, host::wake));
       case NodeRequest.Follow follow -> follow(caller, follow);
       case NodeRequest.Introduce question -> answer(caller, verdict(question, incarnation, map()));
@@ -626,7 +568,7 @@ public final class Agent implements Owner {
         : new NodeReply.Refused("node " + judge.node() + " belongs to another cluster");
   }
 
-  private static void answer(Caller caller, NodeReply reply) {
+  static void answer(Caller caller, NodeReply reply) {
     caller.answer(Codec.of(NodeReply.class).encode(reply));
   }
 }
