@@ -102,5 +102,5 @@ link asks for no later run. At 150 million edges six pages gave 565,000 rows in 
 
 - Tables, reach sets and the map's roads read other regions through the mirror.
 - A position's region is guessed from boxes that overlap. A wrong guess costs fetches.
-- The passages of a path are asked for one after another.
-- The rehearsal does not cover forwarding, so a new service compiles that code under load.
+
+[Following the top](following-the-top.md) and [Slow and new services](slow-and-new-services.md) go on from here.

@@ -73,6 +73,29 @@ the timer had deleted three and a half minutes later.
 
 A full node refuses the write by which a release would take itself back, so the loader reads the nodes' sizes before and during the upload.
 
+## Fetching the next map gently
+
+Services fetched the next map as they fill an empty cache, eight batches of 400 cells at a time. The loader carried traffic over meanwhile, and guessed how long they would need.
+
+| Question | Chosen | Rejected, and not built |
+|---|---|---|
+| How fast? | One batch of about a megabyte, and then a rest three times as long as it took. A busy node or service so slows the fetch by itself. | A fixed rate is wrong for either small or large machines. |
+| How does the loader know? | A fetching service changes one row every second, and the loader waits until that has stood still for 3 s. No clocks are compared, and a dead service holds nothing up. | A row for each service needs a new table, and somebody to clear it. |
+| The switch rewrites every old cell's times | From the notice on, a service drops those that were too many to push. It used to fetch them all before it showed that run. | |
+
+These had 10 million edges and 8,000 updates a second, with one node, the loader, the services and the driver on eight cores that other work overloaded. Delays of lookups therefore say little.
+
+| One run each | Fetching took | Runs a second meanwhile | Freshness p99 in its worst second, and in the others |
+|---|--:|---|---|
+| Before; one service and 10,000 lookups a second | 4 s, with the hand-over | 1 to 3, from 4 | 3.5 s; over 1 s for 5 s |
+| After; one service and 3,000 lookups | 21 s, the first 15 under load | 4 | 0.69 s; 0.45 to 0.66 |
+| After; two regions, 3,000 lookups, and a driver that had just started | 19 s | not counted | 1.0 s; 0.43 to 0.80 |
+
+In the last run the hand-over then had two seconds at 1.1 s. All 48 answers that it checked were exact.
+
+**The switch still breaks the limits for about 4 s.** Freshness reached 3.2 s there, acknowledgements 2.6 s, and lookups 0.3 s. The likely cause is that it runs a task for every old cell within one run.
+To end that, forwarded traffic would have to pass a few gates that the switch closes, and the cells could retire later. That was not built. Nor was a release run again at the main job's rate.
+
 ## Edges that traffic adds
 
 Random pairs of vertices, added to a million edges with an index of 55 MB:

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The runs that a regional service holds, and the one that it answers at. That is the newest which
- * the other services have too, so no question to them waits, and no answer is older than the last.
- * A run that they are slow to show is used without them, unless the cluster has stopped meanwhile:
- * then they may never get it. Any thread may call it.
+ * a service of each other region has too, so no question to them waits, and no answer is older than
+ * the last. A run that they are slow to show is used without them, unless the cluster has stopped
+ * meanwhile: then they may never get it. Any thread may call it.
  *
  * @param <V> the view of a run
  */
@@ -33,6 +33,9 @@ final class Agreement<V> {
 
     /** When a later run was agreed. */
     long leftNanos;
+
+    /** When a service was last known to be at it. */
+    long usedNanos;
 
     Held(long run, V view) {
       this.run = run;
@@ -70,6 +73,20 @@ final class Agreement<V> {
     return added.released;
   }
 
+  /**
+   * Notes that a service has come only as far as a run. Nobody waits for it if another of its
+   * region is ahead, so the runs that it may ask about are kept for as long as they would have
+   * waited. That includes any time for which the cluster has stopped.
+   */
+  synchronized void keepFrom(long run) {
+    long now = nanos.getAsLong();
+    for (Held each : held.tailMap(run, true).values()) {
+      if (each.run < current().run && workedNanos - each.leftNanos <= PATIENCE_NANOS) {
+        each.usedNanos = now;
+      }
+    }
+  }
+
   /** Moves on to the newest run that may be used, and lets go of old ones. */
   void review(LongPredicate othersHave) {
     List<CompletableFuture<V>> due;
@@ -80,7 +97,10 @@ final class Agreement<V> {
         boolean isAwaited = awaitingAgreed.floorKey(each.run) != null;
         boolean shared = othersHave.test(each.run);
         if (shared || (isAwaited ? now : workedNanos) - each.sinceNanos > PATIENCE_NANOS) {
-          held.subMap(current().run, each.run).values().forEach(left -> left.leftNanos = now);
+          for (Held left : held.subMap(current().run, each.run).values()) {
+            left.leftNanos = now;
+            left.usedNanos = now;
+          }
           agreed = each;
           lonelyCount += shared ? 0 : 1;
           break;
@@ -88,7 +108,7 @@ final class Agreement<V> {
       }
       view = agreed();
       while (held.firstKey() < current().run
-          && now - held.firstEntry().getValue().leftNanos > KEEP_NANOS) {
+          && now - held.firstEntry().getValue().usedNanos > KEEP_NANOS) {
         held.pollFirstEntry().getValue().released.complete(true);
       }
       due = take(awaitingAgreed, current().run);

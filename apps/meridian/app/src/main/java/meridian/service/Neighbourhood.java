@@ -10,9 +10,12 @@ import blackboard.wire.Network;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import meridian.index.region.Errand;
 import meridian.index.region.Territory;
@@ -35,6 +38,9 @@ final class Neighbourhood implements Territory.Neighbours {
    */
   private static final long STARTING = 1L << 31;
 
+  /** Saving rows takes about this long, so their verdicts hold nothing up until then. */
+  private static final Duration VERDICTS_PATIENCE = Duration.ofMillis(25);
+
   private static final Duration PROBE_WAIT = Duration.ofSeconds(5);
 
   final Agreement<MirrorView> runs = new Agreement<>(System::nanoTime);
@@ -46,8 +52,8 @@ final class Neighbourhood implements Territory.Neighbours {
   private final long token = new SecureRandom().nextLong();
   private volatile List<Peer> peers = List.of();
 
-  /** For each region, the service that is asked. */
-  private volatile @Nullable Peer[] chosen;
+  /** For each other region, the services that may be asked. */
+  private volatile Map<Integer, List<Peer>> usable = Map.of();
 
   private volatile boolean listed;
   private @Nullable Outpost written;
@@ -61,7 +67,6 @@ final class Neighbourhood implements Territory.Neighbours {
     this.network = network;
     this.space = space;
     this.mirror = mirror;
-    chosen = new Peer[region.count()];
     territory = new Territory(region.index(), region.count(), this);
     // Pages of ids that the directory has no room for must not push the region's cells out.
     mirror.holdInPassing((table, key) -> table == IdPage.class || territory.isForeign(table, key));
@@ -146,31 +151,22 @@ final class Neighbourhood implements Territory.Neighbours {
     review();
   }
 
-  /** Of several services of one region, each asker keeps to one, and askers differ. */
   private void review() {
     long oldest = runs.oldestRun();
-    var best = new @Nullable Peer[region.count()];
+    long slowest = Long.MAX_VALUE;
+    Map<Integer, List<Peer>> byRegion = new HashMap<>();
     for (Peer peer : peers) {
-      Peer other = best[peer.outpost.region()];
       // One that is seconds behind may be cut off from the cluster, and would keep all waiting.
-      if (peer.hasReached(oldest) && (other == null || liking(peer) > liking(other))) {
-        best[peer.outpost.region()] = peer;
+      if (peer.hasReached(oldest) && peer.outpost.region() != region.index()) {
+        byRegion.computeIfAbsent(peer.outpost.region(), _ -> new ArrayList<>()).add(peer);
+        slowest = Math.min(slowest, peer.newestRun());
       }
     }
-    best[region.index()] = null;
-    chosen = best;
-    runs.review(run -> {
-      for (Peer peer : best) {
-        if (peer != null && !peer.hasShown(run)) {
-          return false;
-        }
-      }
-      return true;
-    });
-  }
-
-  private long liking(Peer peer) {
-    return (peer.outpost.token() ^ token) * 0x9e3779b97f4a7c15L;
+    usable = byRegion;
+    runs.keepFrom(slowest);
+    runs.review(run ->
+        byRegion.values().stream()
+            .allMatch(some -> some.stream().anyMatch(peer -> peer.hasShown(run))));
   }
 
   boolean welcomes(Talk.Hello hello) {
@@ -187,23 +183,62 @@ final class Neighbourhood implements Territory.Neighbours {
     return peers.stream().filter(Neighbourhood::isReady).toList();
   }
 
-  /** Null for this service's own region, and for one whose services are all down. */
-  @Nullable Peer serviceOf(int owner) {
-    Peer peer = owner < 0 ? null : chosen[owner];
-    return peer != null && peer.isUp() ? peer : null;
+  /**
+   * The service to ask about a run: of those that have it, the one that has been quickest lately.
+   * It is null for this service's own region, and for one whose services are all down.
+   */
+  @Nullable Peer serviceOf(int owner, long run) {
+    return quickest(owner, run, null);
+  }
+
+  private @Nullable Peer quickest(int owner, long run, @Nullable Peer except) {
+    Peer best = null;
+    for (Peer peer : usable.getOrDefault(owner, List.of())) {
+      if (peer.isUp() && !peer.equals(except) && (best == null || isBetter(peer, best, run))) {
+        best = peer;
+      }
+    }
+    return best;
+  }
+
+  private static boolean isBetter(Peer one, Peer other, long run) {
+    boolean hasRun = one.hasShown(run);
+    return hasRun == other.hasShown(run) ? one.slownessNanos() < other.slownessNanos() : hasRun;
   }
 
   @Override
   public boolean isServed(int owner) {
-    return serviceOf(owner) != null;
+    return usable.getOrDefault(owner, List.of()).stream().anyMatch(Peer::isUp);
   }
 
   @Override
   public CompletableFuture<Optional<Errand.Finding>> ask(int owner, long run, Errand errand) {
-    Peer peer = serviceOf(owner);
+    Peer peer = serviceOf(owner, run);
     if (peer == null) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
+    CompletableFuture<Optional<Errand.Finding>> found = ask(peer, run, errand);
+    Peer spare = errand instanceof Errand.Judgement ? quickest(owner, run, peer) : null;
+    if (spare != null) {
+      // A request's traffic waits for every region, so one stalled machine would slow nearly all.
+      CompletableFuture.delayedExecutor(
+              VERDICTS_PATIENCE.toNanos(), TimeUnit.NANOSECONDS, Runnable::run)
+          .execute(() -> {
+            if (!found.isDone() && spare.slownessNanos() < peer.slownessNanos()) {
+              network.execute(() -> askAsWell(spare, run, errand, found));
+            }
+          });
+    }
+    return found;
+  }
+
+  private static void askAsWell(
+      Peer peer, long run, Errand errand, CompletableFuture<Optional<Errand.Finding>> found) {
+    var _ = ask(peer, run, errand).thenApply(other -> other.isPresent() && found.complete(other));
+  }
+
+  private static CompletableFuture<Optional<Errand.Finding>> ask(
+      Peer peer, long run, Errand errand) {
     // These two are no part of a route, which could begin again.
     boolean mayFetch = errand instanceof Errand.Listing || errand instanceof Errand.Loan;
     return peer.ask(number -> new Talk.Ask(number, run, errand))

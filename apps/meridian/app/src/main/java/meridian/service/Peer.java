@@ -4,7 +4,6 @@ import blackboard.web.HttpError;
 import blackboard.wire.Network;
 import blackboard.wire.codec.MalformedException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,13 +13,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import meridian.rules.Outpost;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The connection on which this service asks one other. Every question gets a reply, if only that it
- * is declined, or fails as busy or as {@link RunMissed}. Any thread may ask; the rest is on the
- * network's thread.
+ * is declined, or fails as busy or as {@link RunMissed}. Any thread may ask, or look at its state;
+ * the rest is on the network's thread.
  */
 final class Peer implements Network.Receiver {
   /** Silence is counted in ticks, so that a stall of this service is not blamed on the other. */
@@ -41,7 +41,11 @@ final class Peer implements Network.Receiver {
   private final Queue<Question> unsent = new ConcurrentLinkedQueue<>();
   private final AtomicLong lastNumber = new AtomicLong();
   private final Map<Long, Question> open = new LinkedHashMap<>();
-  private final ArrayDeque<Long> runs = new ArrayDeque<>();
+  private final Slowness slowness = new Slowness();
+
+  /** The newest comes first. */
+  private volatile List<Long> runs = List.of();
+
   private Network.@Nullable Connection connection;
   private int silentTicks;
   private volatile long upNanos;
@@ -65,7 +69,18 @@ final class Peer implements Network.Receiver {
   }
 
   boolean hasReached(long run) {
-    return !runs.isEmpty() && runs.getLast() >= run;
+    return newestRun() >= run;
+  }
+
+  /** It is less than any run while the service is down. */
+  long newestRun() {
+    List<Long> shown = runs;
+    return shown.isEmpty() ? Long.MIN_VALUE : shown.getFirst();
+  }
+
+  /** How long an answer may take, by its last ones. */
+  long slownessNanos() {
+    return slowness.nanosAt(network.nanos());
   }
 
   boolean hasShown(long run) {
@@ -93,6 +108,20 @@ final class Peer implements Network.Receiver {
         decline(question);
       }
     }
+    noteOpen();
+  }
+
+  private void noteOpen() {
+    slowness.noteOpen(open.size(), open.isEmpty() ? 0 : open.values().iterator().next().nanos);
+  }
+
+  private @Nullable Question settle(long number) {
+    Question question = open.remove(number);
+    if (question != null) {
+      slowness.noteAnswer(question.nanos, network.nanos());
+      noteOpen();
+    }
+    return question;
   }
 
   private static void decline(Question question) {
@@ -111,7 +140,7 @@ final class Peer implements Network.Receiver {
     }
     List<Question> late =
         open.values().stream().takeWhile(each -> now - each.nanos > ANSWER_NANOS).toList();
-    late.forEach(each -> open.remove(each.number));
+    late.forEach(each -> settle(each.number));
     late.forEach(Peer::decline);
   }
 
@@ -125,7 +154,7 @@ final class Peer implements Network.Receiver {
       switch (Talk.CODEC.decode(frame)) {
         case Talk.Shown(long run) -> shown(run);
         case Talk.Reply reply -> {
-          Question question = open.remove(reply.number());
+          Question question = settle(reply.number());
           if (question != null && reply instanceof Talk.Busy) {
             question.reply.completeExceptionally(
                 HttpError.busy(
@@ -146,11 +175,8 @@ final class Peer implements Network.Receiver {
 
   private void shown(long run) {
     up = true;
-    if (runs.isEmpty() || runs.getLast() != run) {
-      runs.addLast(run);
-      if (runs.size() > RUNS_REMEMBERED) {
-        runs.removeFirst();
-      }
+    if (newestRun() != run) {
+      runs = Stream.concat(Stream.of(run), runs.stream()).limit(RUNS_REMEMBERED).toList();
       onNews.run();
     }
   }
@@ -172,7 +198,7 @@ final class Peer implements Network.Receiver {
       upNanos = network.nanos();
     }
     up = false;
-    runs.clear();
+    runs = List.of();
     if (connection != null) {
       connection.close();
       connection = null;

@@ -234,7 +234,7 @@ final class Regions implements AutoCloseable {
     if (far == null || now == null) {
       return null;
     }
-    Peer peer = now.neighbours.serviceOf(ownerOf(trip.to(), far));
+    Peer peer = now.neighbours.serviceOf(ownerOf(trip.to(), far), run);
     if (peer == null) {
       return null;
     }

@@ -38,6 +38,24 @@ class AgreementTest {
     assertThat(tenthReleased).isNotDone();
   }
 
+  private void leaveOneOfTwoServicesAtTheNinth(long moreNanos) {
+    nanos += moreNanos;
+    runs.keepFrom(9);
+    runs.review(_ -> true);
+  }
+
+  @Test
+  void theRunOfAServiceThatNobodyWaitsForIsKeptUntilTheClusterHasWorkedOnForAWhile() {
+    leaveOneOfTwoServicesAtTheNinth(0);
+    leaveOneOfTwoServicesAtTheNinth(100 * Agreement.PATIENCE_NANOS);
+    assertThat(runs.agreed()).isEqualTo("tenth");
+    assertThat(ninthReleased).isNotDone();
+
+    runs.clusterWorked(nanos);
+    leaveOneOfTwoServicesAtTheNinth(Agreement.KEEP_NANOS + 1);
+    assertThat(ninthReleased).isDone();
+  }
+
   @Test
   void aRequestForTheNewerRunWaitsOnlySoLong() {
     CompletableFuture<String> awaited = runs.agreed(10);

@@ -273,6 +273,11 @@ class RegionsTest {
       awaitPeers(services);
       compare(whole, services.subList(0, 1));
 
+      Shell.Served twin = shell.serve("--threads 2 --warm-up 0 --region 3/" + REGIONS);
+      awaitPeers(Stream.concat(services.stream(), Stream.of(twin)).toList());
+      compare(whole, services.subList(0, 1));
+      twin.process().destroyForcibly().onExit().join();
+
       ServiceClient cramped = client(shell.serve("--threads 2 --cache-mib 1 --region 1/2"));
       assertThat(cramped.get("/v1/status").path("warning").asString())
           .contains("cannot hold", "--cache-mib", "--region");
