@@ -51,6 +51,7 @@ class SampleBytesTest {
           "InPlace$Ints.add(",
           "Bag.leasedInOrder(",
           "Rules.pace(",
+          "Rules.dataVersion(",
           "Rule.at(",
           "Rule$With4.with(",
           "Rule$With5.",

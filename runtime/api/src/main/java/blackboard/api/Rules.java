@@ -46,6 +46,12 @@ public interface Rules {
    */
   void pace(Duration most);
 
+  /**
+   * Raise this when the program stores values that its earlier versions would misread. A deploy or
+   * a rollback is refused if it would lower a space's data version. Without this call, it is 0.
+   */
+  void dataVersion(int version);
+
   /** A multiset of tuples. */
   <K, T extends Record> Bag<K, T> bag(Class<T> type, Keys<K> keys, Field<T, K> key);
 

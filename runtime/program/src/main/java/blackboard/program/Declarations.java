@@ -37,6 +37,7 @@ public final class Declarations implements Rules {
   private int nextId;
   private boolean inRuns;
   private long paceMillis;
+  private int dataVersion;
   private List<Integer> shares = PartitionTable.ONE_TIER;
   private List<Integer> sharesInPlace = List.of();
   private boolean madeKeys;
@@ -64,7 +65,15 @@ public final class Declarations implements Rules {
     var types = new ArrayList<>(typeLines.keySet());
     types.sort(Comparator.comparingInt(TupleType::id));
     return new Schema(
-        program, layout(types), types, placeCodes, rules(), queries, joiners, paceMillis);
+        program,
+        layout(types),
+        types,
+        placeCodes,
+        rules(),
+        queries,
+        joiners,
+        paceMillis,
+        dataVersion);
   }
 
   private List<RuleDef> rules() {
@@ -186,6 +195,12 @@ public final class Declarations implements Rules {
         most.compareTo(Duration.ofMillis(1)) >= 0 && most.compareTo(Duration.ofSeconds(1)) <= 0,
         "a pace is from 1 ms to 1 s, not " + most);
     paceMillis = most.toMillis();
+  }
+
+  @Override
+  public void dataVersion(int version) {
+    require(version > 0, "a data version is 1 or more, not " + version);
+    dataVersion = version;
   }
 
   @Override

@@ -24,6 +24,7 @@ public final class Schema {
   private final List<QueryDef> queries;
   private final List<TupleType> joiners;
   private final long paceMillis;
+  private final int dataVersion;
   private final @Nullable TupleType[] byId;
   private final @Nullable AddedFields[] addedFields;
   private final Map<String, TupleType> byName = new HashMap<>();
@@ -37,7 +38,9 @@ public final class Schema {
       List<RuleDef> rules,
       List<QueryDef> queries,
       List<TupleType> joiners,
-      long paceMillis) {
+      long paceMillis,
+      int dataVersion) {
+    this.dataVersion = dataVersion;
     this.paceMillis = paceMillis;
     this.joiners = List.copyOf(joiners);
     this.program = program;
@@ -88,6 +91,11 @@ public final class Schema {
   /** How long after the start of one run the next may be made to wait. */
   public long paceMillis() {
     return paceMillis;
+  }
+
+  /** No program with a lower one may follow this one. */
+  public int dataVersion() {
+    return dataVersion;
   }
 
   public boolean hasMerge() {

@@ -96,8 +96,8 @@ final class TimedWrites {
   }
 
   /**
-   * Stamped rows travel in a type that older rules accept too, during a deploy or after a rollback.
-   * A write of a new type waits for the one, and is refused after the other.
+   * Stamped rows travel in a type that older rules accept too, during a deploy or after the loss of
+   * one. A write of a new type waits for the one, and is refused after the other.
    */
   private synchronized CompletableFuture<Saved> rulesRun() {
     Space space = link.space();

@@ -1,6 +1,7 @@
 package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.client.Match;
 import blackboard.node.Embedded;
@@ -258,9 +259,9 @@ class FeedsTest {
       rig.node.advance(Duration.ofSeconds(10_000));
       assertThat(rig.changes()).isEqualTo(before);
 
-      rig.node.client().rollback(FeedRig.SPACE, OptionalInt.empty());
-      assertThat(rig.send("POST /v1/speeds?ttl=5000", "3,4,9").statusCode()).isEqualTo(400);
-      assertThat(rig.changes()).isEqualTo(before);
+      // The rules of 0.4.0 would neither end a speed nor see the closures that these have stored.
+      assertThatThrownBy(() -> rig.node.client().rollback(FeedRig.SPACE, OptionalInt.empty()))
+          .hasMessageContaining("data version");
     }
   }
 }

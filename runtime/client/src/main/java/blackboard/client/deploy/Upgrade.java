@@ -154,6 +154,13 @@ public final class Upgrade {
   }
 
   private CompletableFuture<?> compareWithPresent() {
+    if (present != null && next.dataVersion() < present.dataVersion()) {
+      throw new Refused(
+          Reason.INVALID,
+          ("%s has data version %d, which a program of version %d would misread; deploy one that"
+                  + " reads it, or restore an earlier backup")
+              .formatted(old.name(), present.dataVersion(), next.dataVersion()));
+    }
     return FieldCheck.of(
             client, old, next, () -> completedFuture(Stream.ofNullable(present).toList()))
         .thenCompose(_ ->

@@ -62,6 +62,22 @@ class NewApiAtLevel4Test {
     }
   }
 
+  record Versioned() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.dataVersion(1);
+      rules.table(Row.class, rules.hashed(Long.class), Row::id);
+    }
+  }
+
+  @Test
+  void aDataVersionIsRefused(@TempDir Path folder) {
+    try (Embedded node = Embedded.start(folder, 4)) {
+      assertThatThrownBy(() -> node.deploy(new Versioned()))
+          .hasMessageContainingAll("dataVersion()", "cluster finalize");
+    }
+  }
+
   @Test
   void aPaceAndAFifthInputAreRefused(@TempDir Path folder) {
     try (Embedded node = Embedded.start(folder, 4)) {

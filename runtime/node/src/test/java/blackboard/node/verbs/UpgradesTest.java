@@ -33,15 +33,19 @@ class UpgradesTest {
   }
 
   private SpaceInfo deploy(String members, String key) throws IOException {
+    return deploy(members, key, "");
+  }
+
+  private SpaceInfo deploy(String members, String key, String declarations) throws IOException {
     String source =
         """
         import blackboard.api.*;
         public class Users implements Program {
           record User(String mail, long points) { %s }
-          public void define(Rules r) { r.table(User.class, r.hashed(String.class), %s); }
+          public void define(Rules r) { r.table(User.class, r.hashed(String.class), %s); %s }
         }
         """
-            .formatted(members, key);
+            .formatted(members, key, declarations);
     byte[] jar = ProgramJar.read(Files.writeString(folder.resolve("Users.java"), source));
     return cluster.deploy("users", jar, Deployment.DEFAULT);
   }
@@ -80,6 +84,20 @@ class UpgradesTest {
     assertThatThrownBy(() -> cluster.rollback("users", OptionalInt.of(bad.revision()), key))
         .hasMessageContaining("a different request");
     assertThat(cluster.find("users").orElseThrow().program()).isEqualTo(good.program());
+  }
+
+  @Test
+  void theDataVersionNeverFalls() throws IOException {
+    SpaceInfo first = deploy("", "User::mail");
+    SpaceInfo raised = deploy("", "User::mail", "r.dataVersion(2);");
+    deploy("static final int LATER = 1;", "User::mail", "r.dataVersion(2);");
+
+    assertThatThrownBy(() -> cluster.rollback("users", OptionalInt.of(first.revision())))
+        .hasMessageContaining("has data version 2, which a program of version 0 would misread");
+    assertThatThrownBy(() -> deploy("", "User::mail", "r.dataVersion(1);"))
+        .hasMessageContaining("a program of version 1 would misread");
+    assertThat(cluster.rollback("users", OptionalInt.empty()).program())
+        .isEqualTo(raised.program());
   }
 
   @Test
