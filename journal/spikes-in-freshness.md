@@ -26,8 +26,18 @@ Two of the longest came as 360 MB survived at once, probably a replica that was 
 |---|---|
 | An image copies a large row once, or twice if it has been patched since | Eight rows of 1 MB allocate under 12 MB, where they took 24. |
 | [Shifts](wide-cells-in-tiles.md) need no second array beside each stored one, and make smaller tuples | With the row above, pauses over 70 ms fell from 53 and 50 in a replay to 16 and 5, the upload included. Those nodes had regions of 8 MB, as a heap of 12 GB has. |
-| `HeapPrefault` has Linux back a heap of 10 GB or more as soon as it grows, on a thread of its own | PREFAULT |
+| `HeapPrefault` has Linux back a heap of 10 GB or more as soon as it grows, on a thread of its own | Measured only with the next row; see below. |
 | A node with such a heap and a machine to itself keeps 28 to 40% free, not 15 to 25 | It should then grow after marking, seconds before it needs the room. That costs about a fifth more memory. |
+
+| Two billion edges at 40,000 updates a second; one run each, on other machines | Before, 205 s | With shifts and both changes to the heap, 600 s |
+|---|--:|--:|
+| Mixed pauses over 70 ms, of all | 21 of 1,745 | 4 of 1,552 |
+| The longest, ms | 247 | 87 |
+
+In the traced part of the second run, 31 stages still stood out, and only one of them met a pause. A node that joined had pauses of 75 to 160 ms while it filled its heap.
+
+**On one machine the changes to the heap showed no gain.** Three nodes whose heaps started at 600 MB had 10 and 17 pauses over 70 ms without them, and 15 and 12 with them, the upload included. That machine had a load of 60 to 90 on 32 cores.
+So the gain above may belong to the shifts in part, or whole.
 
 `-XX:+AlwaysPreTouch` would touch new pages inside the pause that adds them. With `-Xms` as large as `-Xmx` it avoids all of this, but takes the whole heap from the start.
 

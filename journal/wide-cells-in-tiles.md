@@ -86,7 +86,19 @@ and much has changed, and takes 18. In runs of 10,000 and 1,000 the builds diffe
 | p50 and p99 of the last 36 s, ms | 425, 740; 466, 813 | 350, 597; 328, 488 |
 | p50 from 5 to 10 s after a cold start | 1,476; 2,297 | 734; 556 |
 
+| The whole graph: mean stage, ms; one run each, on other machines | Level 5 | 6 | 7 | 8 | 9 | 10 | 11 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 40,000 updates a second, before, once warm | 57 | 52 | 47 | 66 | 70 | 80 | 46 |
+| with tiles and shifts | 70 | 48 | 45 | 40 | 54 | 54 | 22 |
+| the same at 400,000 | 167 | 125 | 95 | 115 | 150 | 135 | 70 |
+
+Level 5 was slower there, before empty tiles and unchanged bands were passed over. Its stage is about eight tasks in a row on each partition. In large runs such a task takes 11 ms by either method,
+and two runs of 100,000 played as one cost about as much as one.
+
 ## What it costs
+
+**Without vector registers, a cell of level 5 is slower than it was,** since a tile takes more steps than its changed entries did. In the three sizes of run, the largest takes 312, 124 and 50 ms with a small node's compiler, against 222, 56 and 25.
+With the optimizing compiler but no vector module, as `Embedded` may have, it takes 219, 81 and 37, against 97, 22 and 14. A plain loop that skipped the rows which a middle cannot lower gained nothing. A rule cannot ask what its processor has.
 
 A shift is relative. If a parent's copy of a clique is ever wrong, because a parked change was discarded or a loss of data accepted, it now stays wrong. Before, each entry came right when it next changed,
 and the others stayed wrong. Either way only a release mends the index.
