@@ -22,6 +22,12 @@ public final class HostTimings {
   public static final int LOOSEST_BEAT_MILLIS = 1000;
 
   /**
+   * In a large cluster, the beat on such a link while it carries nothing. Until then, each stage
+   * may meet a dead relay on another link, so it cannot be much slower.
+   */
+  public static final int IDLE_BEAT_MILLIS = 600;
+
+  /**
    * The beat of small heaps in a large cluster, which share a machine by the hundred and get few
    * turns.
    */

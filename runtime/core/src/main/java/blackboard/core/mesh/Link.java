@@ -90,6 +90,8 @@ final class Link implements Network.Receiver {
 
   private int idleMillis;
   private int sinceBeatMillis;
+  private boolean hasReadSinceBeat;
+  private long bytesAtBeat;
   private long largestFrameBytes;
   private String full = "";
 
@@ -222,11 +224,29 @@ final class Link implements Network.Receiver {
   private void transmit(Connection connection, byte[]... frame) {
     connection.send(frame);
     delivery.frameSent();
+    if (heardPromiseMillis == HostTimings.IDLE_BEAT_MILLIS && rhythm.beatsOnDemand()) {
+      expectBeatSooner();
+    }
+  }
+
+  /** The peer will beat at its next tick, or one loose beat after its last if that is later. */
+  private void expectBeatSooner() {
+    int lateMillis = Math.max(0, silentMillis + rhythm.beatMillis() - heardPromiseMillis);
+    heardPromiseMillis = Math.max(HostTimings.LOOSE_BEAT_MILLIS, rhythm.beatMillis());
+    silentMillis = Math.min(silentMillis, heardPromiseMillis - rhythm.beatMillis()) + lateMillis;
+  }
+
+  /** Whether the peer may have sent something since this node's last beat. */
+  private boolean isBeatAwaited() {
+    return inbound != null
+        && (hasReadSinceBeat || inbound.receivedBytes() != bytesAtBeat || !inbound.isReading())
+        && rhythm.beatsOnDemand();
   }
 
   /** Counts a frame from the peer, for the next beat to confirm. */
   void frameRead() {
     inboundFrames++;
+    hasReadSinceBeat = true;
   }
 
   long heardSince() {
@@ -320,7 +340,7 @@ final class Link implements Network.Receiver {
     sinceBeatMillis += millis;
     if (sinceBeatMillis >= Math.min(sentPromiseMillis, HostTimings.LOOSE_BEAT_MILLIS)) {
       int nextMillis = links.beatMillis(node);
-      if (sinceBeatMillis >= Math.min(sentPromiseMillis, nextMillis)) {
+      if (sinceBeatMillis >= Math.min(sentPromiseMillis, nextMillis) || isBeatAwaited()) {
         sendBeat(nextMillis);
       }
     }
@@ -359,6 +379,8 @@ final class Link implements Network.Receiver {
     sentPromiseMillis = nextMillis;
     sinceBeatMillis = 0;
     if (inbound != null) {
+      hasReadSinceBeat = false;
+      bytesAtBeat = inbound.receivedBytes();
       long echoNanos = peerAheadNanos == 0 ? 0 : links.nanos() + peerAheadNanos;
       Beat beat = links.beat(nextMillis, deaf || delivery.hasFailed(), echoNanos);
       inbound.send(links.frameOf(beat, inboundFrames, inbound));

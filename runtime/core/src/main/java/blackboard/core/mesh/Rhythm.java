@@ -2,6 +2,7 @@ package blackboard.core.mesh;
 
 import blackboard.core.limits.HostTimings;
 import blackboard.core.limits.Limits;
+import blackboard.wire.FormatLevel;
 
 /** How often this node beats, how well it keeps that time, and so how patient it is with others. */
 final class Rhythm {
@@ -34,11 +35,22 @@ final class Rhythm {
     if (isCrowded()) {
       return limits.silentBeats() * beatMillis();
     }
-    // Nobody announces the death of a relay, so a large cluster's links do not slow down.
+    if (beatsOnDemand()) {
+      return HostTimings.IDLE_BEAT_MILLIS;
+    }
+    // Nobody announces the death of a relay, so a large cluster's links may not just slow down.
     int steps = peers.isLargeCluster() ? 1 : Math.ceilDiv(links, HostTimings.LINKS_PER_LOOSE_BEAT);
     return Math.max(
         beatMillis(),
         Math.min(steps * HostTimings.LOOSE_BEAT_MILLIS, HostTimings.LOOSEST_BEAT_MILLIS));
+  }
+
+  /**
+   * Whether a link that beats rarely does so sooner after each frame, and its sender counts on
+   * that. Nodes of 0.4.0 do neither.
+   */
+  boolean beatsOnDemand() {
+    return peers.isLargeCluster() && !isCrowded() && peers.level().isAtLeast(FormatLevel.V5);
   }
 
   void tick(long nanos) {

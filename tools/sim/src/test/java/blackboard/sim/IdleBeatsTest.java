@@ -1,0 +1,167 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.core.limits.HostTimings;
+import blackboard.core.limits.Limits;
+import blackboard.core.mesh.Links;
+import blackboard.core.mesh.Loop;
+import blackboard.core.mesh.PeerMessage;
+import blackboard.core.mesh.Peers;
+import blackboard.wire.FormatLevel;
+import blackboard.wire.Network;
+import blackboard.wire.Network.Connection;
+import blackboard.wire.control.Incarnation;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One link between two nodes of a large cluster that share no group. */
+class IdleBeatsTest {
+  private final World world = World.of(3, _ -> {});
+
+  @ParameterizedTest
+  @CsvSource({"4, 60", "5, 20"})
+  void anIdleLinkBeatsSlowlyOnceTheUpgradeIsFinal(int level, long beats) {
+    Links _ = link(new FormatLevel(level));
+    long before = world.network().frameCount();
+    world.timeline().runFor(6 * SECONDS);
+    assertThat(world.network().frameCount() - before).isBetween(beats - 2, beats + 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 150, 300, 450})
+  void aPeerThatIsSentAFrameIsSoonDoubtedOnlyIfItIsSilent(int idleMillis) {
+    Links links = link(FormatLevel.V5);
+    world.timeline().runFor(idleMillis * MILLIS);
+    assertThat(isDoubtedWithin(links, 1000)).isFalse();
+
+    world.timeline().runFor(idleMillis * MILLIS);
+    Runnable _ = world.network().cut(List.of(SimNode.addressOf(2)), List.of(SimNode.addressOf(1)));
+    assertThat(isDoubtedWithin(links, 2 * HostTimings.LOOSE_BEAT_MILLIS)).isTrue();
+  }
+
+  private boolean isDoubtedWithin(Links links, int millis) {
+    links.send(2, new PeerMessage.Reconnected());
+    return world.timeline().runUntil(() -> !links.isLively(2), millis * MILLIS);
+  }
+
+  /** Returns the first node's end. */
+  private Links link(FormatLevel level) {
+    world.weather().keepClocksTrue();
+    new End(2, level).start();
+    var first = new End(1, level);
+    first.start();
+    first.links.send(2, new PeerMessage.Reconnected());
+    world.timeline().runFor(2 * SECONDS);
+    return first.links;
+  }
+
+  private record LargeCluster(int self, FormatLevel level) implements Peers {
+    @Override
+    public Incarnation incarnation() {
+      return new Incarnation(self, 0, SimNode.addressOf(self), List.of(), 0);
+    }
+
+    @Override
+    public Optional<String> address(int node) {
+      return Optional.of(SimNode.addressOf(node));
+    }
+
+    @Override
+    public boolean isLargeCluster() {
+      return true;
+    }
+
+    @Override
+    public void note(String event) {}
+  }
+
+  private final class End implements Links.Listener, Network.Receiver {
+    private final SimProcess process;
+    private final Links links;
+
+    End(int id, FormatLevel level) {
+      process =
+          new SimProcess(
+              SimNode.addressOf(id),
+              world,
+              failure -> {
+                throw failure;
+              });
+      links =
+          new Links(
+              1,
+              id,
+              process.address(),
+              new Loop(process),
+              world.dice(),
+              Limits.forHeap(1L << 30),
+              new LargeCluster(id, level),
+              this);
+    }
+
+    void start() {
+      world.network().listen(process, this);
+      tick();
+    }
+
+    private void tick() {
+      process.schedule(links.beatMillis(), this::tick);
+      links.tick();
+    }
+
+    @Override
+    public void frame(Connection from, ByteBuffer frame) {
+      assertThat(links.frame(from, frame)).isTrue();
+    }
+
+    @Override
+    public void closed(Connection connection, String reason) {
+      links.closed(connection);
+    }
+
+    @Override
+    public void flushSoon() {
+      process.execute(links::flush);
+    }
+
+    @Override
+    public boolean needs(int node) {
+      return false;
+    }
+
+    @Override
+    public boolean canDoWithout(int node) {
+      return false;
+    }
+
+    @Override
+    public boolean knowsOfACut() {
+      return false;
+    }
+
+    @Override
+    public void receive(int from, PeerMessage message) {}
+
+    @Override
+    public void lost(int node) {}
+
+    @Override
+    public void found(int node) {}
+
+    @Override
+    public void greeted(int node) {}
+
+    @Override
+    public void roomChanged() {}
+
+    @Override
+    public void pushBackIfFull(Connection from) {}
+  }
+}
