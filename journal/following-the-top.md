@@ -28,7 +28,7 @@ The first version took every vertex to be at home in a leaf. A cut's vertices ar
 | The labels that come in give a bound before the common cells are swept | The old bound needed a step below on both sides, which a far start no longer has. |
 | A path's passages are asked for together | Each is treated as not found, so the search goes on to any other candidate. If nothing at hand has the hop, it leaves a gap for the first region that does. A hop of no time still waits, since it must be the lowest. |
 
-None of these was timed alone: a graph that fits one machine has no cell that is wide enough.
+None of these was timed alone. In the next run at two billion edges, on other machines and with other work too, the median across the country was 8.0 ms instead of 11.4.
 
 ## Patching without encoding
 
@@ -54,6 +54,20 @@ So the copy takes about 6 ms of those, and in a large run decoding the patch is 
 
 **Reusing old arrays was not built.** A regional service keeps about five runs, so an array that came free would need five patches, which costs more than the copy in all three columns.
 A reader would also have to say when it is done with a row, and one that forgot would give wrong answers. The garbage that is left is one copy of the cells that a service holds.
+
+## Patches can hold up lookups' packets
+
+A model tested the old guess, with no service in it. Two network namespaces were joined by a link of 1 Gbit/s, which is a guess at the tunnel's rate. Plain TCP connections sent each run's bytes in three bursts,
+four runs a second, while another timed an echo every 2 ms. Each row has two runs of 6 s.
+
+| A run's bytes | Echo's p90, ms | p99 |
+|---|---|---|
+| None | 0.3, 0.4 | 1.7, 2.0 |
+| 7 MB on 30 connections, for the whole top's 28 MB a second | 5.8, 5.5 | **13.6, 13.4** |
+| 1.8 MB on 9, an estimate for a service's own cells | 0.3, 0.4 | 3.1, 2.8 |
+| The same, with receive buffers of 64 KB | 0.4, 0.3 | 2.0, 2.3 |
+
+So the bursts could explain most of the towns' tail, and holding less of the top removes most of that. Small buffers would gain under a millisecond more and slow every fetch, so they were not built.
 
 ## What does not hold lookups up
 

@@ -12,7 +12,14 @@ So half of all questions for that region went to the slow one, and a request's t
 | What does the slow one ask about? | The others keep its run for a second longer, and for all the time that the cluster has stopped. | Letting go as before would make its far lookups begin again and again. |
 | A stall that begins after the question | Verdicts are asked of the twin too after 25 ms, if that one looks quicker. | Doing so for lookups. Their limit has passed by then, and it would double the costliest work under overload. |
 
-This has been tested for exactness, but its gain has not been measured.
+One client sent a forwarded lookup and a row of traffic in turns for 6 s, while one of the region's two services was stopped for 200 ms in every 300. Each cell is one run, on busy cores, and nothing failed.
+
+| Requests over 100 ms | The first twin is starved | The second |
+|---|---|---|
+| Before | none in 561 turns, since the asker kept to the other | 15 lookups and 5 acknowledgements in 160 |
+| After | 1 lookup in 638 | 2 lookups in 781 |
+
+So a lookup still meets the slow twin whenever that is tried again. Whether that spoils a p99 at full size is not known.
 
 ## A new service
 

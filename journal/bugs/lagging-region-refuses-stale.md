@@ -16,6 +16,8 @@ half a second later. The late one can catch up only from the cluster.
 | The late service catches up from its neighbours | They do not hold its region's rows. |
 | Join parts from different runs | The route would be right for no run. |
 
+**A second service for each region** narrows it. The others then ask the one that is not behind, and [keep the late one's run](../slow-and-new-services.md) through an outage if it is under a second late.
+
 **Also seen,** once, with two of three nodes killed: the late service caught up, yet one of four lookups kept getting that 429. It was not traced.
 
 **Why one of two promises must give.** Once the healthy service has answered at run *r* + 15, the late region's rows of that run exist only on the stopped nodes. So it can answer a route into that region
