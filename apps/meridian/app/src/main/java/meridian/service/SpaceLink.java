@@ -345,8 +345,18 @@ final class SpaceLink implements AutoCloseable {
         (space, tuples) ->
             saver.save(space.checking(call::requireTimely).until(call::isGivenUp), tuples);
     Open now = opened();
-    return now.currency()
-        .whenTrusted(new Writer(now, call.idempotencyKey(), translator, runner, timely)::write);
+    var writer = new Writer(now, call.idempotencyKey(), translator, runner, timely);
+    return large
+        ? giveWay(now).thenCompose(_ -> now.currency().whenTrusted(writer::write))
+        : now.currency().whenTrusted(writer::write);
+  }
+
+  private static CompletableFuture<Boolean> giveWay(Open now) {
+    Mirror mirror = now.mirror();
+    return now.backlog()
+        .giveWay(
+            mirror.latest().version(),
+            (run, patience) -> mirror.atLeast(run, patience).thenApply(MirrorView::version));
   }
 
   /** Runs a large job for a writer, on the latest run. */
