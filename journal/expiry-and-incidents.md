@@ -63,4 +63,8 @@ The rest are single runs on 10 million edges, with three nodes and a service on 
 | A dump of 5 million with a `ttl` of 40 s | the last was gone 40.1 s after the command's end |
 | 5 million that all fell due while all nodes were down | gone 16.5 s after `cluster up` returned, which misses the 15 s |
 
-In the last case cold nodes repair the whole map in one run. It was not measured with more cores.
+In the last case cold nodes repair the whole map in one run.
+
+Later, with [stated marks in place](storms.md), the same five million were gone after 10.3 s on about five of eight busy cores. The compiler took 46% of the nodes' time, and their workers 39%, in code that was not yet compiled.
+So most of the delay does not grow with the dump. On 32 cores `tools/storms.sh outage` undid a dump of 25 million in 9.2 s, in one run; its first few seconds' speeds may have ended before the outage.
+Nothing in the path of an expiry was redesigned, and the time still depends on the cores.

@@ -42,3 +42,15 @@ Two rows have one run here, because during the other the virtual machine waited 
 
 A pace of eight times the last run's length was meant to keep a light load fresh. It behaved just like the fixed one, even at 5,000 a second: a longer wait gathers a longer run, which asks for a longer wait,
 until the limit ends that. The factor is now four. Both variants are `RunPace.LENGTHS_APART`; a large value gives the fixed pace.
+
+## The pace as shipped
+
+One run of `tools/storms.sh pace` on 32 quiet cores: 50 million edges with shuffled ids and two far hubs, 40,000 updates and 50,000 lookups a second, and 12 s for each row.
+
+| | Nodes' cores | Each second's freshness p99, ms | Acknowledgement p99 |
+|---|--:|---|---|
+| Four lengths, at most 250 ms | 3.7 | 430 to 518 | 22 to 59 |
+| With 5,000 more lookups a second that are not `stale=ok` | 6.1 | 156 to 288 | 19 to 39 |
+
+Such lookups end the pace altogether, so it is worth 2.4 cores. They waited 142 ms at the median and 469 at p99, from a client in Python whose own queue is included.
+Once the load had ended, a closure showed after 15.8 ms at the median of 50, and 29.6 at p99. Its edge was one of a random street, so it need not have reached the root.

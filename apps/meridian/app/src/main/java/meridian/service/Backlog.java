@@ -1,9 +1,9 @@
 package meridian.service;
 
-import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
