@@ -24,6 +24,8 @@ class StandbyLinksTest {
     var writes = new SteadyWrites(script);
     script.finish();
     script.runFor(HostTimings.STANDBY_KNOCK_MILLIS * MILLIS);
+    // The client opens its own connections with the first writes.
+    long[] _ = writes.freshnessMillis(2 * SECONDS);
     long calmMillis = worstMillis(writes);
 
     script.leader(script.partition(0)).kill();

@@ -247,6 +247,8 @@ final class RaftLeader {
     MemberProgress follower = find(node);
     if (follower != null && node != raft.self) {
       follower.probeDue = true;
+      // The word to take over may be lost too, or have come while it knew of no leader.
+      successorTold &= !follower.equals(successor);
     }
   }
 
@@ -414,6 +416,8 @@ final class RaftLeader {
     }
     if (successor != null && ++handoverTicks > HANDOVER_TICKS) {
       successor = null;
+    } else if (successor != null && successorTold) {
+      probe(successor.node);
     }
     askLaggardsToAbstain();
     noQuorumTicks = hasQuorum() ? 0 : noQuorumTicks + 1;

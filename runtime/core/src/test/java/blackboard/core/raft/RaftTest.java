@@ -126,6 +126,25 @@ class RaftTest {
   }
 
   @Test
+  void aSuccessorThatHadGivenUpOnItsLeaderIsToldAgainAtOnce() {
+    stage.node(3).raft.peerLost(1);
+    first.raft.transferLead(3);
+    stage.talk(1, 2, 3);
+    first.raft.peerFound(3);
+    stage.talk(1, 2, 3);
+    assertThat(stage.node(3).raft.isEstablished()).isTrue();
+  }
+
+  @Test
+  void aLostWordToTakeOverIsRepeatedAtTheNextTick() {
+    first.raft.transferLead(3);
+    stage.loseAll();
+    first.fireTimers();
+    stage.talk(1, 2, 3);
+    assertThat(stage.node(3).raft.isEstablished()).isTrue();
+  }
+
+  @Test
   void aHandoverThatGetsNoAnswerIsGivenUp() {
     first.raft.transferLead(3);
     stage.pass(1, 2);
