@@ -23,3 +23,75 @@ Freshness was 598 ms at the median, **2,458 at the p99** and 3,752 at worst. No 
 | 159 | nothing known | 645 | no run was cut |
 
 The coordinator asks again every 450 ms at this size, so these look like lost messages. Nodes also called themselves slow 610 times, and handed over their leads.
+
+## Handshakes
+
+That guess did not fit: the waits did not end at multiples of 450 ms. The simulator, in which a connection opened as fast as a frame travels, had never shown them either.
+But three of the five held a handover by one of the first thirty nodes, which probably led the partitions to which 32 others report. And only 27 and 33 nodes had a link to two that left, where the grid allows 62.
+
+So a new leader had to open dozens of TLS links, [two at a time](thirty-machines.md#tls), while every run waited. Now the nodes of a busy large cluster keep *standby links* (`host.StandbyLinks`):
+to their row and column, and to the leaders that report to any group of which they hold a replica.
+
+These are 48 simulated nodes that route through relays, with 48 partitions of the tests' `Pyramid` under `SteadyWrites`. A hop takes about 2 ms, a sync 5, and a connection 30 more.
+Each cell is the worst freshness in ms around each of three events, from one seed. The third drain is of the coordinator's node. A calm spell had 315 to 400.
+
+| | Drains | Joins |
+|---|---|---|
+| Before | 324, 399, **1,014** | 450, **878**, 508 |
+| Standby links, opened within 30 s | 393, 398, **897** | 479, 347, **954** |
+| And a node asks for no lead until it has tried them (another seed, after other faults) | 407, 414, 410 | 416, 418, 437 |
+
+The second row failed because a new replica takes the lead within seconds. Three smaller changes came with it, and have no figures of their own.
+Posts avoid a node that the map calls down or gone, since one was sent to a node that had left 75 s before. A node that drains or stops is no relay.
+And the grid's width is a power of two, since a join past any square number used to replace nearly every link. That still happens at 128 and 512 slots.
+
+| Not built | Why |
+|---|---|
+| Open more links at once | The handshakes would still be on the run's path, and they once stalled a cluster for good. |
+| Send through the old leader meanwhile | It may be dead or slow, and two paths reorder reports. |
+| Keep posts until a receipt, and route them again when a link fails | No wait that was traced needed it. |
+
+## Beats are most of the packets
+
+Among 200 simulated nodes, each sent these frames a second, at four runs a second:
+
+| Beats | Entries and their answers | Notices of commits | Probes and reports | Chunks and their acknowledgements |
+|--:|--:|--:|--:|--:|
+| 243 | 43 | 18 | 23 | 10 |
+
+One real machine agreed: it used 2.9 cores and sent 11,000 packets a second without traffic, and 3.7 and 12,500 with it. So idle partitions cost little beside idle links, and standby links add to those.
+
+Now a link between nodes that share no group beats slowly while it carries nothing. A frame brings the next beat forward, and its sender counts on that, so a dead relay is doubted soon after its first use.
+But until the slow beat is missed, each stage may meet that relay on another link. On the 48 nodes:
+
+| Idle beat, ms | A node's beats a second | Worst freshness after a power cut, ms |
+|---|--:|---|
+| 200, as before | 143 | 472 to 733, in 24 cuts |
+| **600** | 101 | 509 to 773, in 24 |
+| 1,000 | 92 | 492 to 929, in 24; 1,367 once in an earlier run |
+
+## The second run on machines
+
+The same load and churn ran on thirty other machines, with both changes and an hour of other work. Their hosts stole up to 40% of a machine's time. Each column is one run.
+
+| | Before | After |
+|---|--:|--:|
+| Freshness p50, **p99** and worst, ms | 598, **2,458**, 3,752 | 643, **1,417**, 2,277 |
+| Times that the coordinator stood still for over 0.6 s | 5 | 1 |
+| A usual run, ms | 350 | 378 |
+| The median machine's busy cores | 4.0 | 4.3 |
+| Its packets a second | 13,800 | 16,300 |
+
+No request failed, and 108 checked answers were exact. **The p99 still misses 1 s, and the packets rose.** One node had 71 links, so the slower beat probably only paid for part of the new ones.
+
+The one stall took 1,250 ms, just as a drain was ordered. By the logs, that was chance: a slow node began to hand over just as its followers gave it up for a moment. A follower without a leader ignores the word to take over,
+and a leader serves nobody until it abandons a handover, after 1.2 s. Now it repeats the word at each tick, and whenever messages may have been lost. That has not run on machines.
+
+A trial with 84 real nodes and TLS on one machine showed nothing. Other work filled its cores, nodes waited for a processor 97% of the time, and runs took tens of seconds. No run of the old build under traffic was made to compare.
+
+## What is left
+
+39 of the 165 seconds had a p99 over 1 s, and only four of them were near that stall. In the others, ordinary runs were slow: each of five stages waits for the slowest of its leaders,
+on machines that are half busy before any work. The top tier's first stage took about 120 ms, for 75 in the first run, which was not explained.
+
+Two cuts were not tried. Links that carry only the map's calls beat every 50 ms, as partners do, which is roughly an eighth of all beats. And partners could beat half as often, which would double the time to notice a dead machine.
