@@ -23,3 +23,10 @@ Each service read the whole index. One then held the space, and read again every
 `PlaceCode` also demands that every record in the type only stores its fields, so the new program cannot refuse a stored tuple. Whatever cannot be followed is tried as before.
 
 `ReleasedSpaceTest` fails if a change to Meridian's records brings the hold back.
+
+## Result
+
+In one run each, the worst freshness at `cluster finalize` fell from 3,277 to 1,303 ms, and acknowledgements' p99 from 1,163 to 63. One second still missed the goal of 1,000.
+
+That rest is probably cold code, since all nodes begin on newly loaded classes at the same moment. A node could practise the program on its followers while it tries it, as it does before it takes a lead.
+It would have to keep those classes for the deploy. That was not built.

@@ -21,6 +21,8 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 |---|---|
 | Keyed calls need the control group | [For 16 minutes after a deploy that holds the space](bugs/jar-from-one-node.md), if the key's home is lost too. |
 | A majority of emptied disks goes unnoticed | This is outside the guarantees. The group goes on from the remaining voter, which may lack commits, and begins no era. A vote could say that its log is empty, and a candidate could then wait for `--accept-data-loss`. But a voter that never got its first entries looks the same, so the log would also have to record who has held any. |
+| Finalizing makes updates 1.3 s stale | [The new rules probably start cold](a-deploy-without-a-hold.md#result). |
+| A node that loses 25% of its packets stalls runs for up to 2.9 s | [Its verdict takes over 2 s](the-fault-table.md#what-worked). |
 | A regrouping lacks room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
 | `repair cell` is parked for its memory | Seen on changed builds only. `CellSize.taskBytes` seems to leave out the old weights and second copies of the children's cliques. |
 

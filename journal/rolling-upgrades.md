@@ -59,7 +59,24 @@ The first roll from 0.4.0 therefore still costs an election for each node. The n
 
 Nine more rolls, on a machine that was busier still, had updates up to 3.3 s stale. The worst came when `cluster roll` stopped a node while the one before was
 still judged slow: it waited for leads to return, and a slow node is owed none. It now waits for that verdict to end too. The other peaks, of 1 to 2.3 s, came as a cold process took its leads back, and remain.
-One earlier roll from 0.4.0 had a stall of 5.6 s, whose logs were not kept; fourteen more rolls did not repeat it. None of this has been run at 40,000 updates a second.
+One earlier roll from 0.4.0 had a stall of 5.6 s, whose logs were not kept; fourteen more rolls did not repeat it.
+
+## At 40,000 updates a second
+
+Two runs used 32 cores, 50 million edges and two services. Their steps were shorter than the manual's 240 s, but each roll took about 30. No request failed and no checked answer was wrong.
+The first ran out of time after its last step had been judged, so its bank was not audited.
+
+| Step | 6bbaedf5, 90 s: freshness p99, worst | Acknowledgements, pairs: p99 | With [no hold](a-deploy-without-a-hold.md), 55 s: freshness | Acknowledgements, pairs |
+|---|--:|--:|--:|--:|
+| Forward | 627, 963 | 118, 77 | 561, 909 | 202, 6 |
+| Back | 303, 414 | 62, 107 | 362, 500 | 59, 10 |
+| Forward again | 561, 811 | 183, 204 | 684, 999 | 220, 169 |
+| Finalizing | 2,523, 3,277 | 1,163, 176 | 893, 1,303 | 63, 72 |
+
+The second run also had other changes, above all to lookups, and its processors waited for their host nearly four times as long.
+
+We expected peaks as cold nodes took their leads back, but with spare cores those stayed under 700 ms. The peaks of a roll came as a node of 0.4.0 stopped, since that hands nothing over.
+The way back, in which this release stops, had none. The slow lookups were not traced.
 
 ## What else it found
 

@@ -62,7 +62,8 @@ These are the longest stalls of freshness, in seconds, with one figure for each 
 | `rolling-restart` | 2.9 |  | 0.9 |
 | `overload-30x` | 10.6 | 2.6 |  |
 
-`deaf` and `mute` came just after the heavy loss in the last column, and a node whose beats were late earns up to 1.6 s of patience for a minute. The same made `zone-cut` take 1.8 s after `flap`.
+`deaf` and `mute` came just after the heavy loss in the last column, and a node whose beats were late earns up to 1.6 s of patience for a minute. `zone-cut` likewise took 1.8 s after `flap`.
+On a fresh cluster of the last build, the three took 0.7, 0.9 and 0.5 s. There `grow-and-drain` took 0.4 s, and `clean-reboot-beside-dead` 4.2 s while other work overloaded the cores.
 
 **A loss of 25% still misses the goal** in two runs of three. The verdict takes over 2 s, and the handover must cross the same links.
 
