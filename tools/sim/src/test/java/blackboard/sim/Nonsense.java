@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Makes messages of any type that are well formed and absurd, and damages their bytes. */
@@ -62,6 +63,7 @@ record Nonsense(Dice dice) {
       case "boolean" -> Boolean.valueOf(dice.nextBoolean());
       case "String" -> dice.pick(TEXTS);
       case "byte[]" -> bytes();
+      case "long[]" -> LongStream.generate(this::number).limit(dice.nextInt(3)).toArray();
       default -> record(plain);
     };
   }
