@@ -8,3 +8,83 @@
 2. What sets the lookups' tail, and what causes the spikes?
 3. Do 56 machines keep every limit for ten minutes while one dies and another joins?
 4. What gives way first on the way to ten times the load?
+
+## The machines
+
+All runs had TLS, three replicas, 256 partitions and a new graph, on virtual machines of a shared farm. Each build had a patch that printed the coordinator's steps, and no other.
+A round trip took 2 ms. Each node had 24 GB of disk, which gives a capacity of 5.9 GB, so the disk and not the heap made it 39 nodes. They were 80% full, and used under one core each.
+
+**The farm's hosts took time from the machines.** The median machine lost 3 to 6%. In most seconds some machine lost over 30%, and one lost 70% for half a minute. That turned out to set every tail.
+
+## The first run: where the time goes
+
+fd112314, on 39 nodes of 6 cores and 16 regional services of 8. A node's machine was destroyed after 110 s. No answer was checked. Delays are p50 / p99 in ms.
+
+| Updates a second | Freshness | Acknowledgements | Origins | Pairs | Across the country |
+|---|---|---|---|---|---|
+| 40,000 for 210 s | 807 / 1,917 | 33 / 121 | 2.7 / 20.2 | 2.9 / 27.4 | 11.4 / 74 |
+| 120,000 for 50 s | 1,155 / 1,581 | 52 / 164 | 7.7 / 51 | 8.1 / 66 | 22 / 162 |
+
+Here are the mean lengths of a run's stages, in ms, with those of the later runs.
+
+| | Doors | Levels 0–2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | The median run |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| first run, 40,000, its first seconds | | 60 | 41 | 58 | 85 | 77 | 83 | 136 | 167 | 202 | 77 | 1,050 |
+| the same, two minutes on | | 37 | 22 | 36 | 58 | 53 | 50 | 62 | 64 | 66 | 49 | 509 |
+| first run, 120,000 | | 59 | 39 | 56 | 106 | 91 | 78 | 104 | 119 | 123 | 80 | 882 |
+| second run, 40,000 | 19 | 40 | 30 | 43 | 77 | 50 | 50 | 37 | 52 | 55 | 19 | 459 |
+| second run, 400,000 | 42 | 103 | 58 | 68 | 167 | 127 | 90 | 122 | 146 | 135 | 76 | 1,103 |
+
+- A stage with almost no work takes 25 ms: a commit and two hops, for the slowest of its partitions. So half of a warm run is fixed.
+- Slow runs feed themselves. A longer run gathers more changes, and wide cells then fell back to recomputing everything. [Tiles](wide-cells-in-tiles.md) ended that fallback.
+- Each service received 28 MB of patches a second. It now [follows only the cells above its region](following-the-top.md).
+- A request was saved by some 25 partitions, so any node's pause was in the acknowledgements' tail.
+- The services' lookup p99s ran from 13 to 48 ms, and the worst was on the machine that lost most time.
+- Every second service had `shmem_enabled` set to `advise`, and `-XX:+UseTransparentHugePages`. Those eight were warm after 35 to 43 s, and the others after 65 to 83.
+
+## Doors for a tall graph
+
+Six tiers had no doors, since their chain was long already. They now have a seventh tier, which costs 19 ms.
+
+| Option | Verdict |
+|---|---|
+| Twelve doors on a sixteenth of the partitions, as in three tiers | A request would still wait for twelve nodes. |
+| A first tier of four partitions | That tier also holds the pages of ids, which would make replicas of over a gigabyte. |
+| **A sixteenth, with the doors on three of its partitions** | Chosen. They took 400,000 rows a second, with a median acknowledgement of 46 ms. |
+
+Only the last was built. **The guess that doors would shorten the usual acknowledgement was wrong:** its median stayed at 32 ms.
+
+## Several drivers
+
+The first driver used to send all the traffic, since only it knew which edges had requests open. Now each driver owns every N-th of 64N spans of edges, and hands its saved rows to the first at the end.
+Owning edges by their hash would have cut every stretch of road into N pieces, and so changed the workload.
+
+## The second run
+
+3046aaba had doors, tiles, and services that follow less. It ran for 600 s on 39 nodes of 5 cores and 16 services; a machine was destroyed at 200 s and another joined at 400.
+**It failed all four limits.** Freshness was 664 / 1,229, and acknowledgements 32 / 229. Lookups had a median of 3.3 ms and a p99 of 11 s,
+because one of four drivers lost 70% of its time and fell 186,000 lookups behind. One lookup in 30 million was refused. All 1,678 checked answers were exact, 50 of them across the country.
+
+The table sorts the 600 seconds by the most time that any service's or driver's machine lost in them, and gives the median of those seconds' p99s.
+
+| The worst machine lost | Seconds | Freshness | Acknowledgements | Lookups |
+|---|--:|--:|--:|--:|
+| under 20% | 48 | 795 | 56 | 9.8 |
+| 20 to 30% | 106 | 842 | 63 | 13.6 |
+| 30 to 40% | 135 | 811 | 71 | 18.3 |
+| 40 to 50% | 100 | 840 | 85 | 31 |
+| over 50% | 211 | 897 | 145 | 67 |
+
+Sorted by the worst node instead, freshness goes from 741 to 971. Choosing quiet machines beforehand would not help, since the losses move from one machine to another within minutes.
+
+### Ten times the load
+
+The same nodes then got 32 more services, three for each region, and 20 drivers: 87 machines without the drivers. They carried **400,000 updates and 500,000 lookups a second** for 50 s, and no request failed.
+Freshness was 1,581 / 2,261 and acknowledgements 46 / 246. Lookups had a median of 9 ms and a p99 of 12 s, nearly all of it in drivers' own queues. No answer was checked, and no machine died.
+Nodes were a third busy and services half. So throughput is not the limit; the length of the chain is. Level 5 was the longest stage, with eight cells of 11 to 15 ms on each partition.
+
+### What changed next
+
+- Levels 5 and 6 have 32 partitions, not 16.
+- A tall graph's pace is 125 ms. A row waited up to 250 ms for its run, which suits a chain of 150 ms and not one of 500.
+- Eight regions with two services each replace sixteen with one, on the same machines. The driver's balancer and [the services themselves](slow-and-new-services.md) prefer the quicker of the two.
