@@ -72,7 +72,7 @@ But until the slow beat is missed, each stage may meet that relay on another lin
 
 ## The second run on machines
 
-The same load and churn ran on thirty other machines, with both changes and an hour of other work. Their hosts stole up to 40% of a machine's time. Each column is one run.
+The same load and churn ran on thirty other machines, with both changes and some unrelated ones. Their hosts stole up to 40% of a machine's time. Each column is one run.
 
 | | Before | After |
 |---|--:|--:|

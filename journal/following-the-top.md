@@ -28,7 +28,7 @@ The first version took every vertex to be at home in a leaf. A cut's vertices ar
 | The labels that come in give a bound before the common cells are swept | The old bound needed a step below on both sides, which a far start no longer has. |
 | A path's passages are asked for together | Each is treated as not found, so the search goes on to any other candidate. If nothing at hand has the hop, it leaves a gap for the first region that does. A hop of no time still waits, since it must be the lowest. |
 
-None of these was timed alone. In the next run at two billion edges, on other machines and with other work too, the median across the country was 8.0 ms instead of 11.4.
+None of these was timed alone. In the next run at two billion edges, on other machines and with other changes too, the median across the country was 8.0 ms instead of 11.4.
 
 ## Patching without encoding
 

@@ -11,10 +11,10 @@
 
 ## The machines
 
-All runs had TLS, three replicas, 256 partitions and a new graph, on virtual machines of a shared farm. Each build had a patch that printed the coordinator's steps, and no other.
+All runs had TLS, three replicas, 256 partitions and a new graph, on virtual machines whose hosts were shared. Each build had a patch that printed the coordinator's steps, and no other.
 A round trip took 2 ms. Each node had 24 GB of disk, which gives a capacity of 5.9 GB, so the disk and not the heap made it 39 nodes. They were 80% full, and used under one core each.
 
-**The farm's hosts took time from the machines.** The median machine lost 3 to 6%. In most seconds some machine lost over 30%, and one lost 70% for half a minute. That turned out to set every tail.
+**The hosts took time from the machines.** The median machine lost 3 to 6%. In most seconds some machine lost over 30%, and one lost 70% for half a minute. That turned out to set every tail.
 
 ## The first run: where the time goes
 

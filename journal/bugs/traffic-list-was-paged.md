@@ -1,6 +1,6 @@
 # A list of traffic that seemed wrong was only paged
 
-During kills and a move to doors, one `GET /v1/traffic` differed from a tester's model on 61 edges. That checker ignored `next`, and a page ends after 250 ms.
+During kills and a move to doors, one `GET /v1/traffic` differed from a checker's model on 61 edges. That checker ignored `next`, and a page ends after 250 ms.
 
 We repeated the test with a checker that follows `next`, and judges each page at its own run. Nodes and services were killed and maps released meanwhile, with plain and regional services.
 
