@@ -57,8 +57,12 @@ class DealerTest {
   @ParameterizedTest
   @ValueSource(ints = {4, 8, 16})
   void theWidestCellsOfALevelGetAPartitionEach(int cells) {
+    checkWidestCells(Schema.of(new TallMeridian(), null), cells);
+    checkWidestCells(Schema.of(new TallMeridianWithDoors(), null), cells);
+  }
+
+  private static void checkWidestCells(Schema schema, int cells) {
     int vertices = 700_000_000;
-    Schema schema = Schema.of(new TallMeridianWithDoors(), null);
     var dealer = new Dealer(schema.layout().table(256), vertices, CellTree.Sizes.USUAL);
     assertThat(
             IntStream.range(0, cells)
