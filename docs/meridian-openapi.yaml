@@ -391,6 +391,8 @@ paths:
                   warm: { type: boolean }
                   region: { type: string, description: "I/N, if it holds one region." }
                   warning: { type: string, description: "What to do, if the cache cannot hold its share." }
+                  space: { type: string }
+                  cluster: { type: string, description: "The cluster's id." }
                   pid: { $ref: "#/components/schemas/Whole" }
                   cpu_seconds: { type: number }
         default: { $ref: "#/components/responses/Error" }

@@ -1,6 +1,7 @@
 """What Kafka may forget or lose while a connector is away. It must go on exactly, or refuse."""
 
 import signal
+import time
 
 from events import connector
 from rig import HERE, Process, Rig, require, say, until
@@ -46,6 +47,18 @@ def check_reading(rig: Rig) -> None:
     positions(rig, 5)
     read_until(rig, 115)
 
+    say("the topic is made again, and outgrows the position of a paused reader")
+    paused = reader(rig)
+    positions(rig, 5)
+    until("it has read them", lambda: stored(rig) == 120)
+    paused.child.send_signal(signal.SIGSTOP)
+    rig.admin("delete", "source")
+    rig.admin("create", "source", 1)
+    positions(rig, 30)
+    paused.child.send_signal(signal.SIGCONT)
+    paused.require_refusal("made again")
+    read_until(rig, 150)
+
     say("another connection uses the group")
     other = connector(rig, "mishap-other", "in", "Event", "source", "--group", "in")
     other.require_refusal("Use another --group")
@@ -56,6 +69,21 @@ def check_reading(rig: Rig) -> None:
     reader(rig).require_refusal("deleted or lost")
     rig.admin("forget-group", "in")
     reader(rig).require_refusal("deleted or lost")
+
+
+def check_rivals(rig: Rig) -> None:
+    say("two connections get their first partitions of one group together")
+    rivals = [
+        connector(rig, f"rival-{kind}", "in", kind, "late", "--group", "rivals")
+        for kind in ("Event", "Position")
+    ]
+    time.sleep(8)
+    rig.admin("create", "late", 4)
+    until("one is refused", lambda: any(it.child.poll() for it in rivals))
+    winner, loser = sorted(rivals, key=lambda it: it.child.poll() or 0)
+    loser.require_refusal("Use another --group")
+    until("the other has all", lambda: "late-0, late-1, late-2, late-3" in winner.log.read_text())
+    winner.stop(signal.SIGTERM)
 
 
 def check_writing(rig: Rig) -> None:
@@ -95,5 +123,6 @@ def check_mishaps(rig: Rig) -> None:
     rig.blackboard("deploy", *SPACE, HERE / "Echo.java")
     rig.admin("create", "source,sink", 1)
     check_reading(rig)
+    check_rivals(rig)
     check_writing(rig)
     say("mishaps: all held")

@@ -39,7 +39,12 @@ class Forwarding(BaseHTTPRequestHandler):
         require(len(body) == int(self.headers["Content-Length"]), "the reader was killed")
         while self.server.before_next:
             self.server.before_next.pop()()
-        key = {"Idempotency-Key": self.headers["Idempotency-Key"]}
+        self.forward(body, {"Idempotency-Key": self.headers["Idempotency-Key"]})
+
+    def do_GET(self) -> None:
+        self.forward(None, {})
+
+    def forward(self, body: bytes | None, key: dict[str, str]) -> None:
         try:
             reply = HTTP.open(urllib.request.Request(self.server.service + self.path, body, key))
         except urllib.error.HTTPError as error:

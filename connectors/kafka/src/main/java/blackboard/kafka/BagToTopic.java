@@ -55,7 +55,7 @@ final class BagToTopic {
 
   /** After any failure only a new producer can learn how the last transaction ended. */
   private void serve(OwnedPartition lane) {
-    connection.claim(lane);
+    lane.claim(connection.identity());
     while (true) {
       try {
         sendWithNewProducer(lane);

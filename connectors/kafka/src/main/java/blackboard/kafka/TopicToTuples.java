@@ -7,6 +7,7 @@ import blackboard.client.transport.Futures;
 import blackboard.node.data.TupleJson;
 import blackboard.program.Schema;
 import blackboard.topics.Brokers;
+import blackboard.topics.GroupNote;
 import blackboard.topics.OwnedPartition;
 import blackboard.topics.RecordBatch;
 import blackboard.topics.RejectedTopic;
@@ -17,8 +18,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,24 +37,24 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
 
     Worker(OwnedPartition partition) {
       this.partition = partition;
-      // A topic that is made again under its name counts from 0, and has another id.
-      Uuid topic = partition.insist(() -> brokers.describe(connection.topic())).topicId();
       source =
           "kafka %s %d %s %s"
-              .formatted(topic, partition.id.partition(), connection.type(), connection.group());
+              .formatted(
+                  partition.topicId,
+                  partition.id.partition(),
+                  connection.type(),
+                  connection.group());
     }
 
     void run() {
       long saved = insist(Appender::savedBelow);
       // Kafka forgets a group that has been away for days, and the space does not.
-      if (saved > partition.inherited.map(OffsetAndMetadata::offset).orElse(0L))
-        partition.startAt(saved);
+      if (saved > partition.inherited.map(GroupNote::offset).orElse(0L)) partition.startAt(saved);
       else partition.start();
-      connection.claim(partition);
-      String note = connection.identity();
+      partition.claim(connection.identity());
       while (true) {
         RecordBatch records = partition.next();
-        partition.done(insist(to -> save(records, to)), note);
+        partition.done(insist(to -> save(records, to)), "");
       }
     }
 

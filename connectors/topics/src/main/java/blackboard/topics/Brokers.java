@@ -18,8 +18,10 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -119,6 +121,11 @@ public final class Brokers implements AutoCloseable {
   public TopicDescription describe(String topic) {
     return Objects.requireNonNull(
         await(admin().describeTopics(List.of(topic)).allTopicNames()).get(topic));
+  }
+
+  @Nullable OffsetAndMetadata committed(String group, TopicPartition partition) {
+    return await(admin().listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
+        .get(partition);
   }
 
   /**

@@ -9,7 +9,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
@@ -29,13 +31,21 @@ public final class OwnedPartition {
 
   private static final long RETRY_MILLIS = 500;
 
+  private static final long CLAIM_POLL_MILLIS = 100;
+
   public final TopicPartition id;
 
-  /** What the group had committed when this process got the partition. */
-  public final Optional<OffsetAndMetadata> inherited;
+  /** A topic that is made again under its name counts from 0, and has another id. */
+  public final Uuid topicId;
 
+  /** What the group had committed when this process got the partition. */
+  public final Optional<GroupNote> inherited;
+
+  private final Brokers brokers;
+  private final String group;
   private final Notices notices;
   private final ArrayDeque<ConsumerRecord<byte[], byte[]>> waiting = new ArrayDeque<>();
+  private String purpose = "";
   private long waitingBytes;
   private long doneOffset;
   private long fetchedOffset;
@@ -50,11 +60,59 @@ public final class OwnedPartition {
   private boolean isCommitting;
 
   OwnedPartition(
-      TopicPartition id, Optional<OffsetAndMetadata> inherited, long offset, Notices notices) {
+      Brokers brokers,
+      String group,
+      TopicPartition id,
+      Uuid topicId,
+      Optional<GroupNote> inherited,
+      long offset,
+      Notices notices) {
+    this.brokers = brokers;
+    this.group = group;
     this.id = id;
+    this.topicId = topicId;
     this.inherited = inherited;
     this.notices = notices;
     doneOffset = offset;
+  }
+
+  /** Notes what the group is for. Sharing it with another purpose would split the records. */
+  public void claim(String purpose) {
+    String known =
+        purposeIn(inherited)
+            .orElseGet(() -> id.partition() == 0 ? purpose : awaitFirstPartitionsPurpose());
+    if (!known.equals(purpose)) {
+      throw new KafkaException(
+          "the group %s has served %s, and this is %s. Use another --group; after a restore, see docs/kafka.md"
+              .formatted(group, known, purpose));
+    }
+    this.purpose = purpose;
+    announce(inherited.map(GroupNote::text).orElse(""));
+  }
+
+  /** Rivals that join a new group together each get some partitions, so one must decide for all. */
+  private String awaitFirstPartitionsPurpose() {
+    var first = new TopicPartition(id.topic(), 0);
+    while (true) {
+      Optional<String> known =
+          purposeIn(insist(() -> GroupNote.read(brokers.committed(group, first), topicId)));
+      if (known.isPresent()) return known.get();
+      requireSameTopic();
+      sleep(CLAIM_POLL_MILLIS);
+    }
+  }
+
+  private static Optional<String> purposeIn(Optional<GroupNote> note) {
+    return note.map(GroupNote::purpose).filter(it -> !it.isEmpty());
+  }
+
+  /** Kafka's consumer keeps its position in a topic that is made again, and so skips records. */
+  private void requireSameTopic() {
+    if (!insist(() -> brokers.describe(id.topic())).topicId().equals(topicId)) {
+      throw new KafkaException(
+          "the topic %s was deleted and made again. Start this again to read the new one"
+              .formatted(id.topic()));
+    }
   }
 
   /** Starts to fetch where the group left off, or else at the oldest record. */
@@ -75,7 +133,13 @@ public final class OwnedPartition {
   }
 
   /** The same, but the batch ends before an offset only if it is full. */
-  public synchronized RecordBatch next(long leastEnd) {
+  public RecordBatch next(long leastEnd) {
+    RecordBatch batch = awaitBatch(leastEnd);
+    requireSameTopic();
+    return batch;
+  }
+
+  private synchronized RecordBatch awaitBatch(long leastEnd) {
     isIdle = true;
     awaitUntil(() ->
         (fetchedOffset > doneOffset && fetchedOffset >= leastEnd) || waitingBytes >= BATCH_BYTES);
@@ -94,12 +158,12 @@ public final class OwnedPartition {
   public synchronized void done(RecordBatch batch, String note) {
     batch.records().forEach(_ -> waitingBytes -= size(waiting.remove()));
     doneOffset = batch.end();
-    wanted = new OffsetAndMetadata(doneOffset, note);
+    wanted = new GroupNote(doneOffset, purpose, note).toStore(topicId);
   }
 
   /** Returns once the group has stored a note. Any later owner inherits it, or a newer one. */
   public synchronized void announce(String note) {
-    var announcement = new OffsetAndMetadata(doneOffset, note);
+    var announcement = new GroupNote(doneOffset, purpose, note).toStore(topicId);
     wanted = announcement;
     awaitUntil(() -> committed == announcement);
   }

@@ -22,6 +22,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -41,21 +42,25 @@ public final class TopicReader {
 
   private record Worker(OwnedPartition partition, Thread thread) {}
 
+  private final Brokers brokers;
+  private final String group;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Consumer<OwnedPartition> work;
   private final Notices notices = new Notices();
   private final Map<TopicPartition, Worker> workers = new HashMap<>();
   private final CompletableFuture<Boolean> ending = new CompletableFuture<>();
 
-  private TopicReader(KafkaConsumer<byte[], byte[]> consumer, Consumer<OwnedPartition> work) {
-    this.consumer = consumer;
+  private TopicReader(Brokers brokers, String group, Consumer<OwnedPartition> work) {
+    this.brokers = brokers;
+    this.group = group;
+    consumer = brokers.consumer(Optional.of(group));
     this.work = work;
   }
 
   /** Runs until the process is asked to stop, and throws what a worker has thrown. */
   public static void follow(
       Brokers brokers, String topic, String group, Consumer<OwnedPartition> work) {
-    var reader = new TopicReader(brokers.consumer(Optional.of(group)), work);
+    var reader = new TopicReader(brokers, group, work);
     var closed = new CompletableFuture<Boolean>();
     Runnable stop =
         () -> {
@@ -141,14 +146,13 @@ public final class TopicReader {
     Set<TopicPartition> fresh = new HashSet<>(consumer.assignment());
     fresh.removeAll(workers.keySet());
     if (fresh.isEmpty()) return;
+    Uuid topicId = brokers.describe(fresh.iterator().next().topic()).topicId();
     Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(fresh, CALL_TIME);
     for (TopicPartition id : fresh) {
-      Optional<OffsetAndMetadata> inherited = Optional.ofNullable(committed.get(id));
+      Optional<GroupNote> inherited = GroupNote.read(committed.get(id), topicId);
       long offset =
-          inherited
-              .map(OffsetAndMetadata::offset)
-              .orElseGet(() -> consumer.position(id, CALL_TIME));
-      var partition = new OwnedPartition(id, inherited, offset, notices);
+          inherited.map(GroupNote::offset).orElseGet(() -> consumer.position(id, CALL_TIME));
+      var partition = new OwnedPartition(brokers, group, id, topicId, inherited, offset, notices);
       workers.put(
           id,
           new Worker(

@@ -159,6 +159,11 @@ public final class Client implements AutoCloseable {
     return directory.known().flatMap(map -> map.space(space)).map(ClusterMap.Space::spec);
   }
 
+  /** The cluster's id, once this client has heard from it. */
+  public Optional<Long> knownCluster() {
+    return directory.known().map(ClusterMap::cluster);
+  }
+
   /** The cluster's level, as far as this client has heard. Any thread may ask, and none waits. */
   public FormatLevel level() {
     return directory.known().map(ClusterMap::level).orElse(FormatLevel.V4);

@@ -1,6 +1,7 @@
 package meridian.command;
 
 import blackboard.topics.Brokers;
+import blackboard.topics.GroupNote;
 import blackboard.topics.OwnedPartition;
 import blackboard.topics.RejectedTopic;
 import blackboard.topics.TopicOptions;
@@ -10,9 +11,9 @@ import java.io.UncheckedIOException;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
+import meridian.graph.BadInputException;
 import meridian.service.SentAt;
 import meridian.service.ServiceClient;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -60,6 +61,7 @@ final class TopicTraffic {
   }
 
   private void work(OwnedPartition partition, RejectedTopic rejected) {
+    partition.claim(destination(partition));
     long leastEnd = outwaitPredecessor(partition);
     partition.start();
     int mostRecords = Integer.MAX_VALUE;
@@ -81,9 +83,26 @@ final class TopicTraffic {
     }
   }
 
+  /** It is the same for all services of one space, and for each of its maps. */
+  private String destination(OwnedPartition partition) {
+    while (true) {
+      try {
+        JsonNode status = client.get("/v1/status");
+        if (!status.has("cluster")) {
+          throw new BadInputException(
+              "upgrade the service at " + client.url() + " to follow a topic");
+        }
+        return "space %s in cluster %s"
+            .formatted(status.path("space").asString(), status.path("cluster").asString());
+      } catch (ServiceClient.UnavailableException e) {
+        partition.retryAfter(e.reason());
+      }
+    }
+  }
+
   /** Returns the offset up to which an earlier owner may have sent rows. */
   private static long outwaitPredecessor(OwnedPartition partition) {
-    var note = NOTE.matcher(partition.inherited.map(OffsetAndMetadata::metadata).orElse(""));
+    var note = NOTE.matcher(partition.inherited.map(GroupNote::text).orElse(""));
     if (!note.matches()) return 0;
     long safeMillis = Long.parseLong(note.group(2)) + SentAt.APART_MILLIS;
     for (long left; (left = safeMillis - System.currentTimeMillis()) > 0; ) {

@@ -102,6 +102,8 @@ public final class Service implements AutoCloseable {
    */
   public record Memory(Consumer<LongSupplier> follow, LongConsumer prepare) {}
 
+  private final Blackboard cluster;
+  private final String space;
   private final Options options;
   private final Optional<WebServer.Security> security;
   private final Optional<TokenFeed> tokens;
@@ -121,6 +123,8 @@ public final class Service implements AutoCloseable {
   public Service(
       Blackboard cluster, String space, Options options, Consumer<String> log, Memory memory)
       throws IOException, InterruptedException {
+    this.cluster = cluster;
+    this.space = space;
     this.options = options;
     security = options.credentials().map(WebServer.Security::ofCluster);
     tokens = security.map(it -> new TokenFeed(cluster.client(), it.keyring()));
@@ -245,6 +249,8 @@ public final class Service implements AutoCloseable {
     status.put("warm", link.isWarm());
     options.region().ifPresent(region -> status.put("region", region.toString()));
     link.cacheWarning().ifPresent(warning -> status.put("warning", warning));
+    status.put("space", space);
+    status.put("cluster", Long.toHexString(cluster.client().knownCluster().orElseThrow()));
     status.put("pid", ProcessHandle.current().pid());
     status.put("cpu_seconds", cpuSeconds());
     return Response.json(status);

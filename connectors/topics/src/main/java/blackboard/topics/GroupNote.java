@@ -1,0 +1,29 @@
+package blackboard.topics;
+
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.Uuid;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a group stores for one partition. Kafka's own tools store only an offset, which leaves both
+ * texts empty.
+ *
+ * @param purpose what the group serves
+ * @param text whatever one owner tells the next
+ */
+public record GroupNote(long offset, String purpose, String text) {
+  /** Empty also if the offset counts the records of an earlier topic with the same name. */
+  static Optional<GroupNote> read(@Nullable OffsetAndMetadata stored, Uuid topic) {
+    if (stored == null) return Optional.empty();
+    String[] lines = stored.metadata().split("\n", 3);
+    return lines.length < 3
+        ? Optional.of(new GroupNote(stored.offset(), "", ""))
+        : Optional.of(new GroupNote(stored.offset(), lines[1], lines[2]))
+            .filter(_ -> lines[0].equals(topic.toString()));
+  }
+
+  OffsetAndMetadata toStore(Uuid topic) {
+    return new OffsetAndMetadata(offset, String.join("\n", topic.toString(), purpose, text));
+  }
+}
