@@ -74,3 +74,20 @@ The second had young collections every 5 s on two threads, in place of every 2 s
 
 Weight trades freshness for lookups, and for acknowledgements too, which pass through the service. `scripts/main-job.sh` now gives the nodes one session's weight together, which is a niceness of 5 for three.
 `cluster up` does not, since only whoever puts a service beside the nodes knows what each needs. The rarer collections showed no gain, and are not kept.
+
+## Ten minutes, and kills
+
+Both ran once at 7971ee89, with a niceness of 5. No request failed, and the 48 and 12 checked answers were exact.
+
+| Run | Freshness p50, p99, worst | Acks | Lookups' p99, p99.9 | Cores: nodes, service, driver | Wait for the host |
+|---|---|--:|---|---|--:|
+| 180,000 for 600 s | 881, **1,507**, 1,786 | **124** | **24**, 52 | 6.0, 14.4, 5.5 | 486 s |
+| 150,000 for 122 s, with kills at 10, 60 and 110 s | 465, **1,221**, 1,622 | 76 | 7.1, 16 | 6.3, 11.5, 4.5 | 3 s |
+
+**We expected 180,000 to hold, and it missed all three limits.** The host was contended, and the niceness then charges the shortage to freshness, as in the first series. One run cannot say how much is the host's.
+So 130,000 is still the highest rate that has held for ten minutes, and the niceness has no passing long run to its name. No rate between the two was run for that long.
+
+The nodes were killed in turn, and each returned 20 s later, or at the end. The worst freshness was 1,622 ms after the first kill, which misses the goal of 1.5 s, and 1,335 and 598 after the others.
+The worst of all came over 30 s after its kill, so it belongs to the node's return and not to the failover. The third node's return was not measured.
+
+What stops 200,000 is the sum: about 27 cores, where the limits have held only up to about 24. A fifth of that is the driver. Moving it to another machine was not tried.

@@ -72,11 +72,11 @@ A profile under traffic, on a generated map of 8 million edges, had three costs 
 
 Three services then shared one load on a busy machine, with 2,000 lookups and 1,000 updates a second each. These are µs of the HTTP thread for each lookup, with its waking and its share of the traffic.
 
-| | By position, in three runs | By id, in one |
+| | By position, in three runs | By id, in two |
 |---|---|--:|
-| Before | 300, 295, 310 | 135 |
-| The bound, and the members | 265, 260, 280 | 125 |
-| Vectors of longs too | 260, 250, 265 | 120 |
+| Before | 300, 295, 310 | 135, 140 |
+| The bound, and the members | 265, 260, 280 | 125, 135 |
+| Vectors of longs too | 260, 250, 265 | 120, 125 |
 
 **The target of 1.5 times plus 40 µs is still missed,** and a higher rate would widen the ratio, since it makes waking cheaper. Of what remains, 29% is snapping, and 31% is finding the length, which a lookup by id does not give.
 Neither was redesigned. The main job by position has still not run at its full size.
