@@ -22,6 +22,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A layout's types are compared as trees, and a program settles what a text cannot](kinds-in-layouts.md)
 - [No record outlives the program that made it](records-made-from-text.md)
 - [Timers at an instant](timers-at-an-instant.md)
+- [A deploy without a hold](a-deploy-without-a-hold.md)
 
 ## Partitions
 
@@ -71,7 +72,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [An unfit node is a dead node](an-unfit-node-is-dead.md)
 - [Proving that a folder is the latest](proving-a-clean-stop.md)
 - [Five replicas from 50 hosts on](five-replicas-by-default.md)
-- [The fault table, and two cures that failed](the-fault-table.md)
+- [The fault table, and the cures that failed and worked](the-fault-table.md)
 
 ## Memory and overload
 
@@ -107,6 +108,9 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Status names bad links and stalled runs](status-tells-the-truth.md)
 - [Named tokens](named-tokens.md)
 - [Reloading certificates](reloading-certificates.md)
+- [A thousand nodes under churn](a-thousand-nodes-under-churn.md)
+- [Nodes that all start alike](creating-a-cluster.md)
+- [What to measure for alerts](alerts.md)
 
 ## Clients
 
@@ -122,6 +126,10 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Why a command takes a third of a second](starting-a-command.md)
 - [Calls that arrive late](calls-that-arrive-late.md)
 - [Storing a keyed write's plan](storing-a-writes-plan.md)
+- [Leases that keep the order at a key](leases-in-order.md)
+- [A topic becomes tuples exactly once](topic-to-tuples.md)
+- [A bag becomes a topic exactly once](bag-to-topic.md)
+- [Following a topic without going back](following-a-topic.md)
 
 ## Meridian's index and maps
 
@@ -146,6 +154,11 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Streets beside the index](streets-beside-the-index.md)
 - [Speaking OSRM](speaking-osrm.md)
 - [Drawing isochrones](drawing-isochrones.md)
+- [A map in columns](a-map-in-columns.md)
+- [Two billion edges within every limit](two-billion-edges-within-limits.md)
+- [Wide cells in tiles](wide-cells-in-tiles.md)
+- [Following the top](following-the-top.md)
+- [Slow and new services](slow-and-new-services.md)
 
 ## Meridian's speed
 
@@ -160,6 +173,10 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [The cost of a position](the-cost-of-a-position.md)
 - [Tables by cell](tables-by-cell.md)
 - [Whole dumps](dumps.md)
+- [Storms: a hub's shutdown, and surges](storms.md)
+- [Spikes in freshness](spikes-in-freshness.md)
+- [What a search waits for](what-a-search-waits-for.md)
+- [Sharing the cores](sharing-the-cores.md)
 
 ## Measuring
 

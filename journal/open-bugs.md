@@ -24,7 +24,6 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | Finalizing makes updates 1.3 s stale | [The new rules probably start cold](a-deploy-without-a-hold.md#result). |
 | A node that loses 25% of its packets stalls runs for up to 2.9 s | [Its verdict takes over 2 s](the-fault-table.md#what-worked). |
 | A regrouping lacks room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
-| `repair cell` is parked for its memory | Seen on changed builds only. `CellSize.taskBytes` seems to leave out the old weights and second copies of the children's cliques. |
 
 ## Where the manual promises less than 0.3.0's, with no proof that it must
 
@@ -54,6 +53,9 @@ In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earl
 | Leases | `lease-born-expired` failed twice at a load of 70 to 90, and passed on each rerun. A completion that is sent back to be dated again may be the cause. |
 | Lasting faults | The rule that a run ends within 5 s leaves out slow disks, and bad links in large clusters, since it failed there. Ten minutes of overload have not been tried for false verdicts; 400 s gave none. |
 | Upgrades | A new control leader ignores a hung 0.4.0 node's report, so during a roll moves to that node wait. One stall of 5.6 s in a roll was not explained. |
+| Large clusters | Standby links may prolong an overload of more than 80 nodes: a trial of 84 on a few cores collapsed, with no older build beside it. A dark machine has not been tried under the slower beats. |
+| Data versions | An accepted loss of the deploy of Meridian's new rules seems to get round `Rules.dataVersion`. |
+| Kafka | One restart of a connector after SIGTERM stalled for 17 s. |
 | Tables | Nobody has tried slow or vanishing readers of a streamed table under heavy traffic. The indexes of segments and the kept lengths are not counted in `--cache-mib`. |
 | Takes | `Sifting` ignores earmarks. A backup may revive a late return that waits behind a removal. |
 
