@@ -23,6 +23,8 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | A majority of emptied disks goes unnoticed | This is outside the guarantees. The group goes on from the remaining voter, which may lack commits, and begins no era. A vote could say that its log is empty, and a candidate could then wait for `--accept-data-loss`. But a voter that never got its first entries looks the same, so the log would also have to record who has held any. |
 | Finalizing makes updates 1.3 s stale | [The new rules probably start cold](a-deploy-without-a-hold.md#result). |
 | A node that loses 25% of its packets stalls runs for up to 2.9 s | [Its verdict takes over 2 s](the-fault-table.md#what-worked). |
+| A partial cut during a change of replicas | Seed 150005112 at 9a187c8d. A group with four voters elects nobody while links are cut. Not traced. |
+| A cut link beside a slow disk | Seed 150016614 at 9a187c8d. A run takes over 5 s. Not traced. The other 19,998 seeds from 150000000 passed. |
 | A regrouping lacks room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
 
 ## Where the manual promises less than 0.3.0's, with no proof that it must
@@ -64,6 +66,7 @@ In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earl
 | Test | What a second reader found loose |
 |---|---|
 | `OverloadTest` | [Slightly, with reason](tests-that-pass-every-time.md#two-tests-that-leaned-on-one-history). |
+| `CreationTest` | It stores no tuples, so nothing checks that two emptied nodes get the third's. |
 | `LostMachineTest` | Its seeds all have quick links. Its bound over a calm run should also meet slow ones. |
 | `MergesAcrossUpgradesTest` | Nothing asserts that some read saw the middle of a deploy. |
 | The simulator's excuses | `Supplied.mayPark`, and an `EXPIRED` that comes too soon. `SerialReplay` trusts any late return that is called void. |
