@@ -11,7 +11,7 @@
 
 ## The machines
 
-All runs had TLS, three replicas, 256 partitions and a new graph, on virtual machines whose hosts were shared. Each build had a patch that printed the coordinator's steps, and no other.
+All runs had TLS, three replicas, 256 partitions and a new graph, on virtual machines whose hosts were shared. Each build was patched only to print the coordinator's steps.
 A round trip took 2 ms. Each node had 24 GB of disk, which gives a capacity of 5.9 GB, so the disk and not the heap made it 39 nodes. They were 80% full, and used under one core each.
 
 **The hosts took time from the machines.** The median machine lost 3 to 6%. In most seconds some machine lost over 30%, and one lost 70% for half a minute. That turned out to set every tail.
@@ -34,6 +34,8 @@ Here are the mean lengths of a run's stages, in ms, with those of the later runs
 | first run, 120,000 | | 59 | 39 | 56 | 106 | 91 | 78 | 104 | 119 | 123 | 80 | 882 |
 | second run, 40,000 | 19 | 40 | 30 | 43 | 77 | 50 | 50 | 37 | 52 | 55 | 19 | 459 |
 | second run, 400,000 | 42 | 103 | 58 | 68 | 167 | 127 | 90 | 122 | 146 | 135 | 76 | 1,103 |
+| third run, 40,000 | 17 | 28 | 21 | 27 | 35 | 28 | 28 | 31 | 35 | 31 | 18 | 293 |
+| third run, 400,000 | 40 | 100 | 59 | 68 | 114 | 87 | 89 | 124 | 146 | 129 | 64 | 1,050 |
 
 - A stage with almost no work takes 25 ms: a commit and two hops, for the slowest of its partitions. So half of a warm run is fixed.
 - Slow runs feed themselves. A longer run gathers more changes, and wide cells then fell back to recomputing everything. [Tiles](wide-cells-in-tiles.md) ended that fallback.
@@ -88,3 +90,37 @@ Nodes were a third busy and services half. So throughput is not the limit; the l
 - Levels 5 and 6 have 32 partitions, not 16.
 - A tall graph's pace is 125 ms. A row waited up to 250 ms for its run, which suits a chain of 150 ms and not one of 500.
 - Eight regions with two services each replace sixteen with one, on the same machines. The driver's balancer and [the services themselves](slow-and-new-services.md) prefer the quicker of the two.
+
+## The third run
+
+dde7b911 had those three changes and [the top's last tuning](wide-cells-in-tiles.md), so their shares are unknown. The graph was `generated:2000000000:56`, with 1,991,938,480 edges.
+There were 39 nodes of 5 cores, 16 services of 8, and three drivers. A node's machine was destroyed at 220 s, and another node joined at 400.
+
+**It kept three limits, and missed that of pairs by half a millisecond.** No request failed. CHECKED
+
+| 600 s, in ms | Limit | p50 | p99 | p99.9 | Worst |
+|---|--:|--:|--:|--:|--:|
+| freshness | 1,000 | 422 | 860 | 1,122 | 1,565 |
+| acknowledgements | 100 | 26 | 83 | 125 | 332 |
+| from origins | 20 | 2.4 | 18.9 | 39 | 212 |
+| pairs | 20 | 2.6 | **20.5** | 42 | 230 |
+| across the country | | 6.9 | 37 | 65 | 168 |
+
+Twelve of the sixteen services had p99s of 14 to 19 ms, and four had 22 to 31. Runs came 7.7 times a second. Every stage took 17 to 35 ms, which is near the fixed cost,
+so the closer pace gained twice: rows wait less, and smaller runs make shorter tasks.
+
+The services had to be started twice. A cache of 15.2 GB did not hold a region of 13.6 GB, since a service fills only three quarters of it, and the driver then refused `--by-region`.
+
+### Ten times the load, again
+
+With 40 more services, seven for each region, and 14 drivers, 95 machines carried 400,000 updates and 500,000 lookups a second for 60 s. No request failed. No answer was checked, and no machine died.
+**Every limit was missed:** freshness was 1,409 / 1,983, acknowledgements 46 / 128, and pairs 13.6 / 92.
+
+- A run took 1,050 ms, and held 140,000 updates. The slowest tier took 270 ms, and runs keep a quarter more than that apart. So large runs keep themselves large.
+  A tier for each of the levels 5 to 10 would halve that spacing, and so the runs. It was not tried.
+- The services used 2.7 of their 8 cores, or 300 µs for each lookup, since each also follows an eighth of the traffic. More regions with fewer twins would cost less.
+- The lookups' median was 13.6 ms with 36,000 a second on each driver, and 9 with 25,000. That suggests the drivers' network tunnels, and was not confirmed.
+
+## Not done
+
+Four times the machines were not compared again. A cold cluster was not given its full load at once, and no map was released at this size.
