@@ -96,7 +96,7 @@ Nodes were a third busy and services half. So throughput is not the limit; the l
 dde7b911 had those three changes and [the top's last tuning](wide-cells-in-tiles.md), so their shares are unknown. The graph was `generated:2000000000:56`, with 1,991,938,480 edges.
 There were 39 nodes of 5 cores, 16 services of 8, and three drivers. A node's machine was destroyed at 220 s, and another node joined at 400.
 
-**It kept three limits, and missed that of pairs by half a millisecond.** No request failed. CHECKED
+**It kept three limits, and missed that of pairs by half a millisecond.** No request failed. All 1,653 checked answers were exact, 25 of them across the country.
 
 | 600 s, in ms | Limit | p50 | p99 | p99.9 | Worst |
 |---|--:|--:|--:|--:|--:|
@@ -106,7 +106,7 @@ There were 39 nodes of 5 cores, 16 services of 8, and three drivers. A node's ma
 | pairs | 20 | 2.6 | **20.5** | 42 | 230 |
 | across the country | | 6.9 | 37 | 65 | 168 |
 
-Twelve of the sixteen services had p99s of 14 to 19 ms, and four had 22 to 31. Runs came 7.7 times a second. Every stage took 17 to 35 ms, which is near the fixed cost,
+Twelve of the sixteen services had p99s of 14 to 19 ms, and four had 22 to 31. In the median second, the worst of their machines lost 43% of its time. Runs came 7.7 times a second. Every stage took 17 to 35 ms, which is near the fixed cost,
 so the closer pace gained twice: rows wait less, and smaller runs make shorter tasks.
 
 The services had to be started twice. A cache of 15.2 GB did not hold a region of 13.6 GB, since a service fills only three quarters of it, and the driver then refused `--by-region`.
