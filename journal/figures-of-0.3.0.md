@@ -167,7 +167,7 @@ milliseconds, one figure for each run, and bold ones miss their limit. No reques
 The first second alone had a p99 of 20 to 52 ms for lookups, so a much shorter run can miss that limit.
 
 A grid has no small cuts. Its largest tasks take 35 to 70 ms, which writes wait for, and its longest lookups search
-[open cells](../docs/meridian-index.md#graphs-without-small-cuts). The highest rate at which it has passed is 1,000 updates a second, on 0.1.0.
+[open cells](../docs/internals/meridian-index.md#graphs-without-small-cuts). The highest rate at which it has passed is 1,000 updates a second, on 0.1.0.
 [The journal](the-cost-of-a-lookup.md) has the profiles, and what a higher rate would need.
 
 #### Disturbances
@@ -401,7 +401,7 @@ the tokens from one client. The last two rows are of release 0.1.0, on other suc
 | 0.1.0: skewed keys, 50 hops | 1.5 | 7.4 | 14.5 | 4.9, then **2.0** |
 
 Uniform relay is limited by processor time. The first gain can pass four because partitions with more channels
-[run longer batches](../docs/architecture.md#channels). Skewed relay is limited by the one thread that owns the busiest key, with 7.8% of the tasks.
+[run longer batches](../docs/internals/architecture.md#channels). Skewed relay is limited by the one thread that owns the busiest key, with 7.8% of the tasks.
 
 Meridian had 0.8 million edges a machine and 1,000 lookups a second in all. Services had 6 cores each and drivers 8, on machines of their own.
 Freshness counts until *every* service shows an update.

@@ -61,7 +61,7 @@
 - An array of `short`, `char` or objects was counted at twice its size, so a task that fitted could be parked.
 - Tasks and queries that hoard memory together no longer end a node, and none is parked for memory that others took.
 - A rule that holds every worker stops neither other spaces nor `drop`. A node that fails with a full heap logs the trace.
-- Leases, keyed calls, parked tasks, traces, watches, tasks that wait on many keys or for room, and small writes that wait for a run could end nodes, some again at each restart. They now [wait or are refused](../docs/overload.md#memory).
+- Leases, keyed calls, parked tasks, traces, watches, tasks that wait on many keys or for room, and small writes that wait for a run could end nodes, some again at each restart. They now [wait or are refused](../docs/internals/overload.md#memory).
 - The errors of a full space that works in runs advised takes, which wait for the stalled run. They name the ways out that work.
 - A partition went silent for up to 64 long tasks if quick ones came just before, and returned any number of expired leases in one step.
 - Tasks that wait for inputs fire also when their keys are too many to index.

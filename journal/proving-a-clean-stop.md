@@ -21,7 +21,7 @@ So any two sets of peers that can restart N must share a node. A token at A cann
 | Trust any folder that says it stopped cleanly | Unsafe: a backup is usually of a stopped folder | Serves |
 | **A token for the replicas that gain by it** | Serves if it was dead before, or the keeper is outside the group | Serves |
 
-[The manual](../docs/replication.md#after-a-clean-stop) has the three cases in which a replica gains. In a cluster of nine, each node has a keeper outside all its groups.
+[The manual](../docs/internals/replication.md#after-a-clean-stop) has the three cases in which a replica gains. In a cluster of nine, each node has a keeper outside all its groups.
 
 At first an orderly shutdown was worse than a kill. Stop three nodes one after another, and start only the first two: the second had left its token with the third, and waited for it.
 

@@ -13,7 +13,7 @@ forgotten votes and entries that others still count on, and cannot know it.
   its old term and is given the same votes.
 - **Remove it and add it again.** This is safe, but needs a majority of the others. After a power
   cut no disk can be told from an old copy, so no group would ever return.
-- **Boot ids, and a second kind of quorum.** Chosen; [replication](../docs/replication.md) states
+- **Boot ids, and a second kind of quorum.** Chosen; [replication](../docs/internals/replication.md) states
   the rule. The price is that after a power cut a group needs every voter once.
 
 A new replica is unsure too, so a new space would wait for all three founders, and for ever if one

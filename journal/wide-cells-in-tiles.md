@@ -7,7 +7,7 @@ At two billion edges a run's way through ten levels took 500 ms on 39 nodes, and
 
 ## The harness
 
-[`capture-top` and `replay-top`](../docs/top-of-the-index.md) are kept this time. The figures here are for part 1/3 of `generated:2000000000:31`: levels 5 to 9, with one of the widest cells.
+[`capture-top` and `replay-top`](../docs/internals/top-of-the-index.md) are kept this time. The figures here are for part 1/3 of `generated:2000000000:31`: levels 5 to 9, with one of the widest cells.
 Its capture took 16 minutes on eight shared cores. **Levels 10 and 11 were not captured.** The machine was a virtual AMD EPYC with AVX-512 and a load of 30 to 60 on 32 cores, so
 single figures vary by a third. Builds that are compared ran at the same time, unless a row says otherwise.
 

@@ -2,7 +2,7 @@
 """Rolls a real cluster from 0.4.0 to this build, back, forward again, and finalizes it.
 
 Clients and Meridian services of both releases work meanwhile. It fails if any request fails or any
-answer is wrong, and then keeps its folder. docs/testing.md has examples.
+answer is wrong, and then keeps its folder. docs/internals/testing.md has examples.
 """
 
 import argparse

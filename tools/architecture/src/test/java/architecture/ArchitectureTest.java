@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Holds the code to docs/architecture.md. */
+/** Holds the code to docs/internals/architecture.md. */
 class ArchitectureTest {
   static final JavaClasses PRODUCT =
       new ClassFileImporter()
