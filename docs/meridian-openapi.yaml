@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Meridian
-  version: 0.4.0
+  version: 0.5.0
   description: Exact routes under live traffic. meridian.md explains runs, the CSV files and the limits, and meridian-osrm.md the paths of OSRM's API.
 servers:
   - url: http://127.0.0.1:7080

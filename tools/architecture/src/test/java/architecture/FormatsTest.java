@@ -64,7 +64,8 @@ class FormatsTest {
   @Test
   void level4KeepsItsShapesAndAllElseIsMarkedAsLater() throws IOException {
     assertThat(new ReleasedShapes(Files.readAllLines(LEVEL_4)).differencesFrom(encodedTypes()))
-        .as("Never edit a released record. Add a case, marked @Since(5); see docs/internals/formats.md")
+        .as(
+            "Never edit a released record. Add a case, marked @Since(5); see docs/internals/formats.md")
         .isEmpty();
   }
 
