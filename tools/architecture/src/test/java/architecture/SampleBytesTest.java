@@ -50,6 +50,9 @@ class SampleBytesTest {
       List.of(
           "InPlace$Ints.add(",
           "Bag.leasedInOrder(",
+          "Bag.index(",
+          "Table.index(",
+          "Index.",
           "Rules.pace(",
           "Rules.dataVersion(",
           "Rule.at(",

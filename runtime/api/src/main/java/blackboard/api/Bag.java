@@ -30,6 +30,9 @@ public interface Bag<K, B> {
   /** Removes each tuple that is still here after this long. */
   Bag<K, B> expireAfter(Duration age);
 
+  /** Starts to declare an index of these tuples. */
+  Index<B> index();
+
   /** Consumes one tuple at a key. The task waits until there is one. */
   <T> Template<T, B> take(Function<T, K> key);
 

@@ -4,6 +4,9 @@ import java.util.function.Function;
 
 /** Rows {@code R}, placed by key {@code K}. A task changes rows only at keys that it names. */
 public interface Table<K, R> {
+  /** Starts to declare an index of these rows. */
+  Index<R> index();
+
   /** The row at a key. The task waits until it exists. */
   <T> Template<T, Slot<R>> existing(Function<T, K> key);
 

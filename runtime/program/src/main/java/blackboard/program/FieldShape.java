@@ -63,6 +63,10 @@ final class FieldShape {
     return parser.hasGuessed && !text.contains("#");
   }
 
+  boolean isEnum() {
+    return kind == Kind.ENUM;
+  }
+
   /** Passes over this as a record's field. */
   void skipField(Input in, boolean fixedWidth) {
     if (fixedWidth && kind == Kind.PLAIN && (name.equals("long") || name.equals("int"))) {

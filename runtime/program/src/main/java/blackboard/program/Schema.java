@@ -2,6 +2,7 @@ package blackboard.program;
 
 import blackboard.api.Program;
 import blackboard.wire.space.Filter;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ public final class Schema {
   private final List<RuleDef> rules;
   private final List<QueryDef> queries;
   private final List<TupleType> joiners;
+  private final List<IndexKeys> indexes;
   private final long paceMillis;
   private final int dataVersion;
   private final @Nullable TupleType[] byId;
@@ -49,6 +51,8 @@ public final class Schema {
     this.placeCodes = Map.copyOf(placeCodes);
     this.rules = List.copyOf(rules);
     this.queries = List.copyOf(queries);
+    indexes =
+        types.stream().flatMap(it -> it.indexes().stream()).map(it -> it.keysIn(layout)).toList();
     byId = new TupleType[layout.types().size()];
     addedFields = new AddedFields[byId.length];
     for (Layout.Type stored : layout.types()) {
@@ -96,6 +100,19 @@ public final class Schema {
   /** No program with a lower one may follow this one. */
   public int dataVersion() {
     return dataVersion;
+  }
+
+  public List<IndexKeys> indexes() {
+    return indexes;
+  }
+
+  /** The indexes that can find all of a filter's matches. Those with more fields come first. */
+  public List<IndexKeys> indexesFor(TupleType type, Filter filter) {
+    if (type.indexes().isEmpty()) return List.of();
+    return indexes.stream()
+        .filter(it -> it.spec.type() == type.id() && it.groupOf(filter).isPresent())
+        .sorted(Comparator.comparingInt(it -> -it.spec.fields().size()))
+        .toList();
   }
 
   public boolean hasMerge() {

@@ -13,18 +13,24 @@ public final class TupleCosts {
   /** The row that says when a tuple arrived. */
   private static final int ARRIVAL_BYTES = ROW_BYTES + 4;
 
+  /** An index's row holds the position of its tuple. */
+  private static final int ENTRY_BYTES = ROW_BYTES + 3 * Long.BYTES;
+
+  private final int[] indexBytes;
   private final int[] taskBytes;
   private final boolean[] dated;
 
   public TupleCosts(Schema schema) {
     int types =
         schema.types().stream()
-            .filter(TupleType::isBag)
+            .filter(type -> type.isBag() || !type.indexes().isEmpty())
             .mapToInt(type -> type.id() + 1)
             .max()
             .orElse(0);
     taskBytes = new int[types];
     dated = new boolean[types];
+    indexBytes = new int[types];
+    schema.indexes().forEach(index -> indexBytes[index.spec.type()] += ENTRY_BYTES);
     for (TupleType type : schema.types()) {
       if (type.merge() != null) {
         dated[type.id()] =
@@ -47,9 +53,9 @@ public final class TupleCosts {
     return isKnown(type) ? taskBytes[type] : 0;
   }
 
-  /** Its tasks, and the note of its arrival if it gets one. */
+  /** Its tasks, its entries in indexes, and the note of its arrival if it gets one. */
   public int of(int type) {
-    return ofTasks(type) + ofArrival(type);
+    return ofTasks(type) + ofArrival(type) + (isKnown(type) ? indexBytes[type] : 0);
   }
 
   public int ofArrival(int type) {

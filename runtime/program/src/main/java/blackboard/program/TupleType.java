@@ -2,6 +2,7 @@ package blackboard.program;
 
 import blackboard.api.Bag;
 import blackboard.api.Field;
+import blackboard.api.Index;
 import blackboard.api.Rows;
 import blackboard.api.Slot;
 import blackboard.api.Table;
@@ -19,6 +20,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -53,6 +55,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   private final boolean keySeesOrder;
   private final boolean keyHoldsRecord;
   private final List<Boolean> fieldsWithRecords;
+  private final List<IndexDef> indexes = new ArrayList<>();
   private @Nullable ToLongFunction<Object> row;
   private @Nullable BinaryOperator<Object> merge;
   private boolean ignoresWaiting;
@@ -368,7 +371,20 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
         : Optional.of("only a bag without a merge can be leased, and %s is none".formatted(name));
   }
 
+  List<IndexDef> indexes() {
+    return indexes;
+  }
+
   // The rest is what the program calls.
+
+  @Override
+  public Index<Object> index() {
+    owner.require(
+        indexes.size() < IndexDef.MAX_PER_TYPE,
+        "a type can have " + IndexDef.MAX_PER_TYPE + " indexes");
+    indexes.add(new IndexDef(owner, this));
+    return indexes.getLast();
+  }
 
   @Override
   public Bag<Object, Object> inOrder() {

@@ -100,7 +100,13 @@ final class Auditor {
 
   Replica watch(SimNode node, Group group, Machine machine) {
     Machine watched = group.equals(Group.CONTROL) ? machine : tamper.apply(machine);
-    Runnable check = machine instanceof Partition partition ? partition::checkOldStates : () -> {};
+    Runnable check =
+        () -> {
+          if (machine instanceof Partition partition) {
+            partition.checkOldStates();
+            partition.checkIndexes();
+          }
+        };
     return new Replica(
         node, group, watched, check, groups.computeIfAbsent(group, _ -> new Truth()));
   }
@@ -114,7 +120,7 @@ final class Auditor {
     private final SimNode node;
     private final Group group;
     private final Machine machine;
-    private final Runnable checkOldStates;
+    private final Runnable checkByWalking;
     private final Truth truth;
     private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
     private long stepCount;
@@ -126,8 +132,8 @@ final class Auditor {
     private int restoredPosition;
 
     private Replica(
-        SimNode node, Group group, Machine machine, Runnable checkOldStates, Truth truth) {
-      this.checkOldStates = checkOldStates;
+        SimNode node, Group group, Machine machine, Runnable checkByWalking, Truth truth) {
+      this.checkByWalking = checkByWalking;
       this.node = node;
       this.group = group;
       this.machine = machine;
@@ -273,7 +279,7 @@ final class Auditor {
         // A walk costs as much as the state, which mostly grows with the steps.
         nextWalkStep += FIRST_WALK_STEP + stepCount / 4;
         world.coverage().count("memory: the count of old states was compared with a walk");
-        checkOldStates.run();
+        checkByWalking.run();
       }
       return machine.step();
     }

@@ -1,6 +1,8 @@
 package blackboard.sim;
 
 import blackboard.api.Bag;
+import blackboard.api.Field;
+import blackboard.api.Index;
 import blackboard.api.Keys;
 import blackboard.api.Out;
 import blackboard.api.Program;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +46,8 @@ record RandomProgram(
     int tiers,
     boolean timed,
     @Nullable Gain gain,
-    int partitions)
+    int partitions,
+    boolean indexed)
     implements Program {
   static final int LONGEST_TIMER_MILLIS = 200;
   static final int LAST_INSTANT_MILLIS = 15_000;
@@ -250,6 +254,7 @@ record RandomProgram(
   private final class Draft {
     private final Dice dice = new Dice(mix(seed, revision));
     private final Rules rules;
+    private final Dice indexDice = new Dice(mix(~seed, revision));
     private final List<Object> types = new ArrayList<>();
 
     /** The table that this revision names as slots. */
@@ -280,9 +285,33 @@ record RandomProgram(
       types.add(rules.table(Single.class, keys, Single::key));
       types.add(rules.table(Many.class, keys, Many::key, Many::row));
       types.add(rules.table(Flat.class, keys, Flat::key));
+      index(0, Red::fuel, Red::value);
+      index(1, Green::fuel, Green::value);
+      index(2, Blue::fuel, Blue::value);
+      index(3, Gold::fuel, Gold::value);
+      index(4, Summed::fuel, Summed::value);
+      index(5, Folded::fuel, Folded::value);
+      index(SINGLE, Single::fuel, Single::value);
+      index(MANY, Many::fuel, Many::value);
+      index(FLAT, Flat::fuel, Flat::value);
       rules.bag(Rare.class, keys, Rare::key);
       rules.bag(OrderedWorkers.Queued.class, keys, OrderedWorkers.Queued::key).leasedInOrder();
       rules.bag(Connectors.Streamed.class, keys, Connectors.Streamed::key);
+    }
+
+    /** Each revision draws its own, so deploys and rollbacks add and drop them. */
+    private <R> void index(int type, Field<R, ?> fuel, Field<R, ?> value) {
+      if (!indexed) {
+        return;
+      }
+      Supplier<Index<R>> next =
+          () -> (Index<R>) (type < BAGS ? bag(type).index() : table(type).index());
+      if (indexDice.nextBoolean()) {
+        next.get().on(fuel);
+      }
+      if (indexDice.chance(0.3)) {
+        next.get().on(value).on(fuel);
+      }
     }
 
     void declareRules() {

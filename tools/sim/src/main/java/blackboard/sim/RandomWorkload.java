@@ -11,6 +11,7 @@ import blackboard.check.Workload;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import blackboard.client.Parked;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.space.TraceEvent;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -72,11 +73,13 @@ final class RandomWorkload implements Workload {
   }
 
   /** Makes the programs. The tier in place that a key lies in depends on the partitions. */
-  void fitTo(int partitions) {
+  void fitTo(int partitions, FormatLevel level) {
+    boolean indexed = level.isAtLeast(FormatLevel.V5) && Math.floorMod(seed, 11) < 6;
     programs =
         IntStream.rangeClosed(1, revisions)
-            .mapToObj(
-                it -> new RandomProgram(seed, it, keyCount, inRuns, tiers, timed, gain, partitions))
+            .mapToObj(it ->
+                new RandomProgram(
+                    seed, it, keyCount, inRuns, tiers, timed, gain, partitions, indexed))
             .toList();
   }
 

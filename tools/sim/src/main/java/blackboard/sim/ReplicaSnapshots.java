@@ -37,11 +37,14 @@ record ReplicaSnapshots(SimCluster cluster, SpaceSpec spec) {
   }
 
   List<Found> scan(int partition, long version, int type, boolean takeable) {
-    Filter all = new Filter(type, Optional.empty(), List.of());
+    return scan(partition, version, new Filter(type, Optional.empty(), List.of()), takeable, 100);
+  }
+
+  List<Found> scan(int partition, long version, Filter filter, boolean takeable, int pageSize) {
     List<Found> found = new ArrayList<>();
     Optional<Position> after = Optional.empty();
     do {
-      var scan = new Request.Scan(version, all, takeable, after, 100);
+      var scan = new Request.Scan(version, filter, takeable, after, pageSize);
       Reply.Page page = (Reply.Page) agreed(partition, scan);
       found.addAll(page.found());
       after = page.next();

@@ -140,7 +140,7 @@ final class Simulation {
     this.world = world;
     this.plan = plan;
     if (plan.workload instanceof RandomWorkload random) {
-      random.fitTo(plan.partitions);
+      random.fitTo(plan.partitions, first);
       if (first.isAtLeast(FormatLevel.V5)) random.allowConnectors(plan.partitions);
     }
     Sizes sizes = Sizes.draw(world.dice()).startingAt(first);

@@ -59,7 +59,11 @@ final class SnapshotAudit {
         for (TupleType type : revisions.getLast().types()) {
           Shelf shelf = new Shelf(partition, type.id());
           Map<Position, ByteBuffer> rows = new HashMap<>();
-          for (Found found : snapshots.scan(partition, version, type.id(), false)) {
+          List<Found> all = snapshots.scan(partition, version, type.id(), false);
+          if (revisions.getLast().program() instanceof RandomProgram random && random.indexed()) {
+            new IndexAudit(world, snapshots, partition, version).check(type, all);
+          }
+          for (Found found : all) {
             rows.put(found.position(), ByteBuffer.wrap(found.bytes()));
             tuples.add((Record) type.codec().decode(found.bytes()));
           }

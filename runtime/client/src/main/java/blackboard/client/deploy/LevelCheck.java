@@ -18,6 +18,7 @@ public final class LevelCheck {
   public static void require(FormatLevel level, Schema program) {
     if (level.isAtLeast(FormatLevel.V5)) return;
     refuseIf(program.paceMillis() > 0, "the program uses pace()");
+    refuseIf(!program.indexes().isEmpty(), "the program uses index()");
     refuseIf(program.dataVersion() > 0, "the program uses dataVersion()");
     refuseIf(
         program.types().stream().anyMatch(TupleType::isLeasedInOrder),

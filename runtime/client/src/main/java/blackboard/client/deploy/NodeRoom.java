@@ -75,6 +75,18 @@ public final class NodeRoom {
         remedy);
   }
 
+  /** For a program with a new index, which is built only within the quota. */
+  static CompletableFuture<?> forIndexes(
+      Client client, ClusterMap map, ToLongFunction<NodeStatus> addedBytes) {
+    return check(
+        client,
+        map,
+        addedBytes,
+        node -> Account.quotaOf(Account.forTuples(node.memory().limitBytes())) - tupleBytes(node),
+        "this program's indexes and tasks for the stored tuples",
+        "declare fewer indexes, take tuples out");
+  }
+
   /** Has every node set aside the room for growth that must leave the reserve. */
   static CompletableFuture<?> reserve(
       Client client, ClusterMap map, NodeRequest.Reserve request, String what, String remedy) {

@@ -75,6 +75,11 @@ record ProgramRoom(Client client, SpaceSpec spec, Schema present, Schema next) {
   }
 
   private CompletableFuture<?> check(ClusterMap map, List<Long> growths) {
+    var built = present.indexes().stream().map(it -> it.spec).toList();
+    if (next.indexes().stream()
+        .anyMatch(it -> present.type(it.spec.type()) != null && !built.contains(it.spec))) {
+      return NodeRoom.forIndexes(client, map, NodeRoom.ofReplicas(spec.id(), growths::get));
+    }
     return NodeRoom.forTasks(
         client,
         map,

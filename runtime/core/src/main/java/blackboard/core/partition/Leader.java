@@ -183,6 +183,7 @@ final class Leader {
         return AT_ONCE;
       }
       dueMillis = Math.min(dueMillis, sendChunks(engine));
+      dueMillis = Math.min(dueMillis, parts.indexBuilder.work());
     }
     dueMillis = Math.min(dueMillis, endWaits(engine));
     dueMillis = Math.min(dueMillis, Math.min(senders.poke(), receivers.acknowledge()));
@@ -230,7 +231,7 @@ final class Leader {
 
   /** Makes an engine for the phase's revision, once its code is here and the store is ready. */
   private void takeUpProgram(Optional<Loaded> loaded, long startNanos) {
-    loaded.flatMap(parts.revisions::choose).ifPresent(parts.regrouper::expect);
+    loaded.flatMap(parts.revisions::choose).ifPresent(parts::expect);
     parts.regrouper.work(startNanos).ifPresent(parts::use);
   }
 

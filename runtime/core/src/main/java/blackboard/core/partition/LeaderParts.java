@@ -49,6 +49,7 @@ final class LeaderParts {
   final Returns returns;
   final Revisions revisions;
   final Regrouper regrouper;
+  final IndexBuilder indexBuilder;
   final Tracker tracker;
   final Opening opening;
   final Cutting cutting;
@@ -88,6 +89,7 @@ final class LeaderParts {
     returns = new Returns(context);
     revisions = new Revisions(context, ledger, surroundings);
     regrouper = new Regrouper(context, ledger, surroundings, room);
+    indexBuilder = new IndexBuilder(context, ledger, surroundings);
     tracker = new Tracker(context, ledger, log, outgoing, revisions, term);
     opening = new Opening(context, receivers, tracker::opening);
     cutting = new Cutting(context, outgoing);
@@ -112,6 +114,12 @@ final class LeaderParts {
   /** Whether tasks may run and chunks be accepted, as far as the stage's opening goes. */
   boolean isStageOpen() {
     return !isInRuns() || opening.isPassed(ledger.phase());
+  }
+
+  /** Starts to ready the store for this code. */
+  void expect(Code code) {
+    indexBuilder.expect(code.schema());
+    regrouper.expect(code);
   }
 
   /** Replaces the engine by one that runs this code. */

@@ -64,7 +64,10 @@ final class OwnReport {
         || (current != null && parts.tiering.awaitsJointRun(current.schema()))
         || parts.nextTimerMillis() <= context.clockMillis
         || (!ledger.phase().isAdmitted()
-            && (hasTasks || parts.backlog() > 0 || !ledger.isAsRunLeftIt(parked)));
+            && (hasTasks
+                || parts.backlog() > 0
+                || !ledger.isAsRunLeftIt(parked)
+                || context.indexes.anyBuiltIn(ledger.version())));
   }
 
   private TierCrossing crossing(@Nullable Engine current) {
@@ -94,7 +97,8 @@ final class OwnReport {
         .revisions
         .objection()
         .or(() ->
-            Optional.ofNullable(parts.lastEngine()).filter(Engine::isStalled).map(this::shortage));
+            Optional.ofNullable(parts.lastEngine()).filter(Engine::isStalled).map(this::shortage))
+        .or(parts.indexBuilder::stall);
   }
 
   /** What keeps this partition from being quiet, or nothing. */

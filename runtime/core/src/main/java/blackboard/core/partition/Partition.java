@@ -2,6 +2,7 @@ package blackboard.core.partition;
 
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
+import blackboard.core.engine.tuples.IndexCensus;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.TupleOverheads;
 import blackboard.core.engine.tuples.Tuples;
@@ -233,6 +234,11 @@ public final class Partition implements Machine {
   @Override
   public boolean awaitsImage() {
     return oldStates.awaitsImage();
+  }
+
+  /** Fails if an index differs from its tuples. */
+  public void checkIndexes() {
+    IndexCensus.check(committed.applied());
   }
 
   /** Fails if the count of what its old states hold differs from a walk through them. */

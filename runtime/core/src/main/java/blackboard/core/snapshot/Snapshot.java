@@ -3,6 +3,7 @@ package blackboard.core.snapshot;
 import blackboard.core.channel.Chunk;
 import blackboard.core.engine.reservations.Handovers;
 import blackboard.core.engine.reservations.LentChanges;
+import blackboard.core.engine.tuples.Indexes;
 import blackboard.core.engine.tuples.Letter;
 import blackboard.core.engine.tuples.OvertaxedMerges;
 import blackboard.core.engine.tuples.Parcel;
@@ -113,6 +114,7 @@ final class Snapshot {
     returnedCount = 0;
     Store chunks = came.chunks;
     Store whole = state.fork();
+    var _ = Indexes.keptIn(whole);
     OvertaxedMerges.Repetition merges = came.overtaxed.repeat(state, whole);
     Consumer<Parcel> add = parcel -> merges.add(schema, parcel, () -> nextRow++);
     Consumer<Parcel> remove = p -> Tuples.remove(whole, p.type(), p.high(), p.low(), p.row());

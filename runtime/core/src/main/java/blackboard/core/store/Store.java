@@ -19,6 +19,8 @@ public final class Store {
   /** Roughly what a row costs besides its bytes. */
   public static final int ROW_OVERHEAD_BYTES = TupleCosts.ROW_BYTES;
 
+  private static final Observer[] NO_OBSERVERS = {};
+
   private final Page.Change change = new Page.Change();
 
   /** The size of the collector's regions, on which the heap that a very large row takes depends. */
@@ -42,6 +44,9 @@ public final class Store {
   /** Made by the first change, so a frozen store, which many threads may read, has none. */
   private @Nullable Shortcuts shortcuts;
 
+  /** These are by tree. A fork has none. */
+  private @Nullable Observer[] observers = NO_OBSERVERS;
+
   /** For a store whose old states nobody counts. */
   public Store() {
     this(Integer.MAX_VALUE);
@@ -58,7 +63,7 @@ public final class Store {
     this.byteCounts = byteCounts;
   }
 
-  /** Sees rows in order. It must not change the store that it scans. */
+  /** Sees rows in order. It may put and remove rows only in other trees. */
   public interface Visitor {
     /** Returns whether to go on. */
     boolean visit(Row row);
@@ -73,6 +78,31 @@ public final class Store {
   public interface PatchVisitor {
     /** Returns whether to go on. */
     boolean visit(long row, boolean isPatch, byte[] bytes);
+  }
+
+  /** Sees each change to a row of one tree, and may change other trees in turn. */
+  public interface Observer {
+    /** Sees the row as it was, if there was one. The input is good only during the call. */
+    void before(long high, long low, long row, @Nullable Input bytes);
+
+    /** Sees the same row as it now is. */
+    void after(long high, long low, long row, @Nullable Input bytes);
+  }
+
+  /** Replaces a tree's observer, which will hear of all but deltas and {@link #clear}. */
+  public void observe(int tree, @Nullable Observer observer) {
+    observers = Arrays.copyOf(observers, Math.max(observers.length, tree + 1));
+    observers[tree] = observer;
+  }
+
+  private @Nullable Observer observerOf(int tree) {
+    return tree < observers.length ? observers[tree] : null;
+  }
+
+  /** Any thread may ask for this, since it copies a row that another may be patching. */
+  private @Nullable Input inputOf(int tree, long high, long low, long row) {
+    byte[] bytes = get(tree, high, low, row);
+    return bytes == null ? null : new Input(bytes);
   }
 
   /** A copy. From now on neither store sees the other's changes. */
@@ -160,6 +190,18 @@ public final class Store {
   }
 
   private void put(int tree, long high, long low, long row, byte[] array, int offset, int length) {
+    Observer observer = observerOf(tree);
+    if (observer != null) {
+      observer.before(high, low, row, inputOf(tree, high, low, row));
+    }
+    putUnobserved(tree, high, low, row, array, offset, length);
+    if (observer != null) {
+      observer.after(high, low, row, new Input(array, offset, length));
+    }
+  }
+
+  private void putUnobserved(
+      int tree, long high, long low, long row, byte[] array, int offset, int length) {
     putBytes += length;
     if (shortcuts == null) {
       shortcuts = new Shortcuts();
@@ -191,9 +233,21 @@ public final class Store {
 
   /** Changes a row by a patch that was made for it, which the next delta then need not find. */
   public void patch(int tree, long high, long low, long row, byte[] patch) {
+    Observer observer = observerOf(tree);
+    if (observer != null) {
+      observer.before(high, low, row, inPlace(tree, high, low, row));
+    }
     if (!patch(tree, high, low, row, new Input(patch))) {
       throw new IllegalArgumentException("tree %d has no such row to patch".formatted(tree));
     }
+    if (observer != null) {
+      observer.after(high, low, row, inPlace(tree, high, low, row));
+    }
+  }
+
+  private @Nullable Input inPlace(int tree, long high, long low, long row) {
+    var input = new Input(new byte[0]);
+    return read(tree, high, low, row, input) ? input : null;
   }
 
   /** Changes a row by the next patch of an input, and returns whether there is such a row. */
@@ -216,7 +270,7 @@ public final class Store {
     byte[] bytes = leaf.look(index, cursor, byte[]::clone);
     Patch.applyNext(in, bytes);
     if (Leaf.packs(bytes.length)) {
-      put(tree, high, low, row, bytes);
+      putUnobserved(tree, high, low, row, bytes, 0, bytes.length);
     } else {
       putBytes += bytes.length;
       ownLeaf(key).setPatched(index, cursor.journal.adopt(bytes));
@@ -286,7 +340,8 @@ public final class Store {
     int index = leaf == null ? -1 : leaf.find(key);
     PatchedRow patched = leaf == null || index < 0 ? null : leaf.patchedRow(index);
     if (patched != null && cursor.isBehind(patched)) {
-      put(key.tree(), key.high(), key.low(), key.row(), cursor.copyOf(patched));
+      byte[] copy = cursor.copyOf(patched);
+      putUnobserved(key.tree(), key.high(), key.low(), key.row(), copy, 0, copy.length);
     }
   }
 
@@ -296,6 +351,11 @@ public final class Store {
     if (old == null || !contains(tree, high, low, row)) {
       return false;
     }
+    Observer observer = observerOf(tree);
+    if (observer != null) {
+      observer.before(high, low, row, inputOf(tree, high, low, row));
+    }
+
     Page root = old.ownedBy(owner());
     root.remove(high, low, row, change);
     while (root.count == 1 && root instanceof Branch branch) {
@@ -304,6 +364,9 @@ public final class Store {
     }
     changed(tree, root.count == 0 ? null : root);
     resized(tree, -change.bytes, 0);
+    if (observer != null) {
+      observer.after(high, low, row, null);
+    }
     return true;
   }
 

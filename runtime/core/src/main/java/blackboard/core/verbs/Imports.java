@@ -51,7 +51,7 @@ final class Imports {
 
   static void addPiece(byte[] bytes, Context context, Phase phase, Surroundings node) {
     var _ = restoredLayout(phase, node);
-    if (context.store.sizeBytes(Trees.META) > 2L * Request.MAX_TUPLE_BYTES) {
+    if (pieceBytes(context.store) > 2L * Request.MAX_TUPLE_BYTES) {
       throw Refusal.invalid("the backup holds a tuple past the limit on size");
     }
     context.store.put(Trees.META, Trees.META_PIECES, 0, context.newNumber(), bytes);
@@ -163,5 +163,11 @@ final class Imports {
     Key key = content.position().key();
     return new Parcel(
         content.type(), key.high(), key.low(), content.position().row(), content.bytes());
+  }
+
+  private static long pieceBytes(Store store) {
+    var lengths = new ArrayList<Integer>();
+    store.scanAt(Trees.META, Trees.META_PIECES, 0, 0, it -> lengths.add(it.bytes().length));
+    return lengths.stream().mapToLong(length -> length + Store.ROW_OVERHEAD_BYTES).sum();
   }
 }

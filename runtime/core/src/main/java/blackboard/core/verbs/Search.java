@@ -8,6 +8,7 @@ import blackboard.core.engine.tuples.UserCode;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.AddedFields;
+import blackboard.program.IndexKeys;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
@@ -54,6 +55,8 @@ public final class Search {
   private final @Nullable AddedFields added;
   private final boolean takeable;
   private final Predicate<byte[]> fields;
+  private final Filter filter;
+  private final List<IndexKeys> indexes;
 
   /** Why some tuple that could otherwise have been taken cannot be decoded, or empty. */
   private String unreadable = "";
@@ -69,6 +72,7 @@ public final class Search {
   public Search(Schema schema, Filter filter, boolean takeable) {
     type = type(schema, filter.type());
     key = filter.key();
+    this.filter = filter;
     added = schema.addedFields(type.id());
     this.takeable = takeable;
     if (takeable && type.isLeasedInOrder()) {
@@ -100,6 +104,7 @@ public final class Search {
               ? exact
               : schema.sieve(type, filter).and(exact);
     }
+    indexes = key.isPresent() ? List.of() : schema.indexesFor(type, filter);
   }
 
   public static TupleType type(Schema schema, int id) {
@@ -238,6 +243,11 @@ public final class Search {
   public void candidates(Store store, Optional<Position> after, Store.Visitor visitor) {
     if (namesItsTuples()) {
       visitNamed(store, visitor);
+      return;
+    }
+    Optional<IndexScan> index = IndexScan.of(store, indexes, filter);
+    if (index.isPresent()) {
+      index.get().visit(after, visitor);
       return;
     }
     Optional<Position> rest = after;

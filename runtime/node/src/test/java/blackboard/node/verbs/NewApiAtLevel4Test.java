@@ -62,6 +62,21 @@ class NewApiAtLevel4Test {
     }
   }
 
+  record Indexed() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.table(Row.class, rules.hashed(Long.class), Row::id).index().on(Row::id);
+    }
+  }
+
+  @Test
+  void anIndexIsRefused(@TempDir Path folder) {
+    try (Embedded node = Embedded.start(folder, 4)) {
+      assertThatThrownBy(() -> node.deploy(new Indexed()))
+          .hasMessageContainingAll("index()", "cluster finalize");
+    }
+  }
+
   record Versioned() implements Program {
     @Override
     public void define(Rules rules) {

@@ -63,7 +63,11 @@ final class Byproducts {
 
   /** All but what is foreseen, or has a bound of its own. */
   private long storedBytes() {
-    long bytes = store.sizeBytes() - store.sizeBytes(Trees.OUTBOX) - store.sizeBytes(Trees.EVENTS);
+    long bytes =
+        store.sizeBytes()
+            - store.sizeBytes(Trees.OUTBOX)
+            - store.sizeBytes(Trees.EVENTS)
+            - store.sizeBytes(Trees.META);
     for (int type = Trees.typeOf(store.treeCount()); type >= 0; type--) {
       bytes -= store.sizeBytes(Trees.tuples(type)) + store.sizeBytes(Trees.arrived(type));
     }

@@ -13,6 +13,7 @@ public final class Context {
   private static final Codec<TraceEvent> EVENTS = Codec.of(TraceEvent.class);
 
   public final Store store;
+  public final Indexes indexes;
   public final int partition;
   public final int partitions;
   public final boolean traced;
@@ -56,6 +57,7 @@ public final class Context {
 
   public Context(Store store, int partition, PartitionTable table, boolean traced) {
     this.store = store;
+    indexes = Indexes.keptIn(store);
     this.partition = partition;
     this.table = table;
     partitions = table.partitions();

@@ -67,6 +67,12 @@ public final class Trees {
   /** Also in {@link #META}, from level 5 on, at (this, holder, type): a drain's latest batch. */
   public static final long META_DRAINS = 81;
 
+  /**
+   * Also in {@link #META}, from level 5 on, at (this, 0, number): a {@link StoredIndex}. The
+   * entries of all indexes are the rows of that tree whose keys begin with a negative number.
+   */
+  public static final long META_INDEXES = 96;
+
   /** (partition, 0, sequence): chunks that were sent and are not yet acknowledged. */
   public static final int OUTBOX = 1;
 

@@ -1,0 +1,64 @@
+package blackboard.program;
+
+import blackboard.wire.codec.Input;
+import blackboard.wire.codec.Since;
+import blackboard.wire.space.Rank;
+import java.util.List;
+
+/** Reads one field's {@link Rank} from encoded tuples. It runs none of the program's code. */
+public final class RankedField {
+  /**
+   * Where a field lies in a tuple.
+   *
+   * @param types those of the fields before it, and then its own
+   */
+  @Since(5)
+  public record Place(List<String> types, boolean fixedWidth) {
+    static Place of(Layout.Type type, int field) {
+      return new Place(
+          type.fields().stream()
+              .limit(field + 1L)
+              .map(it -> Ranking.simplified(it.type()))
+              .toList(),
+          type.fixedWidth());
+    }
+  }
+
+  private final FieldShape[] before;
+  private final Ranking ranking;
+  private final boolean fixedWidth;
+
+  /** A tuple that is older than the field has its default, which is encoded as zeros. */
+  private final Rank ofDefault;
+
+  RankedField(Place place) {
+    before =
+        place.types.stream()
+            .limit(place.types.size() - 1L)
+            .map(FieldShape::parse)
+            .toArray(FieldShape[]::new);
+    ranking =
+        Ranking.of(place.types.getLast())
+            .orElseThrow(() -> new IllegalArgumentException("no index can have such a field"));
+    fixedWidth = place.fixedWidth;
+    ofDefault = ofValue(new byte[2 * Long.BYTES]);
+  }
+
+  int number() {
+    return before.length;
+  }
+
+  /** The rank of a value as a filter encodes it. */
+  Rank ofValue(byte[] value) {
+    return ranking.read(new Input(value), false);
+  }
+
+  /** The input has one whole tuple, and does not move. */
+  Rank in(Input tuple) {
+    var in = new Input(tuple.array(), tuple.position(), tuple.remaining());
+    for (int i = 0; i < before.length && in.hasRemaining(); i++) {
+      before[i].skipField(in, fixedWidth);
+    }
+    return in.hasRemaining() ? ranking.read(in, fixedWidth) : ofDefault;
+  }
+}
