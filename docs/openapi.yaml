@@ -94,6 +94,9 @@ paths:
       parameters:
         - { $ref: "#/components/parameters/fields" }
         - { $ref: "#/components/parameters/at_key" }
+        - { $ref: "#/components/parameters/order_by" }
+        - { $ref: "#/components/parameters/from_value" }
+        - { $ref: "#/components/parameters/below_value" }
         - { $ref: "#/components/parameters/wait_ms" }
         - { $ref: "#/components/parameters/page_size" }
         - { $ref: "#/components/parameters/page_cursor" }
@@ -121,6 +124,9 @@ paths:
       parameters:
         - { $ref: "#/components/parameters/fields" }
         - { $ref: "#/components/parameters/at_key" }
+        - { $ref: "#/components/parameters/order_by" }
+        - { $ref: "#/components/parameters/from_value" }
+        - { $ref: "#/components/parameters/below_value" }
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Count" } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -134,6 +140,9 @@ paths:
       parameters:
         - { $ref: "#/components/parameters/fields" }
         - { $ref: "#/components/parameters/at_key" }
+        - { $ref: "#/components/parameters/order_by" }
+        - { $ref: "#/components/parameters/from_value" }
+        - { $ref: "#/components/parameters/below_value" }
         - { $ref: "#/components/parameters/wait_ms" }
         - { $ref: "#/components/parameters/max_tuples" }
         - { $ref: "#/components/parameters/idempotency_key" }
@@ -150,6 +159,9 @@ paths:
       parameters:
         - { $ref: "#/components/parameters/fields" }
         - { $ref: "#/components/parameters/at_key" }
+        - { $ref: "#/components/parameters/order_by" }
+        - { $ref: "#/components/parameters/from_value" }
+        - { $ref: "#/components/parameters/below_value" }
         - { $ref: "#/components/parameters/wait_ms" }
         - { $ref: "#/components/parameters/lease_ms" }
         - { $ref: "#/components/parameters/max_tuples" }
@@ -238,6 +250,9 @@ paths:
       parameters:
         - { $ref: "#/components/parameters/fields" }
         - { $ref: "#/components/parameters/at_key" }
+        - { $ref: "#/components/parameters/order_by" }
+        - { $ref: "#/components/parameters/from_value" }
+        - { $ref: "#/components/parameters/below_value" }
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Events" } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -291,6 +306,9 @@ paths:
       parameters:
         - { $ref: "#/components/parameters/fields" }
         - { $ref: "#/components/parameters/at_key" }
+        - { $ref: "#/components/parameters/order_by" }
+        - { $ref: "#/components/parameters/from_value" }
+        - { $ref: "#/components/parameters/below_value" }
         - { $ref: "#/components/parameters/max_tuples" }
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Explanations" } } } }
@@ -392,6 +410,9 @@ components:
       schema: { type: object, additionalProperties: { type: string } }
     idempotency_key: { name: Idempotency-Key, in: header, schema: { type: string, minLength: 1, maxLength: 255 } }
     at_key: { name: at_key, in: query, schema: { type: string } }
+    order_by: { name: order_by, in: query, description: "A field by which an index is sorted. After a minus sign, the greatest value comes first.", schema: { type: string } }
+    from_value: { name: from_value, in: query, description: "The least value of that field that matches.", schema: { type: string } }
+    below_value: { name: below_value, in: query, description: "Only lesser values of that field match.", schema: { type: string } }
     at_row: { name: at_row, in: query, schema: { type: integer, format: int64, default: 0 } }
     wait_ms: { name: wait_ms, in: query, schema: { type: integer, minimum: 0, maximum: 600000 } }
     page_size: { name: page_size, in: query, schema: { type: integer, minimum: 1, maximum: 100000, default: 10000 } }

@@ -407,7 +407,9 @@ public final class AsyncSpace {
     Futures.pipe(
         typing.typed(types -> {
           ResolvedMatch search = types.search(match);
-          boolean needsSnapshot = types.needsSnapshot(match);
+          // Only a snapshot can say which partition has the first in an order.
+          boolean needsSnapshot =
+              types.needsSnapshot(match) || (search.order().isPresent() && !search.atLeader());
           long waitMillis = millis(wait);
           CompletableFuture<Optional<T>> read =
               client

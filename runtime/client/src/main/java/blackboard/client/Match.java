@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -25,6 +26,11 @@ public final class Match<T extends Record> {
   @Internal
   public record Equal(String field, Object value) {}
 
+  /** The order of the matches, and the range of that field. */
+  @Internal
+  public record Order(
+      String field, Optional<Object> from, Optional<Object> below, boolean descending) {}
+
   /** The partitions from {@code first} to before {@code end}. */
   @Internal
   public record Span(int first, int end) {}
@@ -34,10 +40,11 @@ public final class Match<T extends Record> {
   @Internal public final List<Equal> fields;
   @Internal public final @Nullable Object key;
   @Internal public final @Nullable Span span;
+  @Internal public final @Nullable Order order;
   private final @Nullable Function<Schema, Match<T>> text;
 
-  private Match(String typeName, Class<T> resultType, List<Equal> fields, @Nullable Object key) {
-    this(typeName, resultType, fields, key, null, null);
+  private Match(String typeName, Class<T> resultType) {
+    this(typeName, resultType, List.of(), null, null, null, null);
   }
 
   private Match(
@@ -45,10 +52,12 @@ public final class Match<T extends Record> {
       Class<T> resultType,
       List<Equal> fields,
       @Nullable Object key,
+      @Nullable Order order,
       @Nullable Span span,
       @Nullable Function<Schema, Match<T>> text) {
     this.text = text;
     this.span = span;
+    this.order = order;
     this.typeName = typeName;
     this.resultType = resultType;
     this.fields = fields;
@@ -57,16 +66,16 @@ public final class Match<T extends Record> {
 
   /** Every tuple of a type. */
   public static <T extends Record> Match<T> of(Class<T> type) {
-    return new Match<>(type.getSimpleName(), type, List.of(), null);
+    return new Match<>(type.getSimpleName(), type);
   }
 
   /** Every tuple of the type with this name, as records of the space's program. */
   public static Match<Record> of(String type) {
-    return new Match<>(type, Record.class, List.of(), null);
+    return new Match<>(type, Record.class);
   }
 
   static <T extends Record> Match<T> of(String type, Class<T> resultType) {
-    return new Match<>(type, resultType, List.of(), null);
+    return new Match<>(type, resultType);
   }
 
   /**
@@ -78,7 +87,7 @@ public final class Match<T extends Record> {
    */
   @Internal
   public static Match<Record> ofText(String type, Function<Schema, Match<Record>> text) {
-    return new Match<>(type, Record.class, List.of(), null, null, text);
+    return new Match<>(type, Record.class, List.of(), null, null, null, text);
   }
 
   @Internal
@@ -88,27 +97,72 @@ public final class Match<T extends Record> {
 
   /** Narrows by a field, named by its accessor. */
   public <V> Match<T> where(Field<T, V> accessor, V value) {
-    return where(FIELD_NAMES.computeIfAbsent(accessor.getClass(), _ -> nameOf(accessor)), value);
+    return where(nameOf(accessor), value);
   }
 
   /** Narrows by a field, named by a string. */
   public Match<T> where(String field, Object value) {
     var more = new ArrayList<>(fields);
     more.add(new Equal(field, value));
-    return new Match<>(typeName, resultType, more, key);
+    return new Match<>(typeName, resultType, more, key, order, null, null);
   }
 
   /** Narrows to one key; needed only where the key is computed rather than a plain field. */
   public Match<T> at(Object key) {
     Objects.requireNonNull(key, "a key cannot be null");
-    return new Match<>(typeName, resultType, fields, key);
+    return new Match<>(typeName, resultType, fields, key, order, null, null);
+  }
+
+  /**
+   * Asks for the matches in the order of a field, least first. The program must have an index that
+   * is sorted by it, and this template must give a value for each of that index's other fields.
+   */
+  public Match<T> orderBy(Field<T, ?> accessor) {
+    return orderBy(nameOf(accessor));
+  }
+
+  /** The same for a field named by a string. */
+  public Match<T> orderBy(String field) {
+    if (order != null) throw new IllegalStateException("a match has one order");
+    return in(new Order(field, Optional.empty(), Optional.empty(), false));
+  }
+
+  /** Narrows the field of {@link #orderBy} to this value and greater ones. */
+  public Match<T> from(Object least) {
+    Order was = requireOrder();
+    return in(new Order(was.field, Optional.of(least), was.below, was.descending));
+  }
+
+  /** Narrows the field of {@link #orderBy} to the values that are less than this one. */
+  public Match<T> below(Object end) {
+    Order was = requireOrder();
+    return in(new Order(was.field, was.from, Optional.of(end), was.descending));
+  }
+
+  /** Puts the greatest value of the field of {@link #orderBy} first. The range stays the same. */
+  public Match<T> descending() {
+    Order was = requireOrder();
+    return in(new Order(was.field, was.from, was.below, true));
+  }
+
+  private Order requireOrder() {
+    if (order == null) throw new IllegalStateException("name a field with orderBy first");
+    return order;
+  }
+
+  private Match<T> in(Order next) {
+    return new Match<>(typeName, resultType, fields, key, next, null, null);
   }
 
   Match<T> within(Span partitions) {
-    return new Match<>(typeName, resultType, fields, key, partitions, null);
+    return new Match<>(typeName, resultType, fields, key, order, partitions, null);
   }
 
   private static String nameOf(Field<?, ?> accessor) {
+    return FIELD_NAMES.computeIfAbsent(accessor.getClass(), _ -> readName(accessor));
+  }
+
+  private static String readName(Field<?, ?> accessor) {
     return Accessors.describe(accessor)
         .filter(lambda -> lambda.getImplMethodKind() == MethodHandleInfo.REF_invokeVirtual)
         .map(SerializedLambda::getImplMethodName)
@@ -119,7 +173,8 @@ public final class Match<T extends Record> {
   @Override
   public String toString() {
     return fields.stream()
-        .map(equal -> equal.field() + "=" + equal.value())
-        .collect(Collectors.joining(", ", typeName + "(", key == null ? ")" : ") at " + key));
+            .map(equal -> equal.field() + "=" + equal.value())
+            .collect(Collectors.joining(", ", typeName + "(", key == null ? ")" : ") at " + key))
+        + (order == null ? "" : " by " + order.field);
   }
 }

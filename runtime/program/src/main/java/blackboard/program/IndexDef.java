@@ -16,6 +16,7 @@ public final class IndexDef implements Index<Object> {
   private final TupleType type;
   private final String line = Lines.here();
   private final List<Integer> fields = new ArrayList<>();
+  private Optional<Integer> sorted = Optional.empty();
 
   IndexDef(Declarations owner, TupleType type) {
     this.owner = owner;
@@ -28,13 +29,28 @@ public final class IndexDef implements Index<Object> {
     return this;
   }
 
+  @Override
+  public Index<Object> sortedBy(Field<Object, ?> accessor) {
+    int field = fieldOf(accessor);
+    owner.require(sorted.isEmpty(), "an index is sorted by one field");
+    owner.require(
+        rankingOf(field).orElseThrow().hasOrder(),
+        "an index cannot be sorted by a string or a UUID, such as " + type + "." + nameOf(field));
+    sorted = Optional.of(field);
+    return this;
+  }
+
   IndexKeys keysIn(Layout layout) {
-    if (fields.isEmpty()) {
+    if (fields.isEmpty() && sorted.isEmpty()) {
       throw new ProgramException(line + ": this index of " + type + " names no field");
     }
     Layout.Type stored = layout.types().get(type.id());
     var places = fields.stream().sorted().map(it -> RankedField.Place.of(stored, it)).toList();
-    return new IndexKeys(new IndexKeys.Spec(type.id(), places));
+    var sorting =
+        sorted.map(it ->
+            new IndexKeys.Sorting(
+                RankedField.Place.of(stored, it), Ordering.tiesByArrival(stored)));
+    return new IndexKeys(new IndexKeys.Spec(type.id(), places, sorting));
   }
 
   private int fieldOf(Field<Object, ?> accessor) {
@@ -43,7 +59,9 @@ public final class IndexDef implements Index<Object> {
         found.isPresent(), "name an index's field by its accessor, as in " + type + "::field");
     int field = found.getAsInt();
     String name = type + "." + nameOf(field);
-    owner.require(!fields.contains(field), "this index has " + name + " already");
+    owner.require(
+        !fields.contains(field) && !sorted.equals(Optional.of(field)),
+        "this index has " + name + " already");
     owner.require(
         rankingOf(field).isPresent(),
         name + " cannot be indexed; only primitives, strings, enums, UUIDs and times can");

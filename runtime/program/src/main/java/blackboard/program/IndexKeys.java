@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
 public final class IndexKeys {
   /** All that decides an index's entries. A partition keeps one up from this, with no program. */
   @Since(5)
-  public record Spec(int type, List<RankedField.Place> fields) {}
+  public record Spec(int type, List<RankedField.Place> fields, Optional<Sorting> sorting) {}
+
+  /** The order within each group, which is otherwise that of a scan. */
+  @Since(5)
+  public record Sorting(RankedField.Place field, boolean byArrival) {}
 
   /**
    * Where one tuple is filed.
@@ -28,10 +32,14 @@ public final class IndexKeys {
 
   public final Spec spec;
   private final List<RankedField> fields;
+  private final @Nullable RankedField sorted;
+  private final boolean byArrival;
 
   public IndexKeys(Spec spec) {
     this.spec = spec;
     fields = spec.fields.stream().map(RankedField::new).toList();
+    sorted = spec.sorting.map(it -> new RankedField(it.field)).orElse(null);
+    byArrival = spec.sorting.map(Sorting::byArrival).orElse(false);
   }
 
   /** A tuple whose bytes are malformed has no entry. */
@@ -39,15 +47,28 @@ public final class IndexKeys {
     try {
       long group = 0;
       for (RankedField field : fields) group = with(group, field.in(tuple));
-      return new Entry(group, placeOf(position));
+      return new Entry(
+          group, sorted == null ? placeOf(position) : sorted.placeOf(position, tuple, byArrival));
     } catch (MalformedException _) {
       return null;
     }
   }
 
-  /** A group is in the order of a scan, so one cursor serves with the index and without it. */
+  /** The place of a search's cursor, which is a position or else a mark of its {@link Ordering}. */
   public Key placeOf(Position cursor) {
-    return new Key(cursor.key().high(), cursor.row());
+    return sorted == null ? new Key(cursor.key().high(), cursor.row()) : cursor.key();
+  }
+
+  /** Whether each group lies at one key of its type. */
+  public boolean fixesKeyOf(TupleType type) {
+    return fields.stream().anyMatch(it -> it.number() == type.keyField().orElse(-1));
+  }
+
+  boolean hasOrderOf(Filter filter) {
+    return filter
+        .range()
+        .map(it -> sorted != null && it.field() == sorted.number() && it.byArrival() == byArrival)
+        .orElse(sorted == null);
   }
 
   /** The group that has all of a filter's matches, if this index has such a one. */

@@ -2,6 +2,8 @@ package blackboard.program;
 
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Since;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Position;
 import blackboard.wire.space.Rank;
 import java.util.List;
 
@@ -23,6 +25,9 @@ public final class RankedField {
           type.fixedWidth());
     }
   }
+
+  /** The nanoseconds of a time leave this many bits of a positive long to break ties. */
+  private static final int TIE_BITS = 33;
 
   private final FieldShape[] before;
   private final Ranking ranking;
@@ -51,6 +56,27 @@ public final class RankedField {
   /** The rank of a value as a filter encodes it. */
   Rank ofValue(byte[] value) {
     return ranking.read(new Input(value), false);
+  }
+
+  /**
+   * No tuple with this value has an earlier place in a sorted index, and none with a lower one a
+   * later.
+   */
+  static Key firstPlaceOf(Rank value) {
+    return new Key(value.whole(), (long) value.nanos() << TIE_BITS);
+  }
+
+  /** A tuple's place in an index that is sorted by this field. */
+  Key placeOf(Position position, Input tuple, boolean byArrival) {
+    Key first = firstPlaceOf(in(tuple));
+    long tie = byArrival ? position.row() : hash(0, position);
+    long tieMask = ranking == Ranking.TIME ? (1L << TIE_BITS) - 1 : Long.MAX_VALUE;
+    return new Key(first.high(), first.low() | (tie & tieMask));
+  }
+
+  static long hash(long seed, Position position) {
+    Key key = position.key();
+    return Ranking.mix(Ranking.mix(Ranking.mix(seed, key.high()), key.low()), position.row());
   }
 
   /** The input has one whole tuple, and does not move. */

@@ -12,7 +12,10 @@ enum Ranking {
   /** A boolean or an enum. */
   CHOICE,
   BYTE,
-  /** A short, a char or a date. These have a varying width even in a tuple of fixed widths. */
+  /**
+   * A short, a char, a boxed integer or a date. These have a varying width even in a tuple of fixed
+   * widths.
+   */
   VARYING,
   INT,
   LONG,
@@ -36,9 +39,10 @@ enum Ranking {
         switch (type) {
           case ANY_ENUM, "boolean", "Boolean" -> CHOICE;
           case "byte", "Byte" -> BYTE;
-          case "short", "Short", "char", "Character", "java.time.LocalDate" -> VARYING;
-          case "int", "Integer" -> INT;
-          case "long", "Long" -> LONG;
+          case "short", "Short", "char", "Character", "Integer", "Long", "java.time.LocalDate" ->
+              VARYING;
+          case "int" -> INT;
+          case "long" -> LONG;
           case "float", "Float" -> FLOAT;
           case "double", "Double" -> DOUBLE;
           case "java.time.Instant", "java.time.Duration" -> TIME;
@@ -46,6 +50,10 @@ enum Ranking {
           case "java.util.UUID" -> UUID;
           default -> null;
         });
+  }
+
+  boolean hasOrder() {
+    return this != TEXT && this != UUID;
   }
 
   Rank read(Input in, boolean fixedWidth) {

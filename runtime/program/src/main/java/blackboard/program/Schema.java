@@ -106,11 +106,15 @@ public final class Schema {
     return indexes;
   }
 
-  /** The indexes that can find all of a filter's matches. Those with more fields come first. */
+  /**
+   * The indexes that have all of a filter's matches, in its order. Those with more fields come
+   * first.
+   */
   public List<IndexKeys> indexesFor(TupleType type, Filter filter) {
     if (type.indexes().isEmpty()) return List.of();
     return indexes.stream()
-        .filter(it -> it.spec.type() == type.id() && it.groupOf(filter).isPresent())
+        .filter(it ->
+            it.spec.type() == type.id() && it.hasOrderOf(filter) && it.groupOf(filter).isPresent())
         .sorted(Comparator.comparingInt(it -> -it.spec.fields().size()))
         .toList();
   }

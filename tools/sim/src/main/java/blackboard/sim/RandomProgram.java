@@ -153,6 +153,11 @@ record RandomProgram(
     return timed && mix(seed, 2) % 2 == 0;
   }
 
+  /** Whether every revision has an index of this type that is sorted by value. */
+  boolean sortsAlways(int type) {
+    return indexed && mix(seed, 10L + type) % 2 == 0;
+  }
+
   private boolean isHashed() {
     return seed % 2 == 0;
   }
@@ -308,6 +313,15 @@ record RandomProgram(
           () -> (Index<R>) (type < BAGS ? bag(type).index() : table(type).index());
       if (indexDice.nextBoolean()) {
         next.get().on(fuel);
+      }
+      if (sortsAlways(type) || indexDice.chance(0.3)) {
+        next.get().sortedBy(value);
+      }
+      if (indexDice.chance(0.3)) {
+        next.get().sortedBy(fuel);
+      }
+      if (indexDice.chance(0.3)) {
+        next.get().on(fuel).sortedBy(value);
       }
       if (indexDice.chance(0.3)) {
         next.get().on(value).on(fuel);

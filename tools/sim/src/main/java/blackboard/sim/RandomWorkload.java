@@ -168,7 +168,16 @@ final class RandomWorkload implements Workload {
   }
 
   private CompletableFuture<?> read(Session session) {
-    return session.readAll(anyType(session));
+    Class<? extends Record> type = anyType(session);
+    return session.read(perhapsOrdered(Match.of(type), session), type::isInstance);
+  }
+
+  private <T extends Record> Match<T> perhapsOrdered(Match<T> match, Session session) {
+    if (!programs.getFirst().sortsAlways(RandomProgram.TYPES.indexOf(match.resultType))) {
+      return match;
+    }
+    Match<T> ordered = match.orderBy("value");
+    return List.of(match, ordered, ordered.descending()).get(session.random.nextInt(3));
   }
 
   /** Changes one row twice, and at once looks at its key: chance alone seldom does. */
@@ -287,7 +296,10 @@ final class RandomWorkload implements Workload {
     long key = programs.getFirst().lastKey(random.nextInt(keyCount));
     Record output = new RandomProgram.Summed(key, 1, random.nextLong(1L << 32));
     return session
-        .lease(match, Duration.ofMillis(random.nextLong(10, 200)), Duration.ZERO)
+        .lease(
+            perhapsOrdered(match, session),
+            Duration.ofMillis(random.nextLong(10, 200)),
+            Duration.ZERO)
         .thenCompose(leased ->
             leased.isEmpty()
                 ? completedFuture(false)
@@ -304,6 +316,7 @@ final class RandomWorkload implements Workload {
     } else if (session.random.nextBoolean()) {
       match = match.where("fuel", session.random.nextInt(3));
     }
+    match = perhapsOrdered(match, session);
     if (!lasting && session.random.nextInt(3) == 0) {
       return session.takeOrCancel(
           type, match, session.random.nextLong(1L << session.random.nextInt(9)));

@@ -61,7 +61,8 @@ final class SnapshotAudit {
           Map<Position, ByteBuffer> rows = new HashMap<>();
           List<Found> all = snapshots.scan(partition, version, type.id(), false);
           if (revisions.getLast().program() instanceof RandomProgram random && random.indexed()) {
-            new IndexAudit(world, snapshots, partition, version).check(type, all);
+            new IndexAudit(world, snapshots, partition, version)
+                .check(revisions.getLast(), type, all);
           }
           for (Found found : all) {
             rows.put(found.position(), ByteBuffer.wrap(found.bytes()));

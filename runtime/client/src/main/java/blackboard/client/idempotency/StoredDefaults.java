@@ -67,7 +67,13 @@ record StoredDefaults(IdempotentCall call, Types types) {
     var filter = new Filter(row.type().id(), Optional.of(row.position().key()), List.of());
     var search =
         new ResolvedMatch(
-            filter, partition, partition + 1, !types.schema.inRuns(), false, Optional.empty());
+            filter,
+            partition,
+            partition + 1,
+            !types.schema.inRuns(),
+            false,
+            Optional.empty(),
+            Optional.empty());
     return call.space()
         .open
         .reads

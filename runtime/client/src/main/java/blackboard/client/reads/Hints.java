@@ -61,6 +61,12 @@ public final class Hints {
   /** A partition that probably has a takeable match now. */
   public CompletableFuture<OptionalInt> look(ResolvedMatch search, long timeoutMillis) {
     if (search.inOnePartition()) return completedFuture(OptionalInt.of(search.first()));
+    if (search.order().isPresent()) {
+      return reads
+          .sample(search, true, timeoutMillis)
+          .thenApply(
+              first -> first.next().stream().mapToInt(Tokens.ScanCursor::partition).findAny());
+    }
     ArrayDeque<Integer> known = seen.computeIfAbsent(search.identity(), _ -> new ArrayDeque<>());
     if (seen.size() > MAX_TEMPLATES) seen.pollFirstEntry();
     if (known.isEmpty()) return lookAtAll(search, known, timeoutMillis);

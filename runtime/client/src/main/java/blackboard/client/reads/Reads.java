@@ -31,7 +31,7 @@ public final class Reads {
   private static final long PIN_MILLIS = Timings.READER_PAUSE_MILLIS + Timings.REPIN_MILLIS;
 
   /** However many partitions are asked at once, each may send this much. */
-  private static final int LEAST_PART_BYTES = 8 << 10;
+  static final int LEAST_PART_BYTES = 8 << 10;
 
   private static final int MAX_WINDOW = 64;
 
@@ -213,17 +213,14 @@ public final class Reads {
             found.isEmpty() && !search.atLeader() ? fromSnapshot.get() : completedFuture(found));
   }
 
-  /** The first match in a fresh snapshot; its cursor names its partition. */
+  /** The first match in a fresh snapshot. The cursor of a takeable one names its partition. */
   public CompletableFuture<Slice> sample(
       ResolvedMatch search, boolean takeable, long timeoutMillis) {
     return onSnapshot(
         search.first(),
         search.end(),
         timeoutMillis,
-        version ->
-            new Scan(
-                    search, takeable, start(search, version), 1, timeoutMillis, ReplyRoom.UNBOUNDED)
-                .run());
+        version -> scan(search, takeable, start(search, version), 1, timeoutMillis));
   }
 
   /** A page of the takeable matches at one partition, in a version that the caller holds. */
@@ -234,7 +231,19 @@ public final class Reads {
       int most,
       long timeoutMillis) {
     Tokens.ScanCursor cursor = from.orElseGet(() -> start(search, version));
-    return new Scan(search, true, cursor, most, timeoutMillis, ReplyRoom.UNBOUNDED).run();
+    return scan(search, true, cursor, most, timeoutMillis);
+  }
+
+  private CompletableFuture<Slice> scan(
+      ResolvedMatch search,
+      boolean takeable,
+      Tokens.ScanCursor from,
+      int most,
+      long timeoutMillis) {
+    ReplyRoom room = ReplyRoom.UNBOUNDED;
+    return search.order().isPresent()
+        ? new MergingScan(partitions, search, takeable, from, most, timeoutMillis, room).run()
+        : new Scan(search, takeable, from, most, timeoutMillis, room).run();
   }
 
   public CompletableFuture<Slice> firstPage(
@@ -254,7 +263,7 @@ public final class Reads {
                 : fromSnapshot.get());
   }
 
-  private static Slice charged(Slice slice, ReplyRoom room) {
+  static Slice charged(Slice slice, ReplyRoom room) {
     room.takeForTuples(slice.found().size(), bytes(slice.found()));
     return slice;
   }
@@ -292,18 +301,19 @@ public final class Reads {
   private CompletableFuture<Slice> page(
       ResolvedMatch search, Tokens.ScanCursor from, int most, long timeoutMillis, ReplyRoom room) {
     // One more than asked for shows whether there is a next page at all.
-    return new Scan(search, false, from, most + 1, timeoutMillis, room)
-        .keeping(most)
-        .run()
-        .thenCompose(slice ->
-            slice.next().isEmpty()
-                ? completedFuture(slice)
-                : keep(
-                        from,
-                        slice.next().get().partition() - from.partition() + 1,
-                        search.end(),
-                        timeoutMillis)
-                    .thenApply(_ -> slice));
+    CompletableFuture<Slice> page =
+        search.order().isPresent()
+            ? new MergingScan(partitions, search, false, from, most, timeoutMillis, room).run()
+            : new Scan(search, false, from, most + 1, timeoutMillis, room).keeping(most).run();
+    return page.thenCompose(slice ->
+        slice.next().isEmpty()
+            ? completedFuture(slice)
+            : keep(
+                    from,
+                    slice.next().get().partition() - from.partition() + 1,
+                    search.end(),
+                    timeoutMillis)
+                .thenApply(_ -> slice));
   }
 
   private CompletableFuture<?> keep(
@@ -319,7 +329,7 @@ public final class Reads {
         cursor.version(), cursor.holder(), cursor.partition(), end, PIN_MILLIS, timeoutMillis);
   }
 
-  private static long bytes(List<Found> found) {
+  static long bytes(List<Found> found) {
     return found.stream().mapToLong(each -> each.bytes().length).sum();
   }
 

@@ -1,5 +1,6 @@
 package blackboard.client.typing;
 
+import blackboard.program.Ordering;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Fit;
@@ -21,21 +22,34 @@ import java.util.stream.IntStream;
  * @param fit for a take that has met tuples which its record cannot hold
  */
 public record ResolvedMatch(
-    Filter filter, int first, int end, boolean atLeader, boolean isConstructed, Optional<Fit> fit) {
-  ResolvedMatch(Filter filter, int first, int end, boolean atLeader, boolean isConstructed) {
-    this(filter, first, end, atLeader, isConstructed, Optional.empty());
+    Filter filter,
+    int first,
+    int end,
+    boolean atLeader,
+    boolean isConstructed,
+    Optional<Fit> fit,
+    Optional<Ordering> order) {
+  ResolvedMatch(
+      Filter filter,
+      int first,
+      int end,
+      boolean atLeader,
+      boolean isConstructed,
+      Optional<Ordering> order) {
+    this(filter, first, end, atLeader, isConstructed, Optional.empty(), order);
   }
 
   public ResolvedMatch whole() {
-    return new ResolvedMatch(filter, first, end, atLeader, isConstructed);
+    return new ResolvedMatch(filter, first, end, atLeader, isConstructed, order);
   }
 
   public ResolvedMatch narrowedTo(Fit record) {
-    return new ResolvedMatch(filter, first, end, atLeader, isConstructed, Optional.of(record));
+    return new ResolvedMatch(
+        filter, first, end, atLeader, isConstructed, Optional.of(record), order);
   }
 
   public ResolvedMatch at(int partition) {
-    return new ResolvedMatch(filter, partition, partition + 1, atLeader, isConstructed, fit);
+    return new ResolvedMatch(filter, partition, partition + 1, atLeader, isConstructed, fit, order);
   }
 
   public boolean inOnePartition() {

@@ -22,6 +22,7 @@ public record TableKey(ResolvedMatch search, int revision) {
     Match<?> key = template.under(types.schema);
     if (types.bind(key).type().isBag()
         || search.filter().key().isEmpty()
+        || search.order().isPresent()
         || key.fields.size() + (key.key == null ? 0 : 1) > 1) {
       throw new Refused(
           Reason.INVALID,

@@ -8,6 +8,7 @@ import blackboard.client.writes.WriteBatch;
 import blackboard.program.AddedFields;
 import blackboard.program.FieldKinds;
 import blackboard.program.Layout;
+import blackboard.program.Ordering;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.program.budget.Budget;
@@ -20,6 +21,7 @@ import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
 import blackboard.wire.space.Tuple;
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** One revision of a space's program, as it turns the caller's records into bytes and back. */
@@ -285,17 +288,53 @@ public final class Types {
     }
     // The order in which a caller names the fields must not make it another request.
     fields.sort(Comparator.comparingInt(Filter.Equal::field));
+    Optional<Ordering> order = Optional.ofNullable(match.order).map(it -> ordering(type, it));
     var filter = new Filter(type.id(), key, fields);
+    if (order.isPresent()) {
+      filter = filter.within(order.get().range);
+      requireIndex(type, filter, order.get().range.field());
+    }
     if (match.span != null) {
       if (key.isPresent()) {
         throw new Refused(Reason.INVALID, match + " is in one partition, so scan it whole");
       }
-      return new ResolvedMatch(filter, match.span.first(), match.span.end(), false, constructed);
+      return new ResolvedMatch(
+          filter, match.span.first(), match.span.end(), false, constructed, order);
     }
-    if (key.isEmpty()) return new ResolvedMatch(filter, 0, spec.partitions(), false, constructed);
+    if (key.isEmpty())
+      return new ResolvedMatch(filter, 0, spec.partitions(), false, constructed, order);
     int partition = partitionOf(type, key.get());
     return new ResolvedMatch(
-        filter, partition, partition + 1, !type.isBag() && !schema.inRuns(), constructed);
+        filter, partition, partition + 1, !type.isBag() && !schema.inRuns(), constructed, order);
+  }
+
+  private Ordering ordering(TupleType type, Match.Order order) {
+    int field = field(type, order.field());
+    String what = type + "." + order.field();
+    Type wanted = type.fields().get(field).getGenericType();
+    Function<Object, byte[]> encode =
+        value -> type.equal(field, LookAlikes.convert(value, wanted, what)).value();
+    Layout.Type stored = schema.layout().types().get(type.id());
+    return LookAlikes.exactly(
+        what,
+        () ->
+            Ordering.of(
+                stored,
+                field,
+                order.from().map(encode),
+                order.below().map(encode),
+                order.descending()));
+  }
+
+  /** Without one, each page and each take would have to read every tuple. */
+  private void requireIndex(TupleType type, Filter filter, int sorted) {
+    if (schema.indexesFor(type, filter).isEmpty()) {
+      String name = type.fields().get(sorted).getName();
+      throw new Refused(
+          Reason.INVALID,
+          "no index has these %s tuples in the order of %s; declare one with sortedBy(%s::%s), and give a value for each of its other fields"
+              .formatted(type, name, type, name));
+    }
   }
 
   private static int field(TupleType type, String name) {

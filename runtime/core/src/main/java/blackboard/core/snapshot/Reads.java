@@ -93,7 +93,7 @@ public final class Reads {
     } else if (scan.ahead() && found.getFirst().bytes().length > scan.mostBytes()) {
       return new Reply.TooLarge(found.getFirst().bytes().length);
     }
-    Optional<Position> next = Optional.ofNullable(more[0] ? lastSeen : null).map(Search::position);
+    Optional<Position> next = Optional.ofNullable(more[0] ? lastSeen : null).map(search::cursorOf);
     return new Reply.Page(found, next, Meta.of(state, 0).phase().revision());
   }
 
@@ -102,15 +102,7 @@ public final class Reads {
     if (search.key.isEmpty() && count.filter().fields().isEmpty()) {
       return new Reply.Counted(state.rowCount(Trees.tuples(search.type.id())));
     }
-    long[] matches = {0};
-    search.candidates(
-        state,
-        Optional.empty(),
-        row -> {
-          matches[0] += search.matches(state, row) ? 1 : 0;
-          return true;
-        });
-    return new Reply.Counted(matches[0]);
+    return new Reply.Counted(search.count(state));
   }
 
   private Reply changes(Store state, Request.Changes changes) {

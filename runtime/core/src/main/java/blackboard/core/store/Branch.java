@@ -122,6 +122,16 @@ final class Branch extends Page {
     return true;
   }
 
+  @Override
+  boolean scanBack(long high, long low, long row, Visitor visitor) {
+    for (int i = childIndex(high, low, row); i >= 0; i--) {
+      if (!children[i].scanBack(high, low, row, visitor)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   Page ownChild(int index) {
     Page child = children[index];
     if (child.owner != owner) {

@@ -340,6 +340,17 @@ final class Leaf extends Page {
     return true;
   }
 
+  @Override
+  boolean scanBack(long high, long low, long row, Visitor visitor) {
+    int found = find(0, high, low, row);
+    for (int i = found >= 0 ? found : ~found - 1; i >= 0; i--) {
+      if (!visitor.visit(this, i)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private @Nullable Object large(int index) {
     return large == null ? null : large[index];
   }

@@ -62,6 +62,9 @@ abstract sealed class Page extends PageKeys permits Leaf, Branch {
   /** Visits the rows from a key on; false if the visitor ended the scan. */
   abstract boolean scan(long high, long low, long row, Visitor visitor);
 
+  /** The same from a key down. */
+  abstract boolean scanBack(long high, long low, long row, Visitor visitor);
+
   /**
    * Adds the entries of the next page to this new one. A store that owns that page must have
    * dropped it.

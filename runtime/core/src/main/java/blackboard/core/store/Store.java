@@ -398,7 +398,15 @@ public final class Store {
     return scan(tree, Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, visitor);
   }
 
-  /** The same where the rows lie, from one of them or from the first. */
+  /** Visits the rows from a key down. */
+  public void scanBack(int tree, long high, long low, long row, Visitor visitor) {
+    Page root = root(tree);
+    if (root != null) {
+      root.scanBack(high, low, row, (leaf, i) -> visitor.visit(leaf.toRow(i, cursor)));
+    }
+  }
+
+  /** Visits the rows where they lie, from one of them or from the first. */
   boolean scanInPlace(int tree, @Nullable Row from, Page.Visitor visitor) {
     Page root = root(tree);
     return root == null

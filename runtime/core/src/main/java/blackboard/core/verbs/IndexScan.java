@@ -2,17 +2,19 @@ package blackboard.core.verbs;
 
 import blackboard.core.engine.tuples.StoredIndex;
 import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.IndexKeys;
+import blackboard.program.Ordering;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Visits the tuples that one group of an index lists. Its caller must still test each. */
 record IndexScan(Store store, IndexKeys keys, long high) {
@@ -41,20 +43,41 @@ record IndexScan(Store store, IndexKeys keys, long high) {
         high,
         from.high(),
         from.low(),
-        entry -> {
-          if (entry.high() != high) {
-            return false;
-          }
-          List<Row> tuples = tuplesOf(entry);
-          tuples.sort(Comparator.comparingLong(Row::low));
-          if (after.isPresent() && StoredIndex.placeOf(entry).equals(from)) {
-            tuples.removeIf(tuple -> tuple.low() <= after.get().key().low());
-          }
-          return visitAll(tuples, visitor);
-        });
+        entry ->
+            entry.high() == high
+                && visitAll(tuplesAfter(after, entry, Search::position, Position.ORDER), visitor));
   }
 
-  static boolean visitAll(Iterable<Row> tuples, Store.Visitor visitor) {
+  /** Visits those of a sorted index that may be in a range. */
+  void visit(Ordering order, Optional<Position> after, Store.Visitor visitor) {
+    Key from = after.map(keys::placeOf).orElseGet(order::start);
+    Function<Row, Position> mark = tuple -> order.markOf(Search.position(tuple), tuple.bytes());
+    Store.Visitor entries =
+        entry ->
+            entry.high() == high
+                && !order.hasEndedAt(StoredIndex.placeOf(entry))
+                && visitAll(tuplesAfter(after, entry, mark, order), visitor);
+    if (order.range.descending()) {
+      store.scanBack(Trees.META, high, from.high(), from.low(), entries);
+    } else {
+      store.scan(Trees.META, high, from.high(), from.low(), entries);
+    }
+  }
+
+  private List<Row> tuplesAfter(
+      Optional<Position> after,
+      Row entry,
+      Function<Row, Position> cursor,
+      Comparator<Position> order) {
+    List<Row> tuples = tuplesOf(entry);
+    tuples.sort(Comparator.comparing(cursor, order));
+    if (after.isPresent() && StoredIndex.placeOf(entry).equals(keys.placeOf(after.get()))) {
+      tuples.removeIf(tuple -> order.compare(cursor.apply(tuple), after.get()) <= 0);
+    }
+    return tuples;
+  }
+
+  private static boolean visitAll(Iterable<Row> tuples, Store.Visitor visitor) {
     for (Row tuple : tuples) {
       if (!visitor.visit(tuple)) {
         return false;
@@ -66,9 +89,7 @@ record IndexScan(Store store, IndexKeys keys, long high) {
   private List<Row> tuplesOf(Row entry) {
     var tuples = new ArrayList<Row>(1);
     for (Position at : StoredIndex.positionsIn(entry.bytes())) {
-      Key key = at.key();
-      byte[] bytes = store.get(Trees.tuples(keys.spec.type()), key.high(), key.low(), at.row());
-      tuples.add(new Row(key.high(), key.low(), at.row(), Objects.requireNonNull(bytes)));
+      tuples.add(Tuples.at(store, keys.spec.type(), at));
     }
     return tuples;
   }

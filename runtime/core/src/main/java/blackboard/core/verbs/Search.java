@@ -10,6 +10,7 @@ import blackboard.core.store.Store;
 import blackboard.program.AddedFields;
 import blackboard.program.IndexKeys;
 import blackboard.program.Layout;
+import blackboard.program.Ordering;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Defaults;
@@ -18,6 +19,7 @@ import blackboard.wire.space.Fit;
 import blackboard.wire.space.Found;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
+import blackboard.wire.space.Range;
 import blackboard.wire.space.Reply;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -26,7 +28,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -50,12 +54,16 @@ public final class Search {
   /** What looking at a tuple costs besides its bytes. */
   private static final int ROW_BYTES = 100;
 
+  /** A leader that sorted more tuples than this for one call would hold up its tasks. */
+  private static final int MOST_SORTED_BY_LEADER = 20_000;
+
   public final TupleType type;
   public final Optional<Key> key;
   private final @Nullable AddedFields added;
   private final boolean takeable;
   private final Predicate<byte[]> fields;
-  private final Filter filter;
+  private final Filter template;
+  private final @Nullable Ordering order;
   private final List<IndexKeys> indexes;
 
   /** Why some tuple that could otherwise have been taken cannot be decoded, or empty. */
@@ -69,42 +77,64 @@ public final class Search {
   private @Nullable KeyHeads heads;
 
   /** With {@code takeable}, tuples that are leased, parked or cannot be decoded do not match. */
-  public Search(Schema schema, Filter filter, boolean takeable) {
+  public Search(Schema schema, Filter template, boolean takeable) {
+    this.template = template;
+    Filter filter = template.withoutRange();
     type = type(schema, filter.type());
     key = filter.key();
-    this.filter = filter;
+
     added = schema.addedFields(type.id());
     this.takeable = takeable;
     if (takeable && type.isLeasedInOrder()) {
       keepOrderAtKeys();
     }
-    int known = storedType(schema, type.id()).fields().size();
-    if (filter.fields().stream().anyMatch(equal -> equal.field() >= known)) {
+    Layout.Type stored = storedType(schema, type.id());
+    filter.fields().forEach(equal -> requireKnown(stored, equal.field()));
+    Predicate<byte[]> equal = filter.fields().isEmpty() ? _ -> true : equalTo(schema, filter);
+    Ordering wanted = template.hasRange() ? orderOf(stored, template) : null;
+    order = wanted;
+    fields = wanted == null ? equal : bytes -> wanted.admits(bytes) && equal.test(bytes);
+    indexes =
+        key.isPresent() && wanted == null
+            ? List.of()
+            : schema.indexesFor(type, template).stream()
+                .filter(it -> key.isEmpty() || it.fixesKeyOf(type))
+                .toList();
+  }
+
+  private static void requireKnown(Layout.Type stored, int field) {
+    if (field >= stored.fields().size()) {
       throw new Refusal(
-          Reply.Why.NOT_YET, "this partition does not know that field of " + type.name() + " yet");
+          Reply.Why.NOT_YET,
+          "this partition does not know that field of " + stored.name() + " yet");
     }
-    if (filter.fields().isEmpty()) {
-      fields = _ -> true;
-    } else {
-      Predicate<Object> matcher =
-          UserCode.orElse(
-              () -> type.matcher(filter),
-              error -> {
-                throw Refusal.invalid(
-                    "the template does not fit %s: %s".formatted(type.name(), error));
-              });
-      // A tuple that the program can no longer decode is still there, and its reader is told so.
-      Predicate<byte[]> exact =
-          bytes ->
-              UserCode.orElse(
-                  () -> matcher.test(type.codec().decode(bytes)),
-                  _ -> schema.holds(type, filter, bytes));
-      fields =
-          key.isPresent() && filter.fields().size() == 1
-              ? exact
-              : schema.sieve(type, filter).and(exact);
-    }
-    indexes = key.isPresent() ? List.of() : schema.indexesFor(type, filter);
+  }
+
+  private Predicate<byte[]> equalTo(Schema schema, Filter filter) {
+    Predicate<Object> matcher = orRefuse(() -> type.matcher(filter));
+    // A tuple that the program can no longer decode is still there, and its reader is told so.
+    Predicate<byte[]> exact =
+        bytes ->
+            UserCode.orElse(
+                () -> matcher.test(type.codec().decode(bytes)),
+                _ -> schema.holds(type, filter, bytes));
+    return key.isPresent() && filter.fields().size() == 1
+        ? exact
+        : schema.sieve(type, filter).and(exact);
+  }
+
+  private Ordering orderOf(Layout.Type stored, Filter ranged) {
+    Range range = orRefuse(() -> ranged.range().orElseThrow());
+    requireKnown(stored, range.field());
+    return orRefuse(() -> new Ordering(stored, range));
+  }
+
+  private <T> T orRefuse(Supplier<T> reading) {
+    return UserCode.orElse(
+        reading,
+        error -> {
+          throw Refusal.invalid("the template does not fit %s: %s".formatted(type.name(), error));
+        });
   }
 
   public static TupleType type(Schema schema, int id) {
@@ -239,17 +269,70 @@ public final class Search {
     return anyTooWide;
   }
 
-  /** Visits the tuples that could match, from just after a position on. */
+  /** Visits the tuples that could match, in the search's order and from just after a cursor on. */
   public void candidates(Store store, Optional<Position> after, Store.Visitor visitor) {
     if (namesItsTuples()) {
       visitNamed(store, visitor);
       return;
     }
-    Optional<IndexScan> index = IndexScan.of(store, indexes, filter);
-    if (index.isPresent()) {
-      index.get().visit(after, visitor);
-      return;
+    Optional<IndexScan> index = IndexScan.of(store, indexes, template);
+    if (order == null) {
+      index.ifPresentOrElse(
+          it -> it.visit(after, visitor), () -> visitStored(store, after, visitor));
+    } else if (index.isPresent()) {
+      index.get().visit(order, after, row -> !isAtKey(row) || visitor.visit(row));
+    } else {
+      new SortingScan(store, type.id(), order, each -> visitWithFields(store, each))
+          .visit(after, visitor);
     }
+  }
+
+  /** The cursor with which {@link #candidates} goes on after one of them. */
+  public Position cursorOf(Row row) {
+    return order == null ? position(row) : order.markOf(position(row), row.bytes());
+  }
+
+  /** How many tuples match. It sorts none. */
+  public long count(Store store) {
+    long[] count = {0};
+    if (sorts(store)) {
+      visitWithFields(store, _ -> count[0]++);
+    } else {
+      candidates(
+          store,
+          Optional.empty(),
+          row -> {
+            count[0] += matches(store, row) ? 1 : 0;
+            return true;
+          });
+    }
+    return count[0];
+  }
+
+  private boolean sorts(Store store) {
+    return order != null && !namesItsTuples() && IndexScan.of(store, indexes, template).isEmpty();
+  }
+
+  private boolean isAtKey(Row row) {
+    return key.isEmpty() || (row.high() == key.get().high() && row.low() == key.get().low());
+  }
+
+  private void visitWithFields(Store store, Consumer<Row> each) {
+    Key first = key.orElse(new Key(Long.MIN_VALUE, Long.MIN_VALUE));
+    store.scan(
+        Trees.tuples(type.id()),
+        first.high(),
+        first.low(),
+        Long.MIN_VALUE,
+        row -> {
+          if (isAtKey(row) && fields.test(row.bytes())) {
+            each.accept(row);
+          }
+          return isAtKey(row);
+        });
+  }
+
+  private void visitStored(Store store, Optional<Position> after, Store.Visitor visitor) {
     Optional<Position> rest = after;
     do {
       rest = visitUpToBlockedKey(store, rest, visitor);
@@ -268,7 +351,7 @@ public final class Search {
         from.key().low(),
         from.row(),
         row -> {
-          if (key.isPresent() && (row.high() != first.high() || row.low() != first.low())) {
+          if (!isAtKey(row)) {
             return false;
           }
           if (heads != null && heads.isBehindMiss(row)) {
@@ -296,6 +379,12 @@ public final class Search {
 
   /** The first matches that also pass a test, within the limits of one reply. */
   Finds first(Store store, Stretch stretch, int most, Predicate<Row> allowed) {
+    if (key.isEmpty()
+        && store.rowCount(Trees.tuples(type.id())) > MOST_SORTED_BY_LEADER
+        && sorts(store)) {
+      throw new Refusal(
+          Reply.Why.BUSY, "no index of " + type.name() + " in that order is ready here");
+    }
     var rows = new ArrayList<Row>();
     int limit = Math.clamp(most, 1, MAX_TUPLES);
     long[] bytes = {0};
@@ -315,7 +404,7 @@ public final class Search {
           }
           return rows.size() < limit && (rows.isEmpty() || bytes[0] < mostBytes);
         });
-    return new Finds(rows, Optional.ofNullable(last[0]).map(Search::position));
+    return new Finds(rows, Optional.ofNullable(last[0]).map(this::cursorOf));
   }
 
   /** Visits a tree's rows after a position, or from the first. */

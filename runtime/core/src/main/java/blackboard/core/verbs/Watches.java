@@ -11,6 +11,7 @@ import blackboard.core.machine.Caller;
 import blackboard.core.store.Store;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
@@ -171,6 +172,9 @@ final class Watches {
   }
 
   void start(long id, Filter filter, Schema schema) {
+    if (filter.hasRange() && !context.level().isAtLeast(FormatLevel.V5)) {
+      throw Refusal.invalid("0.4.0 cannot watch a range; run 'blackboard cluster finalize' first");
+    }
     var search = new Search(schema, filter, false);
     if (watches.containsKey(id)) {
       return;

@@ -45,7 +45,8 @@ public final class ExplainCommand extends SpaceCommand {
       explainSpace(space);
       return true;
     }
-    Match<Record> match = TupleJson.match(type.get(), Where.byName(fields, command), key);
+    Match<Record> match =
+        TupleJson.match(type.get(), Where.byName(fields, command), key, OrderText.NONE);
     List<Explanation<Record>> explanations = space.explain(match, limit);
     for (Explanation<Record> each : explanations) {
       say(

@@ -75,11 +75,30 @@ abstract class SpaceCommand implements Callable<Integer> {
     @Option(names = "--key", paramLabel = "VALUE", description = KEY)
     private Optional<String> key = Optional.empty();
 
+    @Option(
+        names = "--order-by",
+        paramLabel = "[-]FIELD",
+        description = "In the order of a sorted index; with a minus, greatest first.")
+    private Optional<String> orderBy = Optional.empty();
+
+    @Option(
+        names = "--from",
+        paramLabel = "VALUE",
+        description = "Only where the field of --order-by is at least this.")
+    private Optional<String> from = Optional.empty();
+
+    @Option(
+        names = "--below",
+        paramLabel = "VALUE",
+        description = "Only where the field of --order-by is less than this.")
+    private Optional<String> below = Optional.empty();
+
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
 
     Match<Record> match() {
-      return TupleJson.match(type, byName(fields, command), key);
+      return TupleJson.match(
+          type, byName(fields, command), key, new OrderText(orderBy, from, below));
     }
 
     /** The parser's own maps let the last of two values for one field stand for both. */

@@ -332,31 +332,39 @@ public final class TupleJson {
    *
    * @param key the key, for a type that computes it
    */
-  public static Match<Record> match(String name, Map<String, String> fields, Optional<String> key) {
+  public static Match<Record> match(
+      String name, Map<String, String> fields, Optional<String> key, OrderText order) {
     return Match.ofText(
-        name, program -> match(mapperOf(program), typeIn(program, name), fields, key));
+        name, program -> match(mapperOf(program), typeIn(program, name), fields, key, order));
   }
 
   private static Match<Record> match(
-      JsonMapper mapper, TupleType type, Map<String, String> fields, Optional<String> key) {
+      JsonMapper mapper,
+      TupleType type,
+      Map<String, String> fields,
+      Optional<String> key,
+      OrderText order) {
     String name = type.name();
     Match<Record> match = Match.of(name);
     for (var field : fields.entrySet()) {
-      OptionalInt index = type.field(field.getKey());
-      if (index.isEmpty()) {
-        List<String> names = type.fields().stream().map(RecordComponent::getName).toList();
-        throw invalid(
-            "%s has no field %s; it has %s"
-                .formatted(name, field.getKey(), String.join(", ", names)));
-      }
-      Type wanted = type.fields().get(index.getAsInt()).getGenericType();
       match =
-          match.where(
-              field.getKey(), value(mapper, name + "." + field.getKey(), wanted, field.getValue()));
+          match.where(field.getKey(), fieldValue(mapper, type, field.getKey(), field.getValue()));
     }
+    match = order.addTo(match, (field, text) -> fieldValue(mapper, type, field, text));
     return key.isPresent()
         ? match.at(value(mapper, "the key of " + name, type.keyClass(), key.get()))
         : match;
+  }
+
+  private static Object fieldValue(JsonMapper mapper, TupleType type, String field, String text) {
+    OptionalInt index = type.field(field);
+    if (index.isEmpty()) {
+      List<String> names = type.fields().stream().map(RecordComponent::getName).toList();
+      throw invalid(
+          "%s has no field %s; it has %s".formatted(type, field, String.join(", ", names)));
+    }
+    return value(
+        mapper, type + "." + field, type.fields().get(index.getAsInt()).getGenericType(), text);
   }
 
   private static TupleType typeIn(Schema program, String name) {

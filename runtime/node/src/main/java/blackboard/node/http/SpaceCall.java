@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import blackboard.node.data.Documents;
+import blackboard.node.data.OrderText;
 import blackboard.node.data.TupleJson;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -31,18 +33,24 @@ record SpaceCall(Call call, AsyncSpace space, TupleJson json, Executor workers) 
   /** Names a computed key. It has an underscore, like every parameter that is not a field. */
   private static final String KEY = "at_key";
 
+  private static final String ORDER = "order_by";
+  private static final String FROM = "from_value";
+  private static final String BELOW = "below_value";
+  private static final Set<String> NOT_FIELDS = Set.of(KEY, ORDER, FROM, BELOW);
+
   /** May stand before a field's name, and must if that is also the name of an option. */
   private static final String FIELD = "field.";
 
   /** The template in the query: every parameter but the named ones is a field. */
   Match<Record> match(String... options) {
-    return TupleJson.match(call.path("type"), fields(options), call.query(KEY));
+    var order = new OrderText(call.query(ORDER), call.query(FROM), call.query(BELOW));
+    return TupleJson.match(call.path("type"), fields(options), call.query(KEY), order);
   }
 
   private Map<String, String> fields(String... options) {
     Map<String, String> fields = new LinkedHashMap<>();
     for (String name : call.parameters().keySet()) {
-      if (name.equals(KEY) || Arrays.asList(options).contains(name)) continue;
+      if (NOT_FIELDS.contains(name) || Arrays.asList(options).contains(name)) continue;
       String field = fieldOf(name);
       if (fields.put(field, call.query(name).orElseThrow()) != null) {
         throw HttpError.badRequest("give " + field + " only once");

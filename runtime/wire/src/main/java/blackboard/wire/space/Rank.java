@@ -8,4 +8,8 @@ import blackboard.wire.codec.Since;
  * @param nanos zero unless the value is a time
  */
 @Since(5)
-public record Rank(long whole, int nanos) {}
+public record Rank(long whole, int nanos) {
+  boolean isBelow(Rank other) {
+    return whole != other.whole ? whole < other.whole : nanos < other.nanos;
+  }
+}

@@ -12,6 +12,7 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Away;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BinaryOperator;
 import java.util.function.LongSupplier;
@@ -132,6 +133,13 @@ public final class Tuples {
     }
     store.put(Trees.parked(parcel.type()), parcel.high(), parcel.low(), row, FAILURES.encode(why));
     return parcel.atRow(row);
+  }
+
+  /** A tuple that is known to be there. */
+  public static Row at(Store store, int type, Position position) {
+    Key key = position.key();
+    byte[] bytes = store.get(Trees.tuples(type), key.high(), key.low(), position.row());
+    return new Row(key.high(), key.low(), position.row(), Objects.requireNonNull(bytes));
   }
 
   /** Cuts the error of a tuple to its start, if it is parked. */
