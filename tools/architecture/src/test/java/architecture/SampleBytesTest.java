@@ -53,6 +53,8 @@ class SampleBytesTest {
           "Bag.index(",
           "Table.index(",
           "Index.",
+          "Matches.",
+          "Snapshot.find(",
           "Rules.pace(",
           "Rules.dataVersion(",
           "Rule.at(",

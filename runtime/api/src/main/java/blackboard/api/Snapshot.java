@@ -8,4 +8,7 @@ public interface Snapshot {
   <K, R> View<R> at(Table<K, R> table, K key);
 
   <K, B> View<B> at(Bag<K, B> bag, K key);
+
+  /** The tuples that have these values in the fields that {@link Index#on} named, in that order. */
+  <R> Matches<R> find(Index<R> index, Object... values);
 }

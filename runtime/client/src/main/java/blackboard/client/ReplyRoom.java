@@ -79,6 +79,11 @@ public final class ReplyRoom implements AutoCloseable {
 
   /** For a page that is read ahead, which outlives the call. Only a few small ones are. */
   public ReplyRoom forLater() {
+    return isBounded() ? uncharged(pageBytes) : this;
+  }
+
+  /** For pages that some other charge covers. */
+  public static ReplyRoom uncharged(int pageBytes) {
     return new ReplyRoom(pageBytes);
   }
 

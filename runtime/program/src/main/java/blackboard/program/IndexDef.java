@@ -40,6 +40,19 @@ public final class IndexDef implements Index<Object> {
     return this;
   }
 
+  public TupleType type() {
+    return type;
+  }
+
+  /** The fields whose values a search gives, as the program named them. */
+  public List<String> fieldNames() {
+    return fields.stream().map(this::nameOf).toList();
+  }
+
+  public Optional<String> sortedName() {
+    return sorted.map(this::nameOf);
+  }
+
   IndexKeys keysIn(Layout layout) {
     if (fields.isEmpty() && sorted.isEmpty()) {
       throw new ProgramException(line + ": this index of " + type + " names no field");

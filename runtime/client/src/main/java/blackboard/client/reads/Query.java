@@ -7,6 +7,7 @@ import blackboard.client.BlackboardException.Refused;
 import blackboard.client.OpenSpace;
 import blackboard.client.transport.Futures;
 import blackboard.client.typing.LookAlikes;
+import blackboard.client.typing.ResolvedMatch;
 import blackboard.client.typing.Types;
 import blackboard.program.QueryDef;
 import blackboard.program.TupleType;
@@ -78,7 +79,8 @@ public record Query(AsyncSpace space, Types types, QueryDef definition, Object q
                         new Request.Fetch(
                             version, version, -1, type.id(), List.of(key), row, bytes));
             try (var rows =
-                new QueryRows(version, source, space.room, WORKING_BYTES, failure::set)) {
+                new QueryRows(
+                    version, source, searcher(version), space.room, WORKING_BYTES, failure::set)) {
               return definition.body().apply(question, rows);
             }
           });
@@ -88,6 +90,16 @@ public record Query(AsyncSpace space, Types types, QueryDef definition, Object q
         throw new Refused(Reason.INVALID, "the query " + definition.name() + " failed: " + e);
     }
     throw Objects.requireNonNull(failure.get());
+  }
+
+  private QueryRows.Searcher searcher(long version) {
+    OpenSpace open = space.open;
+    return (match, from, most, mostBytes) -> {
+      ResolvedMatch search = types.search(match);
+      return Futures.await(
+          open.client.onLoop(() ->
+              open.reads.heldPage(search, version, from, most, mostBytes, space.timeoutMillis)));
+    };
   }
 
   private Reply.Fetched fetch(TupleType type, Request.Fetch request) {

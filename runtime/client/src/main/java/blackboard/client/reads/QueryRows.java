@@ -1,12 +1,16 @@
 package blackboard.client.reads;
 
 import blackboard.api.Bag;
+import blackboard.api.Index;
+import blackboard.api.Matches;
 import blackboard.api.Snapshot;
 import blackboard.api.Table;
 import blackboard.api.View;
 import blackboard.client.BlackboardException;
+import blackboard.client.Match;
 import blackboard.client.ReplyRoom;
 import blackboard.client.mirror.KeyRows;
+import blackboard.program.IndexDef;
 import blackboard.program.TupleType;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
@@ -34,6 +38,12 @@ final class QueryRows implements Snapshot, AutoCloseable {
     Reply.Fetched fetch(TupleType type, Key key, long fromRow, int mostBytes);
   }
 
+  /** Gives a page of a template's matches, of about so many bytes at most. */
+  interface Searcher {
+    Reads.Slice fetch(
+        Match<Record> match, Optional<Tokens.ScanCursor> from, int most, int mostBytes);
+  }
+
   /** A page is held as a frame, as rows and as records, with room to work on it. */
   private static final int COPIES = 4;
 
@@ -54,6 +64,7 @@ final class QueryRows implements Snapshot, AutoCloseable {
 
   private final long version;
   private final Source source;
+  private final Searcher searcher;
   private final ReplyRoom room;
   private final Consumer<BlackboardException> failed;
   private final int pageBytes;
@@ -73,11 +84,13 @@ final class QueryRows implements Snapshot, AutoCloseable {
   QueryRows(
       long version,
       Source source,
+      Searcher searcher,
       ReplyRoom room,
       long workingBytes,
       Consumer<BlackboardException> failed) {
     this.version = version;
     this.source = source;
+    this.searcher = searcher;
     this.room = room;
     this.failed = failed;
     pageBytes = (int) Math.min(workingBytes / COPIES, ReplyRoom.PAGE_BYTES);
@@ -97,6 +110,21 @@ final class QueryRows implements Snapshot, AutoCloseable {
   @Override
   public <K, B> View<B> at(Bag<K, B> bag, K key) {
     return view((TupleType) bag, key);
+  }
+
+  @Override
+  public <R> Matches<R> find(Index<R> index, Object... values) {
+    return QueryMatches.of((IndexDef) index, values, this::search);
+  }
+
+  private Reads.Slice search(Match<Record> match, Optional<Tokens.ScanCursor> from, int most) {
+    if (closed) throw new IllegalStateException("an index can be read only within its query");
+    try {
+      return searcher.fetch(match, from, most, pageBytes);
+    } catch (BlackboardException e) {
+      failed.accept(e);
+      throw e;
+    }
   }
 
   /** A query that runs again starts with all of its room. */

@@ -220,7 +220,8 @@ public final class Reads {
         search.first(),
         search.end(),
         timeoutMillis,
-        version -> scan(search, takeable, start(search, version), 1, timeoutMillis));
+        version ->
+            scan(search, takeable, start(search, version), 1, timeoutMillis, ReplyRoom.UNBOUNDED));
   }
 
   /** A page of the takeable matches at one partition, in a version that the caller holds. */
@@ -231,7 +232,19 @@ public final class Reads {
       int most,
       long timeoutMillis) {
     Tokens.ScanCursor cursor = from.orElseGet(() -> start(search, version));
-    return scan(search, true, cursor, most, timeoutMillis);
+    return scan(search, true, cursor, most, timeoutMillis, ReplyRoom.UNBOUNDED);
+  }
+
+  /** A page of a version that the caller holds. The caller has room for it already. */
+  CompletableFuture<Slice> heldPage(
+      ResolvedMatch search,
+      long version,
+      Optional<Tokens.ScanCursor> from,
+      int most,
+      int mostBytes,
+      long timeoutMillis) {
+    Tokens.ScanCursor cursor = from.orElseGet(() -> start(search, version));
+    return scan(search, false, cursor, most, timeoutMillis, ReplyRoom.uncharged(mostBytes));
   }
 
   private CompletableFuture<Slice> scan(
@@ -239,8 +252,8 @@ public final class Reads {
       boolean takeable,
       Tokens.ScanCursor from,
       int most,
-      long timeoutMillis) {
-    ReplyRoom room = ReplyRoom.UNBOUNDED;
+      long timeoutMillis,
+      ReplyRoom room) {
     return search.order().isPresent()
         ? new MergingScan(partitions, search, takeable, from, most, timeoutMillis, room).run()
         : new Scan(search, takeable, from, most, timeoutMillis, room).run();
@@ -482,7 +495,7 @@ public final class Reads {
      * The partition whose turn it is may fill the page. Those ahead of it share another's worth.
      */
     private int partBytes(int at) {
-      if (!room.isBounded()) return Integer.MAX_VALUE;
+      if (room.equals(ReplyRoom.UNBOUNDED)) return Integer.MAX_VALUE;
       long bytes = at == partition ? room.pageBytes() - foundBytes : room.pageBytes() / window;
       return (int) Math.max(LEAST_PART_BYTES, bytes);
     }

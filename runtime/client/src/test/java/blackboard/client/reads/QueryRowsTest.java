@@ -59,7 +59,15 @@ class QueryRowsTest {
   }
 
   private QueryRows run() {
-    return new QueryRows(1, this::fetch, room, WORKING_BYTES, _ -> {});
+    return new QueryRows(
+        1,
+        this::fetch,
+        (_, _, _, _) -> {
+          throw new AssertionError("there is no index");
+        },
+        room,
+        WORKING_BYTES,
+        _ -> {});
   }
 
   @SuppressWarnings("unchecked")

@@ -23,6 +23,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.MethodOrderer;
@@ -479,6 +481,76 @@ class HttpAndCommandsTest extends OnCluster {
     assertThat(post(lease, "").json().get("tuples")).isEmpty();
     post(space + "/leases/" + first + "/complete", "").ok();
     assertThat(post(lease, "").ok()).contains("PAID");
+    send("DELETE", space, "").ok();
+  }
+
+  @Test
+  void anIndexServesRangesQueriesAndTakes() throws Exception {
+    String source =
+        """
+        import blackboard.api.*;
+        import java.util.*;
+        public class Shop implements Program {
+          public enum Status { OPEN, PAID }
+          public record Order(long id, Status status, int cents) {}
+          public record Dearest(Status status, int below) {}
+          public record Total(Status status) {}
+          public void define(Rules rules) {
+            var orders = rules.table(Order.class, rules.hashed(Long.class), Order::id);
+            var byStatus = orders.index().on(Order::status);
+            var byPrice = orders.index().on(Order::status).sortedBy(Order::cents);
+            rules.query(Dearest.class, (q, now) ->
+                now.find(byPrice, q.status()).below(q.below()).descending().iterator().next().id());
+            rules.query(Total.class, (q, now) -> {
+              long[] sums = new long[2];
+              for (Order order : now.find(byStatus, q.status())) sums[0] += order.cents();
+              for (Order order : now.find(byPrice, q.status()).from(4)) sums[1] += order.cents();
+              return sums;
+            });
+          }
+        }
+        """;
+    String space = nodes.http(1).orElseThrow() + "/v1/spaces/shop";
+    String orders = space + "/tuples/Order";
+    send("PUT", space + "?source=Shop.java&partitions=3", source).ok();
+    IntFunction<String> order =
+        id ->
+            "{'id':%d,'status':'%s','cents':%d}"
+                .formatted(id, id % 2 == 0 ? "OPEN" : "PAID", 1000 - id);
+    post(orders, IntStream.range(0, 1000).mapToObj(order).toList().toString()).ok();
+
+    Answer first =
+        get(orders + "?status=OPEN&order_by=-cents&from_value=4&below_value=8&page_size=1");
+    assertThat(first.ok()).contains(order.apply(994));
+    assertThat(get(first.json().get("next").asString()).ok())
+        .isEqualTo("{'tuples':[" + order.apply(996) + "]}");
+    assertThat(get(orders + "?order_by=cents").body()).contains("sortedBy(Order::cents)");
+    assertThat(get(orders + "?from_value=3").status()).isEqualTo(400);
+    assertThat(run(0, "query", "--space=shop", "Dearest", "{'status':'PAID','below':9}"))
+        .isEqualTo("993");
+    assertThat(run(0, "query", "--space=shop", "Total", "{'status':'OPEN'}"))
+        .isEqualTo("[250500,250498]");
+    assertThat(
+            run(
+                0,
+                "count",
+                "--space=shop",
+                "Order",
+                "status=PAID",
+                "--order-by=cents",
+                "--from=990"))
+        .isEqualTo("5");
+    assertThat(
+            run(
+                0,
+                "take",
+                "--space=shop",
+                "Order",
+                "status=PAID",
+                "--order-by",
+                "-cents",
+                "--below=9"))
+        .isEqualTo(order.apply(993));
     send("DELETE", space, "").ok();
   }
 
