@@ -55,7 +55,11 @@ public final class TupleCosts {
 
   /** Its tasks, its entries in indexes, and the note of its arrival if it gets one. */
   public int of(int type) {
-    return ofTasks(type) + ofArrival(type) + (isKnown(type) ? indexBytes[type] : 0);
+    return ofTasks(type) + ofArrival(type) + ofIndexes(type);
+  }
+
+  public int ofIndexes(int type) {
+    return isKnown(type) ? indexBytes[type] : 0;
   }
 
   public int ofArrival(int type) {

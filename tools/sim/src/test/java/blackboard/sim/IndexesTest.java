@@ -11,6 +11,7 @@ import blackboard.client.AsyncSpace;
 import blackboard.client.Leased;
 import blackboard.client.Match;
 import blackboard.client.Page;
+import blackboard.client.Stats;
 import blackboard.client.deploy.Upgrade;
 import blackboard.core.limits.Limits;
 import blackboard.program.Layout;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -141,6 +143,35 @@ class IndexesTest {
     assertThat(script.await(space.page(RED_BY_DUE, 200, Optional.empty())).tuples())
         .isEqualTo(first);
     assertThat(script.await(space.take(RED_BY_DUE, 200, Duration.ZERO))).isEqualTo(first);
+  }
+
+  /** A node fails the test if it passes its budget. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFloodOfTuplesWithManyIndexesIsRefusedInTime(boolean inRuns) {
+    Program program =
+        rules -> {
+          if (inRuns) rules.inRuns();
+          var jobs = rules.bag(Job.class, rules.hashed(Long.class), Job::id);
+          jobs.index().on(Job::team);
+          jobs.index().on(Job::due);
+          jobs.index().sortedBy(Job::id);
+          jobs.index().sortedBy(Job::due);
+          jobs.index().on(Job::team).on(Job::due);
+          jobs.index().on(Job::due).sortedBy(Job::id);
+          jobs.index().on(Job::team).sortedBy(Job::id);
+          jobs.index().on(Job::team).sortedBy(Job::due);
+        };
+    Script script = new Script(3, 3, program, 8L << 20);
+    var writes =
+        IntStream.range(0, 100)
+            .mapToObj(i -> script.space.write(jobs(i * 500, i * 500 + 500)))
+            .toList();
+    script.runFor(10 * SECONDS);
+    assertThat(writes).anyMatch(CompletableFuture::isCompletedExceptionally);
+    assertThatThrownBy(() -> fill(script, 20_000)).hasMessageContaining("no room");
+    assertThat(script.await(script.space.stats()).stream().mapToLong(Stats::sizeBytes).sum())
+        .isBetween(2L << 20, 6L << 20);
   }
 
   @Test

@@ -11,6 +11,7 @@ import blackboard.program.Schema;
 import blackboard.wire.FormatLevel;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Brings a leader's indexes in line with its program, a little at the end of each batch. */
@@ -18,12 +19,15 @@ final class IndexBuilder {
   /** It looks this often whether a full space has room again. */
   private static final long FULL_MILLIS = 100;
 
+  private static final long MOST_SPENT_NANOS = 10_000_000;
+
   private final Context context;
   private final Ledger ledger;
   private final Surroundings surroundings;
   private final LeadersRoom room;
   private @Nullable Schema coming;
   private Optional<String> stall = Optional.empty();
+  private long restEndMillis;
 
   IndexBuilder(Context context, Ledger ledger, LeadersSurroundings surroundings) {
     this.context = context;
@@ -50,12 +54,14 @@ final class IndexBuilder {
       indexes.addMissing(coming);
       coming = null;
     }
+    if (context.clockMillis < restEndMillis) {
+      return restEndMillis;
+    }
     stall = Optional.empty();
     // The new ones may need the room of the old.
     StoredIndex dropping = indexes.firstIn(StoredIndex.State.DROPPING);
     if (dropping != null) {
-      indexes.clear(dropping, oneBatch());
-      return context.clockMillis + 1;
+      return workAndRest(mayGoOn -> indexes.clear(dropping, mayGoOn));
     }
     StoredIndex building = indexes.firstIn(StoredIndex.State.BUILDING);
     if (building == null) {
@@ -65,15 +71,23 @@ final class IndexBuilder {
     if (stall.isPresent()) {
       return context.clockMillis + FULL_MILLIS;
     }
-    indexes.build(building, ledger.version(), oneBatch());
-    return context.clockMillis + 1;
+    return workAndRest(mayGoOn -> indexes.build(building, ledger.version(), mayGoOn));
   }
 
-  private BooleanSupplier oneBatch() {
-    var batch = new Batch(surroundings, context.store, surroundings.nanos(), 0);
-    return () -> {
+  /**
+   * A follower pays as much for an entry as its leader, so all of a node's replicas share one core.
+   */
+  private long workAndRest(Consumer<BooleanSupplier> work) {
+    long startNanos = surroundings.nanos();
+    var batch = new Batch(surroundings, context.store, startNanos, 0);
+    work.accept(() -> {
       batch.step();
       return batch.hasRoom();
-    };
+    });
+    // A pause of the process must not count as work.
+    long spentNanos = Math.min(surroundings.nanos() - startNanos, MOST_SPENT_NANOS);
+    long ownNanosPerMilli = Math.max(1, room.shareOf(1_000_000));
+    restEndMillis = context.nowMillis() + Math.max(1, spentNanos / ownNanosPerMilli);
+    return restEndMillis;
   }
 }

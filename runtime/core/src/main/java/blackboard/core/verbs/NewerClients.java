@@ -9,6 +9,7 @@ import blackboard.program.AddedFields;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.space.Filter;
+import blackboard.wire.space.Range;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
@@ -69,7 +70,9 @@ record NewerClients(Context context, Ledger ledger, Surroundings surroundings) {
   void checkFilter(RequestId id, Filter filter, Engine engine) {
     if (isNewer(id)) {
       int fields = type(running(engine), filter.type()).fields().size();
-      if (filter.fields().stream().anyMatch(equal -> equal.field() >= fields)) {
+      // A range that cannot be read is refused by its search.
+      int ranged = UserCode.orElse(() -> filter.range().map(Range::field).orElse(-1), _ -> -1);
+      if (ranged >= fields || filter.fields().stream().anyMatch(equal -> equal.field() >= fields)) {
         throw notYet();
       }
     }

@@ -89,7 +89,7 @@ record RoomCheck(Context context, LeadersRoom room, Leases leases) {
     return tuples.stream()
         .mapToLong(it ->
             engine.schema().inRuns()
-                ? TupleOverheads.usual(it.bytes().length)
+                ? TupleOverheads.usual(it.bytes().length) + engine.weights().ofIndexes(it.type())
                 : engine.weights().of(it.type(), it.bytes().length))
         .sum();
   }

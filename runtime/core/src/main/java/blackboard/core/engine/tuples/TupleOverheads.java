@@ -47,6 +47,11 @@ public final class TupleOverheads {
     return bytes;
   }
 
+  /** One tuple's entries in its type's indexes. */
+  public int ofIndexes(int type) {
+    return costs.ofIndexes(type);
+  }
+
   /** One stored tuple with its tasks. */
   public long of(int type, int length) {
     return (long) length + Waste.of(length) + Store.ROW_OVERHEAD_BYTES + costs.of(type);
