@@ -104,4 +104,4 @@ search began at the end of a batch. So a waiting read could take up to 100 ms of
 - A read or take at an empty key of a bag takes 3 ms against 0.3 to 0.7 for one that finds its tuple, at either size. It was
   reported as 7 to 31 ms, on an overloaded machine. It needs a version opened and closed, which is several commits in a row.
   Skipping that for bags that no rule emits to would need a proof from the bytecode, and a lease's outputs can go to any bag.
-- There is no secondary index. A program that needs one keeps a table keyed by that field.
+- A program that needed an index kept a table keyed by that field, until [secondary indexes](secondary-indexes.md) came.
