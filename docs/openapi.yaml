@@ -517,7 +517,7 @@ components:
         tasks: { type: array, items: { $ref: "#/components/schemas/ParkedTask" } }
     ParkedTask:
       type: object
-      required: [id, partition, rule, type, trigger, error]
+      required: [id, partition, rule, type, trigger, error, stack]
       properties:
         id: { type: string }
         partition: { type: integer, format: int64 }
@@ -525,6 +525,7 @@ components:
         type: { type: string }
         trigger: { $ref: "#/components/schemas/Tuple" }
         error: { type: string }
+        stack: { type: array, items: { type: string }, description: "The program's frames, and then each cause with its own." }
     Unparked:
       type: object
       properties:

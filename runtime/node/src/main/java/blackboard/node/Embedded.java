@@ -3,25 +3,34 @@ package blackboard.node;
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
+import blackboard.client.Parked;
 import blackboard.client.Space;
 import blackboard.core.limits.Tuning;
 import blackboard.net.Address;
 import blackboard.node.process.FolderDisk;
 import blackboard.node.process.RunningNode;
+import blackboard.program.Layout;
+import blackboard.program.ProgramJar;
 import blackboard.program.Programs;
+import blackboard.program.Schema;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.control.ControlRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,13 +66,22 @@ public final class Embedded implements AutoCloseable {
   private final Blackboard client;
   private final AtomicInteger spaces = new AtomicInteger();
 
-  private Embedded(Path data, boolean temporary, FormatLevel firstLevel) throws IOException {
+  /** The programs that run as the test's own classes, by their jars. */
+  private final Map<ByteBuffer, Function<@Nullable Layout, Schema>> ownPrograms =
+      new ConcurrentHashMap<>();
+
+  private final boolean runsOwnClasses;
+  private final List<Embedded> replays = new CopyOnWriteArrayList<>();
+
+  private Embedded(Path data, boolean temporary, FormatLevel firstLevel, boolean runsOwnClasses)
+      throws IOException {
+    this.runsOwnClasses = runsOwnClasses;
     this.data = data;
     this.temporary = temporary;
     this.node =
         RunningNode.start(
             settings(data, firstLevel),
-            Programs::load,
+            this::load,
             message -> LOG.log(System.Logger.Level.DEBUG, message));
     try {
       this.address = node.serving().join().toString();
@@ -77,8 +95,24 @@ public final class Embedded implements AutoCloseable {
 
   /** Starts on a temporary folder, which {@link #close} deletes. */
   public static Embedded start() {
+    return startTemporary(false);
+  }
+
+  /**
+   * Starts a node that runs the test's own classes, so that a coverage tool sees the rules' lines.
+   * Any other node runs a rewritten copy of them.
+   *
+   * <p>A deploy checks a program as usual, but its code is then plain Java: nothing stops a rule
+   * that loops, and its locale and the order of its hash tables are this JVM's.
+   */
+  public static Embedded startWithOwnClasses() {
+    return startTemporary(true);
+  }
+
+  private static Embedded startTemporary(boolean runsOwnClasses) {
     try {
-      return new Embedded(Files.createTempDirectory("blackboard-"), true, FormatLevel.NEWEST);
+      return new Embedded(
+          Files.createTempDirectory("blackboard-"), true, FormatLevel.NEWEST, runsOwnClasses);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -98,7 +132,7 @@ public final class Embedded implements AutoCloseable {
       throw new IllegalArgumentException("the level is 4 or 5, not " + level);
     }
     try {
-      return new Embedded(data, false, new FormatLevel(level));
+      return new Embedded(data, false, new FormatLevel(level), false);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -127,8 +161,57 @@ public final class Embedded implements AutoCloseable {
                   + " subclass whose constructor sets it, or keep the setting in a table")
               .formatted(program.getClass().getSimpleName(), field.get()));
     }
+    if (runsOwnClasses) runAs(program, layout -> Schema.of(program, layout));
     client.deploy(name, program.getClass(), options);
     return client.space(name, program);
+  }
+
+  /**
+   * Runs a parked task again in this process, where a debugger can stop in its rule. The trigger,
+   * and whatever now lies at the keys that the rule names, are copied to a new space in which no
+   * other rule fires. The task's own space is only read.
+   *
+   * {@snippet :
+   * Space live = Blackboard.connect("node1:7100").space("bank");
+   * Space copy = embedded.replay(live, live.parked(1).tasks().getFirst(), new Bank());
+   * assertEquals(0, copy.parked(1).total());
+   * }
+   *
+   * @param source the space in which the task is parked, on any cluster
+   * @param program the program that failed, or a mended one with the same records
+   * @return the copy, which holds the task's effects, or the task if it has been parked again. It
+   *     closes with this.
+   * @throws IllegalArgumentException if the program lacks the task's rule
+   */
+  public Space replay(Space source, Parked.Task task, Program program) {
+    var copy = new TaskCopy(source, task, program);
+    byte[] jar = ProgramJar.of(program.getClass());
+    // A node runs a jar alike in all its spaces, so the lone rule needs a node of its own.
+    Embedded lone = start();
+    replays.add(lone);
+    lone.runAs(
+        program,
+        layout ->
+            (runsOwnClasses ? Schema.of(program, layout) : Programs.load(jar, layout))
+                .withOnlyTask(task.rule(), copy.encodedTrigger()));
+    Space space = lone.deploy("replay", program, Deployment.withPartitions(1));
+    space.write(copy.atOtherKeys());
+    space.write(copy.atOwnKey());
+    lone.advance(copy.timer());
+    // A debugger may hold the task for any time.
+    while (!space.await(PATIENCE).finished()) {
+      LOG.log(System.Logger.Level.DEBUG, "the replayed task is still running");
+    }
+    return space;
+  }
+
+  private void runAs(Program program, Function<@Nullable Layout, Schema> definition) {
+    ownPrograms.put(ByteBuffer.wrap(ProgramJar.of(program.getClass())), definition);
+  }
+
+  private Schema load(byte[] jar, @Nullable Layout layout) {
+    var own = ownPrograms.get(ByteBuffer.wrap(jar));
+    return own == null ? Programs.load(jar, layout) : own.apply(layout);
   }
 
   /**
@@ -217,6 +300,7 @@ public final class Embedded implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    replays.forEach(Embedded::close);
     node.ended().join();
   }
 

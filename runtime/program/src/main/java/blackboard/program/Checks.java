@@ -32,7 +32,6 @@ import java.lang.classfile.instruction.ExceptionCatch;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
-import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.NewMultiArrayInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
@@ -50,7 +49,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -218,17 +216,20 @@ public final class Checks {
       to.exceptionCatch(handler.tryStart(), handler.tryEnd(), rethrows.getLast(), FATAL);
     }
     // A lambda is synthetic, and may be the body of a loop inside the JDK.
-    if (method.flags().has(AccessFlag.SYNTHETIC)
-        || (roomy && callbacks.includes(method))
-        || body.elementStream().anyMatch(InvokeInstruction.class::isInstance)) {
-      firstLine(body).ifPresent(to::with);
-      to.invokedynamic(CHECK);
-    }
+    boolean owesCheck =
+        method.flags().has(AccessFlag.SYNTHETIC)
+            || (roomy && callbacks.includes(method))
+            || body.elementStream().anyMatch(InvokeInstruction.class::isInstance);
     boolean watched = roomy && (smallHeap || body.codeLength() < COMPILED_METHOD_BYTES);
     Predicate<CodeElement> mayHoard = new Hoarding(code, smallHeap).in(body);
     var passed = new HashSet<Label>();
     Instruction previous = null;
     for (CodeElement element : body) {
+      // A debugger stops at this check, so it must lie within the scopes of the parameters.
+      if (owesCheck && element instanceof Instruction) {
+        to.invokedynamic(CHECK);
+        owesCheck = false;
+      }
       switch (element) {
         case LabelTarget target -> passed.add(target.label());
         case NewPrimitiveArrayInstruction array ->
@@ -261,10 +262,6 @@ public final class Checks {
     return instruction instanceof InvokeDynamicInstruction
         && MemberRef.usedBy(instruction).stream()
             .anyMatch(body -> body.name().startsWith("lambda$"));
-  }
-
-  private static Optional<CodeElement> firstLine(CodeAttribute body) {
-    return body.elementStream().filter(LineNumber.class::isInstance).findFirst();
   }
 
   /** The length and an element's bytes are on the stack. */

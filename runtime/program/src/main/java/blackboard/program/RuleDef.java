@@ -2,6 +2,7 @@ package blackboard.program;
 
 import blackboard.api.Out;
 import blackboard.program.gates.Gates;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -48,6 +49,24 @@ public record RuleDef(
   /** Whether nothing in a trigger, or in other tuples, can keep its task from firing. */
   public boolean firesForEveryTrigger() {
     return guard == null && !isTimed() && !mayBlock();
+  }
+
+  /** This as a program's only rule, which fires for no trigger but this encoded one. */
+  RuleDef onlyFor(byte[] encoded) {
+    Predicate<Object> isIt = tuple -> Arrays.equals(trigger.codec().encode(tuple), encoded);
+    return new RuleDef(
+        0,
+        name,
+        trigger,
+        guard == null ? isIt : isIt.and(guard),
+        priority,
+        stage,
+        waitMillis,
+        epochMillis,
+        inputs,
+        inputGuard,
+        gates,
+        body);
   }
 
   boolean mayBlock() {

@@ -80,6 +80,14 @@ public final class Schema {
     return new Declarations(previous).define(program);
   }
 
+  /** The same types with no rule but one, which fires for no trigger but this encoded one. */
+  public Schema withOnlyTask(String rule, byte[] trigger) {
+    List<RuleDef> one =
+        rules.stream().filter(it -> it.name().equals(rule)).map(it -> it.onlyFor(trigger)).toList();
+    return new Schema(
+        program, layout, types, placeCodes, one, queries, joiners, paceMillis, dataVersion);
+  }
+
   PlaceCode placeCodeOf(TupleType type) {
     return Objects.requireNonNull(placeCodes.get(type));
   }

@@ -19,6 +19,7 @@ import blackboard.client.typing.ResolvedMatch;
 import blackboard.client.typing.Types;
 import blackboard.client.writes.Writes;
 import blackboard.program.Layout;
+import blackboard.program.StackText;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
@@ -164,13 +165,15 @@ public final class Inspection {
     var id =
         new Tokens.ParkedTask(partitions.space, partition, task.type(), task.trigger().position());
     String type = types.nameOf(task.type());
+    StackText failure = StackText.parse(task.error());
     return new Parked.Task(
         Tokens.write(id, partitions),
         partition,
         task.rule(),
         type,
         trigger(types, task),
-        task.error());
+        failure.error(),
+        failure.stack());
   }
 
   private static Record trigger(Types types, Reply.ParkedTask task) {

@@ -141,7 +141,7 @@ final class Imports {
     store.put(Trees.tuples(type), spot.high(), spot.low(), row, parcel.bytes());
     stored
         .parked()
-        .map(parked -> Tuples.FAILURES.encode(new Failure(parked.rule(), parked.error())))
+        .map(parked -> new Failure(parked.rule(), parked.error()).encodeFor(context.store))
         .ifPresent(failure -> store.put(Trees.parked(type), spot.high(), spot.low(), row, failure));
     if (stored.ageMillis().isPresent()) {
       byte[] arrived = MILLIS.encode(context.clockMillis - stored.ageMillis().getAsLong());

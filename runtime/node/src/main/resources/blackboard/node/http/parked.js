@@ -27,7 +27,8 @@ function row(task) {
     };
     return button;
   });
-  const error = Object.assign(element("span", cell(task.error)), { title: task.error });
+  const title = [task.error, ...task.stack].join("\n");
+  const error = Object.assign(element("span", cell(task.error)), { title });
   return [task.rule, cell(task.trigger), error, element("nobr", ...buttons)];
 }
 

@@ -17,6 +17,7 @@ import java.lang.classfile.Label;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.LineNumber;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.util.HashSet;
 import java.util.Optional;
@@ -25,8 +26,10 @@ import java.util.Set;
 /**
  * The call at which a program handed over a function. A lambda does not tell where its code is, but
  * if it is written in place, the instruction before that call does.
+ *
+ * @param line confirms the offset, since a coverage agent moves the code that the class file shows
  */
-public record LambdaSite(Class<?> caller, String method, String descriptor, int offset) {
+public record LambdaSite(Class<?> caller, String method, String descriptor, int offset, int line) {
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
   private static final Set<String> TAKE_FUNCTIONS = Set.of("when", "take", "merge", "table");
@@ -48,7 +51,8 @@ public record LambdaSite(Class<?> caller, String method, String descriptor, int 
         frame.getDeclaringClass(),
         frame.getMethodName(),
         frame.getDescriptor(),
-        frame.getByteCodeIndex());
+        frame.getByteCodeIndex(),
+        frame.getLineNumber());
   }
 
   /** Empty unless the function is a lambda or a method reference that is written at the call. */
@@ -63,12 +67,16 @@ public record LambdaSite(Class<?> caller, String method, String descriptor, int 
     body.forEach(element -> joins.addAll(ValueFlow.targets(element)));
     InvokeDynamicInstruction made = null;
     int at = 0;
+    int atLine = -1;
     for (CodeElement element : body) {
       if (element instanceof LabelTarget target && joins.contains(target.label())) {
         made = null;
+      } else if (element instanceof LineNumber number) {
+        atLine = number.line();
       } else if (element instanceof Instruction instruction) {
         if (at == offset) {
           return made != null
+                  && atLine == line
                   && instruction instanceof InvokeInstruction call
                   && TAKE_FUNCTIONS.contains(call.name().stringValue())
                   && made.bootstrapMethod().owner().displayName().equals("LambdaMetafactory")

@@ -22,7 +22,7 @@ public record Explainer(
     byte[] parked =
         context.store.get(Trees.parked(tuple.type()), tuple.high(), tuple.low(), tuple.row());
     if (parked != null) {
-      Failure failure = Tuples.FAILURES.decode(parked);
+      Failure failure = Tuples.FAILURES.decode(parked).withoutStack();
       return List.of("parked: %s failed with %s".formatted(failure.rule(), failure.error()));
     }
     if (Tuples.isAside(context.store, tuple.type(), tuple.high(), tuple.low(), tuple.row())) {

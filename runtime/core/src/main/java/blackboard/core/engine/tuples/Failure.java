@@ -1,16 +1,17 @@
 package blackboard.core.engine.tuples;
 
-import blackboard.program.Lines;
+import blackboard.core.store.Store;
+import blackboard.program.StackText;
 import blackboard.program.budget.Budget;
+import blackboard.wire.FormatLevel;
 import java.util.stream.Stream;
 
-/** Why a tuple is parked. */
+/** Why a tuple is parked. The error is a stored {@link StackText}. */
 public record Failure(String rule, String error) {
-  private static final int MAX_CHARS = 1000;
   private static final int SHORT_CHARS = 32;
 
   public static Failure of(String rule, Throwable thrown) {
-    return new Failure(rule, describe(thrown));
+    return new Failure(rule, StackText.of(thrown).toStored());
   }
 
   /** Whether it ran out of memory, stack or time, as it might not on another node. */
@@ -25,19 +26,15 @@ public record Failure(String rule, String error) {
     return new Failure(rule, name.substring(0, Math.min(name.length(), SHORT_CHARS)) + "...");
   }
 
-  /** The error and the line of user code that it came from. */
-  public static String describe(Throwable thrown) {
-    var text = new StringBuilder(thrown.getClass().getSimpleName());
-    try {
-      String message = thrown.getMessage();
-      if (message != null) {
-        text.append(": ").append(message, 0, Math.min(message.length(), MAX_CHARS));
-      }
-      text.append(" at ").append(Lines.of(thrown));
-    } catch (RuntimeException | Error unreadable) {
-      // A program's own exception class can override these methods with more faulty code.
-      text.append(" (its message could not be read)");
-    }
-    return text.toString();
+  /**
+   * The form that a store may hold. At level 4 it has no stack, which 0.4.0 would not tell apart.
+   */
+  public byte[] encodeFor(Store store) {
+    boolean keepsStack = Context.levelOf(store).isAtLeast(FormatLevel.V5);
+    return Tuples.FAILURES.encode(keepsStack ? this : withoutStack());
+  }
+
+  public Failure withoutStack() {
+    return new Failure(rule, StackText.parse(error).error());
   }
 }

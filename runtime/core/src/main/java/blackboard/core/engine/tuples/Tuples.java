@@ -131,7 +131,7 @@ public final class Tuples {
     while (store.contains(Trees.tuples(parcel.type()), parcel.high(), parcel.low(), row)) {
       row++;
     }
-    store.put(Trees.parked(parcel.type()), parcel.high(), parcel.low(), row, FAILURES.encode(why));
+    store.put(Trees.parked(parcel.type()), parcel.high(), parcel.low(), row, why.encodeFor(store));
     return parcel.atRow(row);
   }
 

@@ -1,5 +1,6 @@
 package blackboard.core.engine.tuples;
 
+import blackboard.program.StackText;
 import blackboard.program.budget.Budget;
 import java.util.Objects;
 import java.util.function.Function;
@@ -17,7 +18,7 @@ public final class UserCode {
     try {
       return Objects.requireNonNull(Budget.current().run(code));
     } catch (Throwable thrown) {
-      return failed.apply(Failure.describe(thrown));
+      return failed.apply(StackText.describe(thrown));
     }
   }
 
