@@ -2,6 +2,7 @@ package blackboard.program;
 
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -12,19 +13,77 @@ import java.util.stream.IntStream;
  * last field that its writer knew, so they show which fields it cannot have meant to change.
  */
 public final class AddedFields {
+  private final StoredFields places;
+  private final int[] extensions;
   private final List<FieldShape> shapes;
   private final boolean fixedWidth;
   private final int required;
 
   public AddedFields(Layout.Type type) {
-    shapes = type.fields().stream().map(field -> FieldShape.parse(field.type())).toList();
+    places = type.storedFields();
+    shapes =
+        IntStream.range(0, places.count())
+            .mapToObj(i ->
+                FieldShape.parse(places.isExtension(i) ? "byte[]" : type.fields().get(i).type()))
+            .toList();
+    extensions = IntStream.range(0, places.count()).filter(places::isExtension).toArray();
     fixedWidth = type.fixedWidth();
     required = type.required();
   }
 
-  /** {@code written}, followed by any further fields that {@code stored} has. */
+  /**
+   * {@code written}, followed by any further fields that {@code stored} has. What nested records
+   * have gained goes along only if their field is unchanged, since the records might be others.
+   */
   public byte[] complete(byte[] written, byte[] stored) {
-    return join(written, after(fieldCount(written), stored));
+    int known = fieldCount(written);
+    if (!wouldDropNested(written, stored)) return join(written, after(known, stored));
+    byte[] all = written;
+    for (int place = known; place < fieldCount(stored); place++) {
+      all = join(all, isOrphaned(place, written, stored) ? new byte[1] : field(place, stored));
+    }
+    return all;
+  }
+
+  /** For a program's own result, which may wait for a revision that loses nothing. */
+  public void requireNestedKept(byte[] written, byte[] stored) {
+    if (wouldDropNested(written, stored)) {
+      throw new IllegalStateException(
+          "it changes a nested record that has fields which this program does not know; retry once it does");
+    }
+  }
+
+  /** Whether an extension after a tuple's first fields has more than defaults. */
+  public boolean hasNestedDataAfter(int fields, byte[] tuple) {
+    for (int place : extensions) {
+      if (place >= fields && field(place, tuple).length > 1) return true;
+    }
+    return false;
+  }
+
+  private boolean wouldDropNested(byte[] written, byte[] stored) {
+    for (int place : extensions) {
+      if (isOrphaned(place, written, stored)) return true;
+    }
+    return false;
+  }
+
+  /** Whether a writer has changed a field, and does not know its extension at this place. */
+  private boolean isOrphaned(int place, byte[] written, byte[] stored) {
+    int known = fieldCount(written);
+    return place >= known
+        && field(place, stored).length > 1
+        && places
+            .earlierForms(place)
+            .anyMatch(it -> it < known && !Arrays.equals(field(it, written), field(it, stored)));
+  }
+
+  /** A declared field as a template would give it, or nothing if the tuple ends before it. */
+  byte[] asInTemplate(int declared, byte[] tuple) {
+    var parts =
+        new ArrayList<>(places.placesOf(declared).stream().map(it -> field(it, tuple)).toList());
+    while (parts.size() > 1 && parts.getLast().length <= 1) parts.removeLast();
+    return parts.stream().reduce(new byte[0], AddedFields::join);
   }
 
   /** Whether a tuple has every field, so that there is nothing to complete. */

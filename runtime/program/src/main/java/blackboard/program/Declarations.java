@@ -147,7 +147,7 @@ public final class Declarations implements Rules {
         type.hasRows() ? Probes.of(type.recordClass(), type::rowOf) : List.of(),
         Codec.isFixedWidth(type.recordClass()),
         fields.size(),
-        fields);
+        type.storedFields().all());
   }
 
   /** Refuses the declaration that the program is making, unless a condition holds. */
@@ -291,17 +291,25 @@ public final class Declarations implements Rules {
     try {
       // A rule that an earlier release deployed must go on firing, whatever text it cuts.
       codec =
-          Codec.ofTuple(
-              record,
-              stored == null ? Codec.isFixedWidth(record) : stored.fixedWidth(),
-              stored == null ? Integer.MAX_VALUE : stored.required(),
-              !earlyEdition);
+          stored == null
+              ? Codec.ofTuple(record, Codec.isFixedWidth(record), Integer.MAX_VALUE, !earlyEdition)
+              : stored.codecOf(record, !earlyEdition);
     } catch (IllegalArgumentException e) {
       throw new ProgramException(Lines.here() + ": " + e.getMessage(), e);
     }
+    StoredFields known =
+        stored == null ? new StoredFields(Layout.fieldsOf(record)) : stored.knownTo(record);
     var type =
         new TupleType(
-            this, id, record, bag, (Keying<?>) keys, (Field<Object, Object>) key, row, codec);
+            this,
+            id,
+            record,
+            bag,
+            (Keying<?>) keys,
+            (Field<Object, Object>) key,
+            row,
+            codec,
+            known);
     typeLines.put(type, Lines.here());
     placeCodes.put(type, new PlaceCode(type, key, LambdaSite.here()));
     return type;

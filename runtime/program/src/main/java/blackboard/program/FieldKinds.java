@@ -53,7 +53,10 @@ public final class FieldKinds {
     return program.types().stream()
         .filter(type -> type.id() < stored.types().size())
         .flatMap(type -> {
-          List<Layout.Field> known = stored.types().get(type.id()).fields();
+          List<Layout.Field> all = stored.types().get(type.id()).fields();
+          List<Layout.Field> known =
+              new StoredFields(all.subList(0, Math.min(all.size(), type.storedFields().count())))
+                  .declared();
           List<Layout.Field> own = Layout.fieldsOf(type.recordClass());
           return IntStream.range(0, Math.min(known.size(), own.size()))
               .filter(i ->

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * over an encoded value when no program at hand has the classes for it.
  */
 final class FieldShape {
-  private enum Kind {
+  enum Kind {
     PLAIN,
     LIST,
     ARRAY,
@@ -25,9 +25,13 @@ final class FieldShape {
     SEALED
   }
 
-  private final String name;
-  private final List<FieldShape> parts = new ArrayList<>();
-  private Kind kind;
+  final String name;
+  final List<FieldShape> parts = new ArrayList<>();
+
+  /** The names of a record's parts. */
+  final List<String> fieldNames = new ArrayList<>();
+
+  Kind kind;
 
   private FieldShape(Kind kind, String name) {
     this.kind = kind;
@@ -39,11 +43,15 @@ final class FieldShape {
   }
 
   /**
-   * Whether two texts that differ at most in numbers and constants have the same kind of type at
-   * each place, and name the same earlier type where they name one.
+   * Whether two texts that differ at most in numbers, constants and added fields have the same kind
+   * of type at each place, and name the same earlier type where they name one.
    */
   static boolean areKin(String one, String other) {
-    return parse(one).isKin(parse(other), new IdentityHashMap<>());
+    return parse(one).isKin(parse(other));
+  }
+
+  boolean isKin(FieldShape other) {
+    return isKin(other, new IdentityHashMap<>());
   }
 
   private boolean isKin(FieldShape other, Map<FieldShape, FieldShape> paired) {
@@ -51,8 +59,8 @@ final class FieldShape {
     if (partner != null) return partner.equals(other);
     if (kind != other.kind || !name.equals(other.name)) return false;
     return kind == Kind.ENUM
-        || (parts.size() == other.parts.size()
-            && IntStream.range(0, parts.size())
+        || ((kind == Kind.RECORD || parts.size() == other.parts.size())
+            && IntStream.range(0, Math.min(parts.size(), other.parts.size()))
                 .allMatch(i -> parts.get(i).isKin(other.parts.get(i), paired)));
   }
 
@@ -69,11 +77,24 @@ final class FieldShape {
 
   /** Passes over this as a record's field. */
   void skipField(Input in, boolean fixedWidth) {
-    if (fixedWidth && kind == Kind.PLAIN && (name.equals("long") || name.equals("int"))) {
+    if (fixedWidth && isInteger()) {
       in.skip(elementBytes());
     } else {
       skip(in);
     }
+  }
+
+  /** Whether the width of this field depends on the record that holds it. */
+  boolean isInteger() {
+    return kind == Kind.PLAIN && (name.equals("long") || name.equals("int"));
+  }
+
+  /** Whether this record's integers have their full width. */
+  boolean isFixedWidth() {
+    for (FieldShape part : parts) {
+      if (part.kind == Kind.ARRAY) return true;
+    }
+    return false;
   }
 
   private void skip(Input in) {
@@ -85,7 +106,7 @@ final class FieldShape {
         if (in.bool()) parts.getFirst().skip(in);
       }
       case RECORD -> {
-        boolean fixedWidth = parts.stream().anyMatch(part -> part.kind == Kind.ARRAY);
+        boolean fixedWidth = isFixedWidth();
         parts.forEach(part -> part.skipField(in, fixedWidth));
       }
       case SEALED -> {
@@ -150,7 +171,7 @@ final class FieldShape {
   }
 
   /** The records and enums of a sealed interface, in the codec's order. */
-  private List<FieldShape> cases() {
+  List<FieldShape> cases() {
     return kind == Kind.SEALED
         ? parts.stream().flatMap(part -> part.cases().stream()).distinct().toList()
         : List.of(this);
@@ -177,10 +198,10 @@ final class FieldShape {
         FieldShape content = type();
         if (accept(", ")) {
           // A map is stored as a list of records, each of a key and a value.
-          content = around(Kind.RECORD, content);
+          content = around(Kind.RECORD, "", content);
           content.parts.add(type());
         }
-        shape = around(name.equals("Optional") ? Kind.OPTIONAL : Kind.LIST, content);
+        shape = around(name.equals("Optional") ? Kind.OPTIONAL : Kind.LIST, name, content);
         accept(">");
       } else if (accept("(")) {
         shape = compound(name);
@@ -188,7 +209,7 @@ final class FieldShape {
         shape = spelt.getOrDefault(name, new FieldShape(Kind.PLAIN, name));
         hasGuessed |= namesakes.getOrDefault(name, 0) > 1;
       }
-      while (accept("[]")) shape = around(Kind.ARRAY, shape);
+      while (accept("[]")) shape = around(Kind.ARRAY, "", shape);
       return shape;
     }
 
@@ -202,7 +223,7 @@ final class FieldShape {
         shape.parts.add(type());
         if (!accept(" | ") && accept(" ")) {
           hasFields = true;
-          name();
+          shape.fieldNames.add(name());
           accept(", ");
         }
       }
@@ -215,8 +236,8 @@ final class FieldShape {
       return shape;
     }
 
-    private static FieldShape around(Kind kind, FieldShape content) {
-      var shape = new FieldShape(kind, "");
+    private static FieldShape around(Kind kind, String name, FieldShape content) {
+      var shape = new FieldShape(kind, name);
       shape.parts.add(content);
       return shape;
     }

@@ -32,7 +32,7 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
    * @param rowProbes likewise for its row function
    * @param fixedWidth whether its integers are stored at full width
    * @param required how many fields it began with; every stored tuple has those
-   * @param fields every field that it has ever had
+   * @param fields every field that it has ever had, as {@link StoredFields} explains them
    */
   public record Type(
       int id,
@@ -56,8 +56,29 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
       return keyProbes.contains(OptionalLong.empty()) || rowProbes.contains(OptionalLong.empty());
     }
 
+    public StoredFields storedFields() {
+      return new StoredFields(fields);
+    }
+
+    /** The stored fields that a record reads and writes. */
+    public StoredFields knownTo(Class<?> record) {
+      return storedFields().knownTo(fieldsOf(record));
+    }
+
+    /**
+     * The codec with which a record reads and writes these tuples.
+     *
+     * @param exact as for {@link Codec#ofTuple}
+     */
+    public Codec<Object> codecOf(Class<?> record, boolean exact) {
+      Codec<Object> plain = Codec.ofTuple(record, fixedWidth, required, exact);
+      StoredFields known = knownTo(record);
+      return known.hasExtensions() ? new ExtendedCodec(plain, this, known) : plain;
+    }
+
     /** Whether a record with these fields is this type at some time in its life. */
-    public boolean covers(List<Field> own) {
+    public boolean covers(List<Field> declared) {
+      List<Field> own = storedFields().knownTo(declared).all();
       return own.size() >= required
           && own.size() <= fields.size()
           && IntStream.range(0, own.size())
@@ -71,9 +92,11 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
     }
 
     /** Whether some enum here has a constant that a record with these fields lacks. */
-    boolean hasConstantsBeyond(List<Field> own) {
-      return IntStream.range(0, Math.min(own.size(), fields.size()))
-          .anyMatch(i -> fields.get(i).join(own.get(i)).filter(own.get(i)::isSame).isEmpty());
+    boolean hasConstantsBeyond(List<Field> declared) {
+      List<Field> own = storedFields().knownTo(declared).all();
+      return storedFields().hasFormWithConstantsBeyond(declared)
+          || IntStream.range(0, Math.min(own.size(), fields.size()))
+              .anyMatch(i -> fields.get(i).join(own.get(i)).filter(own.get(i)::isSame).isEmpty());
     }
 
     /** This type joined with what a new program declares, if no stored tuple would be misread. */
@@ -89,12 +112,18 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
       Optional<String> allKeys = Shapes.join(keys, next.keys);
       refuseIf(allKeys.isEmpty(), "its keys would change from " + keys + " to " + next.keys);
       List<Field> all = joinFields(next.fields);
+      List<ShapePair> forms = new StoredFields(all).forms().toList();
+      refuseIf(
+          !forms.stream().allMatch(ShapePair::isGrowth),
+          "an enum's constant would take the place of another");
+      boolean formsDiffer =
+          forms.stream().flatMapToInt(ShapePair::gainedConstants).anyMatch(n -> n != 0);
       if (next.fields.size() < required) {
         refuseIf(true, "it would lose the field `" + fields.get(next.fields.size()) + "`");
       }
       // With other constants the made-up tuples are others, and only the stored ones can tell.
       int shared = Math.min(fields.size(), next.fields.size());
-      boolean sameProbes = startsWith(next.fields.subList(0, shared));
+      boolean sameProbes = !formsDiffer && startsWith(next.fields.subList(0, shared));
       boolean otherField =
           !keyField.isEmpty() && !next.keyField.isEmpty() && !keyField.equals(next.keyField);
       refuseIf(
@@ -103,7 +132,7 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
       refuseIf(
           sameProbes && Probes.differ(rowProbes, next.rowProbes),
           "its row would be computed differently");
-      boolean gainsConstants = !startsWith(all.subList(0, shared));
+      boolean gainsConstants = formsDiffer || !startsWith(all.subList(0, shared));
       return new Type(
           id,
           name,
@@ -140,7 +169,7 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
         Optional<Field> joined = fields.get(i).join(next.get(i));
         refuseIf(
             joined.isEmpty(),
-            "field %d is stored as `%s` and would become `%s`; fields and constants can only be added at the end"
+            "field %d is stored as `%s` and would become `%s`; fields and constants can only be added at the end, and a new field that holds a record must be an Optional"
                 .formatted(i + 1, fields.get(i), next.get(i)));
         all.set(i, joined.orElseThrow());
       }

@@ -54,18 +54,19 @@ public final class Merges {
         result,
         AddedFields.join(
             added.trimmed(bytes, waiting, arrived, asRead),
-            unmerged(added, type, waiting, arrived)));
+            unmerged(added, type, bytes, waiting, arrived)));
   }
 
   /** The fields that a rolled-back merge does not know, if one choice of them loses nothing. */
   private static byte[] unmerged(
-      AddedFields added, TupleType type, byte[] waiting, byte[] arrived) {
-    byte[] kept = added.after(type.fields().size(), waiting);
-    byte[] brought = added.after(type.fields().size(), arrived);
+      AddedFields added, TupleType type, byte[] result, byte[] waiting, byte[] arrived) {
+    byte[] kept = added.after(type.storedFields().count(), waiting);
+    byte[] brought = added.after(type.storedFields().count(), arrived);
     if (kept.length > 0 && brought.length > 0) {
       throw new IllegalStateException(
           "both tuples have fields that this program does not know; retry once it does");
     }
+    added.requireNestedKept(result, kept.length > 0 ? waiting : arrived);
     return kept.length > 0 ? kept : brought;
   }
 }

@@ -61,7 +61,7 @@ public final class Schema {
       }
     }
     for (TupleType type : types) {
-      if (type.fields().size() < layout.types().get(type.id()).fields().size()) {
+      if (type.storedFields().count() < layout.types().get(type.id()).fields().size()) {
         type.lack(Objects.requireNonNull(addedFields[type.id()]));
       }
       byId[type.id()] = type;

@@ -81,7 +81,7 @@ final class Sieve {
     return filter.fields().stream()
         .allMatch(equal -> {
           Type type = record.getRecordComponents()[equal.field()].getGenericType();
-          byte[] held = cutter.field(equal.field(), tuple);
+          byte[] held = cutter.asInTemplate(equal.field(), tuple);
           byte[] wanted = equal.value();
           if (type == int[].class || type == long[].class) {
             // It may have been stored packed.

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -51,6 +52,8 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   private final Field<Object, Object> key;
   private final OptionalInt keyField;
   private final Codec<Object> codec;
+  private final StoredFields storedFields;
+  private final List<Map<String, Integer>> nestedPlaces;
   private final boolean sortedWhenStored;
   private final boolean keySeesOrder;
   private final boolean keyHoldsRecord;
@@ -72,7 +75,8 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
       Keying<?> keying,
       Field<Object, Object> key,
       @Nullable ToLongFunction<Object> row,
-      Codec<Object> codec) {
+      Codec<Object> codec,
+      StoredFields storedFields) {
     this.owner = owner;
     this.id = id;
     this.name = recordClass.getSimpleName();
@@ -85,6 +89,8 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     this.keyField = Shapes.fieldOf(recordClass, key);
     this.row = row;
     this.codec = codec;
+    this.storedFields = storedFields;
+    this.nestedPlaces = storedFields.nestedPlaces();
     this.keyHoldsRecord = Shapes.holdsRecord(keying.type());
     this.fieldsWithRecords =
         fields.stream().map(field -> Shapes.holdsRecord(field.getGenericType())).toList();
@@ -247,6 +253,16 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     return fields;
   }
 
+  /** The stored fields that this revision knows. They are the first of those in the layout. */
+  public StoredFields storedFields() {
+    return storedFields;
+  }
+
+  /** The places of what the records inside a field have gained, by names like {@code Order.tip}. */
+  public Map<String, Integer> nestedPlaces(int field) {
+    return nestedPlaces.get(field);
+  }
+
   /** Whether making a value of a field runs a constructor of the program's. */
   public boolean holdsRecord(int field) {
     return fieldsWithRecords.get(field);
@@ -263,8 +279,14 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
 
   /** The part of a filter that asks for a value, which must have the field's (boxed) type. */
   public Filter.Equal equal(int field, Object value) {
-    return new Filter.Equal(
-        field, Codec.ofType(fields.get(field).getGenericType()).encodeExactly(value));
+    return new Filter.Equal(field, templateCodec(field).encodeExactly(value));
+  }
+
+  private Codec<Object> templateCodec(int field) {
+    Codec<Object> plain = Codec.ofType(fields.get(field).getGenericType());
+    return nestedPlaces(field).isEmpty()
+        ? plain
+        : ExtendedField.of(storedFields, field).inTemplates(plain);
   }
 
   /**
@@ -281,7 +303,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
       RecordComponent field = fields.get(equal.field());
       Function<Object, Object> getter = getter(field);
       var fieldCodec = Codec.ofType(field.getGenericType());
-      Object wanted = fieldCodec.decode(equal.value());
+      Object wanted = templateCodec(equal.field()).decode(equal.value());
       byte[] wantedBytes = fieldCodec.encodeToCompare(wanted);
       // Records compare their arrays by identity, so such values are compared as bytes.
       all =
@@ -333,7 +355,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
 
   /** Whether a tuple has more than defaults, which are zeros, in fields that this program lacks. */
   public boolean wouldLoseData(byte[] tuple) {
-    return lacked != null && lacked.hasDataAfter(fields.size(), tuple);
+    return lacked != null && lacked.hasDataAfter(storedFields.count(), tuple);
   }
 
   /** None unless a later program added fields that this one does not know. */

@@ -2,13 +2,11 @@ package blackboard.sim;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import java.util.List;
 
 /** One program before and after its records gain a field. */
 @SuppressWarnings("SameNameButDifferent") // A type keeps its name through an upgrade.
-final class GrowingProgram {
-  static final long RARE_ID = 77_777;
-
-  private GrowingProgram() {}
+final class GrowingProgram implements Growth {
 
   /** Counts one at an account, from any partition. */
   record Bump(long from, long id) {}
@@ -24,7 +22,7 @@ final class GrowingProgram {
         rules.inRuns();
       }
       var keys = rules.hashed(Long.class);
-      var accounts = rules.table(Account.class, keys, it -> keyOf(it.id, false));
+      var accounts = rules.table(Account.class, keys, it -> Growth.keyOf(it.id, false));
       rules.bag(Parcel.class, keys, Parcel::shelf);
       rules
           .rule("bump", rules.bag(Bump.class, keys, Bump::from))
@@ -33,7 +31,6 @@ final class GrowingProgram {
     }
   }
 
-  /** If {@code rekeyed}, it would look for the account {@link #RARE_ID} at another key. */
   record Wide(boolean inRuns, boolean rekeyed) implements Program {
     record Account(long id, long count, long stamp) {}
 
@@ -45,7 +42,7 @@ final class GrowingProgram {
         rules.inRuns();
       }
       var keys = rules.hashed(Long.class);
-      var accounts = rules.table(Account.class, keys, it -> keyOf(it.id, rekeyed));
+      var accounts = rules.table(Account.class, keys, it -> Growth.keyOf(it.id, rekeyed));
       rules.bag(Parcel.class, keys, Parcel::shelf);
       rules
           .rule("bump", rules.bag(Bump.class, keys, Bump::from))
@@ -54,7 +51,38 @@ final class GrowingProgram {
     }
   }
 
-  private static long keyOf(long id, boolean rekeyed) {
-    return rekeyed && id == RARE_ID ? 0 : id;
+  @Override
+  public Program narrow(boolean inRuns) {
+    return new Narrow(inRuns);
+  }
+
+  @Override
+  public Program wide(boolean inRuns, boolean rekeyed) {
+    return new Wide(inRuns, rekeyed);
+  }
+
+  @Override
+  public Record account(long id, long count) {
+    return new Wide.Account(id, count, STAMP);
+  }
+
+  @Override
+  public Record olderAccount() {
+    return new Narrow.Account(RARE_ID, 0);
+  }
+
+  @Override
+  public List<Record> delivery(long shelf, long id) {
+    return List.of(new Wide.Parcel(shelf, id, STAMP));
+  }
+
+  @Override
+  public List<Class<? extends Record>> bags() {
+    return List.of(Wide.Parcel.class);
+  }
+
+  @Override
+  public List<Record> origins(Record found) {
+    return List.of(found);
   }
 }

@@ -1,7 +1,7 @@
 package blackboard.sim;
 
 import static blackboard.check.Promise.ATOMIC;
-import static blackboard.sim.GrowingProgram.RARE_ID;
+import static blackboard.sim.Growth.RARE_ID;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -12,8 +12,6 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
 import blackboard.sim.GrowingProgram.Bump;
-import blackboard.sim.GrowingProgram.Narrow;
-import blackboard.sim.GrowingProgram.Wide;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,9 +29,10 @@ import java.util.stream.LongStream;
  */
 final class GrowingRecords {
   private static final String SPACE = "growth";
+  private static final String COPY = "growth-restored";
   private static final int ACCOUNTS = 3;
-  private static final long STAMP = 4711;
 
+  private final Growth growth;
   private final World world;
   private final Dice dice;
   private final SimClients clients;
@@ -42,11 +41,13 @@ final class GrowingRecords {
   private final SpaceSpec spec;
   private final boolean inRuns;
   private final long[] bumps = new long[ACCOUNTS];
-  private final List<Wide.Parcel> written = new ArrayList<>();
+  private final List<Record> written = new ArrayList<>();
   private final List<Record> taken = new ArrayList<>();
   private long takeCount;
 
-  private GrowingRecords(World world, SimClients clients, Session trial, Session session) {
+  private GrowingRecords(
+      Growth growth, World world, SimClients clients, Session trial, Session session) {
+    this.growth = growth;
     this.world = world;
     this.dice = world.dice();
     this.clients = clients;
@@ -58,28 +59,33 @@ final class GrowingRecords {
 
   /** Ends soon after the trial is told to stop, and adds to its verdict. */
   static CompletableFuture<?> run(
-      World world, SimClients clients, Session trial, Predicate<SpaceSpec> needsDeploy) {
+      Growth growth,
+      World world,
+      SimClients clients,
+      Session trial,
+      Predicate<SpaceSpec> needsDeploy) {
     return clients
-        .create(SPACE, new Narrow(world.dice().nextBoolean()), world.dice().nextInt(1, 4), false)
+        .create(SPACE, growth.narrow(world.dice().nextBoolean()), world.dice().nextInt(1, 4), false)
         .thenCompose(_ -> clients.open(SPACE))
         .thenCompose(
-            session -> new GrowingRecords(world, clients, trial, session).act(needsDeploy));
+            session -> new GrowingRecords(growth, world, clients, trial, session).act(needsDeploy));
   }
 
   private CompletableFuture<?> act(Predicate<SpaceSpec> needsDeploy) {
     Reviser.deployWhenAsked(
         world,
         () -> needsDeploy.test(spec),
-        () -> clients.upgradeJudged(spec.id(), new Wide(inRuns, false)));
+        () -> clients.upgradeJudged(spec.id(), growth.wide(inRuns, false)));
     // The takers begin under the first program.
     var takers = repeat(this::take).thenCombine(repeat(this::take), Boolean::logicalAnd);
-    return deploy(new Wide(inRuns, false))
+    return deploy(growth.wide(inRuns, false))
         .thenCompose(_ -> session.save(accounts()))
         .thenCompose(_ -> CompletableFuture.allOf(repeat(this::write), repeat(this::revise)))
-        .thenCompose(_ -> deploy(new Wide(inRuns, false)))
+        .thenCompose(_ -> deploy(growth.wide(inRuns, false)))
         .thenCompose(_ -> takers)
         .thenCompose(_ -> finish())
-        .thenCompose(_ -> judge());
+        .thenCompose(_ -> judge())
+        .thenCompose(_ -> judgeRestoredCopy());
   }
 
   private CompletableFuture<Boolean> repeat(Supplier<CompletableFuture<?>> call) {
@@ -98,9 +104,9 @@ final class GrowingRecords {
 
   private CompletableFuture<?> revise() {
     if (dice.chance(0.7)) {
-      return deploy(dice.nextBoolean() ? new Narrow(inRuns) : new Wide(inRuns, false));
+      return deploy(dice.nextBoolean() ? growth.narrow(inRuns) : growth.wide(inRuns, false));
     }
-    return deploy(new Wide(inRuns, true))
+    return deploy(growth.wide(inRuns, true))
         .handle((_, failure) -> {
           if (failure == null || !isInvalid(failure)) {
             throw new SimulationFailure("a program that moves a stored row ended with " + failure);
@@ -113,9 +119,12 @@ final class GrowingRecords {
   private CompletableFuture<?> write() {
     int id = dice.nextInt(ACCOUNTS);
     bumps[id]++;
-    written.add(new Wide.Parcel(id, written.size(), STAMP));
-    return session.save(
-        List.of(new Bump(dice.nextInt(10), id), written.getLast(), new Narrow.Account(RARE_ID, 0)));
+    List<Record> delivery = growth.delivery(id, LongStream.of(bumps).sum());
+    written.addAll(delivery);
+    var tuples = new ArrayList<Record>(List.of(new Bump(dice.nextInt(10), id)));
+    tuples.addAll(delivery);
+    tuples.add(growth.olderAccount());
+    return session.save(tuples);
   }
 
   /** In the records of whichever program runs, which may be refused for being too narrow. */
@@ -151,22 +160,41 @@ final class GrowingRecords {
         .thenCompose(progress -> progress.finished() ? completedFuture(true) : finish());
   }
 
-  private List<Wide.Account> accounts() {
+  private List<Record> accounts() {
     return LongStream.concat(LongStream.range(0, ACCOUNTS), LongStream.of(RARE_ID))
-        .mapToObj(id -> new Wide.Account(id, id == RARE_ID ? 0 : bumps[(int) id], STAMP))
+        .mapToObj(id -> growth.account(id, id == RARE_ID ? 0 : bumps[(int) id]))
         .toList();
   }
 
   private CompletableFuture<?> judge() {
     world.coverage().add("program: tuples taken with an added field", taken.size());
-    return session
-        .insist(space -> space.readAll(Match.of(Wide.Account.class)))
-        .thenAccept(found -> expect(accounts(), found))
-        .thenCompose(_ -> session.insist(space -> space.readAll(Match.of(Wide.Parcel.class))))
-        .thenAccept(left -> {
-          taken.addAll(left);
-          expect(written, taken);
-        });
+    return judge(session);
+  }
+
+  private CompletableFuture<?> judgeRestoredCopy() {
+    var backups = new Backups(world, clients);
+    return backups
+        .save(SPACE)
+        .thenCompose(file -> backups.restore(file, COPY))
+        .thenCompose(_ -> clients.open(COPY))
+        .thenCompose(this::judge)
+        .thenCompose(_ -> backups.drop(COPY));
+  }
+
+  private CompletableFuture<?> judge(Session reader) {
+    List<Record> found = new ArrayList<>(taken);
+    CompletableFuture<?> reading =
+        reader
+            .insist(space -> space.readAll(Match.of(accounts().getFirst().getClass())))
+            .thenAccept(rows -> expect(accounts(), rows));
+    for (Class<? extends Record> bag : growth.bags()) {
+      reading =
+          reading
+              .thenCompose(_ -> reader.insist(space -> space.readAll(Match.of(bag))))
+              .thenAccept(found::addAll);
+    }
+    return reading.thenRun(
+        () -> expect(written, found.stream().flatMap(it -> growth.origins(it).stream()).toList()));
   }
 
   private void expect(List<? extends Record> expected, List<? extends Record> found) {

@@ -323,9 +323,11 @@ final class Simulation {
   }
 
   private CompletableFuture<?> grow(Session session) {
-    return plan.stormNanos < 10 * SECONDS && world.dice().chance(0.1)
-        ? GrowingRecords.run(world, clients, session, this::needsDeploy)
-        : completedFuture(true);
+    if (plan.stormNanos >= 10 * SECONDS || !world.dice().chance(0.1)) return completedFuture(true);
+    boolean nests = clients.operator().level().isAtLeast(FormatLevel.V5);
+    if (nests) world.coverage().count("program: a nested record gained a field");
+    Growth growth = nests ? new GrowingLabels() : new GrowingProgram();
+    return GrowingRecords.run(growth, world, clients, session, this::needsDeploy);
   }
 
   private CompletableFuture<?> copy(Session session, ReplicaSnapshots snapshots) {

@@ -23,6 +23,9 @@ public final class LevelCheck {
     refuseIf(
         program.types().stream().anyMatch(TupleType::isLeasedInOrder),
         "the program uses leasedInOrder()");
+    refuseIf(
+        program.types().stream().anyMatch(type -> type.storedFields().hasExtensions()),
+        "the program adds a field to a nested record");
     for (RuleDef rule : program.rules()) {
       refuseIf(rule.epochMillis() != null, "the rule \"" + rule.name() + "\" uses at()");
       refuseIf(rule.inputs().size() > 4, "the rule \"" + rule.name() + "\" has five inputs");

@@ -123,6 +123,6 @@ final class GivenFields {
   }
 
   private int knownNow(int index) {
-    return types.bind(tuples.get(index).type()).type().fields().size();
+    return types.bind(tuples.get(index).type()).stored().count();
   }
 }

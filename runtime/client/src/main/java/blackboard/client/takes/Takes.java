@@ -143,9 +143,7 @@ public record Takes<T extends Record>(
     AsyncSpace.requireCount(most);
     ResolvedMatch search = types.search(match);
     int fields =
-        typing.followsUpgrades(match)
-            ? Fit.ALL_FIELDS
-            : types.bind(match).recordClass().getRecordComponents().length;
+        typing.followsUpgrades(match) ? Fit.ALL_FIELDS : types.bind(match).stored().count();
     int mostBytes =
         space.room.pageBytes() / (keyed && space.room.isBounded() ? KEYED_PAGE_SHARE : 1);
     return new Taking.Order(
@@ -322,10 +320,7 @@ public record Takes<T extends Record>(
                   .filter(it ->
                       tuples.stream()
                           .noneMatch(
-                              dataAfter(
-                                  program,
-                                  it.type(),
-                                  it.type().recordClass().getRecordComponents().length))))
+                              dataAfter(program, it.type(), it.type().storedFields().count()))))
           .map(it -> losingNothing(it, order, tuples))
           .filter(it -> it.refused().isEmpty())
           .findFirst();

@@ -10,6 +10,7 @@ import blackboard.program.FieldKinds;
 import blackboard.program.Layout;
 import blackboard.program.Ordering;
 import blackboard.program.Schema;
+import blackboard.program.StoredFields;
 import blackboard.program.TupleType;
 import blackboard.program.budget.Budget;
 import blackboard.wire.codec.Codec;
@@ -39,8 +40,11 @@ public final class Types {
   /**
    * A tuple type with the caller's class for it, which may be the program's own or another record
    * of the same name and fields.
+   *
+   * @param stored the stored fields that this class knows
    */
-  public record Binding(TupleType type, Class<?> recordClass, Codec<Object> codec) {
+  public record Binding(
+      TupleType type, Class<?> recordClass, Codec<Object> codec, StoredFields stored) {
     <T> T decode(byte[] bytes, Class<T> as) {
       return as.cast(codec.decode(bytes));
     }
@@ -93,7 +97,7 @@ public final class Types {
   public Binding bindAhead(Class<?> recordClass) {
     TupleType own = schema.type(recordClass);
     return own != null && deployedId(recordClass) < 0
-        ? new Binding(own, recordClass, own.codec())
+        ? new Binding(own, recordClass, own.codec(), own.storedFields())
         : bind(recordClass);
   }
 
@@ -127,13 +131,15 @@ public final class Types {
     return new Binding(
         type,
         recordClass,
-        recordClass == type.recordClass()
-            ? type.codec()
-            : Codec.ofTuple(recordClass, stored.fixedWidth(), stored.required()));
+        recordClass == type.recordClass() ? type.codec() : stored.codecOf(recordClass, true),
+        stored.knownTo(recordClass));
   }
 
   public Tuple encode(Record tuple, Output scratch) {
     if (tuple instanceof Partial(Record whole, int fields)) {
+      return encode(Prefix.of(whole, fields, bind(whole.getClass()).stored()), scratch);
+    }
+    if (tuple instanceof Prefix(Record whole, int fields)) {
       Tuple encoded = encode(whole, scratch);
       AddedFields added = schema.addedFields(encoded.type());
       return added == null
@@ -159,6 +165,7 @@ public final class Types {
 
   public boolean isOwn(Record tuple) {
     if (tuple instanceof Partial(Record whole, int _)) return isOwn(whole);
+    if (tuple instanceof Prefix(Record whole, int _)) return isOwn(whole);
     TupleType type = schema.type(tuple.getClass().getSimpleName());
     return type != null && type.recordClass().isInstance(tuple);
   }
@@ -170,6 +177,7 @@ public final class Types {
 
   private static Record copy(Record tuple) {
     if (tuple instanceof Partial(Record whole, int fields)) return new Partial(copy(whole), fields);
+    if (tuple instanceof Prefix(Record whole, int fields)) return new Prefix(copy(whole), fields);
     try {
       Codec<Object> codec = Codec.ofType(tuple.getClass());
       return (Record) codec.decode(codec.encodeExactly(tuple));
@@ -227,7 +235,7 @@ public final class Types {
           if (theirs
               .computeIfAbsent(type.id(), _ -> new AddedFields(stored))
               .hasDataAfter(
-                  Math.min(type.fields().size(), stored.fields().size()), tuple.bytes())) {
+                  Math.min(type.storedFields().count(), stored.fields().size()), tuple.bytes())) {
             throw new Refused(Reason.INVALID, "this " + type + " has a field that was added later");
           }
           return encode(

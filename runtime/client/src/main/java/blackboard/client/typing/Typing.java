@@ -127,8 +127,7 @@ public record Typing(OpenSpace open, ProgramCopy program) {
    */
   private CompletableFuture<Types> newerThan(Types types, int type) {
     boolean rolledBack =
-        types.schema.layout().types().get(type).fields().size()
-            > types.bind(type).type().fields().size();
+        types.schema.layout().types().get(type).fields().size() > types.bind(type).stored().count();
     return (rolledBack ? open.client.map() : open.client.confirmedMap())
         .thenCompose(map ->
             program.at(

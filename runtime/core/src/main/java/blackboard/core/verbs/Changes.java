@@ -18,6 +18,7 @@ import blackboard.core.store.Row;
 import blackboard.core.verbs.Outcome.Ready;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
+import blackboard.program.StoredFields;
 import blackboard.program.TupleType;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
@@ -277,9 +278,12 @@ record Changes(
     if (rows.isEmpty() && search.passedOverWiderTuple()) {
       // A reply and not a Refusal, so that no later copy of the call takes another tuple.
       int fields = Math.max(0, take.taker().fit().fields());
+      StoredFields known = type.storedFields();
       String remedy =
-          fields < type.fields().size()
-              ? "add the fields from %s on".formatted(type.fields().get(fields).getName())
+          fields < known.count()
+              ? (known.isExtension(fields)
+                  ? "add the new fields inside " + known.nameAt(fields)
+                  : "add the fields from %s on".formatted(known.nameAt(fields)))
               : "the program was rolled back, so deploy one that has them";
       return new Reply.Unfit(
           "a matching %s has data in fields that your record lacks, so taking it would lose them; %s"

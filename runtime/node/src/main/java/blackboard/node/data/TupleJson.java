@@ -183,7 +183,7 @@ public final class TupleJson {
         if (parser.nextToken() != JsonToken.START_OBJECT)
           throw new JsonMistake("it must be a JSON object");
         var reader = new ValueReader(itsMapper, parser);
-        Record tuple = programCode(name, () -> reader.tuple(type.recordClass(), required));
+        Record tuple = programCode(name, () -> reader.tuple(type, required));
         if (parser.nextToken() != null) throw new JsonMistake("it must be one object");
         return tuple;
       } catch (JsonMistake e) {
@@ -294,7 +294,7 @@ public final class TupleJson {
       count[0]++;
       var reader = new ValueReader(itsMapper, parser);
       try {
-        each.accept(programCode(name, () -> reader.tuple(type.recordClass(), required)));
+        each.accept(programCode(name, () -> reader.tuple(type, required)));
       } catch (JsonMistake e) {
         String where = where(parser.currentTokenLocation());
         throw invalid(name + " " + count[0] + e.place() + where + ": " + e.getMessage());

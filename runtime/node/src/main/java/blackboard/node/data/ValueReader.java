@@ -1,6 +1,8 @@
 package blackboard.node.data;
 
-import blackboard.client.Partial;
+import blackboard.client.typing.Prefix;
+import blackboard.program.StoredFields;
+import blackboard.program.TupleType;
 import blackboard.wire.codec.Defaults;
 import java.io.StringWriter;
 import java.lang.reflect.Array;
@@ -17,6 +19,7 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -27,18 +30,49 @@ import tools.jackson.databind.json.JsonMapper;
  * library's binding has many more, and guesses between them. Each method begins at its value's
  * first token, and ends at the last.
  */
-record ValueReader(JsonMapper mapper, JsonParser in) {
+record ValueReader(JsonMapper mapper, JsonParser in, Nested nested) {
   private static final Set<Class<?>> OPTIONALS =
       Set.of(Optional.class, OptionalInt.class, OptionalLong.class);
 
-  /** Fields from {@code required} on were added by an upgrade, and may be left out. */
-  Record tuple(Class<?> type, int required) {
-    RecordShape shape = RecordShape.of(type);
-    Object[] values = fields(shape, false);
+  /** Follows the fields that upgrades have added to the records inside one tuple. */
+  static final class Nested {
+    /** Those within the tuple's field that is being read, with their stored places. */
+    Map<String, Integer> places = Map.of();
+
+    int lastGivenPlace = -1;
+
+    /** Notes which of a record's added fields are given, and returns how many it began with. */
+    int note(Class<?> type, RecordShape shape, Object[] values) {
+      int first = values.length;
+      for (; first > 0 && !places.isEmpty(); first--) {
+        Integer place = places.get(type.getSimpleName() + "." + shape.names().get(first - 1));
+        if (place == null) break;
+        if (values[first - 1] != null) lastGivenPlace = Math.max(lastGivenPlace, place);
+      }
+      return first;
+    }
+  }
+
+  ValueReader(JsonMapper mapper, JsonParser in) {
+    this(mapper, in, new Nested());
+  }
+
+  /**
+   * Fields from {@code required} on were added by an upgrade, and may be left out. So may those
+   * that nested records have gained.
+   */
+  Record tuple(TupleType type, int required) {
+    RecordShape shape = RecordShape.of(type.recordClass());
+    Object[] values = fields(shape, false, field -> nested.places = type.nestedPlaces(field));
     int known = values.length;
     while (known > required && values[known - 1] == null) known--;
     Record tuple = make(shape, values, required);
-    return known == values.length ? tuple : new Partial(tuple, known);
+    StoredFields stored = type.storedFields();
+    int end =
+        stored.count() == values.length || known == 0
+            ? known
+            : Math.max(stored.placesOf(known - 1).getFirst(), nested.lastGivenPlace) + 1;
+    return end == stored.count() ? tuple : new Prefix(tuple, end);
   }
 
   Object value(Type type) {
@@ -64,15 +98,17 @@ record ValueReader(JsonMapper mapper, JsonParser in) {
   private Record record(Class<?> type, boolean named) {
     if (!named) expect(JsonToken.START_OBJECT, "an object");
     RecordShape shape = RecordShape.of(type);
-    return make(shape, fields(shape, named), shape.names().size());
+    Object[] values = fields(shape, named, _ -> {});
+    return make(shape, values, nested.note(type, shape, values));
   }
 
   /** The rest of an object, with null for each field that is left out. */
-  private Object[] fields(RecordShape shape, boolean named) {
+  private Object[] fields(RecordShape shape, boolean named, IntConsumer beforeField) {
     Object[] values = new Object[shape.names().size()];
     properties(name -> {
       int field = shape.names().indexOf(name);
       if (field >= 0) {
+        beforeField.accept(field);
         values[field] = value(shape.types().get(field));
       } else if (!named || !name.equals(Cases.PROPERTY)) {
         throw new JsonMistake("there is no such field; the fields are " + shape.names());
@@ -174,7 +210,7 @@ record ValueReader(JsonMapper mapper, JsonParser in) {
     String object = restOfObject();
     try (JsonParser again = reopen(object)) {
       String name = mapper.readTree(object).path(Cases.PROPERTY).asString("");
-      return new ValueReader(mapper, again).recordNamed(sealed, name);
+      return new ValueReader(mapper, again, nested).recordNamed(sealed, name);
     }
   }
 
@@ -208,7 +244,7 @@ record ValueReader(JsonMapper mapper, JsonParser in) {
         again.nextToken();
         again.nextToken();
       }
-      return new ValueReader(mapper, again).value(type);
+      return new ValueReader(mapper, again, nested).value(type);
     }
   }
 

@@ -75,7 +75,7 @@ public final class SpacesCommand implements Runnable {
 
   private static String describe(Layout.Type type) {
     String start = (type.kind().isBag() ? "bag " : "table ") + type.name() + "(";
-    return type.fields().stream()
+    return type.storedFields().declared().stream()
         .map(Layout.Field::toString)
         .collect(Collectors.joining(", ", start, ")"));
   }

@@ -28,6 +28,9 @@ public final class Input {
   /** If there is one, it has the arrays of ints and longs, which the bytes lack. */
   @Nullable SplitValue split;
 
+  /** If there is one, these are its bytes, and not the stored ones. */
+  @Nullable Rearranged rearranged;
+
   public Input(byte[] bytes) {
     this(bytes, 0, bytes.length);
   }
@@ -70,6 +73,15 @@ public final class Input {
   /** How much more memory than bytes the packed arrays that it has read take. */
   public long unpackedBytes() {
     return unpackedBytes;
+  }
+
+  /** Whether an {@link Outline} is being made of these bytes. */
+  public boolean isOutlined() {
+    return outline != null;
+  }
+
+  int storedPosition(int at) {
+    return rearranged == null ? at : rearranged.storedPosition(at);
   }
 
   public int remaining() {

@@ -56,7 +56,7 @@ public final class Outline {
     } else {
       int length = in.count();
       int at = in.skip((int) Math.min(Integer.MAX_VALUE, (long) length * width));
-      spans.add(new Span(standIn, at - start, length, false));
+      spans.add(new Span(standIn, length == 0 ? 0 : in.storedPosition(at) - start, length, false));
     }
     return standIn;
   }

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * The tuples that a taker's record can hold. A take passes over the others.
  *
- * @param fields how many of the type's fields the record has
+ * @param fields how many of the type's stored fields the record has
  * @param refused the {@link #fingerprint}s of tuples that its constructor has refused. A take that
  *     waits names them so, since a row may be replaced by one that fits.
  * @param places where it has refused others, for a take that does not wait. It would never be done

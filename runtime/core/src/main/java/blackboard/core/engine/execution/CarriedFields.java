@@ -43,6 +43,7 @@ final class CarriedFields {
     }
     AddedFields lacked = Objects.requireNonNull(type.lackedFields());
     ParcelView successor = emitted.getFirst();
+    lacked.requireNestedKept(successor.bytes(), consumed.getFirst());
     successor.replaceBytes(type, lacked.complete(successor.bytes(), consumed.getFirst()));
   }
 }

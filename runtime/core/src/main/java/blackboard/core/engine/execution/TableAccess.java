@@ -327,6 +327,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
             ? store.get(tree(), high, low, parcel.row)
             : changed.map(ParcelView::bytes).orElse(null);
     if (replaced != null) {
+      lacked.requireNestedKept(parcel.bytes(), replaced);
       parcel.replaceBytes(type, lacked.complete(parcel.bytes(), replaced));
     }
   }
