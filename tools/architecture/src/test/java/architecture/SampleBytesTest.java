@@ -56,6 +56,7 @@ class SampleBytesTest {
           "Matches.",
           "Snapshot.find(",
           "Rules.pace(",
+          "Bag.retry(",
           "Rules.dataVersion(",
           "Rule.at(",
           "Rule$With4.with(",

@@ -34,7 +34,15 @@ public record RuleDef(
 
   /** Whether and when its task runs depends on what the trigger holds. */
   public boolean looksAtTrigger() {
-    return guard != null || priority != null || stage != null || isTimed();
+    return guard != null || priority != null || stage != null || isTimed() || leastDeliveries() > 0;
+  }
+
+  /**
+   * How many leases of a trigger must have failed. It is 0 unless this rule ends {@link Retries}.
+   */
+  public int leastDeliveries() {
+    Retries retries = trigger.retries();
+    return retries != null && retries.rule().equals(name) ? retries.attempts() : 0;
   }
 
   /** Whether its tasks at a key go oldest first. A merged tuple has no one age. */
@@ -48,15 +56,16 @@ public record RuleDef(
 
   /** Whether nothing in a trigger, or in other tuples, can keep its task from firing. */
   public boolean firesForEveryTrigger() {
-    return guard == null && !isTimed() && !mayBlock();
+    return guard == null && !isTimed() && !mayBlock() && leastDeliveries() == 0;
   }
 
   /** This as a program's only rule, which fires for no trigger but this encoded one. */
   RuleDef onlyFor(byte[] encoded) {
     Predicate<Object> isIt = tuple -> Arrays.equals(trigger.codec().encode(tuple), encoded);
+    // Under another name, a rule that ends retries does not wait for leases to fail.
     return new RuleDef(
         0,
-        name,
+        leastDeliveries() > 0 ? name + " at once" : name,
         trigger,
         guard == null ? isIt : isIt.and(guard),
         priority,

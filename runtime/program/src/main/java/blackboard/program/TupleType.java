@@ -65,6 +65,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   private boolean guarded;
   private boolean inOrder;
   private boolean leasedInOrder;
+  private @Nullable Retries retries;
   private @Nullable AddedFields lacked;
 
   TupleType(
@@ -387,6 +388,10 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     return leasedInOrder;
   }
 
+  public @Nullable Retries retries() {
+    return retries;
+  }
+
   public Optional<String> whyNoLease() {
     return bag && merge == null
         ? Optional.empty()
@@ -423,9 +428,29 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   }
 
   @Override
+  public <F> Bag<Object, Object> retry(
+      int attempts, Duration firstPause, Bag<?, F> failed, Function<Object, F> asFailed) {
+    owner.require(
+        whyNoLease().isEmpty() && retries == null,
+        name + " can have one retry(), and only if it is a bag without a merge");
+    owner.require(attempts > 0, "there must be 1 attempt or more, not " + attempts);
+    owner.require(
+        !firstPause.isNegative() && firstPause.compareTo(Retries.LONGEST_PAUSE) <= 0,
+        "a first pause is from 0 to an hour, not " + firstPause);
+    owner.require(
+        failed instanceof TupleType other && other.bag && other.belongsTo(owner) && other.id != id,
+        "failed tuples must go to another bag of this program");
+    Objects.requireNonNull(asFailed);
+    retries = new Retries(attempts, firstPause.toMillis(), "give up " + name);
+    owner.rule(retries.rule(), this).fire((tuple, out) -> out.emit(failed, asFailed.apply(tuple)));
+    return this;
+  }
+
+  @Override
   public Bag<Object, Object> merge(BinaryOperator<Object> waitingThenNew) {
     owner.require(bag && merge == null, name + " can have one merge, and only if it is a bag");
     owner.require(!inOrder, name + " keeps its tuples in order, so it cannot have a merge");
+    owner.require(retries == null, name + " has retries, so it cannot have a merge");
     merge = Objects.requireNonNull(waitingThenNew);
     ignoresWaiting = MergeCode.ignoresWaiting(waitingThenNew, recordClass, LambdaSite.here());
     return this;

@@ -86,7 +86,7 @@ final class KeyOrder {
     var firing = new ReferenceTask(revision, rule, trigger, space);
     List<Place> named = firing.wholePlaces();
     Stream stream = streamOf.get(trigger);
-    if (stream != null && rule.keepsOrder() && !rule.isTimed()) {
+    if (stream != null && rule.keepsOrder() && !rule.isTimed() && rule.leastDeliveries() == 0) {
       tuplesOf(stream).entrySet().stream()
           .takeWhile(older -> !older.getKey().equals(trigger))
           .limit(MOST_TRIED)

@@ -265,7 +265,10 @@ final class SerialReplay {
         SERIAL, unlisted.isEmpty(), () -> "not merged, and not parked: " + show(unlisted));
     for (Value value : Multiset.of(space.all()).without(parked)) {
       for (RuleDef rule : schema.rules()) {
-        if (rule.trigger().id() == value.type() && (!rule.isTimed() || ending.timersElapsed())) {
+        // A trace does not show how often a tuple has been leased.
+        if (rule.trigger().id() == value.type()
+            && rule.leastDeliveries() == 0
+            && (!rule.isTimed() || ending.timersElapsed())) {
           ReferenceTask task = new ReferenceTask(schema, rule, value, space);
           verdict.check(SERIAL, !task.isEnabled(parked), () -> task + " was enabled at the finish");
         }

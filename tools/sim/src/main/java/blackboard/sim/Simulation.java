@@ -330,6 +330,14 @@ final class Simulation {
     return GrowingRecords.run(growth, world, clients, session, this::needsDeploy);
   }
 
+  private CompletableFuture<?> retryJobs(Session session) {
+    // The choice takes no dice, so it leaves the other seeds' storms as they are.
+    boolean isChosen = plan.stormNanos < 10 * SECONDS && plan.stormNanos % 11 == 1;
+    return isChosen && clients.operator().level().isAtLeast(FormatLevel.V5)
+        ? RetriedJobs.run(world, clients, session, this::needsDeploy)
+        : completedFuture(true);
+  }
+
   private CompletableFuture<?> copy(Session session, ReplicaSnapshots snapshots) {
     return plan.workload.traced() && world.dice().chance(0.2)
         ? session
@@ -382,7 +390,11 @@ final class Simulation {
                       trial,
                       mirror,
                       CompletableFuture.allOf(
-                          trial.start(), revised, copy(session, snapshots), grow(session)));
+                          trial.start(),
+                          revised,
+                          copy(session, snapshots),
+                          grow(session),
+                          retryJobs(session)));
                 }));
   }
 

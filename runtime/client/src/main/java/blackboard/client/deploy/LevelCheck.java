@@ -27,6 +27,7 @@ public final class LevelCheck {
         program.types().stream().anyMatch(type -> type.storedFields().hasExtensions()),
         "the program adds a field to a nested record");
     for (RuleDef rule : program.rules()) {
+      refuseIf(rule.leastDeliveries() > 0, "the program uses retry()");
       refuseIf(rule.epochMillis() != null, "the rule \"" + rule.name() + "\" uses at()");
       refuseIf(rule.inputs().size() > 4, "the rule \"" + rule.name() + "\" has five inputs");
     }

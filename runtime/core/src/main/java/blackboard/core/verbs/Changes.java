@@ -157,7 +157,7 @@ record Changes(
   }
 
   void expireLeases(Engine engine) {
-    leases.expire(held -> returned(engine, held.spot(), held.row()));
+    leases.expire(engine.schema(), held -> returned(engine, held.spot(), held.row()));
   }
 
   private Outcome write(Request.Write write, Turn turn) {

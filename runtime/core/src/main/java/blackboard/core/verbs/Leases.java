@@ -6,6 +6,8 @@ import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
+import blackboard.program.Retries;
+import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Content;
@@ -52,6 +54,9 @@ public final class Leases {
 
   /** The end of a lease that reached nobody, and so counts as no delivery. */
   private static final long UNDELIVERED = -1;
+
+  /** The token of a term that nobody holds, and that keeps a tuple aside between two attempts. */
+  private static final long PAUSE = Long.MIN_VALUE;
 
   /** A lease may lose one part in so many to its reply's wait, which spares most a second write. */
   private static final int SLACK_PARTS = 20;
@@ -160,7 +165,7 @@ public final class Leases {
   }
 
   Lease grant(Spot spot, long row, long millis, long salt) {
-    long token = salt + context.newNumber();
+    long token = Math.max(PAUSE + 1, salt + context.newNumber());
     begun.add(new Begun(store(spot, row, token, endAfter(millis)), context.clockMillis));
     var position = new Position(new Key(spot.high(), spot.low()), row);
     return new Lease(context.partition, spot.type(), position, token);
@@ -190,7 +195,12 @@ public final class Leases {
   private @Nullable Term standingTerm(Spot spot, long row, long asOfMillis) {
     byte[] stored = context.store.get(Trees.leased(spot.type()), spot.high(), spot.low(), row);
     Term term = stored == null ? null : TERMS.decode(stored);
-    return term == null || term.endMillis <= asOfMillis || term.endMillis >= IN_BATCH ? null : term;
+    return term == null
+            || term.token == PAUSE
+            || term.endMillis <= asOfMillis
+            || term.endMillis >= IN_BATCH
+        ? null
+        : term;
   }
 
   /** With no time left, its tuple returns as soon as leases are next expired. */
@@ -285,10 +295,11 @@ public final class Leases {
    * Ends leases that have run out, and tells of each. None that was released is left for later,
    * since its worker has been told that the tuple is back.
    */
-  void expire(Consumer<Held> returned) {
+  void expire(Schema schema, Consumer<Held> returned) {
+    Consumer<Held> end = held -> end(held, schema, returned);
     if (unindexedMillis <= RELEASED) {
       for (int type = Trees.typeOf(context.store.treeCount()); type >= 0; type--) {
-        endReleased(type, returned);
+        endReleased(type, end);
       }
       indexAll();
     }
@@ -297,13 +308,13 @@ public final class Leases {
       if (firstIndexedMillis() > judgedMillis) {
         indexAll();
       } else {
-        end(byEnd.first(), returned);
+        end.accept(byEnd.first());
       }
     }
   }
 
   /** Passes over the leases once. By way of the index, each 32nd of them would take a pass. */
-  private void endReleased(int type, Consumer<Held> returned) {
+  private void endReleased(int type, Consumer<Held> end) {
     Spot from = firstSpot(type);
     long fromRow = 0;
     while (true) {
@@ -316,20 +327,26 @@ public final class Leases {
             return page.size() < FEWEST_INDEXED;
           });
       if (page.isEmpty()) return;
-      page.forEach(held -> end(held, returned));
+      page.forEach(end);
       from = page.getLast().spot;
       fromRow = page.getLast().row;
     }
   }
 
-  private void end(Held held, Consumer<Held> returned) {
+  private void end(Held held, Schema schema, Consumer<Held> returned) {
     byEnd.remove(held);
     expiredInBatch++;
     Spot spot = held.spot;
     context.store.remove(Trees.leased(spot.type()), spot.high(), spot.low(), held.row);
-    if (held.term.endMillis != UNDELIVERED) {
+    if (held.term.endMillis != UNDELIVERED && held.term.token != PAUSE) {
       int count = Tuples.deliveries(context.store, spot, held.row) + 1;
       Tuples.setDeliveries(context.store, spot, held.row, count);
+      TupleType type = schema.type(spot.type());
+      Retries retries = type == null ? null : type.retries();
+      if (retries != null && retries.pauseMillis(count) > 0) {
+        store(spot, held.row, PAUSE, endAfter(retries.pauseMillis(count)));
+        return;
+      }
     }
     returned.accept(held);
   }

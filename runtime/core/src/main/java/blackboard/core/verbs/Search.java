@@ -186,7 +186,10 @@ public final class Search {
   }
 
   private boolean matchesAlone(Store store, Row row) {
-    if (takeable && (Tuples.isWithheld(store, type, row) || isEarmarked.test(row))) {
+    if (takeable
+        && (Tuples.isWithheld(store, type, row)
+            || Tuples.isSpent(store, type, row)
+            || isEarmarked.test(row))) {
       return false;
     }
     return fields.test(row.bytes()) && (!takeable || isReadable(row));

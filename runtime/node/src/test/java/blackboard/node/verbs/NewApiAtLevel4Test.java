@@ -69,11 +69,32 @@ class NewApiAtLevel4Test {
     }
   }
 
+  record Retrying() implements Program {
+    record Failed(long id) {}
+
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.hashed(Long.class);
+      var failed = rules.bag(Failed.class, ids, Failed::id);
+      rules.bag(Job.class, ids, Job::id).retry(3, Duration.ZERO, failed, it -> new Failed(it.id()));
+    }
+  }
+
   @Test
   void anIndexIsRefused(@TempDir Path folder) {
     try (Embedded node = Embedded.start(folder, 4)) {
       assertThatThrownBy(() -> node.deploy(new Indexed()))
           .hasMessageContainingAll("index()", "cluster finalize");
+    }
+  }
+
+  @Test
+  void retriesAreRefusedUntilTheUpgradeIsFinalized(@TempDir Path folder) {
+    try (Embedded node = Embedded.start(folder, 4)) {
+      assertThatThrownBy(() -> node.deploy(new Retrying()))
+          .hasMessageContainingAll("retry()", "cluster finalize");
+      node.finalizeUpgrade();
+      node.deploy(new Retrying());
     }
   }
 

@@ -12,6 +12,7 @@ import blackboard.core.engine.tuples.TypePlan;
 import blackboard.core.engine.tuples.UserCode;
 import blackboard.program.InputDef;
 import blackboard.program.RuleDef;
+import blackboard.program.TupleType;
 import java.util.List;
 
 /** Says, in a user's words, why a stored tuple has not fired. */
@@ -26,7 +27,11 @@ public record Explainer(
       return List.of("parked: %s failed with %s".formatted(failure.rule(), failure.error()));
     }
     if (Tuples.isAside(context.store, tuple.type(), tuple.high(), tuple.low(), tuple.row())) {
-      return List.of("leased to a client, until it completes the lease or the lease runs out");
+      TupleType type = plan.schema.type(tuple.type());
+      return List.of(
+          type != null && type.retries() != null
+              ? "leased to a client, or in the pause before its next attempt"
+              : "leased to a client, until it completes the lease or the lease runs out");
     }
     List<String> reasons =
         plan.schema.rules().stream()
@@ -43,6 +48,13 @@ public record Explainer(
   private String reason(RuleDef rule, Parcel tuple, String otherwise) {
     if (!List.of(plan.role(rule.trigger()).rules()).contains(rule)) {
       return "the rule is paused";
+    }
+    int failed =
+        rule.leastDeliveries() == 0
+            ? 0
+            : Tuples.deliveries(context.store, tuple.spot(), tuple.row());
+    if (failed < rule.leastDeliveries()) {
+      return "%d of its %d attempts have failed".formatted(failed, rule.leastDeliveries());
     }
     Object trigger = rule.trigger().codec().decode(tuple.bytes());
     if (rule.guard() != null && !rule.guard().test(trigger)) {

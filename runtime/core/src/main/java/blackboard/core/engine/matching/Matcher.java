@@ -435,7 +435,9 @@ public final class Matcher {
    */
   private boolean rank(Task task, byte[] bytes, long arrivedMillis) {
     RuleDef rule = task.rule;
-    if (Tuples.isAside(store, task.type(), task.high, task.low, task.row)) {
+    if (Tuples.isAside(store, task.type(), task.high, task.low, task.row)
+        || !Tuples.hasFailed(
+            rule.leastDeliveries(), store, task.type(), task.high, task.low, task.row)) {
       return false;
     }
     Failure failure;

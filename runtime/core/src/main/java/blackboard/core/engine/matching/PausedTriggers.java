@@ -117,7 +117,11 @@ public final class PausedTriggers {
     return false;
   }
 
-  private static boolean accepts(RuleDef rule, Parcel tuple) {
+  private boolean accepts(RuleDef rule, Parcel tuple) {
+    if (!Tuples.hasFailed(
+        rule.leastDeliveries(), store, tuple.type(), tuple.high(), tuple.low(), tuple.row())) {
+      return false;
+    }
     return rule.guard() == null || rule.guard().test(rule.trigger().codec().decode(tuple.bytes()));
   }
 

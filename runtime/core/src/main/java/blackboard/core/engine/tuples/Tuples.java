@@ -5,6 +5,7 @@ import blackboard.core.store.Store;
 import blackboard.program.AddedFields;
 import blackboard.program.Layout;
 import blackboard.program.Merges;
+import blackboard.program.Retries;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.program.budget.Budget;
@@ -225,6 +226,18 @@ public final class Tuples {
   public static int deliveries(Store store, Spot spot, long row) {
     byte[] stored = store.get(Trees.leased(spot.type()), spot.high(), spot.low(), ~row);
     return stored == null ? 0 : COUNTS.decode(stored);
+  }
+
+  /** Whether at least so many of a tuple's leases have ended without a completion. */
+  public static boolean hasFailed(int times, Store store, int type, long high, long low, long row) {
+    return times == 0 || deliveries(store, new Spot(type, high, low), row) >= times;
+  }
+
+  /** Whether a tuple has had its last attempt, and is left to the rule that gives it up. */
+  public static boolean isSpent(Store store, TupleType type, Row row) {
+    Retries retries = type.retries();
+    return retries != null
+        && hasFailed(retries.attempts(), store, type.id(), row.high(), row.low(), row.row());
   }
 
   public static void setDeliveries(Store store, Spot spot, long row, int count) {

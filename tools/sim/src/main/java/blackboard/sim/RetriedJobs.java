@@ -1,0 +1,127 @@
+package blackboard.sim;
+
+import static blackboard.check.Promise.ATOMIC;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.check.Session;
+import blackboard.client.Leased;
+import blackboard.client.Match;
+import blackboard.wire.space.SpaceSpec;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/**
+ * A further space in a trial's storm, whose workers often fail. No job may be leased more often
+ * than its bag allows, and each must end just once, as done or as given up.
+ */
+final class RetriedJobs {
+  static final int ATTEMPTS = 3;
+  private static final String SPACE = "retries";
+
+  record Job(long key, long id) {}
+
+  record Ended(long id, boolean isDone) {}
+
+  record Jobs(boolean inRuns, boolean inOrder, long pauseMillis) implements Program {
+    @Override
+    public void define(Rules rules) {
+      if (inRuns) rules.inRuns();
+      var keys = rules.hashed(Long.class);
+      var ended = rules.bag(Ended.class, keys, Ended::id);
+      var jobs = rules.bag(Job.class, keys, Job::key);
+      jobs.retry(ATTEMPTS, Duration.ofMillis(pauseMillis), ended, job -> new Ended(job.id, false));
+      if (inOrder) jobs.leasedInOrder();
+    }
+  }
+
+  private record Attempt(long job, int number) {}
+
+  private final World world;
+  private final Session trial;
+  private final Session session;
+  private final Set<Attempt> attempts = new HashSet<>();
+  private final Set<Long> done = new HashSet<>();
+  private long written;
+
+  private RetriedJobs(World world, Session trial, Session session) {
+    this.world = world;
+    this.trial = trial;
+    this.session = session;
+  }
+
+  /** Ends soon after the trial is told to stop, and adds to its verdict. */
+  static CompletableFuture<?> run(
+      World world, SimClients clients, Session trial, Predicate<SpaceSpec> needsDeploy) {
+    Dice dice = world.dice();
+    var program = new Jobs(dice.nextBoolean(), dice.nextBoolean(), dice.pick(List.of(0, 20, 100)));
+    return clients
+        .create(SPACE, program, dice.nextInt(1, 4), false)
+        .thenCompose(_ -> clients.open(SPACE))
+        .thenCompose(session -> {
+          SpaceSpec spec = session.any().storedSpec();
+          Reviser.deployWhenAsked(
+              world, () -> needsDeploy.test(spec), () -> clients.upgradeJudged(spec.id(), program));
+          var jobs = new RetriedJobs(world, trial, session);
+          return CompletableFuture.allOf(jobs.work(), jobs.work()).thenCompose(_ -> jobs.drain());
+        });
+  }
+
+  private CompletableFuture<Boolean> work() {
+    if (trial.isHurried()) return completedFuture(true);
+    return session
+        .save(List.of(new Job(world.dice().nextInt(6), written++)))
+        .thenCompose(_ -> attempt())
+        .thenCompose(_ -> trial.rest(world.dice().spread(20, 600)))
+        .thenCompose(_ -> work());
+  }
+
+  private CompletableFuture<?> attempt() {
+    return session
+        .lease(Match.of(Job.class), 8, Duration.ofMillis(world.dice().nextInt(10, 300)))
+        .thenCompose(batch ->
+            CompletableFuture.allOf(
+                batch.stream().map(this::completeOrForget).toArray(CompletableFuture<?>[]::new)));
+  }
+
+  private CompletableFuture<?> completeOrForget(Leased<Job> leased) {
+    long id = leased.tuple().id();
+    var attempt = new Attempt(id, leased.deliveries());
+    trial.verdict.check(
+        ATOMIC,
+        attempts.add(attempt) && attempt.number <= ATTEMPTS,
+        () -> attempt + " is one too many");
+    if (world.dice().chance(0.6)) return completedFuture(false);
+    return session
+        .complete(leased, List.of(new Ended(id, true)))
+        .thenApply(it -> it && done.add(id));
+  }
+
+  private CompletableFuture<Boolean> drain() {
+    return session
+        .insist(space -> space.count(Match.of(Job.class)))
+        .thenCompose(left ->
+            left == 0
+                ? judge()
+                : attempt().thenCompose(_ -> session.sleep(50)).thenCompose(_ -> drain()));
+  }
+
+  private CompletableFuture<Boolean> judge() {
+    world.coverage().add("program: jobs given up after their retries", written - done.size());
+    List<Ended> expected =
+        LongStream.range(0, written).mapToObj(id -> new Ended(id, done.contains(id))).toList();
+    return session
+        .insist(space -> space.readAll(Match.of(Ended.class)))
+        .thenApply(found ->
+            trial.verdict.check(
+                ATOMIC,
+                found.size() == written && found.containsAll(expected),
+                () -> "the jobs ended as " + found + ", not as " + expected));
+  }
+}
