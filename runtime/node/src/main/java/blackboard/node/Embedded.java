@@ -54,7 +54,8 @@ public final class Embedded implements AutoCloseable {
   private static final int PARTITIONS = 4;
 
   private static final Duration PATIENCE = Duration.ofSeconds(10);
-  private static final Duration LONGEST_ADVANCE = Duration.ofDays(3650);
+  static final Duration LONGEST_ADVANCE = Duration.ofDays(3650);
+  private static final Duration LONGEST_BREAKPOINT = Duration.ofDays(1);
   private static final int MAX_CORES = 4;
   private static final long MAX_HEAP_BYTES = 512L << 20;
   private static final System.Logger LOG = System.getLogger(Embedded.class.getName());
@@ -195,14 +196,19 @@ public final class Embedded implements AutoCloseable {
             (runsOwnClasses ? Schema.of(program, layout) : Programs.load(jar, layout))
                 .withOnlyTask(task.rule(), copy.encodedTrigger()));
     Space space = lone.deploy("replay", program, Deployment.withPartitions(1));
-    space.write(copy.atOtherKeys());
-    space.write(copy.atOwnKey());
-    lone.advance(copy.timer());
-    // A debugger may hold the task for any time.
-    while (!space.await(PATIENCE).finished()) {
+    Space patient = space.within(LONGEST_BREAKPOINT);
+    patient.write(copy.atOtherKeys());
+    patient.write(copy.atOwnKey());
+    finish(patient);
+    lone.node.skip(copy.timer());
+    finish(patient);
+    return space;
+  }
+
+  private static void finish(Space space) {
+    while (settle(List.of(space)).isEmpty()) {
       LOG.log(System.Logger.Level.DEBUG, "the replayed task is still running");
     }
-    return space;
   }
 
   private void runAs(Program program, Function<@Nullable Layout, Schema> definition) {

@@ -64,10 +64,12 @@ final class TaskCopy {
     return atOwnKey;
   }
 
+  /** A time after which the rule's timer, if it has one, is sure to be due. */
   Duration timer() {
     try {
-      return Duration.ofMillis(
-          Math.max(0, rule.map(RuleDef::waitMillis).map(it -> it.applyAsLong(trigger)).orElse(0L)));
+      long millis = rule.map(RuleDef::waitMillis).map(it -> it.applyAsLong(trigger)).orElse(0L);
+      return Duration.ofMillis(Math.clamp(millis, 0, Embedded.LONGEST_ADVANCE.toMillis()))
+          .plusSeconds(1);
     } catch (RuntimeException _) {
       // The node meets the same error, and parks the task with it.
       return Duration.ZERO;

@@ -58,7 +58,7 @@ class DebuggingTest {
     }
 
     static long dive(long depth) {
-      return dive(depth + 1) + 1;
+      return depth < 0 ? 0 : dive(depth + 1) + 1;
     }
 
     @Override
