@@ -69,7 +69,9 @@ final class RetriedJobs {
           Reviser.deployWhenAsked(
               world, () -> needsDeploy.test(spec), () -> clients.upgradeJudged(spec.id(), program));
           var jobs = new RetriedJobs(world, trial, session);
-          return CompletableFuture.allOf(jobs.work(), jobs.work()).thenCompose(_ -> jobs.drain());
+          return jobs.work()
+              .thenCombine(jobs.work(), Boolean::logicalAnd)
+              .thenCompose(_ -> jobs.drain());
         });
   }
 
