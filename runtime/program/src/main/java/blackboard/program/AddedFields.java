@@ -23,8 +23,7 @@ public final class AddedFields {
     places = type.storedFields();
     shapes =
         IntStream.range(0, places.count())
-            .mapToObj(i ->
-                FieldShape.parse(places.isExtension(i) ? "byte[]" : type.fields().get(i).type()))
+            .mapToObj(i -> FieldShape.parse(places.encodedTypeAt(i)))
             .toList();
     extensions = IntStream.range(0, places.count()).filter(places::isExtension).toArray();
     fixedWidth = type.fixedWidth();

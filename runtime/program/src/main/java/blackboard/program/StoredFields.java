@@ -43,6 +43,11 @@ public record StoredFields(List<Field> all) {
     return all.get(place).name().endsWith(MARK);
   }
 
+  /** The type whose encoding lies at a place. */
+  String encodedTypeAt(int place) {
+    return isExtension(place) ? "byte[]" : all.get(place).type();
+  }
+
   /** The name of the declared field to which a place belongs. */
   public String nameAt(int place) {
     return all.get(place).name().replace(MARK, "");
