@@ -23,7 +23,8 @@ public final class Ordering implements Comparator<Position> {
     this.range = range;
     field =
         new RankedField(
-            RankedField.Place.of(type, Objects.checkIndex(range.field(), type.fields().size())));
+            RankedField.Place.of(
+                type, Objects.checkIndex(range.field(), type.storedFields().declaredCount())));
   }
 
   /** A range between two values of one field, each encoded as for a filter. */

@@ -6,21 +6,23 @@ import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Rank;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Reads one field's {@link Rank} from encoded tuples. It runs none of the program's code. */
 public final class RankedField {
   /**
    * Where a field lies in a tuple.
    *
-   * @param types those of the fields before it, and then its own
+   * @param types those of the stored fields before it, and then its own
    */
   @Since(5)
-  public record Place(List<String> types, boolean fixedWidth) {
+  public record Place(int field, List<String> types, boolean fixedWidth) {
     static Place of(Layout.Type type, int field) {
+      StoredFields stored = type.storedFields();
       return new Place(
-          type.fields().stream()
-              .limit(field + 1L)
-              .map(it -> Ranking.simplified(it.type()))
+          field,
+          IntStream.rangeClosed(0, stored.placesOf(field).getFirst())
+              .mapToObj(it -> Ranking.simplified(stored.encodedTypeAt(it)))
               .toList(),
           type.fixedWidth());
     }
@@ -29,6 +31,7 @@ public final class RankedField {
   /** The nanoseconds of a time leave this many bits of a positive long to break ties. */
   private static final int TIE_BITS = 33;
 
+  private final int number;
   private final FieldShape[] before;
   private final Ranking ranking;
   private final boolean fixedWidth;
@@ -37,6 +40,7 @@ public final class RankedField {
   private final Rank ofDefault;
 
   RankedField(Place place) {
+    number = place.field;
     before =
         place.types.stream()
             .limit(place.types.size() - 1L)
@@ -50,7 +54,7 @@ public final class RankedField {
   }
 
   int number() {
-    return before.length;
+    return number;
   }
 
   /** The rank of a value as a filter encodes it. */

@@ -42,6 +42,40 @@ class IndexesTest {
     }
   }
 
+  record Plain() implements Program {
+    record Stop(long id) {}
+
+    record Trip(long id, Plain.Stop stop) {}
+
+    @Override
+    public void define(Rules rules) {
+      rules.table(Plain.Trip.class, rules.hashed(Long.class), Plain.Trip::id);
+    }
+  }
+
+  record Grown() implements Program {
+    record Stop(long id, long tip) {}
+
+    record Trip(long id, Grown.Stop stop, String team, long due) {}
+
+    @Override
+    public void define(Rules rules) {
+      var trips = rules.table(Grown.Trip.class, rules.hashed(Long.class), Grown.Trip::id);
+      trips.index().on(Grown.Trip::team).sortedBy(Grown.Trip::due);
+    }
+  }
+
+  @Test
+  void fieldsThatFollowANestedRecordsGrowthCanBeIndexed() {
+    Script script = new Script(1, 2, new Plain());
+    var space = script.deploy(new Grown());
+    var late = new Grown.Trip(1, new Grown.Stop(1, 0), "red", 9);
+    var early = new Grown.Trip(2, new Grown.Stop(1, 500), "red", 3);
+    script.await(space.write(late, early, new Grown.Trip(3, new Grown.Stop(1, 0), "blue", 1)));
+    var red = Match.of(Grown.Trip.class).where(Grown.Trip::team, "red").orderBy(Grown.Trip::due);
+    assertThat(script.await(space.readAll(red))).containsExactly(early, late);
+  }
+
   private static List<Job> jobs(int from, int end) {
     return IntStream.range(from, end)
         .mapToObj(i -> new Job(i, i % 3 == 0 ? "red" : "blue", i * 7919 % 100_003 - 50_000))

@@ -103,7 +103,7 @@ public final class Search {
   }
 
   private static void requireKnown(Layout.Type stored, int field) {
-    if (field >= stored.fields().size()) {
+    if (field >= stored.storedFields().declaredCount()) {
       throw new Refusal(
           Reply.Why.NOT_YET,
           "this partition does not know that field of " + stored.name() + " yet");
