@@ -226,7 +226,7 @@ public final class Search {
   /** From now on a takeable tuple must have only defaults in the fields that its taker lacks. */
   public void narrowTo(Fit fit) {
     var defaults = new ArrayList<Filter.Equal>();
-    for (int i = Math.max(0, fit.fields()); i < type.fields().size(); i++) {
+    for (int i = type.storedFields().declaredBefore(fit.fields()); i < type.fields().size(); i++) {
       int field = i;
       Defaults.of(type.fields().get(field).getType())
           .ifPresent(value -> defaults.add(type.equal(field, value)));
@@ -240,6 +240,7 @@ public final class Search {
         (tuple, row) ->
             (narrow.test(tuple)
                     || (added != null && !added.hasDataAfter(fit.fields(), row.bytes())))
+                && (added == null || !added.hasNestedDataAfter(fit.fields(), row.bytes()))
                 && !type.wouldLoseData(row.bytes())
                 && (places.isEmpty() || !places.contains(position(row)))
                 && (refused.isEmpty() || !refused.contains(Fit.fingerprint(row.bytes())));
