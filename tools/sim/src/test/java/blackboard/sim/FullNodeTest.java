@@ -54,6 +54,20 @@ class FullNodeTest {
   }
 
   @Test
+  void aDiskThatFillsAgainSoonAfterItsReturnHasNoWriteRefused() {
+    Script script = new Script(3, 1, STORE);
+    SimNode full = script.cluster.node(script.leader(script.partition(0)).id() % 3 + 1);
+    for (int shortage = 0; shortage < 2; shortage++) {
+      full.disk.fill(700 << 10);
+      write(script, 100 * shortage, 100 * shortage + 60);
+      assertThat(full.isUnfit()).isTrue();
+      script.runFor(3 * SECONDS);
+      full.disk.makeRoom();
+      assertThat(script.world.timeline().runUntil(() -> !full.isUnfit(), 20 * SECONDS)).isTrue();
+    }
+  }
+
+  @Test
   void disksThatFillAtAboutTheSameMomentLeaveAMajority() {
     for (int gapMillis = 0; gapMillis < 400; gapMillis += 25) {
       Script script = new Script(3, 1, STORE);

@@ -32,11 +32,13 @@ public final class LeadersRoom implements GrowthAllowance {
   private long firstRefusalNanos;
   private long lastRefusalNanos;
 
+  /** The largest size that was refused in the present shortage, or 0 if there is no shortage. */
+  private long refusedSizeBytes;
+
   public LeadersRoom(Surroundings node, Leadership leadership, Footprint footprint) {
     this.node = node;
     this.leadership = leadership;
     this.footprint = footprint;
-    lastRefusalNanos = node.nanos() - SHORTAGE_GAP_NANOS;
   }
 
   @Override
@@ -104,6 +106,8 @@ public final class LeadersRoom implements GrowthAllowance {
     if ((level != Level.RESERVE && nodeFull().isPresent()) || sizeBytes() + bytes > mostBytes) {
       return Optional.of(whyNot());
     }
+    // A node that returns may soon be full again, and then needs time to withdraw once more.
+    if (level == Level.QUOTA && refusedSizeBytes <= mostBytes) refusedSizeBytes = 0;
     charge(bytes);
     return Optional.empty();
   }
@@ -121,9 +125,11 @@ public final class LeadersRoom implements GrowthAllowance {
    */
   public boolean isWorthWaiting(long bytes) {
     long now = node.nanos();
-    if (now - lastRefusalNanos >= SHORTAGE_GAP_NANOS) {
+    if (refusedSizeBytes == 0 || now - lastRefusalNanos >= SHORTAGE_GAP_NANOS) {
       firstRefusalNanos = now;
+      refusedSizeBytes = 1;
     }
+    refusedSizeBytes = Math.max(refusedSizeBytes, sizeBytes() + bytes);
     lastRefusalNanos = now;
     return now - firstRefusalNanos < WITHDRAWAL_NANOS
         && leadership.majorityQuotaBytes() > (sizeBytes() + bytes) / 4 * 5;
