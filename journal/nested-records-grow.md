@@ -17,8 +17,20 @@ The price is that a field's index in its record is no longer its place in the by
 ## Whose tip is it?
 
 An older writer keeps a row's unknown fields, since the key says that it is the same row. Nothing says that of a nested record. Carrying tips by position would give a van's next order the last one's tip, or shift a list's tips by one.
-So they are carried only if the field's known bytes are unchanged. Otherwise a rolled-back rule or merge is parked, and a client's write gets defaults.
-Refusing that write would be safer, but in a space with runs it is acknowledged before it meets the row.
+So they are carried only if the field's known bytes are unchanged. Otherwise a rolled-back rule or merge is parked.
+
+At first a client's write of a changed field got defaults, as if its records were new. That was wrong: an older client that appended one order to a van's list erased the tips of all the others, and was told nothing.
+No older writer can do that to a top-level field. Such a write is now refused, if the stored row has a tip and the written field still holds an order. An arrival at a merge that keeps the last tuple is parked likewise.
+The refusal depends on the row, so it is a kind of its own, `CONFLICT`. With `INVALID`, a client would conclude that no other copy of its call can succeed.
+
+In a space with runs, a write is acknowledged before it meets its row. Only the last of these was built.
+
+| Option in runs | Verdict |
+|---|---|
+| Check against the row as it is | The present run, or a write that waits, may add a tip afterwards. |
+| Let the write wait for the run's end, as a take does | It would need the waiting writes by row, and would change their order. |
+| Refuse every row that lacks the added field | After a rollback, no client of that program could write the table. |
+| Refuse the deploy, for tables | Chosen. Records in bags can still grow there, since an arrival can be parked. |
 
 ## Cost
 

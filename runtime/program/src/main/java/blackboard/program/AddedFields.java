@@ -5,6 +5,7 @@ import blackboard.wire.codec.MalformedException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -42,6 +43,31 @@ public final class AddedFields {
       all = join(all, isOrphaned(place, written, stored) ? new byte[1] : field(place, stored));
     }
     return all;
+  }
+
+  public boolean hasExtensions() {
+    return extensions.length > 0;
+  }
+
+  /**
+   * The name of a field whose records a write may strip of what they have gained: the writer has
+   * changed the field, and has left that out. One that leaves no such record has removed them.
+   */
+  public Optional<String> strippedField(byte[] written, byte[] stored) {
+    return Arrays.stream(extensions)
+        .filter(place -> isOrphaned(place, written, stored) && hasRecordExtendedAt(place, written))
+        .mapToObj(places::nameAt)
+        .findFirst();
+  }
+
+  private boolean hasRecordExtendedAt(int place, byte[] tuple) {
+    int declared = places.declaredBefore(places.earlierForms(place).findFirst().orElseThrow());
+    try {
+      return ExtendedField.of(places, declared)
+          .hasRecordExtendedAt(place, it -> new Input(field(it, tuple)));
+    } catch (MalformedException _) {
+      return true;
+    }
   }
 
   /** For a program's own result, which may wait for a revision that loses nothing. */

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -53,6 +54,19 @@ record ExtendedField(int place, FieldShape firstShape, List<Extension> extension
       extensions.get(i).join(value, added.apply(extensions.get(i)), wider);
       value = wider.toInput();
     }
+  }
+
+  /** Whether a value has any record that gained a field in the extension at some place. */
+  boolean hasRecordExtendedAt(int at, IntFunction<Input> storedField) {
+    List<Extension> earlier = extensions.stream().filter(it -> it.place() < at).toList();
+    var narrow = new Rearranged(false);
+    new ExtendedField(place, firstShape, earlier)
+        .join(
+            storedField.apply(place),
+            it -> readAdded(storedField.apply(it.place())),
+            narrow,
+            false);
+    return extensions.get(earlier.size()).addsTo(narrow.toInput());
   }
 
   /** Passes over the first form, and gives its bytes. */

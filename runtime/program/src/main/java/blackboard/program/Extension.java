@@ -58,6 +58,14 @@ record Extension(int place, ShapePair shapes) {
     }
   }
 
+  /** Whether a value in its earlier form has any record to which this adds a field. */
+  boolean addsTo(Input narrow) {
+    boolean[] adds = {false};
+    new Copy(narrow, new Rearranged(false), true, (_, _) -> adds[0] = true)
+        .value(shapes.narrow(), shapes.wide());
+    return adds[0];
+  }
+
   private static void copy(FieldShape field, boolean fixedWidth, Input from, Rearranged to) {
     int start = from.position();
     field.skipField(from, fixedWidth);

@@ -176,6 +176,13 @@ public record Layout(boolean inRuns, List<Type> types, List<Integer> sharesInPla
       return List.copyOf(all);
     }
 
+    /** In runs a write is saved before it meets its row, too early to refuse one that strips it. */
+    void requireFitForRuns() {
+      refuseIf(
+          !kind.isBag() && storedFields().hasExtensions(),
+          "in a space that works in runs, a record inside a table's row cannot gain fields");
+    }
+
     private void refuseIf(boolean unsafe, String reason) {
       if (unsafe) {
         throw new ProgramException(

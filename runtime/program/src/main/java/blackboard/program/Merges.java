@@ -44,6 +44,13 @@ public final class Merges {
       if (inherits && !type.ignoresWaiting()) {
         throw new IllegalStateException(UNCLEAR);
       }
+      added
+          .strippedField(arrived, waiting)
+          .ifPresent(field -> {
+            throw new IllegalStateException(
+                "the arrival changes %s without its records' added fields, and would lose the waiting tuple's; retry once that is gone"
+                    .formatted(field));
+          });
       return outcome.of(type, result, added.complete(arrived, waiting));
     }
     if (mayErase || (result == stored && type.wouldLoseData(arrived))) {

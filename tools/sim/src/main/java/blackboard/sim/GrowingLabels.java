@@ -6,7 +6,10 @@ import blackboard.sim.GrowingProgram.Bump;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** One program before and after its records, and one inside them, gain a field. */
+/**
+ * One program before and after its records, and one inside them, gain a field. In runs, a table's
+ * nested records cannot grow, so there its accounts are those of {@link GrowingProgram}.
+ */
 @SuppressWarnings("SameNameButDifferent") // A type keeps its name through an upgrade.
 final class GrowingLabels implements Growth {
 
@@ -25,11 +28,15 @@ final class GrowingLabels implements Growth {
         rules.inRuns();
       }
       var keys = rules.hashed(Long.class);
-      var accounts = rules.table(Account.class, keys, it -> Growth.keyOf(it.id, false));
       rules.bag(Parcel.class, keys, Parcel::shelf);
       rules
           .bag(Pile.class, keys, Pile::id)
           .merge((a, b) -> new Pile(a.id, both(a.labels, b.labels)));
+      if (inRuns) {
+        new GrowingProgram.Narrow(true).defineAccounts(rules, keys);
+        return;
+      }
+      var accounts = rules.table(Account.class, keys, it -> Growth.keyOf(it.id, false));
       rules
           .rule("bump", rules.bag(Bump.class, keys, Bump::from))
           .with(accounts.existing(Bump::id))
@@ -53,11 +60,15 @@ final class GrowingLabels implements Growth {
         rules.inRuns();
       }
       var keys = rules.hashed(Long.class);
-      var accounts = rules.table(Account.class, keys, it -> Growth.keyOf(it.id, rekeyed));
       rules.bag(Parcel.class, keys, Parcel::shelf);
       rules
           .bag(Pile.class, keys, Pile::id)
           .merge((a, b) -> new Pile(a.id, both(a.labels, b.labels)));
+      if (inRuns) {
+        new GrowingProgram.Wide(true, rekeyed).defineAccounts(rules, keys);
+        return;
+      }
+      var accounts = rules.table(Account.class, keys, it -> Growth.keyOf(it.id, rekeyed));
       rules
           .rule("bump", rules.bag(Bump.class, keys, Bump::from))
           .with(accounts.existing(Bump::id))
@@ -81,12 +92,14 @@ final class GrowingLabels implements Growth {
   }
 
   @Override
-  public Record account(long id, long count) {
+  public Record account(boolean inRuns, long id, long count) {
+    if (inRuns) return new GrowingProgram().account(true, id, count);
     return new Wide.Account(id, new Wide.Label(id, STAMP), count, STAMP);
   }
 
   @Override
-  public Record olderAccount() {
+  public Record olderAccount(boolean inRuns) {
+    if (inRuns) return new GrowingProgram().olderAccount(true);
     return new Narrow.Account(RARE_ID, new Narrow.Label(RARE_ID), 0);
   }
 

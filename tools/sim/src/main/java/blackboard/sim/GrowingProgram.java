@@ -1,5 +1,6 @@
 package blackboard.sim;
 
+import blackboard.api.Keys;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import java.util.List;
@@ -22,8 +23,12 @@ final class GrowingProgram implements Growth {
         rules.inRuns();
       }
       var keys = rules.hashed(Long.class);
-      var accounts = rules.table(Account.class, keys, it -> Growth.keyOf(it.id, false));
+      defineAccounts(rules, keys);
       rules.bag(Parcel.class, keys, Parcel::shelf);
+    }
+
+    void defineAccounts(Rules rules, Keys<Long> keys) {
+      var accounts = rules.table(Account.class, keys, it -> Growth.keyOf(it.id, false));
       rules
           .rule("bump", rules.bag(Bump.class, keys, Bump::from))
           .with(accounts.existing(Bump::id))
@@ -42,8 +47,12 @@ final class GrowingProgram implements Growth {
         rules.inRuns();
       }
       var keys = rules.hashed(Long.class);
-      var accounts = rules.table(Account.class, keys, it -> Growth.keyOf(it.id, rekeyed));
+      defineAccounts(rules, keys);
       rules.bag(Parcel.class, keys, Parcel::shelf);
+    }
+
+    void defineAccounts(Rules rules, Keys<Long> keys) {
+      var accounts = rules.table(Account.class, keys, it -> Growth.keyOf(it.id, rekeyed));
       rules
           .rule("bump", rules.bag(Bump.class, keys, Bump::from))
           .with(accounts.existing(Bump::id))
@@ -62,12 +71,12 @@ final class GrowingProgram implements Growth {
   }
 
   @Override
-  public Record account(long id, long count) {
+  public Record account(boolean inRuns, long id, long count) {
     return new Wide.Account(id, count, STAMP);
   }
 
   @Override
-  public Record olderAccount() {
+  public Record olderAccount(boolean inRuns) {
     return new Narrow.Account(RARE_ID, 0);
   }
 

@@ -123,7 +123,7 @@ final class GrowingRecords {
     written.addAll(delivery);
     var tuples = new ArrayList<Record>(List.of(new Bump(dice.nextInt(10), id)));
     tuples.addAll(delivery);
-    tuples.add(growth.olderAccount());
+    tuples.add(growth.olderAccount(inRuns));
     return session.save(tuples);
   }
 
@@ -162,7 +162,7 @@ final class GrowingRecords {
 
   private List<Record> accounts() {
     return LongStream.concat(LongStream.range(0, ACCOUNTS), LongStream.of(RARE_ID))
-        .mapToObj(id -> growth.account(id, id == RARE_ID ? 0 : bumps[(int) id]))
+        .mapToObj(id -> growth.account(inRuns, id, id == RARE_ID ? 0 : bumps[(int) id]))
         .toList();
   }
 

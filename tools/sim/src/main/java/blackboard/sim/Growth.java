@@ -13,10 +13,10 @@ interface Growth {
   /** If {@code rekeyed}, it would look for the account {@link #RARE_ID} at another key. */
   Program wide(boolean inRuns, boolean rekeyed);
 
-  Record account(long id, long count);
+  Record account(boolean inRuns, long id, long count);
 
   /** The account {@link #RARE_ID}, as a client of the narrow program writes it. */
-  Record olderAccount();
+  Record olderAccount(boolean inRuns);
 
   /** A parcel, and then any tuples that go into a merge with it. */
   List<Record> delivery(long shelf, long id);

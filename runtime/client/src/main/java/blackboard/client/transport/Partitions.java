@@ -417,6 +417,7 @@ public final class Partitions {
     return Optional.of(
         switch (why) {
           case INVALID -> new Router.Setback(Reason.INVALID, message, Router.Remedy.NONE_EVER);
+          case CONFLICT -> new Router.Setback(Reason.INVALID, message, Router.Remedy.NONE);
           case BUSY -> new Router.Setback(Reason.BUSY, message, Router.Remedy.WAIT);
           case FULL -> new Router.Setback(Reason.FULL, message, Router.Remedy.NONE);
           case NOT_YET -> new Router.Setback(Reason.UNAVAILABLE, message, Router.Remedy.WAIT);

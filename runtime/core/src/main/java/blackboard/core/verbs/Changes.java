@@ -172,7 +172,10 @@ record Changes(
     List<Parcel> parcels = ownParcels(engine, write.tuples());
     return turn.follow(parcels.stream().map(Parcel::spot))
         .or(() -> needKeys(parcels, turn))
-        .orElseGet(() -> new Ready(edit(new Edit.Add(parcels), engine)));
+        .orElseGet(() -> {
+          OlderWriters.requireNestedKept(parcels, context.store, engine.schema());
+          return new Ready(edit(new Edit.Add(parcels), engine));
+        });
   }
 
   private NewerClients newerClients() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Backup;
+import blackboard.client.BlackboardException;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Partial;
@@ -109,6 +110,12 @@ class NestedFieldsTest {
     return space.await(Duration.ofMinutes(1)).parked();
   }
 
+  private static void assertWouldLose(Runnable write) {
+    assertThatThrownBy(write::run)
+        .isInstanceOf(BlackboardException.Refused.class)
+        .hasMessageContaining("would lose");
+  }
+
   private static List<Van> vans(Space space) {
     return space.readAll(Match.of(Van.class));
   }
@@ -135,14 +142,20 @@ class NestedFieldsTest {
   }
 
   @Test
-  void anOlderClientKeepsTheFieldUnlessItWritesAnotherValue() {
+  void anOlderClientKeepsTheFieldOrIsRefused() {
     Space space = deploy(new Tipping());
     space.write(TIPPED);
     assertThat(oldClient.read(Match.of(Old.Van.class)))
         .contains(new Old.Van(1, new Old.Order(10), 0));
     oldClient.write(new Old.Van(1, new Old.Order(10), 7));
     assertThat(vans(space)).containsExactly(new Van(1, new Order(10, 5), 7, "Ann"));
-    oldClient.write(new Old.Van(1, new Old.Order(11), 7));
+    var changed = new Old.Van(1, new Old.Order(11), 7);
+    assertWouldLose(() -> oldClient.write(changed));
+    assertWouldLose(() -> oldClient.once("change").write(changed));
+    assertThat(vans(space)).containsExactly(new Van(1, new Order(10, 5), 7, "Ann"));
+    space.write(new Van(1, new Order(10, 0), 7, "Ann"));
+    assertWouldLose(() -> space.write(TIPPED, changed));
+    oldClient.once("change").write(changed);
     assertThat(vans(space)).containsExactly(new Van(1, new Order(11, 0), 7, "Ann"));
     space.write(new Partial(new Van(1, new Order(11, 2), 8, ""), 3));
     assertThat(vans(space)).containsExactly(new Van(1, new Order(11, 2), 8, "Ann"));
@@ -155,6 +168,7 @@ class NestedFieldsTest {
     String json = "{\"id\": 1, \"order\": {%s}, \"trips\": 4}";
     space.write(TIPPED, reader.apply(json.formatted("\"id\": 10").getBytes(UTF_8)));
     assertThat(vans(space)).containsExactly(new Van(1, new Order(10, 5), 4, "Ann"));
+    assertWouldLose(() -> space.write(reader.apply(json.formatted("\"id\": 11").getBytes(UTF_8))));
     space.write(reader.apply(json.formatted("\"id\": 10, \"tip\": 0").getBytes(UTF_8)));
     assertThat(vans(space)).containsExactly(new Van(1, new Order(10, 0), 4, "Ann"));
     assertThatThrownBy(() -> reader.apply(json.formatted("\"tip\": 1").getBytes(UTF_8)))

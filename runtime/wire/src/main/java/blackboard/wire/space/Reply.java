@@ -30,7 +30,10 @@ public sealed interface Reply {
     /** Another partition did not answer within the wait; the message says which. */
     UNAVAILABLE,
     /** The request id, lease or watch is too old. */
-    EXPIRED
+    EXPIRED,
+    /** The request does not suit the tuples that are stored now. */
+    @Since(5)
+    CONFLICT
   }
 
   /** The change is durable, and part of this version: in a space that works in runs, its run. */
