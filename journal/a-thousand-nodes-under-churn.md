@@ -95,3 +95,7 @@ A trial with 84 real nodes and TLS on one machine showed nothing. Other work fil
 on machines that are half busy before any work. The top tier's first stage took about 120 ms, for 75 in the first run, which was not explained.
 
 Two cuts were not tried. Links that carry only the map's calls beat every 50 ms, as partners do, which is roughly an eighth of all beats. And partners could beat half as often, which would double the time to notice a dead machine.
+
+## The third run on machines
+
+The question: are the slow ordinary runs the protocol's, or those of machines that are half busy before any work? Twice as many machines tell those apart. The repeated handover has also not run on machines, and no run of this release has lasted ten minutes.
