@@ -1,6 +1,6 @@
 # Open bugs and untried leads
 
-The README's [known issues](../README.md#known-issues) say what a user sees. This has what it takes to mend them. All were found by models that had not
+The README's [known issues](../docs/known-issues.md) say what a user sees. This has what it takes to mend them. All were found by models that had not
 written the code, or by a fix's author in what it left. [The caveats](caveats.md) and [the stalls around faults](stalls-around-faults.md) have their own lists.
 
 ## With a script

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the scripts that show the README's known issues. Each is expected to fail.
+"""Runs the scripts that show docs/known-issues.md's bugs. Each is expected to fail.
 
 A script gets a release's bin folder. It exits with 1 if its bug shows, 0 if the product behaves
 rightly, and 2 if it cannot tell; CONTROL=1 leaves its trigger out. This fails only when a script
