@@ -173,7 +173,7 @@ public final class Embedded implements AutoCloseable {
    * other rule fires. The task's own space is only read.
    *
    * {@snippet :
-   * Space live = Blackboard.connect("node1:7100").space("bank");
+   * Space live = Blackboard.connect("10.0.0.1:7100").space("bank");
    * Space copy = embedded.replay(live, live.parked(1).tasks().getFirst(), new Bank());
    * assertEquals(0, copy.parked(1).total());
    * }
