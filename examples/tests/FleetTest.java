@@ -21,7 +21,8 @@ class FleetTest {
   private static final int TRIPS = 5;
   private static final int ORDERS = VEHICLES * TRIPS;
   private static final Instant FAR_AHEAD = Instant.parse("2200-01-01T00:00:00Z");
-  private static final Match<Fleet.Order> BY_ID = Match.of(Fleet.Order.class).orderBy(Fleet.Order::id);
+  private static final Match<Fleet.Order> BY_ID =
+      Match.of(Fleet.Order.class).orderBy(Fleet.Order::id);
 
   private final Cluster cluster = Cluster.shared();
   private final Space fleet = cluster.deploy("Fleet");
@@ -79,7 +80,8 @@ class FleetTest {
     Cluster.finish(fleet);
     var assigned = fleet.readAll(BY_ID.where(Fleet.Order::status, Fleet.Status.ASSIGNED));
     assertThat(assigned).map(Fleet.Order::vehicle).hasSize(VEHICLES).doesNotHaveDuplicates();
-    var reports = assigned.stream().map(it -> new Fleet.Delivered(it.id(), cell(it.id(), 1))).toList();
+    var reports =
+        assigned.stream().map(it -> new Fleet.Delivered(it.id(), cell(it.id(), 1))).toList();
     fleet.write(reports);
     fleet.write(reports);
   }
