@@ -2,7 +2,7 @@ openapi: 3.1.0
 info:
   title: Meridian
   version: 0.5.0
-  description: Exact routes under live traffic. meridian.md explains runs, the CSV files and the limits, and meridian-osrm.md the paths of OSRM's API.
+  description: Exact routes under live traffic. meridian.md explains runs and lookups, meridian-feeds.md the traffic, and meridian-osrm.md the paths of OSRM's API.
 servers:
   - url: http://127.0.0.1:7080
 security:
@@ -17,7 +17,7 @@ paths:
         - { name: from, in: query, schema: { $ref: "#/components/schemas/Place" } }
         - { name: origin, in: query, schema: { type: string } }
         - { name: to, in: query, required: true, schema: { $ref: "#/components/schemas/Place" } }
-        - { name: radius, in: query, description: Metres from a position to a road., schema: { type: integer, minimum: 0, default: 10000 } }
+        - $ref: "#/components/parameters/radius"
         - { name: path, in: query, schema: { type: boolean, default: false } }
         - { name: geometry, in: query, schema: { type: boolean, default: false } }
         - $ref: "#/components/parameters/stale"
@@ -35,7 +35,7 @@ paths:
       operationId: routes
       summary: Many routes, all at one run. Each lookup has exactly one of from and origin.
       parameters:
-        - { name: radius, in: query, description: Metres from a position to a road., schema: { type: integer, minimum: 0, default: 10000 } }
+        - $ref: "#/components/parameters/radius"
         - $ref: "#/components/parameters/stale"
         - $ref: "#/components/parameters/min_run"
         - $ref: "#/components/parameters/wait_ms"
@@ -217,32 +217,82 @@ paths:
     get:
       operationId: table
       summary: The time from each place to each. Join ids with commas, and positions with bars.
+      description: A lone position needs a decimal point, as in 7.0,43, because 7,43 is two ids.
       parameters:
         - { name: from, in: query, required: true, schema: { type: string }, example: "1,2" }
         - { name: to, in: query, required: true, schema: { type: string }, example: "7.42,43.73|7.43,43.74" }
-        - { name: radius, in: query, description: Metres from a position to a road., schema: { type: integer, minimum: 0, default: 10000 } }
+        - $ref: "#/components/parameters/radius"
+        - $ref: "#/components/parameters/stale"
+        - $ref: "#/components/parameters/min_run"
+        - $ref: "#/components/parameters/wait_ms"
+        - $ref: "#/components/parameters/distances"
+      responses:
+        "200": { $ref: "#/components/responses/Table" }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: postTable
+      summary: The same table, with its places in the body.
+      parameters:
+        - $ref: "#/components/parameters/distances"
+        - $ref: "#/components/parameters/radius"
+        - $ref: "#/components/parameters/stale"
+        - $ref: "#/components/parameters/min_run"
+        - $ref: "#/components/parameters/wait_ms"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [from, to]
+              additionalProperties: false
+              properties:
+                from: { $ref: "#/components/schemas/TableSide" }
+                to: { $ref: "#/components/schemas/TableSide" }
+      responses:
+        "200": { $ref: "#/components/responses/Table" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/isochrone:
+    get:
+      operationId: isochrone
+      summary: The areas that a place reaches, or is reached from, within some times. Give exactly one of from and to.
+      parameters:
+        - { name: from, in: query, schema: { $ref: "#/components/schemas/Place" } }
+        - { name: to, in: query, schema: { $ref: "#/components/schemas/Place" } }
+        - name: seconds
+          in: query
+          required: true
+          explode: false
+          schema: { type: array, minItems: 1, maxItems: 10, items: { type: integer, minimum: 1, maximum: 86400 } }
+        - $ref: "#/components/parameters/radius"
         - $ref: "#/components/parameters/stale"
         - $ref: "#/components/parameters/min_run"
         - $ref: "#/components/parameters/wait_ms"
       responses:
         "200":
-          description: One row of times for each start; null is unreachable.
+          description: GeoJSON, with a feature for each time. The largest comes first, and each covers the smaller ones.
           content:
             application/json:
               schema:
                 type: object
-                required: [run, from, to, times]
+                required: [type, run, resolution, features]
                 properties:
+                  type: { const: FeatureCollection }
                   run: { $ref: "#/components/schemas/Whole" }
-                  from: { $ref: "#/components/schemas/Wholes" }
-                  to: { $ref: "#/components/schemas/Wholes" }
-                  from_snap_distances: { type: array, items: { type: number }, description: "Metres, if a start was a position." }
-                  to_snap_distances: { type: array, items: { type: number }, description: "Metres, if an end was a position." }
-                  from_snap_closed: { type: array, items: { type: boolean }, description: "For each start, whether its road is closed; absent if none is." }
-                  to_snap_closed: { type: array, items: { type: boolean }, description: "For each end, whether its road is closed; absent if none is." }
-                  times:
+                  from: { $ref: "#/components/schemas/Whole" }
+                  to: { $ref: "#/components/schemas/Whole" }
+                  from_snap: { $ref: "#/components/schemas/Snap" }
+                  to_snap: { $ref: "#/components/schemas/Snap" }
+                  resolution: { type: integer, description: The width of the grid's squares in metres. }
+                  features:
                     type: array
-                    items: { type: array, items: { $ref: "#/components/schemas/WholeOrNull" } }
+                    items:
+                      type: object
+                      required: [type, properties, geometry]
+                      properties:
+                        type: { const: Feature }
+                        properties: { type: object, properties: { seconds: { type: integer } } }
+                        geometry: { type: object, description: A MultiPolygon. }
         default: { $ref: "#/components/responses/Error" }
   /v1/reach:
     get:
@@ -421,6 +471,16 @@ components:
   securitySchemes:
     token: { type: http, scheme: bearer, description: Needed by a service that has credentials. }
   parameters:
+    radius:
+      name: radius
+      in: query
+      description: How many metres a position may be from a road.
+      schema: { type: integer, minimum: 0, default: 10000 }
+    distances:
+      name: distances
+      in: query
+      description: Give the routes' lengths too. The graph must have coordinates.
+      schema: { type: boolean, default: false }
     sent_at:
       name: sent_at
       in: query
@@ -480,6 +540,28 @@ components:
                   properties:
                     row: { type: integer, minimum: 0 }
                     reason: { type: string }
+    Table:
+      description: One row of times for each start; null is unreachable.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [run, from, to, times]
+            properties:
+              run: { $ref: "#/components/schemas/Whole" }
+              from: { $ref: "#/components/schemas/Wholes" }
+              to: { $ref: "#/components/schemas/Wholes" }
+              from_snap_distances: { type: array, items: { type: number }, description: "Metres, if a start was a position." }
+              to_snap_distances: { type: array, items: { type: number }, description: "Metres, if an end was a position." }
+              from_snap_closed: { type: array, items: { type: boolean }, description: "For each start, whether its road is closed; absent if none is." }
+              to_snap_closed: { type: array, items: { type: boolean }, description: "For each end, whether its road is closed; absent if none is." }
+              times:
+                type: array
+                items: { type: array, items: { $ref: "#/components/schemas/WholeOrNull" } }
+              distances:
+                description: The lengths of the same routes in metres, with distances=true.
+                type: array
+                items: { type: array, items: { type: [number, "null"] } }
     Saved:
       description: The change is saved, and answers include it from this run.
       content:
@@ -491,7 +573,7 @@ components:
               run: { $ref: "#/components/schemas/Whole" }
               warnings: { type: array, items: { type: string } }
     Error:
-      description: 400 malformed, 401 no token, 403 too low a role or another site's page, 404 unknown, 413 too large, 429 busy, 503 unavailable.
+      description: 400 malformed, 401 no token, 403 too low a role or another site's page, 404 unknown, 409 the map must be released again, 413 too large, 429 busy, 503 unavailable.
       content:
         application/json:
           schema:
@@ -544,3 +626,13 @@ components:
       type: string
       description: A vertex id, or longitude,latitude in degrees. That means the nearest point of a road on a map, and the nearest vertex in a DIMACS graph.
       examples: ["42", "7.42,43.73"]
+    TableSide:
+      description: Each place is a vertex id, [longitude,latitude], or either as a string.
+      type: array
+      minItems: 1
+      maxItems: 5000
+      items:
+        oneOf:
+          - $ref: "#/components/schemas/Whole"
+          - $ref: "#/components/schemas/Place"
+          - { type: array, items: { type: number }, minItems: 2, maxItems: 2 }
