@@ -93,7 +93,7 @@ These tables were the manual's at that release. In them, "now" and "today" mean 
 ### The main job
 
 **40,000 updates and 50,000 lookups a second held for 10 minutes, on 10.8 cores:** 5.7 for three nodes and 5.0 for one
-service. The driver took 1.8 more. [meridian.md](../docs/meridian.md#the-main-job) defines the job, and
+service. The driver took 1.8 more. [main-job.md](../docs/internals/main-job.md) defines the job, and
 `scripts/main-job.sh --rate 40000 --warm-up 0` runs it: a new cluster, a load, a new service, and full load from the first
 second. This is one run at commit 104f1d7, with default settings, on an otherwise idle AMD EPYC virtual machine with 32 cores,
 128 GB and one disk. The graph had 49,781,272 edges (seed 7162).
@@ -439,7 +439,7 @@ At such rates a service dropped changing cells from its cache, and lookups' p99 
 ## The main job, as the manual of 0.4.0 gave it
 
 **40,000 updates and 50,000 lookups a second pass on 50 million edges. No higher rate passed in these runs, so the goal of 130,000 is missed.**
-[meridian.md](../docs/meridian.md#the-main-job) defines the job. Three nodes, one service and the driver shared the large machine, whose host took
+[main-job.md](../docs/internals/main-job.md) defines the job. Three nodes, one service and the driver shared the large machine, whose host took
 up to two cores on average, in bursts. 0.4.0 ran three times on one graph, and was [slower than 0.3.0 beside it](the-cost-of-correctness.md#the-release). Each of 0.3.0's runs had a new graph.
 
 ```sh

@@ -37,7 +37,23 @@ In routes through 500 such stops, every leg that differed from its cell had a st
 
 ## Speed
 
-[The manual](../docs/meridian-osrm.md#speed) has the figures, which were taken at a load average of 20 to 45 on 32 cores. A later run at 70, partly beside a load of the same map, was mostly two to seven times slower for routes, and is left out.
+These are one client's waits between random places, with the node, the service and the client on six shared cores of a busy AMD EPYC. Routes are medians from `wrk` with `stale=ok`.
+Tables are from `curl`: the median of five, and one run of the largest.
+
+| Request | Utrecht, 64,000 edges | Generated, 10 million edges |
+|---|--:|--:|
+| `/v1/route` with its geometry, to compare | 0.22 ms | 0.76 ms |
+| `route` with `overview=full` | 0.25 ms | 1.3 ms |
+| `route` with steps | 0.49 ms | 1.7 ms |
+| The same through five stops | 1.8 ms | 7.6 ms |
+| `nearest`, three segments | 0.10 ms | 0.10 ms |
+| `table` of 100 by 100; with distances | 30; 105 ms | 33; 200 ms |
+| 1,000 by 1,000 | 0.24; 0.44 s | 0.27; 1.3 s |
+| 5,000 by 5,000 | 2.1; 3.7 s | 3.0; 10 s |
+
+A regional service gives the same answers, but fetches the other regions' cells that a request needs. A route across the larger map then takes about 40 ms.
+
+Those figures were taken at a load average of 20 to 45 on 32 cores. A later run at 70, partly beside a load of the same map, was mostly two to seven times slower for routes, and is left out.
 
 For a route with steps on 10 million edges, the lookup had 36% of the samples, finding the manoeuvres 22%, and writing them 13%.
 Keeping the last cell's rows at hand along the route was tried. Reading the junctions stayed at 18% of the samples, so it was dropped.

@@ -29,4 +29,10 @@ comes back. So a car remembers its last segment up to the next junction.
 - "A trip may not end by a destination-only road at a node that open roads reach" cut off a bollard whose other side belonged
   to another network. `RandomMapsTest` found it at its seventh seed; the test for a node now includes its region.
 
-[docs/meridian-maps.md](../docs/meridian-maps.md) has today's figures.
+`scripts/check-routes.py` last gave these figures, with its default seed:
+
+| Map | Routes that break a tag | Pairs of buildings with no route | From a building to its road: median, p99 |
+|---|---|---|---|
+| Monaco | 0 of 2,000 | 0 of 2,000 | 21 m, 1.7 km |
+| Andorra | 0 of 2,000 | 0 of 2,000 | 19 m, 5.2 km |
+| Utrecht | 0 of 2,000 | 0 of 2,000 | 16 m, 138 m |

@@ -32,6 +32,17 @@ final class Manual {
    */
   static void replay(Path folder, String page, String setUp, UnaryOperator<String> adapt)
       throws IOException {
+    replay(folder, page, setUp, adapt, UnaryOperator.identity());
+  }
+
+  /** Does the same, but first hides with {@code mask} whatever may differ between two outputs. */
+  static void replay(
+      Path folder,
+      String page,
+      String setUp,
+      UnaryOperator<String> adapt,
+      UnaryOperator<String> mask)
+      throws IOException {
     var script = new StringBuilder("set -e; PATH=$JAVA_HOME/bin:$PATH\n" + setUp + "\n");
     var shown = new StringBuilder();
     List<String> lines = String.join("", snippets(page, "console")).lines().toList();
@@ -43,7 +54,8 @@ final class Manual {
         shown.append(lines.get(i)).append('\n');
       }
     }
-    assertThat(bash(folder, script.toString()).ok()).isNotEmpty().isEqualTo(shown.toString());
+    String printed = bash(folder, script.toString()).ok();
+    assertThat(mask.apply(printed)).isNotEmpty().isEqualTo(mask.apply(shown.toString()));
   }
 
   static Command.Result bash(Path folder, String script) {

@@ -62,8 +62,7 @@ class MapPageTest {
     String incidents = "fetch('/v1/incidents').then((reply) => reply.text())";
     String shaded =
         "document.querySelector('canvas').getContext('2d').getImageData(innerWidth / 2, innerHeight / 2 + 25, 1, 1).data[3]";
-    try (var service =
-            new MapService("map-page", Cluster.HOME.resolve("examples/tests/osrm/town.osm"));
+    try (var service = new MapService("map-page", Cluster.HOME.resolve("examples/town.osm"));
         var page = new Browser(service.url + "/?from=7.001,45&to=7.006,45.003#7.0035,45,1e5")) {
       page.awaitText("#directions", "At the roundabout, take exit 3 onto North Road");
       page.await(shaded + " === 0");

@@ -60,7 +60,9 @@ class OsrmClientsTest {
             site,
             SimpleFileServer.OutputLevel.NONE);
     pages.start();
-    service = new MapService("osrm", FILES.resolve("town.osm"), "--allow-origin", origin());
+    service =
+        new MapService(
+            "osrm", Cluster.HOME.resolve("examples/town.osm"), "--allow-origin", origin());
   }
 
   @AfterAll
