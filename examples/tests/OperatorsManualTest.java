@@ -29,7 +29,7 @@ class OperatorsManualTest {
     Manual.replay(
         folder,
         "commands.md",
-        "cd '%s'; export BLACKBOARD_CLUSTER='%s' BLACKBOARD_SPACE=manual-commands"
+        "export PATH='%s':$PATH BLACKBOARD_CLUSTER='%s' BLACKBOARD_SPACE=manual-commands"
             .formatted(Cluster.HOME, Cluster.shared().folder),
         line -> line);
   }
