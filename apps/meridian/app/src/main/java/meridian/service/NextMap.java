@@ -12,6 +12,7 @@ import meridian.index.RoadIndex;
 import meridian.rules.Catalog;
 import meridian.rules.FeedTime;
 import meridian.rules.Names;
+import meridian.rules.Releases;
 import meridian.rules.Weights;
 
 /**
@@ -89,15 +90,16 @@ final class NextMap {
   }
 
   /**
-   * The switch rewrites every old cell's times, which nothing reads afterwards. Fetching them all
-   * again would hold up that run's view.
+   * After the switch every old cell's times are rewritten, and nothing reads them again. Fetching
+   * them would hold up a run's view.
    */
   private boolean expectRetirement(MirrorView view) {
     Catalog served = RoadIndex.of(view).catalog();
-    boolean isNear =
-        RoadIndex.releases(view).next().filter(next -> next.earliestRun() > 0).isPresent();
+    Releases releases = RoadIndex.releases(view);
+    boolean isNear = releases.next().filter(next -> next.earliestRun() > 0).isPresent();
+    boolean isPast = releases.next().isEmpty();
     mirror.skipRefetching(
-        (table, key) -> isNear && table == Weights.class && served.has(Names.cellAt(key)));
+        (table, key) -> table == Weights.class && (served.has(Names.cellAt(key)) ? isNear : isPast));
     return isNear;
   }
 }

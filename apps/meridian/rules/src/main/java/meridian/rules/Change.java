@@ -3,7 +3,8 @@ package meridian.rules;
 /**
  * Work that waits for a cell.
  *
- * @param feed whether its traffic is measured speeds, which neither make nor lift a {@link Closure}
+ * @param feed whether its traffic is measured speeds, which neither make nor lift a {@link Closure};
+ *     for members, whether they have passed their {@link Gates gate}
  * @param carried whether its traffic comes from the map before, and so may add no edge
  */
 public record Change(long cell, Edit edit, boolean feed, boolean carried) {
@@ -16,6 +17,22 @@ public record Change(long cell, Edit edit, boolean feed, boolean carried) {
     return edit instanceof Edit.Traffic rows
         ? new Change(cell, PackedRows.pack(rows), feed, carried)
         : this;
+  }
+
+  /** Whether it comes from outside the tree of cells. */
+  boolean isWritten() {
+    return edit instanceof Edit.Traffic || edit instanceof Edit.Members;
+  }
+
+  boolean isAdmitted() {
+    return edit instanceof Edit.Traffic rows ? rows.isAdmitted() : feed;
+  }
+
+  /** A written change, with the mark of one that has passed its gate. */
+  Change admitted() {
+    return edit instanceof Edit.Traffic rows
+        ? new Change(cell, rows.admitted(), feed, carried)
+        : new Change(cell, edit, true, carried);
   }
 
   /**

@@ -1,5 +1,7 @@
 package meridian.rules;
 
+import java.util.Arrays;
+
 /** What can happen to a cell. */
 public sealed interface Edit {
   /**
@@ -49,13 +51,27 @@ public sealed interface Edit {
     /** The only weight of {@link PackedRows}. */
     static final int PACKED = -14;
 
+    /** A last weight, of no row, which says that the rows have passed their {@link Gates gate}. */
+    private static final int ADMITTED = -15;
+
     static Traffic of(int instruction, long operand) {
       return new Traffic(new long[] {operand}, new long[1], new int[] {instruction});
     }
 
     /** The rows one by one, whichever form they came in. */
     public Traffic unpacked() {
-      return PackedRows.unpack(this);
+      return PackedRows.unpack(
+          isAdmitted() ? new Traffic(from, to, Arrays.copyOf(weights, weights.length - 1)) : this);
+    }
+
+    boolean isAdmitted() {
+      return weights.length > 0 && weights[weights.length - 1] == ADMITTED;
+    }
+
+    Traffic admitted() {
+      int[] marked = Arrays.copyOf(weights, weights.length + 1);
+      marked[weights.length] = ADMITTED;
+      return new Traffic(from, to, marked);
     }
 
     /** Whether a row with this weight gives one edge a weight, a speed or a closure of its own. */

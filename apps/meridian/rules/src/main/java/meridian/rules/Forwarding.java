@@ -98,11 +98,15 @@ final class Forwarding {
         closed.add(null, ends, Edit.Traffic.CLOSED);
       }
     }
-    live.send(false, out);
-    stopped.send(true, out);
-    closed.send(false, out);
-    blocks.send(false, out);
-    carried.forEach(out);
+    List<Change> changes = new ArrayList<>();
+    live.addTo(changes, false);
+    stopped.addTo(changes, true);
+    closed.addTo(changes, false);
+    blocks.addTo(changes, false);
+    var relay = new Relay(shape.cell(), successors.map(), changes, List.copyOf(carried));
+    if (!relay.isEmpty()) {
+      out.accept(relay);
+    }
   }
 
   private @Nullable Row stampOf(Ends edge) {
@@ -148,9 +152,9 @@ final class Forwarding {
       return OptionalLong.of(cell);
     }
 
-    void send(boolean feed, Consumer<Record> out) {
+    void addTo(List<Change> changes, boolean feed) {
       byCell.forEach((cell, rows) ->
-          out.accept(new Change(cell, traffic(rows), feed, !successors.isSameGraph())));
+          changes.add(new Change(cell, traffic(rows), feed, !successors.isSameGraph())));
     }
   }
 

@@ -31,7 +31,7 @@ public final class Meridian implements Program {
    * @param maps keys from which any cell may be emitted to
    * @param sums keys to which any cell may emit
    * @param numbersFirst whether all of {@code numbers} are in the first tier
-   * @param stage that of the cells of a level
+   * @param tiers how many the program has
    */
   record Placing(
       Keys<Long> cells,
@@ -39,28 +39,33 @@ public final class Meridian implements Program {
       Keys<Long> maps,
       Keys<Long> sums,
       boolean numbersFirst,
-      IntUnaryOperator stage) {
+      int tiers) {
+    /** The stage of the cells of each level. */
+    IntUnaryOperator stage() {
+      return tiers == 1 ? Names::stageOf : TieredMeridian.stage(tiers);
+    }
+
     /** Maps are on the first partition and sums on the last, where tiers would need them. */
-    static Placing withoutTiers(Rules rules, IntUnaryOperator stage) {
+    static Placing withoutTiers(Rules rules, int tiers) {
       return new Placing(
           rules.ranged(Names.KEY_END),
           rules.hashed(Long.class),
           rules.ranged(Long.MAX_VALUE),
           rules.ranged(AddedEdges.KEY + 1),
           false,
-          stage);
+          tiers);
     }
   }
 
   @Override
   public void define(Rules rules) {
-    defineWithoutTiers(rules, Names::stageOf);
+    defineWithoutTiers(rules, 1);
   }
 
-  static Parts defineWithoutTiers(Rules rules, IntUnaryOperator stage) {
+  static Parts defineWithoutTiers(Rules rules, int tiers) {
     rules.inRuns();
     rules.pace(PACE);
-    Parts parts = define(rules, Placing.withoutTiers(rules, stage));
+    Parts parts = define(rules, Placing.withoutTiers(rules, tiers));
     // Doors take only the start of their range, which is in the first tier once there are tiers.
     MeridianWithDoors.defineDoors(rules, rules.ranged(32L * Delivery.KEY_END), parts.changes());
     return parts;
@@ -96,7 +101,8 @@ public final class Meridian implements Program {
         new CellMail(
             changes,
             rules.bag(Expiry.class, cells, due -> Names.key(due.cell())).merge(Expiry::earlier),
-            rules.bag(Incident.Carried.class, numbers, _ -> Catalog.KEY));
+            rules.bag(Incident.Carried.class, numbers, _ -> Catalog.KEY),
+ rules.bag(Relay.class, cells, relay -> Names.gateKey(relay.cell())).inOrder());
 
     var index =
         new Releasing.Index(
@@ -160,8 +166,9 @@ public final class Meridian implements Program {
     rules.table(FeedTime.class, numbers, _ -> Catalog.KEY, FeedTime::kind);
     rules.table(Outpost.class, numbers, _ -> Outpost.KEY, Outpost::id);
     rules.table(GrowthClaim.class, numbers, _ -> GrowthClaim.KEY, GrowthClaim::id);
-    // The rules of 0.4.0 would misread closure tables, shifts, stamps and packed rows.
-    rules.dataVersion(1);
+    // The rules of 0.4.0 would misread closure tables, shifts, stamps and packed rows. Those of
+    // version 1 know of no gates, so a replaced map's cells would forward traffic again.
+    rules.dataVersion(2);
     return new Parts(releasing.building, changes);
   }
 

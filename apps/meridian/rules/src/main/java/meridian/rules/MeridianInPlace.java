@@ -14,7 +14,7 @@ public final class MeridianInPlace implements Program {
   }
 
   static void define(Rules rules, int[] shares) {
-    Meridian.Parts parts = Meridian.defineWithoutTiers(rules, TieredMeridian.stage(shares.length));
+    Meridian.Parts parts = Meridian.defineWithoutTiers(rules, shares.length);
     rules.inTiersInPlace(parts.joiner(), shares);
   }
 }

@@ -48,6 +48,11 @@ public final class Names {
     return (long) place(cell) << 40 | cell;
   }
 
+  /** The key of a cell's {@linkplain Gates gate}, which is the first of its place. */
+  static long gateKey(long cell) {
+    return key(placed(0, place(cell)));
+  }
+
   static int place(long cell) {
     return (int) (cell >>> 4 & ((1 << PLACE_BITS) - 1));
   }

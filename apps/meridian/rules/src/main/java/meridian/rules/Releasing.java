@@ -18,19 +18,22 @@ import java.util.Optional;
  * The rules that replace one map by another in the same space.
  *
  * <p>While the next map is being built, each served cell passes its traffic on to it. The switch
- * comes in the last stage of a run, when all that run's traffic has arrived and been repaired. It
- * changes the catalog and retires every old cell before the run ends, so a write in the old names
+ * comes in the last stage of a joint run, when all that run's traffic has arrived and been repaired. It
+ * changes the catalog and closes the {@link Gates} before the run ends, so a write in the old names
  * counts in full if its run is at most that one, and not at all otherwise. Until then nothing that
  * lookups read has changed, and a loader that dies leaves only tuples that a timer deletes.
  */
 public final class Releasing {
   /** Above the stage of every cell's repair. */
-  private static final int LAST_STAGE = Names.MAX_LEVEL;
+  static final int LAST_STAGE = Names.MAX_LEVEL;
 
   private static final Duration LOADERS_SILENCE = Duration.ofMinutes(3);
 
   /** Longer than an idempotency key lasts. */
   private static final Duration RETIREMENT = Duration.ofMinutes(11);
+
+  /** A timer fires in a later run than the one that set it. */
+  private static final Duration NEXT_RUN = Duration.ofMillis(1);
 
   /** A step that waits for its time. */
   public record Later(Steer.Step step) {}
@@ -109,6 +112,12 @@ public final class Releasing {
   private final Bag<Long, Erase> erasures;
   private final Bag<Long, Clearing> clearings;
   private final Bag<Long, StreetClearing> streetClearings;
+  private final Table<Long, Overlap> overlaps;
+  private final Bag<Long, Flush> flushes;
+  private final Bag<Long, Flush.FlushDue> dueFlushes;
+  private final Bag<Long, Flush.SwitchDue> dueSwitches;
+  private final Gates gates;
+  private final Dismantler dismantler;
 
   /** Only a loader writes these two, and no rule does more than delete them. */
   private final Table<Long, Streets> streets;
@@ -134,6 +143,14 @@ public final class Releasing {
         rules.bag(StreetClearing.class, cells, clearing -> Names.key(clearing.cells()[0]));
     streets = rules.table(Streets.class, cells, row -> Names.key(row.cell()));
     wayPages = rules.table(WayPage.class, numbers, WayPage::page);
+    overlaps = rules.table(Overlap.class, numbers, Overlap::key);
+    flushes = rules.bag(Flush.class, numbers, _ -> Catalog.KEY);
+    dueFlushes = rules.bag(Flush.FlushDue.class, numbers, _ -> Catalog.KEY);
+    dueSwitches = rules.bag(Flush.SwitchDue.class, numbers, _ -> Catalog.KEY);
+    gates = new Gates(rules, placing, index.mail());
+    var dismantlings =
+        rules.bag(Dismantler.Dismantling.class, placing.maps(), Dismantler.Dismantling::map);
+    dismantler = new Dismantler(dismantlings, rosters, chores, erasures, this::clear);
   }
 
   void define(Rules rules) {
@@ -143,7 +160,8 @@ public final class Releasing {
         .with(index.catalogs().slot())
         .with(building.slot())
         .with(unreported.rows())
-        .fire((steer, state, served, sign, owed, out) -> {
+        .with(overlaps.slot())
+        .fire((steer, state, served, sign, owed, overlap, out) -> {
           if (steer.step() instanceof Steer.Forget(long map) && owed.find(map).isPresent()) {
             out.emit(timers, new Later(steer.step()));
             return;
@@ -153,7 +171,7 @@ public final class Releasing {
               steer.step() instanceof Steer.Dealt(boolean inTiers)
                   ? !inTiers
                   : sign.exists() && sign.get().stays();
-          if (stays || state.get().next().isPresent()) {
+          if (stays || (state.get().next().isPresent() && !mayOverlap(state.get(), overlap))) {
             sign.set(new Building(Catalog.KEY, stays));
           } else {
             sign.remove();
@@ -167,10 +185,16 @@ public final class Releasing {
         .with(releases.existing(_ -> Catalog.KEY))
         .with(index.catalogs().existing(_ -> Catalog.KEY))
         .with(unreported.rows())
-        .fire(this::switchMap);
+        .with(building.slot())
+        .with(overlaps.slot())
+        .fire(this::trySwitch);
+    defineFlushes(rules);
+    gates.define(rules);
+    dismantler.define(rules);
     rules.rule("sweep map", sweeps).stage(_ -> LAST_STAGE).with(rosters.rows()).fire(this::sweep);
     rules
         .rule("release cell", chores)
+        .stage(Releasing::stageOf)
         .with(index.shapes().slot())
         .with(index.weights().slot())
         .with(index.cliques().rows())
@@ -179,6 +203,7 @@ public final class Releasing {
         .fire(this::perform);
     rules
         .rule("clear cells", clearings)
+        .stage(_ -> LAST_STAGE)
         .with(index.shapes().slot())
         .with(index.weights().slot())
         .with(index.cliques().rows())
@@ -215,6 +240,47 @@ public final class Releasing {
         });
   }
 
+  /** A map that is given up is still at work, and each tier must finish that first. */
+  private static int stageOf(Chore chore) {
+    return chore.duty() instanceof Chore.LetGo || chore.duty() instanceof Chore.Delete
+        ? LAST_STAGE
+        : 0;
+  }
+
+  private static boolean mayOverlap(Releases state, Slot<Overlap> overlap) {
+    return overlap.exists()
+        && state.next().filter(next -> next.loader() == overlap.get().loader()).isPresent();
+  }
+
+  /** The rules end a joint run themselves, so that there is only one, and no loader can leave more. */
+  private void defineFlushes(Rules rules) {
+    rules
+        .rule("join next run", flushes)
+        .stage(_ -> LAST_STAGE)
+        .with(building.slot())
+        .fire((flush, sign, out) -> {
+          sign.set(sign.orElse(new Building(Catalog.KEY, false)));
+          out.emit(dueFlushes, new Flush.FlushDue(flush));
+        });
+    rules
+        .rule("flush gates", dueFlushes)
+        .after(NEXT_RUN)
+        .fire((due, out) -> {
+          if (!out.joint()) {
+            out.emit(flushes, due.flush());
+            return;
+          }
+          gates.flush(out);
+          due.flush().order().ifPresent(order -> out.emit(switches, order));
+          // Any step removes the sign, unless it has another reason.
+          out.emit(steps, Steer.NOTHING);
+        });
+    rules
+        .rule("await end of notice", dueSwitches)
+        .after(NEXT_RUN)
+        .fire((due, out) -> out.emit(switches, due.order()));
+  }
+
   private void defineTimer(Rules rules, String name, Class<?> kind, Duration wait) {
     rules
         .rule(name, timers)
@@ -242,7 +308,7 @@ public final class Releasing {
               ? abandon(map, true, state, served, out)
               : state;
       case Steer.Forget(long map) -> {
-        out.emit(sweeps, Sweep.deleting(map, false, Sweep.NO_GIVER));
+        dismantler.delete(map, served.get(), out);
         yield state.with(state.retired().stream().filter(old -> old.map() != map).toList());
       }
       case Steer.Redefined() -> state.withOriginChanged();
@@ -288,13 +354,43 @@ public final class Releasing {
     return state.with(state.next().filter(next -> next.map() != map));
   }
 
+  /**
+   * An order may come a few runs early, and is then carried out in the first run that its notice
+   * allows. From that run until the switch, every acknowledgement has to wait for a run.
+   */
+  private void trySwitch(
+      Switch order, Slot<Releases> slot, Slot<Catalog> served, Rows<Unreported> owed, Slot<Building> sign, Slot<Overlap> overlap, Out out) {
+    Releases state = slot.get();
+    long earliest = state.building(order.built().map()).map(Releases.Next::earliestRun).orElse(0L);
+    if (earliest == 0 || !state.isSwitchDue(out.run()) || state.originChanges() != order.originChanges()) {
+      return;
+    }
+    if (out.run() + 1 < earliest) {
+      out.emit(dueSwitches, new Flush.SwitchDue(order));
+    } else if (out.run() < earliest || !out.joint()) {
+      out.emit(flushes, new Flush(Optional.of(order)));
+    } else {
+      boolean wasInTiers = mayOverlap(state, overlap) && !(sign.exists() && sign.get().stays());
+      switchMap(order, slot, served, owed, out);
+      retire(slot.get().retired(), order, wasInTiers, out);
+    }
+  }
+
+  /**
+   * A cell that was not dealt to the tiers may have its gate in an earlier one. So in the one release
+   * by which a space moves to tiers, all old cells retire before runs begin to overlap.
+   */
+  private void retire(List<Releases.Retired> maps, Switch order, boolean wasInTiers, Out out) {
+    if (order.inTiers() && !wasInTiers) {
+      maps.forEach(old -> out.emit(sweeps, Sweep.of(old.map(), new Chore.Retire())));
+    } else {
+      dismantler.retire(maps.getLast().map(), order.built(), out);
+    }
+  }
+
   private void switchMap(
       Switch order, Slot<Releases> slot, Slot<Catalog> served, Rows<Unreported> owed, Out out) {
     Releases state = slot.get();
-    long earliest = state.building(order.built().map()).map(Releases.Next::earliestRun).orElse(0L);
-    if (earliest == 0 || out.run() < earliest || state.originChanges() != order.originChanges()) {
-      return;
-    }
     long old = served.get().map();
     List<Releases.Retired> retired = new ArrayList<>(state.retired());
     retired.add(new Releases.Retired(old, out.run()));
@@ -302,7 +398,7 @@ public final class Releasing {
     owed.put(new Unreported(old));
     out.emit(index.recounts(), new AddedEdges.Recount(true, 0));
     served.set(order.built().at(Catalog.KEY));
-    out.emit(sweeps, Sweep.of(old, new Chore.Retire()));
+    gates.close(order.built().map(), out);
     out.emit(timers, new Later(new Steer.Forget(old)));
     out.emit(steps, new Steer(new Steer.Dealt(order.inTiers())));
   }
@@ -326,6 +422,9 @@ public final class Releasing {
       for (long cell : roster.cells()) {
         out.emit(chores, new Chore(cell, sweep.duty()));
       }
+    }
+    if (sweep.duty() instanceof Chore.LetGo(long abandoned)) {
+      gates.abandon(abandoned, roster.cells(), out);
     }
     if (sweep.duty() instanceof Chore.Delete && !sweep.clears()) {
       Arrays.stream(roster.keys()).forEach(key -> out.emit(erasures, new Erase(key)));
@@ -360,11 +459,9 @@ public final class Releasing {
       return;
     }
     Weights weights = slot.get();
-    long successor = weights.successors().map(Successors::map).orElse(0L);
-    // A loader that hands over in a run that is not joint has been given up.
+    long successor = weights.nextMap();
     if (chore.duty() instanceof Chore.HandOver(Successors next)
-        && next.map() > successor
-        && out.joint()) {
+        && next.map() > successor) {
       slot.set(weights.handedTo(Optional.of(next)));
       Shape cell = shape.get();
       Forwarding.handOver(

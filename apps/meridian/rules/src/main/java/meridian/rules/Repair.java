@@ -26,7 +26,7 @@ final class Repair {
   private final Shape shape;
   private final InPlace<Weights> weights;
   private final InPlace.Ints edges;
-  private final Optional<Successors> successors;
+  private final boolean isHandedOver;
   private final EdgeNotes notes;
   private final Closures closures;
   private final Stated stated;
@@ -38,6 +38,7 @@ final class Repair {
   private final List<int[]> changedEdges = new ArrayList<>();
   private int addedEdges;
   private @Nullable Draft draft;
+  private @Nullable Successors successors;
 
   /** Returns how many edges to other cells the changes have added, less those that went. */
   static int run(
@@ -51,16 +52,16 @@ final class Repair {
     // A service that has not heard of a release writes to the old map, which may even be deleted.
     if (weights.exists()
         ? weights.inPlace().outline().retired()
-        : changes.stream().allMatch(Repair::isWritten)) {
+        : changes.stream().allMatch(Change::isWritten)) {
+      return 0;
+    }
+    List<Change> admitted = Gates.admit(changes, weights.inPlace().outline().nextMap(), out);
+    if (admitted.isEmpty()) {
       return 0;
     }
     var repair = new Repair(shape, weights, cliques, annotations, out, room);
-    repair.run(changes);
+    repair.run(admitted);
     return repair.addedEdges;
-  }
-
-  private static boolean isWritten(Change change) {
-    return change.edit() instanceof Edit.Traffic || change.edit() instanceof Edit.Members;
   }
 
   private Repair(
@@ -78,7 +79,7 @@ final class Repair {
     this.cliques = new CellCliques(this.shape.cell(), cliques, room);
     this.weights = weights.inPlace();
     this.edges = this.weights.ints(Weights::edges);
-    this.successors = this.weights.outline().successors().flatMap(_ -> weights.get().successors());
+    this.isHandedOver = this.weights.outline().successors().isPresent();
     this.notes = new EdgeNotes(this.weights);
     this.closures = notes.closures;
     this.stated = notes.stated;
@@ -117,6 +118,14 @@ final class Repair {
     annotator.store(rebuilt, out);
   }
 
+  /** They take the decoding of the whole row, which a wide cell's usual task must not pay for. */
+  private Optional<Successors> successors() {
+    if (isHandedOver && successors == null) {
+      successors = weightsSlot.get().successors().orElseThrow();
+    }
+    return Optional.ofNullable(successors);
+  }
+
   private Draft draft() {
     if (draft == null) {
       draft = Draft.of(shape, weightsSlot.get().edges());
@@ -132,13 +141,13 @@ final class Repair {
             times.up(),
             times.down(),
             List.of(),
-            successors,
+            successors(),
             false,
             notes.toArray(shape, of)));
   }
 
   private void applyRows(Change change, Edit.Traffic rows) {
-    Forwarding onward = successors.map(next -> new Forwarding(next, shape, annotator)).orElse(null);
+    Forwarding onward = successors().map(next -> new Forwarding(next, shape, annotator)).orElse(null);
     Stamp stamp = null;
     long incident = 0;
     for (int i = 0; i < rows.weights().length; i++) {

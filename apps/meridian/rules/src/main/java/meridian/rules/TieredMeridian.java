@@ -52,7 +52,7 @@ public final class TieredMeridian implements Program {
             numbers,
             tiers.in(shares.length - 1, numbers),
             true,
-            stage(shares.length));
+            shares.length);
     Meridian.Parts parts = Meridian.define(rules, placing);
     tiers.joinWhile(parts.joiner());
     return parts.changes();

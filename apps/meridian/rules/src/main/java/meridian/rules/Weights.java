@@ -12,7 +12,7 @@ import java.util.Optional;
  * @param closures only those that an earlier release stored; see {@link #allClosures}
  * @param successors where traffic also goes, while the next map is being built; once retired, where
  *     it went
- * @param retired whether its map has been replaced, so that nothing changes any more
+ * @param retired whether it has dropped its arcs, since its map has been replaced
  * @param stated a bit for each slot whose edge traffic has given its loaded weight or a speed of 0
  *     since it was last reset, and then a {@link ClosureTable}; an earlier release may have left it
  *     empty
@@ -44,6 +44,11 @@ public record Weights(
     return closures.isEmpty()
         ? ClosureTable.within(stated.length, edges.length).read(i -> stated[i])
         : closures;
+  }
+
+  /** The map to which the cell has been handed over, or 0. */
+  long nextMap() {
+    return successors.isPresent() ? successors.get().map() : 0;
   }
 
   Weights handedTo(Optional<Successors> next) {

@@ -46,9 +46,9 @@ public final class Permit {
             Thread::startVirtualThread);
   }
 
-  /** As {@link #write}, but waits. */
-  public void save(List<? extends Record> tuples) {
-    new Upload(this::write).whole(List.copyOf(tuples));
+  /** As {@link #write}, but waits, and returns the run. */
+  public long save(List<? extends Record> tuples) {
+    return new Upload(this::write).whole(List.copyOf(tuples));
   }
 
   /** Returns once all that other loaders will ever have written is in a finished run. */

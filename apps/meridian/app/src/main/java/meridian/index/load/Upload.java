@@ -62,12 +62,14 @@ public final class Upload {
     lot.finish();
   }
 
-  /** Saves tuples as one batch. */
-  public void whole(List<Record> tuples) {
-    if (!tuples.isEmpty()) {
-      send(tuples).join();
-      throwIfFailed();
+  /** Saves tuples as one batch, and returns the first run that has them all, or 0 for none. */
+  public long whole(List<Record> tuples) {
+    if (tuples.isEmpty()) {
+      return 0;
     }
+    long run = send(tuples).join();
+    throwIfFailed();
+    return run;
   }
 
   /** Returns once no batch is on its way, and sends no more. */
@@ -113,21 +115,21 @@ public final class Upload {
   }
 
   /** The result never fails, and holds on to no tuple. */
-  private CompletableFuture<?> send(List<Record> tuples) {
+  private CompletableFuture<Long> send(List<Record> tuples) {
     throwIfFailed();
-    CompletableFuture<?> saved;
+    CompletableFuture<Saved> saved;
     room.acquireUninterruptibly();
     try {
       saved = write(tuples, System.nanoTime());
     } catch (RuntimeException e) {
       saved = CompletableFuture.failedFuture(e);
     }
-    return saved.handle((_, error) -> {
+    return saved.handle((runs, error) -> {
       if (error != null) {
         failure.completeExceptionally(error);
       }
       room.release();
-      return true;
+      return error == null ? runs.version() : 0;
     });
   }
 

@@ -9,7 +9,6 @@ import blackboard.client.Parked;
 import blackboard.client.Saved;
 import blackboard.client.Space;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import meridian.graph.BadInputException;
 import meridian.graph.Pace;
 import meridian.graph.StoredMap;
@@ -39,7 +39,11 @@ import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Chore;
 import meridian.rules.Define;
+import meridian.rules.Dismantler;
 import meridian.rules.FeedTime;
+import meridian.rules.Flush;
+import meridian.rules.Gates;
+import meridian.rules.Overlap;
 import meridian.rules.Names;
 import meridian.rules.Places;
 import meridian.rules.Releases;
@@ -71,18 +75,8 @@ public final class Release {
   /** Few, so that the served map's runs stay short. */
   private static final int BATCHES_IN_FLIGHT = 4;
 
-  private static final int CELLS_PER_RUN = 1000;
-
-  /** A service that fetches the next map says so every second. */
-  private static final long SERVICES_SILENCE_MILLIS = 3000;
-
-  /** A small map is fetched at about this pace, so its loader need not wait for that silence. */
-  private static final long EDGES_FETCHED_PER_MILLI = 2000;
-
-  /** A service that is slower than this does not hold the release up. */
-  private static final long LEAST_EDGES_FETCHED_PER_MILLI = 100;
-
-  private static final Duration LONGEST_FETCHING = Duration.ofMinutes(30);
+  /** A joint run is slower than others, so the gates may hold this many relays before one. */
+  private static final int MOST_HELD = 10_000;
 
   /** How soon a loader that the rules have given up stops its upload. */
   private static final long OWNING_NANOS = Duration.ofSeconds(1).toNanos();
@@ -96,7 +90,11 @@ public final class Release {
     }
   }
 
-  record State(long run, Catalog served, Releases releases) {}
+  record State(long run, Catalog served, Releases releases) {
+    static State in(MirrorView view) {
+      return new State(view.version(), RoadIndex.of(view).catalog(), RoadIndex.releases(view));
+    }
+  }
 
   private final Blackboard cluster;
   private final Space space;
@@ -149,6 +147,9 @@ public final class Release {
       int end = numbers.firstCell(plan.cellCount(), keptMaps(before)) + plan.cellCount();
       // An earlier release's rules would misread the new map, or could not store it.
       settings.deployRules();
+      if (settings.hasTiersAlready()) {
+        space.write(new Overlap(Catalog.KEY, loader));
+      }
       space.write(new Steer(new Steer.Begin(wanted, loader, end), turn));
       after = state();
       if (after.releases().lastMap() < wanted
@@ -270,23 +271,22 @@ public final class Release {
         new Pace(progress, MATCHING, old.vertexCount()));
   }
 
+  /** A replaced map keeps its catalog until the last of its cells is deleted. */
   private List<Catalog> keptMaps(State state) {
-    List<Catalog> kept = new ArrayList<>(List.of(state.served()));
-    for (Releases.Retired retired : state.releases().retired()) {
-      space.read(Match.of(Catalog.class).at(Catalog.spareKey(retired.map()))).ifPresent(kept::add);
-    }
-    return kept;
+    Catalog served = state.served();
+    return Stream.concat(
+            Stream.of(served),
+            space.scan(Match.of(Catalog.class)).filter(one -> one.map() < served.map()))
+        .toList();
   }
 
-  /** Adds to the next map's roster, which must know of a tuple before that is written. */
-  private synchronized void list(Register next, long[] cells) {
+  /** Adds to the next map's roster, which must know of a tuple before that is written. Returns the run of that. */
+  private synchronized long list(Register next, long[] cells) {
     long[] keys = rosterParts == 0 ? next.keys() : new long[0];
     List<Record> parts = roster(next.map(), rosterParts, cells, keys);
-    if (!parts.isEmpty()) {
-      ownLately();
-      rosterParts += parts.size();
-      permit.save(parts);
-    }
+    ownLately();
+    rosterParts += parts.size();
+    return permit.save(parts);
   }
 
   private static List<Record> roster(long map, long firstPart, long[] cells, long[] keys) {
@@ -333,7 +333,8 @@ public final class Release {
         new Depot() {
           @Override
           public <T> T save(long[] cells, Function<Consumer<Record>, T> maker) {
-            list(next, cells);
+            // A write to a later tier could otherwise get an earlier run than the roster.
+            space.latestVersion(list(next, cells), WAIT);
             return upload.all(maker);
           }
         };
@@ -350,47 +351,39 @@ public final class Release {
     return catalog;
   }
 
-  /**
-   * They fetch the map once it is built. Carrying traffic over meanwhile would add to that load.
-   */
   private void awaitServices() {
-    long edges = plan.overview().edgeCount();
-    Duration silence =
-        Duration.ofMillis(Math.min(SERVICES_SILENCE_MILLIS, edges / EDGES_FETCHED_PER_MILLI));
-    long mostMillis = Math.min(LONGEST_FETCHING.toMillis(), edges / LEAST_EDGES_FETCHED_PER_MILLI);
-    long endNanos = System.nanoTime() + Duration.ofMillis(mostMillis).toNanos();
     progress.accept("letting the services fetch the new map");
-    Optional<FeedTime> note = fetchingNote();
-    Optional<FeedTime> before;
-    do {
-      before = note;
-      new CompletableFuture<Boolean>()
-          .completeOnTimeout(true, silence.toNanos(), TimeUnit.NANOSECONDS)
-          .join();
-      own();
-      note = fetchingNote();
-    } while (!note.equals(before) && endNanos - System.nanoTime() > 0);
+    new FetchWait(this::fetchingNote, System::nanoTime, Release::sleep)
+        .await(plan.overview().edgeCount());
+  }
+
+  private static void sleep(Duration time) {
+    new CompletableFuture<Boolean>()
+        .completeOnTimeout(true, time.toNanos(), TimeUnit.NANOSECONDS)
+        .join();
   }
 
   private Optional<FeedTime> fetchingNote() {
+    own();
     return read(mirror, view -> view.at(FeedTime.class, Catalog.KEY).find(FeedTime.FETCHING));
   }
 
   private void carryOver(VertexMatching succession, Register next) {
     progress.accept("carrying traffic over");
-    long[] cells = succession.oldCells();
-    for (int first = 0; first < cells.length; first += CELLS_PER_RUN) {
-      new Upload(this::send)
+    for (long[] cells : CellBatches.of(succession.oldCells(), Dismantler.cellsPerRun(old))) {
+      long run = new Upload(this::send)
           .whole(
               LongStream.of(cells)
-                  .skip(first)
-                  .limit(CELLS_PER_RUN)
                   .<Record>mapToObj(cell ->
                       new Chore(
                           cell,
                           new Chore.HandOver(succession.of(cell, next, job.source().isPresent()))))
                   .toList());
-      own();
+      requireOwn(stateAfter(run));
+      if (space.count(Match.of(Gates.Held.class)) > MOST_HELD) {
+        // The joint run is the one after the request's.
+        requireOwn(stateAfter(space.write(new Flush(Optional.empty())).version() + 1));
+      }
     }
   }
 
@@ -398,21 +391,31 @@ public final class Release {
     origins.catchUp(next, permit);
     space.write(new Steer(new Steer.Notice(map)));
     progress.accept("switching");
-    long run = 0;
+    boolean inTiers = plan.partitions().shares().size() > 1;
+    long orderedAtOriginChanges = -1;
     int attempts = 0;
-    for (State state = state(); !hasSwitched(state); state = state()) {
-      Releases.Next building = state.releases().building(map).orElseThrow(Release::superseded);
-      if (state.run() + 1 < building.earliestRun()) {
-        space.write(Steer.NOTHING);
-      } else if (++attempts > MOST_SWITCHES) {
+    State state = state();
+    while (!hasSwitched(state)) {
+      Releases releases = state.releases();
+      Releases.Next building = releases.building(map).orElseThrow(Release::superseded);
+      boolean orderStands =
+          orderedAtOriginChanges == releases.originChanges() && state.run() < building.earliestRun();
+      if (orderStands || !releases.isSwitchDue(state.run())) {
+        state = stateAfter(space.write(Steer.NOTHING).version());
+        continue;
+      }
+      if (++attempts > MOST_SWITCHES) {
         throw new BadInputException(
             "origins kept changing, so the old map is still served; load again when they rest");
-      } else if (origins.catchUp(next, permit)) {
-        refuseIfFailed(catalog);
-        boolean inTiers = plan.partitions().shares().size() > 1;
-        run = space.write(new Switch(catalog, state.releases().originChanges(), inTiers)).version();
       }
+      if (origins.catchUp(next, permit)) {
+        refuseIfFailed(catalog);
+        orderedAtOriginChanges = releases.originChanges();
+        space.write(new Switch(catalog, orderedAtOriginChanges, inTiers));
+      }
+      state = state();
     }
+    long run = state.releases().retirement(old.map()).map(Releases.Retired::lastRun).orElse(state.run());
     progress.accept("the new map is served from run " + run);
   }
 
@@ -423,7 +426,11 @@ public final class Release {
 
   /** Throws unless this load is still the one that builds. */
   private void own() {
-    if (!isBuilding(state().releases())) {
+    requireOwn(state());
+  }
+
+  private void requireOwn(State state) {
+    if (!isBuilding(state.releases())) {
       throw superseded();
     }
   }
@@ -463,14 +470,21 @@ public final class Release {
   }
 
   static State state(Mirror mirror) {
-    return read(
-        mirror,
-        view -> new State(view.version(), RoadIndex.of(view).catalog(), RoadIndex.releases(view)));
+    return read(mirror, State::in);
+  }
+
+  /** Unlike a fresh look, this lets the runs keep their pace. */
+  private State stateAfter(long run) {
+    return read(mirror.atLeast(run, WAIT), State::in);
   }
 
   public static <T> T read(Mirror mirror, Function<MirrorView, T> reader) {
+    return read(mirror.fresh(WAIT), reader);
+  }
+
+  static <T> T read(CompletableFuture<MirrorView> coming, Function<MirrorView, T> reader) {
     try {
-      return mirror.fresh(WAIT).thenCompose(view -> view.compute(reader)).join();
+      return coming.thenCompose(view -> view.compute(reader)).join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

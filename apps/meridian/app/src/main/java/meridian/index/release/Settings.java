@@ -66,6 +66,10 @@ public final class Settings {
         : MeridianSpace.table(spec);
   }
 
+  boolean hasTiersAlready() {
+    return MeridianSpace.hasTiers(spec);
+  }
+
   private boolean addsDoors() {
     return addsTiers && MeridianSpace.suitsDoors(spec.partitions());
   }

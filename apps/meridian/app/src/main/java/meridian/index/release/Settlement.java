@@ -6,8 +6,8 @@ import blackboard.client.MirrorView;
 import blackboard.client.Parked;
 import blackboard.client.Space;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -102,9 +102,9 @@ final class Settlement {
             .sorted()
             .distinct()
             .toArray();
-    for (int first = 0; first < cells.length; first += CELLS_AT_ONCE) {
-      long[] some = Arrays.copyOfRange(cells, first, Math.min(cells.length, first + CELLS_AT_ONCE));
-      read(view -> leftIn(some, new Tables.Mirrored(view))).forEach(leftovers::traffic);
+    // These cells' edges no longer change, and a fresh look at each batch would undo the runs' pace.
+    for (long[] some : CellBatches.of(cells, CELLS_AT_ONCE)) {
+      Release.read(CompletableFuture.completedFuture(mirror.latest()), view -> leftIn(some, new Tables.Mirrored(view))).forEach(leftovers::traffic);
     }
   }
 
