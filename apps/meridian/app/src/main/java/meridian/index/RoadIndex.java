@@ -5,6 +5,7 @@ import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Space;
+import java.util.concurrent.locks.LockSupport;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -190,7 +191,7 @@ public final class RoadIndex {
 
   /** The part of that which needs no fresh snapshot, and so no majority. */
   public static void warmCells(Mirror mirror, long maxBytes, Catalog map) {
-    new Warming(mirror, map, maxBytes).run();
+    new Warming(mirror, map, maxBytes, LockSupport::parkNanos).run();
   }
 
   private List<String> originNames(long[] sources) {

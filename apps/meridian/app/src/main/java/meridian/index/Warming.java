@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -49,9 +49,14 @@ final class Warming {
   private final Mirror mirror;
   private final Catalog catalog;
   private final long maxBytes;
+  private final LongConsumer sleeper;
   private final BitSet pagesWanted = new BitSet();
 
-  Warming(Mirror mirror, Catalog catalog, long maxBytes) {
+  /**
+   * @param sleeper rests for so many nanoseconds
+   */
+  Warming(Mirror mirror, Catalog catalog, long maxBytes, LongConsumer sleeper) {
+    this.sleeper = sleeper;
     this.mirror = mirror;
     this.catalog = catalog;
     this.maxBytes = maxBytes;
@@ -124,10 +129,10 @@ final class Warming {
     return start(tables -> new RoadIndex(tables).catalog().map() < catalog.map()).join();
   }
 
-  private static <T> T restAfter(CompletableFuture<T> batch) {
+  private <T> T restAfter(CompletableFuture<T> batch) {
     long startNanos = System.nanoTime();
     T result = batch.join();
-    LockSupport.parkNanos(
+    sleeper.accept(
         Math.min(LONGEST_REST_NANOS, RESTS_PER_BATCH * (System.nanoTime() - startNanos)));
     return result;
   }
@@ -181,8 +186,13 @@ final class Warming {
   private static void readCell(Tables tables, long cell) {
     Shape shape = tables.shape(cell);
     tables.weights(cell);
-    // This makes the digest, which the first lookups would otherwise all have to do at once.
-    var _ = tables.cellAtHand(cell);
+    // This makes the digest and the ascent, which the first lookups would otherwise all make at once.
+    CellRows rows = tables.cellAtHand(cell);
+    long parent = shape.site().parent();
+    CellRows above = parent == Names.NO_CELL ? null : tables.cellAtHand(parent);
+    if (rows != null && above != null) {
+      var _ = rows.ascent(above, tables);
+    }
     tables.places(cell);
     if (shape.open()) {
       Arrays.stream(shape.children().cells()).forEach(child -> tables.clique(cell, child));
