@@ -112,7 +112,7 @@ done
 watch_room &
 watcher=$!
 if [[ -n ${RELEASE_AT:-} ]]; then
-  (sleep "$RELEASE_AT" && exec "$servers/meridian" load --cluster "$work/cluster" --replace "${graph[@]}") >&2 &
+  (sleep "$RELEASE_AT" && exec nice -n 19 "$servers/meridian" load --cluster "$work/cluster" --replace "${graph[@]}") >&2 &
   release=$!
 fi
 # The driver restarts a node that it killed with the launcher in blackboard.home.

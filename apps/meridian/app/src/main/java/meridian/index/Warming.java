@@ -10,10 +10,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import meridian.graph.Copy;
 import meridian.index.region.Directory;
@@ -186,7 +186,8 @@ final class Warming {
   private static void readCell(Tables tables, long cell) {
     Shape shape = tables.shape(cell);
     tables.weights(cell);
-    // This makes the digest and the ascent, which the first lookups would otherwise all make at once.
+    // This makes the digest and the ascent, which the first lookups would otherwise all make at
+    // once.
     CellRows rows = tables.cellAtHand(cell);
     long parent = shape.site().parent();
     CellRows above = parent == Names.NO_CELL ? null : tables.cellAtHand(parent);

@@ -98,8 +98,8 @@ final class NextMap {
     Releases releases = RoadIndex.releases(view);
     boolean isNear = releases.next().filter(next -> next.earliestRun() > 0).isPresent();
     boolean isPast = releases.next().isEmpty();
-    mirror.skipRefetching(
-        (table, key) -> table == Weights.class && (served.has(Names.cellAt(key)) ? isNear : isPast));
+    mirror.skipRefetching((table, key) ->
+        table == Weights.class && (served.has(Names.cellAt(key)) ? isNear : isPast));
     return isNear;
   }
 }

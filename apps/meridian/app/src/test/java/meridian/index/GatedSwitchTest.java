@@ -9,8 +9,15 @@ import blackboard.client.Mirror;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import meridian.graph.Columns;
 import meridian.graph.EdgeList;
 import meridian.graph.StoredParts;
@@ -19,30 +26,23 @@ import meridian.index.build.CellTree;
 import meridian.index.build.Share;
 import meridian.index.load.Loader;
 import meridian.index.release.Leftovers;
-import meridian.rules.Releasing;
-import meridian.rules.Steer;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.OptionalLong;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import meridian.rules.Catalog;
-import java.util.Arrays;
 import meridian.rules.Dismantler;
-import meridian.rules.Names;
 import meridian.rules.Flush;
 import meridian.rules.Gates;
+import meridian.rules.Names;
 import meridian.rules.Overlap;
 import meridian.rules.Releases;
+import meridian.rules.Releasing;
 import meridian.rules.Roster;
+import meridian.rules.Steer;
 import meridian.rules.Weights;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Releases of one road, whose two maps have their upper cells at different vertices. */
 @Timeout(180)
@@ -99,7 +99,10 @@ class GatedSwitchTest {
     space.write(late);
 
     assertEveryEdgeWeighs(3);
-    assertThat(oldCells()).noneMatch(Weights::retired).map(Weights::edges).containsExactlyElementsOf(atSwitch);
+    assertThat(oldCells())
+        .noneMatch(Weights::retired)
+        .map(Weights::edges)
+        .containsExactlyElementsOf(atSwitch);
   }
 
   @Test
@@ -109,19 +112,20 @@ class GatedSwitchTest {
     assertThat(keys).hasSizeGreaterThan(2 * perRun);
     List<Remains> early = new ArrayList<>();
 
-    release(
-        step -> {
-          if (step.startsWith("the new map is served")) {
-            early.add(remains(keys, switchRun()));
-          }
-        });
-    assertThat(early.getFirst().retired()).isLessThanOrEqualTo(perRun * (early.getFirst().run() - switchRun()));
+    release(step -> {
+      if (step.startsWith("the new map is served")) {
+        early.add(remains(keys, switchRun()));
+      }
+    });
+    assertThat(early.getFirst().retired())
+        .isLessThanOrEqualTo(perRun * (early.getFirst().run() - switchRun()));
     node.advance(Duration.ofSeconds(30));
     assertThat(oldCells()).hasSameSizeAs(keys).allMatch(Weights::retired);
 
     long run = space.write(new Steer(new Steer.Forget(0))).version();
     Remains remains = remains(keys, run);
-    assertThat(keys.length - remains.cells()).isLessThanOrEqualTo(perRun * (remains.run() - run + 1));
+    assertThat(keys.length - remains.cells())
+        .isLessThanOrEqualTo(perRun * (remains.run() - run + 1));
     assertThat(remains.hasCatalog() || remains.cells() == 0).isTrue();
     node.advance(Duration.ofSeconds(30));
     assertThat(oldCells()).isEmpty();
@@ -132,21 +136,20 @@ class GatedSwitchTest {
   @Test
   void runsOverlapDuringAReleaseAndWhatGoesBackwardsWaitsInOrder() {
     release(
-        atNotice(
-            () -> {
-              space.write(everyEdge(3));
-              assertThat(held()).isPositive();
-              space.write(new Flush(Optional.empty()));
-              space.freshVersion();
-              node.advance(Duration.ofSeconds(1));
-              assertThat(held()).isZero();
-              assertThat(space.count(Match.of(Releasing.Building.class))).isZero();
+        atNotice(() -> {
+          space.write(everyEdge(3));
+          assertThat(held()).isPositive();
+          space.write(new Flush(Optional.empty()));
+          space.freshVersion();
+          node.advance(Duration.ofSeconds(1));
+          assertThat(held()).isZero();
+          assertThat(space.count(Match.of(Releasing.Building.class))).isZero();
 
-              space.write(everyEdge(4));
-              space.freshVersion();
-              space.write(everyEdge(5));
-              assertThat(held()).isPositive();
-            }));
+          space.write(everyEdge(4));
+          space.freshVersion();
+          space.write(everyEdge(5));
+          assertThat(held()).isPositive();
+        }));
 
     assertEveryEdgeWeighs(5);
     assertThat(held()).isZero();
@@ -165,7 +168,12 @@ class GatedSwitchTest {
     do {
       wasDone = release.isDone();
       List<TrafficRow> rows = rows(2 + runsOfWrites.size());
-      var batch = mirror.fresh(WAIT).join().compute(view -> RoadIndex.ofSpare(view, 0).traffic(rows)).join();
+      var batch =
+          mirror
+              .fresh(WAIT)
+              .join()
+              .compute(view -> RoadIndex.ofSpare(view, 0).traffic(rows))
+              .join();
       runsOfWrites.add(batch.runOfEachRow(space.write(batch.tuples()).versions()));
     } while (!wasDone);
     release.join();
@@ -207,14 +215,13 @@ class GatedSwitchTest {
   @Test
   void aLoaderThatKnowsNothingOfGatesHasJointRunsThroughout() {
     release(
-        atNotice(
-            () -> {
-              space.remove(Match.of(Overlap.class).at(Catalog.KEY));
-              space.write(Steer.NOTHING);
-              assertThat(space.count(Match.of(Releasing.Building.class))).isOne();
-              space.write(everyEdge(3));
-              assertThat(held()).isZero();
-            }));
+        atNotice(() -> {
+          space.remove(Match.of(Overlap.class).at(Catalog.KEY));
+          space.write(Steer.NOTHING);
+          assertThat(space.count(Match.of(Releasing.Building.class))).isOne();
+          space.write(everyEdge(3));
+          assertThat(held()).isZero();
+        }));
 
     assertEveryEdgeWeighs(3);
     assertThat(oldCells()).allMatch(Weights::retired);
@@ -224,14 +231,13 @@ class GatedSwitchTest {
   void aMapIsFetchedWithRestsOnlyWhileAnotherIsServed() {
     assertThat(restsWhileFetching(first)).isEmpty();
     release(
-        atNotice(
-            () -> {
-              Catalog next = space.read(Match.of(Catalog.class).at(Catalog.spareKey(1))).orElseThrow();
-              // It cannot ask for a cell before it has the parent.
-              assertThat(restsWhileFetching(next))
-                  .hasSizeGreaterThan(Names.level(next.root()))
-                  .allMatch(rest -> rest.toMillis() <= 500);
-            }));
+        atNotice(() -> {
+          Catalog next = space.read(Match.of(Catalog.class).at(Catalog.spareKey(1))).orElseThrow();
+          // It cannot ask for a cell before it has the parent.
+          assertThat(restsWhileFetching(next))
+              .hasSizeGreaterThan(Names.level(next.root()))
+              .allMatch(rest -> rest.toMillis() <= 500);
+        }));
   }
 
   private List<Duration> restsWhileFetching(Catalog map) {
@@ -250,11 +256,23 @@ class GatedSwitchTest {
 
   /** What is left of the first map in a run, or in one soon after. */
   private Remains remains(long[] keys, long run) {
-    return mirror.atLeast(run, WAIT).thenCompose(soon -> soon.compute(view -> {
-      view.prefetch(Weights.class, keys);
-      List<Weights> cells = Arrays.stream(keys).mapToObj(key -> view.at(Weights.class, key).find(0)).flatMap(Optional::stream).toList();
-      return new Remains(view.version(), cells.size(), cells.stream().filter(Weights::retired).count(), view.get(Catalog.class, Catalog.spareKey(0)) != null);
-    })).join();
+    return mirror
+        .atLeast(run, WAIT)
+        .thenCompose(soon ->
+            soon.compute(view -> {
+              view.prefetch(Weights.class, keys);
+              List<Weights> cells =
+                  Arrays.stream(keys)
+                      .mapToObj(key -> view.at(Weights.class, key).find(0))
+                      .flatMap(Optional::stream)
+                      .toList();
+              return new Remains(
+                  view.version(),
+                  cells.size(),
+                  cells.stream().filter(Weights::retired).count(),
+                  view.get(Catalog.class, Catalog.spareKey(0)) != null);
+            }))
+        .join();
   }
 
   private long switchRun() {
@@ -269,7 +287,15 @@ class GatedSwitchTest {
     var edges = new EdgeList(2 * VERTICES);
     rows(1).forEach(row -> edges.add((int) row.from() - 1, (int) row.to() - 1, 1));
     var parts = StoredParts.of(edges.toGraph(VERTICES), 16, Columns.TEMPORARY);
-    var job = new Loader.Job(parts, List.of(), true, Leftovers.IGNORED, Share.ALL, Columns.TEMPORARY, Optional.of(true));
+    var job =
+        new Loader.Job(
+            parts,
+            List.of(),
+            true,
+            Leftovers.IGNORED,
+            Share.ALL,
+            Columns.TEMPORARY,
+            Optional.of(true));
     new Loader(node.client(), NAME, Deployment.withPartitions(6), progress).load(job, sizes);
   }
 

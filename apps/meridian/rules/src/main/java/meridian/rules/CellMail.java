@@ -6,7 +6,10 @@ import java.util.function.Consumer;
 
 /** The bags to which a cell's task sends its tuples. */
 record CellMail(
-    Bag<Long, Change> changes, Bag<Long, Expiry> expiries, Bag<Long, Incident.Carried> carried, Bag<Long, Relay> relays) {
+    Bag<Long, Change> changes,
+    Bag<Long, Expiry> expiries,
+    Bag<Long, Incident.Carried> carried,
+    Bag<Long, Relay> relays) {
   Consumer<Record> through(Out out) {
     return tuple -> {
       if (tuple instanceof Change change) {

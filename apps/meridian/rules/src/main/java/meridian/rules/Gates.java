@@ -15,9 +15,9 @@ import java.util.function.Consumer;
  * Lets a switch silence a map of any size with a fixed number of tasks
  * (journal/a-switch-through-gates.md).
  *
- * <p>Each {@linkplain Names#placed place} has a gate, in the tier of its cells. A cell that has been
- * handed over applies a write only when that has been to the gate and back, and what it forwards
- * passes the gate too. So a switch need only close the gates.
+ * <p>Each {@linkplain Names#placed place} has a gate, in the tier of its cells. A cell that has
+ * been handed over applies a write only when that has been to the gate and back, and what it
+ * forwards passes the gate too. So a switch need only close the gates.
  *
  * <p>What is bound for an earlier tier waits at the gate for a joint run. Nobody reads the next map
  * yet, so runs may overlap until the switch.

@@ -102,7 +102,7 @@ public final class Meridian implements Program {
             changes,
             rules.bag(Expiry.class, cells, due -> Names.key(due.cell())).merge(Expiry::earlier),
             rules.bag(Incident.Carried.class, numbers, _ -> Catalog.KEY),
- rules.bag(Relay.class, cells, relay -> Names.gateKey(relay.cell())).inOrder());
+            rules.bag(Relay.class, cells, relay -> Names.gateKey(relay.cell())).inOrder());
 
     var index =
         new Releasing.Index(

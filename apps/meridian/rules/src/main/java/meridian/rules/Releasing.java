@@ -18,10 +18,11 @@ import java.util.Optional;
  * The rules that replace one map by another in the same space.
  *
  * <p>While the next map is being built, each served cell passes its traffic on to it. The switch
- * comes in the last stage of a joint run, when all that run's traffic has arrived and been repaired. It
- * changes the catalog and closes the {@link Gates} before the run ends, so a write in the old names
- * counts in full if its run is at most that one, and not at all otherwise. Until then nothing that
- * lookups read has changed, and a loader that dies leaves only tuples that a timer deletes.
+ * comes in the last stage of a joint run, when all that run's traffic has arrived and been
+ * repaired. It changes the catalog and closes the {@link Gates} before the run ends, so a write in
+ * the old names counts in full if its run is at most that one, and not at all otherwise. Until then
+ * nothing that lookups read has changed, and a loader that dies leaves only tuples that a timer
+ * deletes.
  */
 public final class Releasing {
   /** Above the stage of every cell's repair. */
@@ -252,7 +253,9 @@ public final class Releasing {
         && state.next().filter(next -> next.loader() == overlap.get().loader()).isPresent();
   }
 
-  /** The rules end a joint run themselves, so that there is only one, and no loader can leave more. */
+  /**
+   * The rules end a joint run themselves, so that there is only one, and no loader can leave more.
+   */
   private void defineFlushes(Rules rules) {
     rules
         .rule("join next run", flushes)
@@ -359,10 +362,18 @@ public final class Releasing {
    * allows. From that run until the switch, every acknowledgement has to wait for a run.
    */
   private void trySwitch(
-      Switch order, Slot<Releases> slot, Slot<Catalog> served, Rows<Unreported> owed, Slot<Building> sign, Slot<Overlap> overlap, Out out) {
+      Switch order,
+      Slot<Releases> slot,
+      Slot<Catalog> served,
+      Rows<Unreported> owed,
+      Slot<Building> sign,
+      Slot<Overlap> overlap,
+      Out out) {
     Releases state = slot.get();
     long earliest = state.building(order.built().map()).map(Releases.Next::earliestRun).orElse(0L);
-    if (earliest == 0 || !state.isSwitchDue(out.run()) || state.originChanges() != order.originChanges()) {
+    if (earliest == 0
+        || !state.isSwitchDue(out.run())
+        || state.originChanges() != order.originChanges()) {
       return;
     }
     if (out.run() + 1 < earliest) {
@@ -377,8 +388,8 @@ public final class Releasing {
   }
 
   /**
-   * A cell that was not dealt to the tiers may have its gate in an earlier one. So in the one release
-   * by which a space moves to tiers, all old cells retire before runs begin to overlap.
+   * A cell that was not dealt to the tiers may have its gate in an earlier one. So in the one
+   * release by which a space moves to tiers, all old cells retire before runs begin to overlap.
    */
   private void retire(List<Releases.Retired> maps, Switch order, boolean wasInTiers, Out out) {
     if (order.inTiers() && !wasInTiers) {
@@ -460,8 +471,7 @@ public final class Releasing {
     }
     Weights weights = slot.get();
     long successor = weights.nextMap();
-    if (chore.duty() instanceof Chore.HandOver(Successors next)
-        && next.map() > successor) {
+    if (chore.duty() instanceof Chore.HandOver(Successors next) && next.map() > successor) {
       slot.set(weights.handedTo(Optional.of(next)));
       Shape cell = shape.get();
       Forwarding.handOver(

@@ -147,7 +147,8 @@ final class Repair {
   }
 
   private void applyRows(Change change, Edit.Traffic rows) {
-    Forwarding onward = successors().map(next -> new Forwarding(next, shape, annotator)).orElse(null);
+    Forwarding onward =
+        successors().map(next -> new Forwarding(next, shape, annotator)).orElse(null);
     Stamp stamp = null;
     long incident = 0;
     for (int i = 0; i < rows.weights().length; i++) {

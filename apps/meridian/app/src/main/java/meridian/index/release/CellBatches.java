@@ -11,8 +11,8 @@ final class CellBatches {
   private CellBatches() {}
 
   /**
-   * The upper cells come last. Only they forward traffic to earlier tiers, which the gates must hold
-   * from then on.
+   * The upper cells come last. Only they forward traffic to earlier tiers, which the gates must
+   * hold from then on.
    *
    * @param leaves how many leaves fill a batch; a cell counts twice as much with each level
    */

@@ -43,8 +43,8 @@ import meridian.rules.Dismantler;
 import meridian.rules.FeedTime;
 import meridian.rules.Flush;
 import meridian.rules.Gates;
-import meridian.rules.Overlap;
 import meridian.rules.Names;
+import meridian.rules.Overlap;
 import meridian.rules.Places;
 import meridian.rules.Releases;
 import meridian.rules.Roster;
@@ -74,6 +74,8 @@ public final class Release {
 
   /** Few, so that the served map's runs stay short. */
   private static final int BATCHES_IN_FLIGHT = 4;
+
+  private static final int LEAST_CELLS_PER_RUN = 512;
 
   /** A joint run is slower than others, so the gates may hold this many relays before one. */
   private static final int MOST_HELD = 10_000;
@@ -280,7 +282,10 @@ public final class Release {
         .toList();
   }
 
-  /** Adds to the next map's roster, which must know of a tuple before that is written. Returns the run of that. */
+  /**
+   * Adds to the next map's roster, which must know of a tuple before that is written. Returns the
+   * run of that.
+   */
   private synchronized long list(Register next, long[] cells) {
     long[] keys = rosterParts == 0 ? next.keys() : new long[0];
     List<Record> parts = roster(next.map(), rosterParts, cells, keys);
@@ -370,15 +375,18 @@ public final class Release {
 
   private void carryOver(VertexMatching succession, Register next) {
     progress.accept("carrying traffic over");
-    for (long[] cells : CellBatches.of(succession.oldCells(), Dismantler.cellsPerRun(old))) {
-      long run = new Upload(this::send)
-          .whole(
-              LongStream.of(cells)
-                  .<Record>mapToObj(cell ->
-                      new Chore(
-                          cell,
-                          new Chore.HandOver(succession.of(cell, next, job.source().isPresent()))))
-                  .toList());
+    int perRun = Math.max(LEAST_CELLS_PER_RUN, Dismantler.cellsPerRun(old));
+    for (long[] cells : CellBatches.of(succession.oldCells(), perRun)) {
+      long run =
+          new Upload(this::send)
+              .whole(
+                  LongStream.of(cells)
+                      .<Record>mapToObj(cell ->
+                          new Chore(
+                              cell,
+                              new Chore.HandOver(
+                                  succession.of(cell, next, job.source().isPresent()))))
+                      .toList());
       requireOwn(stateAfter(run));
       if (space.count(Match.of(Gates.Held.class)) > MOST_HELD) {
         // The joint run is the one after the request's.
@@ -399,7 +407,8 @@ public final class Release {
       Releases releases = state.releases();
       Releases.Next building = releases.building(map).orElseThrow(Release::superseded);
       boolean orderStands =
-          orderedAtOriginChanges == releases.originChanges() && state.run() < building.earliestRun();
+          orderedAtOriginChanges == releases.originChanges()
+              && state.run() < building.earliestRun();
       if (orderStands || !releases.isSwitchDue(state.run())) {
         state = stateAfter(space.write(Steer.NOTHING).version());
         continue;
@@ -415,7 +424,8 @@ public final class Release {
       }
       state = state();
     }
-    long run = state.releases().retirement(old.map()).map(Releases.Retired::lastRun).orElse(state.run());
+    long run =
+        state.releases().retirement(old.map()).map(Releases.Retired::lastRun).orElse(state.run());
     progress.accept("the new map is served from run " + run);
   }
 

@@ -102,9 +102,13 @@ final class Settlement {
             .sorted()
             .distinct()
             .toArray();
-    // These cells' edges no longer change, and a fresh look at each batch would undo the runs' pace.
+    // These cells' edges no longer change, and a fresh look at each batch would undo the runs'
+    // pace.
     for (long[] some : CellBatches.of(cells, CELLS_AT_ONCE)) {
-      Release.read(CompletableFuture.completedFuture(mirror.latest()), view -> leftIn(some, new Tables.Mirrored(view))).forEach(leftovers::traffic);
+      Release.read(
+              CompletableFuture.completedFuture(mirror.latest()),
+              view -> leftIn(some, new Tables.Mirrored(view)))
+          .forEach(leftovers::traffic);
     }
   }
 
