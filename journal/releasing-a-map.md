@@ -93,8 +93,8 @@ These had 10 million edges and 8,000 updates a second, with one node, the loader
 
 In the last run the hand-over then had two seconds at 1.1 s. All 48 answers that it checked were exact.
 
-**The switch still breaks the limits for about 4 s.** Freshness reached 3.2 s there, acknowledgements 2.6 s, and lookups 0.3 s. The likely cause is that it runs a task for every old cell within one run.
-To end that, forwarded traffic would have to pass a few gates that the switch closes, and the cells could retire later. That was not built. Nor was a release run again at the main job's rate.
+**The switch still broke the limits for about 4 s.** Freshness reached 3.2 s there, acknowledgements 2.6 s, and lookups 0.3 s. The likely cause is that it runs a task for every old cell within one run.
+To end that, forwarded traffic would have to pass a few gates that the switch closes, and the cells could retire later. That was [built later](a-switch-through-gates.md).
 
 ## Edges that traffic adds
 

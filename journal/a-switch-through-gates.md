@@ -1,0 +1,59 @@
+# A switch through gates
+
+## The problem
+
+[A release's switch](releasing-a-map.md) ran a task for every old cell within one run, and so did the old map's deletion. All runs of a release were joint, and joint runs ignore the pace:
+10 million edges had up to 40 runs a second, where 14 were usual.
+
+## Silencing the old map
+
+Only the last option was built.
+
+| Option | Trouble |
+|---|---|
+| Tell each cell its last run ahead of time | A switch may decline, and the cells would then drop rows that count. |
+| Doors drop the old map's rows | Not every space has doors, and expiries pass none. |
+| A repair reads a shared row | It has five inputs already, and every task would pay. |
+| Only forwarded traffic passes a gate | Old cells still apply late rows. That falsifies the leftovers, and lets repeated requests add edges outside the budget. |
+| **A cell that has been handed over sends each write to its gate and back** | A write costs up to three small tasks more during the hand-over. |
+
+There is a gate for each of the 4,096 places, so the round trip usually stays on one partition. The switch closes them all. Timers then retire, and later delete, 256 cells in a run, or a 2,048th of a larger map.
+
+## Letting runs overlap
+
+An edge of an upper cell may lie in a leaf of the next map, which is in an earlier tier. Nobody reads that map yet, so the gate holds such traffic. One joint run sends it on: at the switch,
+and whenever 10,000 relays wait. Upper cells are handed over last, so that few do. The switch's own run must be joint, since its rows must show in its answers.
+
+The loader orders the switch a few runs early, and the rules carry it out in the first run that the notice allows. From that run on, acknowledgements wait for the switch's run.
+
+## Figures
+
+Each row is one run, and each figure is the worst second's p99 in ms. These had 10 million edges, 8,000 updates and 3,000 lookups a second, and one node, on eight cores shared with other work.
+
+| At the switch | The service's cache | Freshness | Acknowledgements | Lookups |
+|---|---|--:|--:|--:|
+| Before | too small for both maps | 1,098 | 676 | 199 |
+| Gates | too small | 1,122 | 807 | 461 |
+| Gates, and ascents made during the fetch | too small | 737 | 432 | 211 |
+| Before | large enough | 696 | 565 | 9 |
+| Gates and ascents | large enough | 492 | 295 | 10 |
+
+We blamed the slow lookups on cold ascents. A profile showed misses instead: the fetch had stopped at three quarters of the cache. Warming the ascents has no gain of its own on record.
+
+`tools/release-under-load.sh` ran the main job on 50 million edges and 32 quiet cores. Both runs ended before their switch.
+
+| Step | Seconds | Those over a limit | Freshness | Acknowledgements | Lookups |
+|---|--:|--:|--:|--:|--:|
+| Build, before | 66 | 31 | 1,019 | 280 | 29 |
+| Build, with gates | 57 | 19 | 1,065 | 297 | 69 |
+| Hand-over, before | 56 | 8 | 737 | 212 | 37 |
+| Hand-over, with gates | 170 | 0 | 598 | 76 | 18 |
+
+Both failed on acknowledgements, with a p99 of 124 and 132 ms over the run. The nodes used 6.4 and 4.6 cores.
+
+## What remains
+
+- **The upload breaks the limits.** It is not paced, and it was not profiled.
+- Writes that come just after the switch's run began wait for that run, and are written again. They miss 100 ms.
+- The one joint run was not measured at two billion edges, where it should take freshness to about a second.
+- A map that is given up is still deleted in one run. The release that moves a space to tiers still retires in one, since such a map's gates may lie in earlier tiers than its cells.
