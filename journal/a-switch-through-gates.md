@@ -51,9 +51,28 @@ We blamed the slow lookups on cold ascents. A profile showed misses instead: the
 
 Both failed on acknowledgements, with a p99 of 124 and 132 ms over the run. The nodes used 6.4 and 4.6 cores.
 
+A second run with gates began its release sooner, and so took in the switch. It failed too, with 129 ms, but no request failed and all 24 checked answers were exact.
+The earlier rules' switch was not measured at this size. The map was served after 293 s, where they took 186.
+
+| Step | Seconds | Those over a limit | Freshness | Acknowledgements | Lookups |
+|---|--:|--:|--:|--:|--:|
+| The end of the build | 19 | 15 | 970 | 254 | 8 |
+| Fetch | 32 | 0 | 462 | 63 | 8 |
+| Hand-over | 166 | 0 | 602 | 79 | 8 |
+| Notice | 6 | 0 | 553 | 37 | 6 |
+| Switch | 4 | 1 | 630 | 387 | 5 |
+| Settling and retiring, in part | 43 | 0 | 483 | 74 | 7 |
+
+## Under kills
+
+Release 0.4.0 loaded 190,000 edges on three nodes: on 16 and on 64 partitions with tiers, and on 8 without. Two services took keyed traffic, and a tenth of the requests were repeated later.
+In three releases these rules were deployed during the earlier rules' hand-over. In 25 more a loader, a service or a node was to be killed near the switch; some of those kills came after the end.
+After each of the 28, every edge had its last acknowledged weight.
+
 ## What remains
 
 - **The upload breaks the limits.** It is not paced, and it was not profiled.
 - Writes that come just after the switch's run began wait for that run, and are written again. They miss 100 ms.
 - The one joint run was not measured at two billion edges, where it should take freshness to about a second.
+- The paced deletion was not measured under load.
 - A map that is given up is still deleted in one run. The release that moves a space to tiers still retires in one, since such a map's gates may lie in earlier tiers than its cells.
