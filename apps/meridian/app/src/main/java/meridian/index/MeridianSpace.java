@@ -12,6 +12,7 @@ import blackboard.program.Schema;
 import blackboard.wire.Digests;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.space.PartitionTable;
+import meridian.rules.Names;
 import java.util.HexFormat;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -110,6 +111,15 @@ public final class MeridianSpace {
 
   public static PartitionTable table(SpaceInfo spec) {
     return Layout.decode(spec.layout()).table(spec.partitions());
+  }
+
+  /** Tiers that were added in place may end within a place, before its cells of high numbers. */
+  public static boolean isInTierOfGate(long cell, PartitionTable table) {
+    return tierOf(Names.key(cell), table) == tierOf(Names.gateKey(cell), table);
+  }
+
+  private static int tierOf(long cellKey, PartitionTable table) {
+    return table.tierOf(table.ofRanged(cellKey, Names.KEY_END, PartitionTable.ACROSS_TIERS));
   }
 
   public static Program rules(SpaceInfo spec) {

@@ -213,7 +213,7 @@ class GatedSwitchTest {
   }
 
   @Test
-  void aLoaderThatKnowsNothingOfGatesHasJointRunsThroughout() {
+  void withoutTheLoadersWordAllRunsAreJointAndAllCellsRetireAtOnce() {
     release(
         atNotice(() -> {
           space.remove(Match.of(Overlap.class).at(Catalog.KEY));

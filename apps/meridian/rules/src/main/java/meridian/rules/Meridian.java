@@ -166,9 +166,9 @@ public final class Meridian implements Program {
     rules.table(FeedTime.class, numbers, _ -> Catalog.KEY, FeedTime::kind);
     rules.table(Outpost.class, numbers, _ -> Outpost.KEY, Outpost::id);
     rules.table(GrowthClaim.class, numbers, _ -> GrowthClaim.KEY, GrowthClaim::id);
-    // The rules of 0.4.0 would misread closure tables, shifts, stamps and packed rows. Those of
-    // version 1 know of no gates, so a replaced map's cells would forward traffic again.
-    rules.dataVersion(2);
+    // The rules of 0.4.0 would misread closure tables, shifts, stamps and packed rows. They know
+    // of no gates either, so a replaced map's cells would forward traffic again.
+    rules.dataVersion(1);
     return new Parts(releasing.building, changes);
   }
 

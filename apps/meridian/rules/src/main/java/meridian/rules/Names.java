@@ -49,7 +49,7 @@ public final class Names {
   }
 
   /** The key of a cell's {@linkplain Gates gate}, which is the first of its place. */
-  static long gateKey(long cell) {
+  public static long gateKey(long cell) {
     return key(placed(0, place(cell)));
   }
 

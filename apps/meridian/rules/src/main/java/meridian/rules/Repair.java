@@ -50,12 +50,12 @@ final class Repair {
       Consumer<Record> out,
       Room room) {
     // A service that has not heard of a release writes to the old map, which may even be deleted.
-    if (weights.exists()
-        ? weights.inPlace().outline().retired()
-        : changes.stream().allMatch(Change::isWritten)) {
+    if (!weights.exists() && changes.stream().allMatch(Change::isWritten)) {
       return 0;
     }
-    List<Change> admitted = Gates.admit(changes, weights.inPlace().outline().nextMap(), out);
+    Weights outline = weights.inPlace().outline();
+    List<Change> admitted =
+        outline.retired() ? List.of() : Gates.admit(changes, outline.nextMap(), out);
     if (admitted.isEmpty()) {
       return 0;
     }

@@ -1,6 +1,7 @@
 package meridian.index.build;
 
 import blackboard.wire.space.PartitionTable;
+import meridian.index.MeridianSpace;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -135,7 +136,9 @@ final class Dealer {
   private int place(int partition, long count) {
     int first = firstPlaces[partition];
     int end = firstPlaces[partition + 1];
-    return first + (int) (count * GOLDEN % 1 * (end - first));
+    int place = first + (int) (count * GOLDEN % 1 * (end - first));
+    long highest = Names.placed(Names.cell(Names.MAX_CELLS - 1, Names.MAX_LEVEL), place);
+    return MeridianSpace.isInTierOfGate(highest, table) ? place : place - 1;
   }
 
   private long bytes(CellTree tree) {

@@ -70,7 +70,6 @@ public final class Release {
   private static final Duration WAIT = Duration.ofMinutes(2);
   private static final int BEAT_SECONDS = 20;
   private static final int ROSTER_PART = 20_000;
-  private static final int MOST_SWITCHES = 100;
 
   /** Few, so that the served map's runs stay short. */
   private static final int BATCHES_IN_FLIGHT = 4;
@@ -149,7 +148,7 @@ public final class Release {
       int end = numbers.firstCell(plan.cellCount(), keptMaps(before)) + plan.cellCount();
       // An earlier release's rules would misread the new map, or could not store it.
       settings.deployRules();
-      if (settings.hasTiersAlready()) {
+      if (settings.mayOverlap(space, before.served())) {
         space.write(new Overlap(Catalog.KEY, loader));
       }
       space.write(new Steer(new Steer.Begin(wanted, loader, end), turn));
@@ -400,38 +399,19 @@ public final class Release {
     space.write(new Steer(new Steer.Notice(map)));
     progress.accept("switching");
     boolean inTiers = plan.partitions().shares().size() > 1;
-    long orderedAtOriginChanges = -1;
-    int attempts = 0;
-    State state = state();
-    while (!hasSwitched(state)) {
-      Releases releases = state.releases();
-      Releases.Next building = releases.building(map).orElseThrow(Release::superseded);
-      boolean orderStands =
-          orderedAtOriginChanges == releases.originChanges()
-              && state.run() < building.earliestRun();
-      if (orderStands || !releases.isSwitchDue(state.run())) {
-        state = stateAfter(space.write(Steer.NOTHING).version());
-        continue;
-      }
-      if (++attempts > MOST_SWITCHES) {
-        throw new BadInputException(
-            "origins kept changing, so the old map is still served; load again when they rest");
-      }
-      if (origins.catchUp(next, permit)) {
-        refuseIfFailed(catalog);
-        orderedAtOriginChanges = releases.originChanges();
-        space.write(new Switch(catalog, orderedAtOriginChanges, inTiers));
-      }
-      state = state();
-    }
+    State state =
+        new SwitchOrders(
+                map,
+                () -> stateAfter(space.write(Steer.NOTHING).version()),
+                () -> origins.catchUp(next, permit),
+                originChanges -> {
+                  refuseIfFailed(catalog);
+                  space.write(new Switch(catalog, originChanges, inTiers));
+                })
+            .carryOut();
     long run =
         state.releases().retirement(old.map()).map(Releases.Retired::lastRun).orElse(state.run());
     progress.accept("the new map is served from run " + run);
-  }
-
-  /** A later release may have retired the new map already. */
-  private boolean hasSwitched(State state) {
-    return state.served().map() == map || state.releases().retirement(map).isPresent();
   }
 
   /** Throws unless this load is still the one that builds. */

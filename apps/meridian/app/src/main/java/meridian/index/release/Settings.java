@@ -4,6 +4,9 @@ import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.SpaceInfo;
 import blackboard.wire.space.PartitionTable;
+import blackboard.client.Match;
+import blackboard.client.Space;
+import meridian.rules.Roster;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -66,8 +69,18 @@ public final class Settings {
         : MeridianSpace.table(spec);
   }
 
-  boolean hasTiersAlready() {
-    return MeridianSpace.hasTiers(spec);
+  /**
+   * Whether runs may overlap while a map is handed over. Where tiers were added in place, 0.4.0 may
+   * have dealt a cell to a later one than its gate's.
+   */
+  boolean mayOverlap(Space space, Catalog served) {
+    PartitionTable table = MeridianSpace.table(spec);
+    return MeridianSpace.hasTiers(spec)
+        && (!table.inPlace()
+            || space
+                .scan(Match.of(Roster.class).at(served.map()))
+                .flatMapToLong(part -> Arrays.stream(part.cells()))
+                .allMatch(cell -> MeridianSpace.isInTierOfGate(cell, table)));
   }
 
   private boolean addsDoors() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.space.PartitionTable;
+import meridian.rules.MeridianInPlace;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -52,6 +53,14 @@ class DealerTest {
     checkTiers(Schema.of(new TieredMeridian(), null), loadedOn, restoredOn);
     checkTiers(Schema.of(new TallMeridian(), null), loadedOn, restoredOn);
     checkTiers(Schema.of(new TallMeridianWithDoors(), null), loadedOn, restoredOn);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 12, 100})
+  void cellsOfHighNumbersKeepToTiersThatWereAddedInPlace(int partitions) {
+    cellCount = Names.MAX_CELLS - 5000;
+    Schema before = Schema.of(new Meridian(), null);
+    checkTiers(Schema.of(new MeridianInPlace(), before.layout()), partitions, partitions);
   }
 
   @ParameterizedTest
