@@ -8,6 +8,8 @@ import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
+import meridian.rules.IncidentReport;
+import java.util.stream.LongStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,20 +46,23 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Releases of one road, whose two maps have their upper cells at different vertices. */
+/**
+ * Releases of one road. Each map extends it by another length, and so has its upper cells at other
+ * vertices. The tests share a space, since a deploy costs more than a release.
+ */
 @Timeout(180)
 class GatedSwitchTest {
   private static final Duration WAIT = Duration.ofSeconds(60);
   private static final String NAME = "gated";
   private static final long CACHE_BYTES = 32 << 20;
   private static final int WIDTH = 6;
-  private static final int VERTICES = 260 * WIDTH;
+  private static final int VERTICES = 40 * WIDTH;
 
   private static Embedded node;
+  private static Space space;
 
-  private Space space;
   private Mirror mirror;
-  private Catalog first;
+  private Catalog old;
 
   /** Stands for the death of a loader, which cleans nothing up. */
   private static final class Killed extends Error {
@@ -67,6 +72,8 @@ class GatedSwitchTest {
   @BeforeAll
   static void startNode() {
     node = Embedded.start();
+    load(VERTICES, _ -> {});
+    space = MeridianSpace.open(node.client(), node.client().find(NAME).orElseThrow());
   }
 
   @AfterAll
@@ -75,17 +82,15 @@ class GatedSwitchTest {
   }
 
   @BeforeEach
-  void loadFirstMap() {
-    load(new CellTree.Sizes(4, 2, 800), _ -> {});
-    space = MeridianSpace.open(node.client(), node.client().find(NAME).orElseThrow());
+  void openMirror() {
     mirror = space.mirror(CACHE_BYTES, RoadIndex.TABLES);
-    first = fresh().catalog();
+    old = fresh().catalog();
+    space.write(everyEdge(TrafficRow.RESET));
   }
 
   @AfterEach
-  void dropSpace() {
+  void closeMirror() {
     mirror.close();
-    node.client().drop(NAME);
   }
 
   @Test
@@ -94,7 +99,8 @@ class GatedSwitchTest {
     space.write(everyEdge(3));
 
     // Without their roster, nothing reaches the old cells to retire them.
-    release(atNotice(() -> space.remove(Match.of(Roster.class).at(0L))));
+    var roster = Match.of(Roster.class).at(old.map());
+    release(atNotice(() -> space.readAll(roster).forEach(it -> space.remove(roster, it.part()))));
     List<int[]> atSwitch = oldCells().stream().map(Weights::edges).toList();
     space.write(late);
 
@@ -107,7 +113,9 @@ class GatedSwitchTest {
 
   @Test
   void anOldMapIsRetiredAndDeletedAFewCellsInEachRun() {
-    int perRun = Dismantler.cellsPerRun(first);
+    load(260 * WIDTH, _ -> {});
+    old = fresh().catalog();
+    int perRun = Dismantler.cellsPerRun(old);
     long[] keys = oldCells().stream().mapToLong(row -> Names.key(row.cell())).toArray();
     assertThat(keys).hasSizeGreaterThan(2 * perRun);
     List<Remains> early = new ArrayList<>();
@@ -122,15 +130,15 @@ class GatedSwitchTest {
     node.advance(Duration.ofSeconds(30));
     assertThat(oldCells()).hasSameSizeAs(keys).allMatch(Weights::retired);
 
-    long run = space.write(new Steer(new Steer.Forget(0))).version();
+    long run = space.write(new Steer(new Steer.Forget(old.map()))).version();
     Remains remains = remains(keys, run);
     assertThat(keys.length - remains.cells())
         .isLessThanOrEqualTo(perRun * (remains.run() - run + 1));
     assertThat(remains.hasCatalog() || remains.cells() == 0).isTrue();
     node.advance(Duration.ofSeconds(30));
     assertThat(oldCells()).isEmpty();
-    assertThat(space.readAll(Match.of(Catalog.class))).noneMatch(one -> one.map() == 0);
-    assertThat(space.readAll(Match.of(Roster.class))).noneMatch(one -> one.map() == 0);
+    assertThat(space.readAll(Match.of(Catalog.class))).noneMatch(one -> one.map() == old.map());
+    assertThat(space.readAll(Match.of(Roster.class))).noneMatch(one -> one.map() == old.map());
   }
 
   @Test
@@ -172,7 +180,7 @@ class GatedSwitchTest {
           mirror
               .fresh(WAIT)
               .join()
-              .compute(view -> RoadIndex.ofSpare(view, 0).traffic(rows))
+              .compute(view -> RoadIndex.ofSpare(view, old.map()).traffic(rows))
               .join();
       runsOfWrites.add(batch.runOfEachRow(space.write(batch.tuples()).versions()));
     } while (!wasDone);
@@ -193,6 +201,23 @@ class GatedSwitchTest {
   }
 
   @Test
+  void anIncidentThatWaitedAtTheGatesEndsInTheNewMap() {
+    space.write(everyEdge(3));
+    long[] ends =
+        rows(1).stream().flatMapToLong(row -> LongStream.of(row.from(), row.to())).toArray();
+    release(
+        atNotice(() -> {
+          space.write(fresh().rows(_ -> true).incident(1, "flood", ends, 0).tuples());
+          assertThat(held()).isPositive();
+        }));
+    assertThat(traffic(fresh())).containsAll(rows(TrafficRow.CLOSED));
+
+    space.write(IncidentReport.ending(fresh().catalog().map(), 1));
+
+    assertEveryEdgeWeighs(3);
+  }
+
+  @Test
   void theGatesKeepNothingForAMapWhoseLoaderHasDied() {
     Runnable death =
         () -> {
@@ -203,7 +228,7 @@ class GatedSwitchTest {
     assertThat(held()).isPositive();
 
     // The next map is at work in the run that deletes it.
-    Releases.Next next = space.read(Match.of(Releases.class)).orElseThrow().next().orElseThrow();
+    Releases.Next next = nextMap();
     List<Record> tuples = new ArrayList<>(everyEdge(4));
     tuples.add(new Steer(new Steer.Lapse(next.map(), next.beats())));
     space.write(tuples);
@@ -229,10 +254,10 @@ class GatedSwitchTest {
 
   @Test
   void aMapIsFetchedWithRestsOnlyWhileAnotherIsServed() {
-    assertThat(restsWhileFetching(first)).isEmpty();
+    assertThat(restsWhileFetching(old)).isEmpty();
     release(
         atNotice(() -> {
-          Catalog next = space.read(Match.of(Catalog.class).at(Catalog.spareKey(1))).orElseThrow();
+          Catalog next = space.read(Match.of(Catalog.class).at(Catalog.spareKey(nextMap().map()))).orElseThrow();
           // It cannot ask for a cell before it has the parent.
           assertThat(restsWhileFetching(next))
               .hasSizeGreaterThan(Names.level(next.root()))
@@ -270,23 +295,27 @@ class GatedSwitchTest {
                   view.version(),
                   cells.size(),
                   cells.stream().filter(Weights::retired).count(),
-                  view.get(Catalog.class, Catalog.spareKey(0)) != null);
+                  view.get(Catalog.class, Catalog.spareKey(old.map())) != null);
             }))
         .join();
   }
 
   private long switchRun() {
-    return space.read(Match.of(Releases.class)).orElseThrow().retired().getFirst().lastRun();
+    return space.read(Match.of(Releases.class)).orElseThrow().retired().getLast().lastRun();
+  }
+
+  private static Releases.Next nextMap() {
+    return space.read(Match.of(Releases.class)).orElseThrow().next().orElseThrow();
   }
 
   private void release(Consumer<String> progress) {
-    load(new CellTree.Sizes(60, 3, 800), progress);
+    load(old.vertexCount() == VERTICES ? VERTICES + 7 * WIDTH : VERTICES, progress);
   }
 
-  private void load(CellTree.Sizes sizes, Consumer<String> progress) {
-    var edges = new EdgeList(2 * VERTICES);
-    rows(1).forEach(row -> edges.add((int) row.from() - 1, (int) row.to() - 1, 1));
-    var parts = StoredParts.of(edges.toGraph(VERTICES), 16, Columns.TEMPORARY);
+  private static void load(int vertices, Consumer<String> progress) {
+    var edges = new EdgeList(2 * vertices);
+    rows(vertices, 1).forEach(row -> edges.add((int) row.from() - 1, (int) row.to() - 1, 1));
+    var parts = StoredParts.of(edges.toGraph(vertices), 16, Columns.TEMPORARY);
     var job =
         new Loader.Job(
             parts,
@@ -296,7 +325,7 @@ class GatedSwitchTest {
             Share.ALL,
             Columns.TEMPORARY,
             Optional.of(true));
-    new Loader(node.client(), NAME, Deployment.withPartitions(6), progress).load(job, sizes);
+    new Loader(node.client(), NAME, Deployment.withPartitions(6), progress).load(job, new CellTree.Sizes(4, 2, 800));
   }
 
   private static Consumer<String> atNotice(Runnable action) {
@@ -307,14 +336,18 @@ class GatedSwitchTest {
     };
   }
 
-  /** The road has several lanes, so that its cuts have edges of their own. */
   private static List<TrafficRow> rows(int weight) {
+    return rows(VERTICES, weight);
+  }
+
+  /** The road has several lanes, so that its cuts have edges of their own. */
+  private static List<TrafficRow> rows(int vertices, int weight) {
     List<TrafficRow> rows = new ArrayList<>();
-    for (long id = 1; id <= VERTICES; id++) {
+    for (long id = 1; id <= vertices; id++) {
       if (id % WIDTH != 0) {
         rows.add(new TrafficRow(id, id + 1, weight));
       }
-      if (id + WIDTH <= VERTICES) {
+      if (id + WIDTH <= vertices) {
         rows.add(new TrafficRow(id, id + WIDTH, weight));
       }
     }
@@ -353,6 +386,6 @@ class GatedSwitchTest {
   }
 
   private List<Weights> oldCells() {
-    return space.scan(Match.of(Weights.class)).filter(row -> first.has(row.cell())).toList();
+    return space.scan(Match.of(Weights.class)).filter(row -> old.has(row.cell())).toList();
   }
 }
