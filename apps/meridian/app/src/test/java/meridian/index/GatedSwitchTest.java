@@ -8,8 +8,6 @@ import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
-import meridian.rules.IncidentReport;
-import java.util.stream.LongStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import meridian.graph.Columns;
 import meridian.graph.EdgeList;
 import meridian.graph.StoredParts;
@@ -32,6 +31,7 @@ import meridian.rules.Catalog;
 import meridian.rules.Dismantler;
 import meridian.rules.Flush;
 import meridian.rules.Gates;
+import meridian.rules.IncidentReport;
 import meridian.rules.Names;
 import meridian.rules.Overlap;
 import meridian.rules.Releases;
@@ -241,6 +241,8 @@ class GatedSwitchTest {
   void withoutTheLoadersWordAllRunsAreJointAndAllCellsRetireAtOnce() {
     release(
         atNotice(() -> {
+          space.write(everyEdge(2));
+          assertThat(held()).isPositive();
           space.remove(Match.of(Overlap.class).at(Catalog.KEY));
           space.write(Steer.NOTHING);
           assertThat(space.count(Match.of(Releasing.Building.class))).isOne();
@@ -257,7 +259,10 @@ class GatedSwitchTest {
     assertThat(restsWhileFetching(old)).isEmpty();
     release(
         atNotice(() -> {
-          Catalog next = space.read(Match.of(Catalog.class).at(Catalog.spareKey(nextMap().map()))).orElseThrow();
+          Catalog next =
+              space
+                  .read(Match.of(Catalog.class).at(Catalog.spareKey(nextMap().map())))
+                  .orElseThrow();
           // It cannot ask for a cell before it has the parent.
           assertThat(restsWhileFetching(next))
               .hasSizeGreaterThan(Names.level(next.root()))
@@ -325,7 +330,8 @@ class GatedSwitchTest {
             Share.ALL,
             Columns.TEMPORARY,
             Optional.of(true));
-    new Loader(node.client(), NAME, Deployment.withPartitions(6), progress).load(job, new CellTree.Sizes(4, 2, 800));
+    new Loader(node.client(), NAME, Deployment.withPartitions(6), progress)
+        .load(job, new CellTree.Sizes(4, 2, 800));
   }
 
   private static Consumer<String> atNotice(Runnable action) {

@@ -1,12 +1,12 @@
 package meridian.index.build;
 
 import blackboard.wire.space.PartitionTable;
-import meridian.index.MeridianSpace;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import meridian.index.MeridianSpace;
 import meridian.rules.Names;
 import meridian.rules.TieredMeridian;
 

@@ -2,11 +2,10 @@ package meridian.index.release;
 
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
-import blackboard.client.SpaceInfo;
-import blackboard.wire.space.PartitionTable;
 import blackboard.client.Match;
 import blackboard.client.Space;
-import meridian.rules.Roster;
+import blackboard.client.SpaceInfo;
+import blackboard.wire.space.PartitionTable;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -18,6 +17,7 @@ import meridian.rules.MeridianInPlace;
 import meridian.rules.MeridianInPlaceWithDoors;
 import meridian.rules.MeridianWithDoors;
 import meridian.rules.Names;
+import meridian.rules.Roster;
 import meridian.rules.TieredMeridian;
 
 /**

@@ -1,9 +1,9 @@
 package meridian.index.release;
 
-import meridian.graph.BadInputException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import meridian.graph.BadInputException;
 import meridian.rules.Releases;
 
 /**
