@@ -69,6 +69,18 @@ Release 0.4.0 loaded 190,000 edges on three nodes: on 16 and on 64 partitions wi
 In three releases these rules were deployed during the earlier rules' hand-over. In 25 more a loader, a service or a node was to be killed near the switch; some of those kills came after the end.
 After each of the 28, every edge had its last acknowledged weight.
 
+## What a second reading found
+
+- **An origin could be lost.** An order now stands for some runs. If the switch came later than the notice allowed, the loader copied the origins again before it repeated the order.
+  Had the switch come just before that copy, it would have undone what users had defined since. The loader now copies only once a change of origins has voided all its orders.
+  This was found by reading, and was not shown on real processes.
+- **A cell could lie in a later tier than its gate.** Tiers that are added in place may end within a place, and the dealer judged a place by its first key. On 12 partitions it takes
+  cell numbers in the millions, which come after some dozens of large releases, or after an accepted loss. The dealer of 0.4.0 has the same fault, but gates would have made each later hand-over fail.
+  The dealer now avoids such places, and a map that has such a cell is released in joint runs.
+
+We broke the gates on purpose in six ways: not closing them, not sending writes through them, dropping held incidents, not telling them of an abandoned map, emptying them in reverse, and letting a write in a joint run
+overtake what they hold. The tests missed only the last, and now catch it.
+
 ## What remains
 
 - **The upload breaks the limits.** It is not paced, and it was not profiled.
