@@ -12,11 +12,13 @@ import traceback
 import commands
 from loads.ballots import Ballots
 from loads.bank import Bank
+from loads.books import Books
 from loads.cascade import Cascade
 from loads.dials import Dials
 from loads.java import Java
-from loads.jobs import Jobs, JobsInRuns
+from loads.jobs import Jobs, JobsInOrder, JobsInRuns, JobsWithRetries
 from loads.latecomers import Latecomers
+from loads.leavers import Leavers
 from loads.monitor import Monitor
 from loads.movers import Movers
 from loads.parcels import Parcels
@@ -31,15 +33,17 @@ from loads.shapes import Diners, Rides, Words
 from loads.silent import Silent, SilentInRuns
 from loads.tickets import Tickets
 from loads.tills import Tills
+from loads.town import Town
 from loads.upgrades import Upgrades
 from loads.waits import Shop, Tellers
 from record import Recorder, now
 
 WORKLOADS = [Bank, Dials, Diners, Jobs, Lookups, Monitor, Parcels, Pots, Relay, Rides]
 WORKLOADS += [Releases, Roads, Rush, Shop, Tellers, Upgrades, Words]
-# These need this release, so they wait for it where an earlier one starts the cluster.
-CURRENT = [Ballots, Cascade, Java, JobsInRuns, Restores, Silent, SilentInRuns, Tickets, Tills]
-CURRENT += [Latecomers, Movers, Quitters]
+WORKLOADS += [Ballots, Cascade, Java, JobsInRuns, Restores, Silent, SilentInRuns, Tickets, Tills]
+WORKLOADS += [Movers, Quitters, Town]
+# These need this release, so they wait for the upgrade's end where an earlier one begins.
+CURRENT = [Books, JobsInOrder, JobsWithRetries, Latecomers, Leavers]
 WORKLOADS += CURRENT
 
 

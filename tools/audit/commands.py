@@ -14,7 +14,7 @@ exec "$JAVA_HOME/bin/java" -Xms64m -XX:+UseSerialGC --enable-native-access=ALL-U
 
 
 def is_current(options):
-    """Whether the cluster runs this release yet."""
+    """Whether the cluster began on this release, or its upgrade has been finalized."""
     return options.release == HOME or (options.record / "upgraded").exists()
 
 

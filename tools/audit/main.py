@@ -35,7 +35,7 @@ def parse():
         type=Path,
         default=commands.HOME,
         metavar="DIR",
-        help="an earlier release, which runs the nodes and loads the graphs until it is replaced",
+        help="the release before this one, on which the cluster begins and from which it rolls",
     )
 
     parser = argparse.ArgumentParser(prog="audit/run", description=__doc__, parents=[load])

@@ -6,7 +6,7 @@ from functools import partial
 import record as records
 from checks import bank, chains, dials, jobs, operations, outages, parcels, pots, rates, relay
 from checks import ballots, cascade, releases, replies, restores, roads, rush, shapes, tickets
-from checks import latecomers, movers, pasts, quitters, tills, waits
+from checks import books, latecomers, movers, pasts, quitters, tills, town, waits
 
 SHOWN = 5
 
@@ -14,7 +14,7 @@ SHOWN = 5
 def checkers(folder):
     """Each takes a record and gives some verdicts."""
     plain = bank, relay, dials, parcels, jobs, shapes, waits, pots, chains, outages, replies
-    plain += ballots, cascade, restores, tickets, tills, quitters, movers, latecomers
+    plain += ballots, cascade, restores, tickets, tills, quitters, movers, latecomers, books, town
     graphs = [partial(module.check, folder=folder) for module in (roads, rush, releases)]
     return (
         [module.check for module in plain]

@@ -5,7 +5,9 @@ sample-record.zip holds the record of `audit/run --minutes 0 --edges 3000 --rate
 drained_returns --keep DIR`. The ballots, the silent takers, the probes of cuts and the release
 without a file come from a second such run, with lose_two_of_five and cut_clients too. The takes
 that are given up, the moves, outrun_follower, earlier_folder and rebuild come from a third.
-The latecomers come from a run of their own, beside a node that was cut off.
+The latecomers come from a run of their own, beside a node that was cut off. The town, the books,
+the killed takers, the jobs in order and with retries, and the old pages come from a run with
+cut_pairs, and the lone updates from another.
 To keep the test quick, it lacks most of the reads that are judged one by one.
 Make it again if the record's form changes.
 """
@@ -24,7 +26,7 @@ import record as records
 import report
 from checks.quitters import left_by
 from checks.tickets import is_in_a_fault
-from checks.verdict import answered, ids, received, scanned, sent
+from checks.verdict import Record, answered, ids, received, scanned, sent
 
 DOCTORS = []
 WORKERS = 4
@@ -323,7 +325,12 @@ def lookups_are_slow_between_faults(record):
 @breaks("few-tasks")
 def an_update_touches_every_cell(record):
     for update in record["rush.alone"]:
-        update["after"][0][1] += 4
+        update["after"]["repair cell"] += 4
+
+
+@breaks("few-tasks")
+def an_update_opens_every_door(record: Record) -> None:
+    record["rush.alone"][0]["after"]["open door"] += 11
 
 
 @breaks("query")
@@ -495,7 +502,7 @@ def the_new_map_answers_before_its_release(record):
     release["before"] = release["after"] = 2**62
 
 
-@breaks("release-exact")
+@breaks("release-pages")
 def a_cursor_goes_on_in_the_next_map(record):
     route = answered(record["map.route"])[-1]
     record["map.old_page"].append(route | {"run": route["got"]["run"] - 1})
@@ -612,6 +619,130 @@ def a_write_goes_to_another_space(record):
 @breaks("rebuilt")
 def a_scan_goes_on_in_the_new_cluster(record):
     record["rebuilt"][0]["paged"] = 200
+
+
+@breaks("exited-taker")
+def a_dead_client_takes(record: Record) -> None:
+    record["leaver.round"][0]["taken"].pop()
+
+
+@breaks("ordered-lease-once")
+def a_job_in_order_is_lost(record: Record) -> None:
+    record["ordered-job.done"][0]["tuples"].pop()
+
+
+@breaks("ordered-lease-alone")
+def a_job_in_order_is_refused_in_time(record: Record) -> None:
+    for event in record["ordered-job.complete"]:
+        event["status"] = 404
+
+
+@breaks("lease-order")
+def a_job_overtakes_an_older_one(record: Record) -> None:
+    adds = record["ordered-job.add"]
+    adds[5], adds[6] = adds[6], adds[5]
+
+
+@breaks("retried-lease-once")
+def a_job_is_done_and_also_given_up(record: Record) -> None:
+    record["retried-job.failed"][0]["tuples"].append(scanned(record["retried-job.done"])[0])
+
+
+@breaks("retried-lease-once")
+def a_job_is_given_up_twice(record: Record) -> None:
+    record["retried-job.failed"] *= 2
+
+
+@breaks("retried-lease-alone")
+def a_job_with_retries_is_refused_in_time(record: Record) -> None:
+    for event in record["retried-job.complete"]:
+        event["status"] = 404
+
+
+def attempts(record: Record, number: int) -> list[dict]:
+    leases = with_tuples(record["retried-job.lease"])
+    return [lease for lease in leases if lease["got"]["deliveries"] == [number]]
+
+
+@breaks("retries")
+def a_job_is_given_up_early(record: Record) -> None:
+    job, *_ = {*ids(received(attempts(record, 1)))} - {*ids(received(attempts(record, 2)))}
+    record["retried-job.failed"][0]["tuples"].append({"id": job})
+
+
+@breaks("retries")
+def a_new_leader_forgets_an_attempt(record: Record) -> None:
+    attempts(record, 2)[0]["got"]["deliveries"] = [1]
+
+
+@breaks("retries")
+def a_job_comes_back_without_a_pause(record: Record) -> None:
+    released = {event["job"]: event["begin"] for event in record["retried-job.release"][::-1]}
+    for lease in attempts(record, 2):
+        lease["end"] = released.get(lease["got"]["tuples"][0]["id"], lease["end"]) + 0.1
+
+
+@breaks("index")
+def an_index_lacks_a_row(record: Record) -> None:
+    record["book.round"][-1]["of_colour"].pop()
+
+
+@breaks("index")
+def an_index_keeps_a_stale_entry(record: Record) -> None:
+    record["book.round"][-1]["count"] += 1
+
+
+@breaks("index")
+def pages_are_out_of_order(record: Record) -> None:
+    record["book.round"][-1]["in_range"].reverse()
+
+
+@breaks("index")
+def an_index_lags_its_snapshot(record: Record) -> None:
+    record["book.query"][-1]["got"]["answer"]["keyed"][0]["pages"] += 1
+
+
+@breaks("expiry")
+def a_speed_expires_early(record: Record) -> None:
+    for write in record["town.speeds"]:
+        write["ttl"] = write["ttl"] and write["ttl"] + 5
+
+
+@breaks("expiry")
+def a_speed_never_expires(record: Record) -> None:
+    for write in record["town.speeds"]:
+        write["ttl"] = write["ttl"] or 1
+
+
+@breaks("expiry")
+def an_older_reading_applies(record: Record) -> None:
+    for write in record["town.speeds"]:
+        write["observed_at"] = write["observed_at"] and 2**32 - write["observed_at"]
+
+
+@breaks("incidents")
+def an_incident_never_ends(record: Record) -> None:
+    for write in record["town.incident"]:
+        write["ttl"] = write["ttl"] or 1
+
+
+@breaks("incidents")
+def an_incident_closes_nothing(record: Record) -> None:
+    named = [edge for write in record["town.incident"] for edge in write["edges"]]
+    listed = record["town.changes"][-1]["got"]
+    listed["rows"] = [row for row in listed["rows"] if row[:2] not in named]
+
+
+@breaks("positions")
+def a_trip_is_a_hundredth_too_long(record: Record) -> None:
+    for trip in record["town.trip"]:
+        trip["got"]["time"] = trip["got"]["time"] and trip["got"]["time"] * 1.01
+
+
+@breaks("positions")
+def a_closure_moves_a_position(record: Record) -> None:
+    snaps = (trip["got"]["from_snap"] for trip in record["town.trip"])
+    next(snap for snap in snaps if snap.get("closed"))["position"][0] += 0.0001
 
 
 class Copy(dict):

@@ -11,6 +11,9 @@ WRITES += [
     "cascade.write",
     "ticket.write",
     "ballot.vote",
+    "book.write",
+    "town.speeds",
+    "town.incident",
 ]
 # The manual's longest wait for a silent peer is four times 1.2 s.
 NOTICE_SECONDS = 5

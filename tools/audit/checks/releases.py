@@ -20,20 +20,23 @@ def check(record, folder):
         exact.saw("releases", len(releases))
         exact.saw("without a file, to tiers", len(record["map.reread"]))
         exact.note("attempts killed or failed", sum(len(r["attempts"]) - 1 for r in releases))
-        pages(exact, record["map.old_page"])
         roads.freshness(fresh, roads.acknowledged(record, "map"), answers)
         for asked in record["map.dropped"]:
             fresh.require(asked["status"] != 200, f"a removed origin was answered: {asked}")
         roads.final_state(kept, folder / MAPS[len(releases) % 2], rows, record, "map")
-    return [exact, fresh, kept]
+    return [exact, fresh, kept, pages(record["map.old_page"])]
 
 
-def pages(verdict, later_pages):
-    """After a release, a cursor leads to a page of its own run or to none."""
+def pages(later_pages):
+    verdict = Verdict(
+        "release-pages", "after a release, a cursor goes on in its own run or expires"
+    )
     for page in answered(later_pages):
         run = page["got"]["run"]
         verdict.require(run == page["run"], f"{page['path']} went on in the next map, at {run}")
-    verdict.note("cursors that expired", sum(page["status"] == 404 for page in later_pages))
+    verdict.saw("cursors that expired", sum(page["status"] == 404 for page in later_pages))
+    verdict.note("that went on", len(answered(later_pages)))
+    return verdict
 
 
 def switches(verdict, runs, wrong, releases):

@@ -18,17 +18,12 @@ def check(record):
 def repeats(record, calls):
     verdict = Verdict("same-key", "a call repeated under its key, anywhere, gets the first reply")
     firsts = {call["key"]: call for call in calls if call.get("key") and call["op"] not in REUSES}
-    upgrades = [fault for fault in record["fault"] if fault["name"] == "new_release"]
     for repeat in record["repeat"]:
         first = firsts[repeat["key"]]
         difference = (
             f"{first['path']} got {first['got']}, and {repeat['got']} at {repeat['end']:.3f}"
         )
-        got = repeat["got"]
-        # A new release may add fields to the reply, and must keep those that it had.
-        if any(first["begin"] < f["end"] and f["begin"] < repeat["end"] for f in upgrades):
-            got = {field: got[field] for field in got if field in first["got"]}
-        verdict.require(got == first["got"], difference)
+        verdict.require(repeat["got"] == first["got"], difference)
     verdict.saw("repeats after success", len(record["repeat"]))
     ages = [repeat["end"] - firsts[repeat["key"]]["begin"] for repeat in record["repeat"]]
     verdict.saw("seconds until the latest", int(max(ages, default=0)))

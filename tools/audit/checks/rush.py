@@ -59,12 +59,16 @@ def check(record, folder):
 
 
 def check_cost(record):
-    verdict = Verdict("few-tasks", "an update costs at most one task for each level of cells")
+    verdict = Verdict("few-tasks", "an update costs at most one task at its door, and one a level")
     for status in record["rush.status"]:
         levels = 1 + next(n for n in itertools.count() if 256 * 8**n >= status["got"]["vertices"])
         for update in record["rush.alone"]:
-            pairs = zip(update["before"], update["after"])
-            tasks = sum(after[1] - before[1] for before, after in pairs)
+            fired = {
+                rule: update["after"][rule] - update["before"][rule] for rule in update["after"]
+            }
+            doors = fired.pop("open door")
+            tasks = sum(fired.values())
+            verdict.require(doors <= 1, f"{doors} tasks at doors")
             verdict.require(0 <= tasks <= levels, f"{tasks} tasks for {levels} levels")
             verdict.saw("lone updates", 1)
             verdict.saw("their tasks", tasks)

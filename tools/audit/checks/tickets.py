@@ -1,6 +1,6 @@
 """In a space with runs, a take gets just what the writes before it have left."""
 
-from checks.verdict import Verdict
+from checks.verdict import Record, Verdict, ids
 
 
 def check(record):
@@ -20,7 +20,7 @@ def check(record):
         unheard += hidden and not is_whole(played)
     left.note("rounds in all", len(record["ticket.left"]))
     left.note("in which a fault hid the hang-up", unheard)
-    return [fresh, left, silent(record)]
+    return [fresh, left, silent(record), exited(record)]
 
 
 def silent(record):
@@ -35,6 +35,17 @@ def silent(record):
         unheard += not stayed
     verdict.note("rounds in all", len(record["silent.round"]))
     verdict.note("in which a fault hid the silence", unheard)
+    return verdict
+
+
+def exited(record: Record) -> Verdict:
+    verdict = Verdict("exited-taker", "a taker that was killed gets no tuple that is written later")
+    for played in record["leaver.round"]:
+        killed = f"tickets after the kill at {played['begin']:.3f}"
+        verdict.same(ids(played["due"]), ids(played["taken"]), killed)
+        verdict.saw("takers killed", played["took"])
+        verdict.saw("of them in a fault", is_in_a_fault(record, played))
+        verdict.saw("their waiting takes", len(played["due"]))
     return verdict
 
 

@@ -4,6 +4,8 @@ from bisect import bisect_left
 from collections import Counter
 from itertools import accumulate
 
+Record = dict[str, list[dict]]
+
 
 class Verdict:
     def __init__(self, name, promise):

@@ -8,14 +8,18 @@ from loads.space import SpaceLoad, until
 
 LEASE_MS = 1000
 WORKERS = 6
+ATTEMPTS, FIRST_PAUSE_MS = 3, 300
+JOB_BAG = "rules.bag(Job.class, ids, Job::id)"
 
 
 class Jobs(SpaceLoad):
     name, prefix = "jobs", "job"
     program = "examples/Jobs.java"
+    adding_pause = 0.2
+    habits = ("finish",) * 12 + ("dawdle", "renew", "release", "vanish")
 
     def steps(self):
-        return [(self.add, 0.2)] + [(self.work, 0.01)] * WORKERS
+        return [(self.add, self.adding_pause)] + [(self.work, 0.01)] * WORKERS
 
     def add(self):
         ids = [next(self.ids) for _ in range(3)]
@@ -23,12 +27,12 @@ class Jobs(SpaceLoad):
             f"{self.prefix}.add", "Job", [{"id": n, "batch": f"b{n % 3}", "text": "é"} for n in ids]
         )
 
-    def work(self, habits=("finish",) * 12 + ("dawdle", "renew", "release", "vanish")):
+    def work(self, habits=None):
         path = f"{self.space}/tuples/Job/lease?lease_ms={LEASE_MS}&wait_ms=300"
         got = self.caller.keyed(f"{self.prefix}.lease", "POST", path, lease_ms=LEASE_MS)["got"]
         if not got["tuples"]:
             return
-        job, lease, habit = got["tuples"][0], got["lease"], random.choice(habits)
+        job, lease, habit = got["tuples"][0], got["lease"], random.choice(habits or self.habits)
 
         def settle(verb, query="", sent=None, **notes):
             path = f"{self.space}/leases/{lease}/{verb}{query}"
@@ -49,12 +53,15 @@ class Jobs(SpaceLoad):
             for _ in range(random.choice([1, 1, 1, 2])):
                 settle("complete", sent={"Result": [result]})
 
+    def ended(self) -> int:
+        return self.get(f"{self.prefix}.count", "Done/count")["got"]["count"]
+
     def finish(self):
         added = next(self.ids) - 1
 
         def emptied():
             self.work(["finish"])
-            return self.get(f"{self.prefix}.count", "Done/count")["got"]["count"] >= added
+            return self.ended() >= added
 
         try:
             # The faults leave more jobs than one worker could do in time.
@@ -72,3 +79,33 @@ class JobsInRuns(Jobs):
 
     def source(self):
         return super().source().replace("(Rules rules) {", "(Rules rules) { rules.inRuns();")
+
+
+class JobsInOrder(Jobs):
+    name, prefix = "ordered-jobs", "ordered-job"
+    adding_pause = 1
+
+    def source(self) -> str:
+        ordered = "rules.bag(Job.class, batches, Job::batch).leasedInOrder()"
+        return super().source().replace(JOB_BAG, ordered)
+
+
+class JobsWithRetries(Jobs):
+    name, prefix = "retried-jobs", "retried-job"
+    adding_pause = 1
+    habits = ("finish", "release", "vanish") * 2 + ("dawdle", "renew")
+
+    def source(self) -> str:
+        retry = f""".retry({ATTEMPTS}, java.time.Duration.ofMillis({FIRST_PAUSE_MS}),
+            rules.bag(Failed.class, ids, Failed::id), job -> new Failed(job.id()))"""
+        source = super().source().replace(JOB_BAG, JOB_BAG + retry)
+        return source.replace("@Override", "public record Failed(long id) {} @Override")
+
+    def ended(self) -> int:
+        return super().ended() + self.get(f"{self.prefix}.count", "Failed/count")["got"]["count"]
+
+    def finish(self) -> None:
+        try:
+            super().finish()
+        finally:
+            self.scan(f"{self.prefix}.failed", "Failed")

@@ -1,9 +1,8 @@
 """Changes without a key that one server fails, and that their client overwrites at any other."""
 
-from collections.abc import Callable
 from functools import partial
 
-from loads.space import PARTITIONS, SpaceLoad
+from loads.space import PARTITIONS, SpaceLoad, Steps
 
 # A server answers within this, if only with a 503, unless it is paused.
 PATIENCE_SECONDS = 30
@@ -13,7 +12,7 @@ class Latecomers(SpaceLoad):
     name = "latecomers"
     program = "audit/programs/Dials.java"
 
-    def steps(self) -> list[tuple[Callable[[], None], float]]:
+    def steps(self) -> Steps:
         tries = self.try_write, self.try_removal
         return [(partial(step, server), 0.2) for server in self.options.http for step in tries]
 

@@ -10,6 +10,7 @@ class Relay(SpaceLoad):
     program = "audit/programs/Relay.java"
 
     def steps(self):
+        self.unjudged = []
         return [(self.round, 0.05)]
 
     def round(self):
@@ -19,9 +20,12 @@ class Relay(SpaceLoad):
         if next(self.ids) % 10 == 2:
             tokens.append(self.token(-3))
         self.write("relay.write", "Token", tokens)
+        # If this round runs out of time, the next one's counters have its tokens too.
+        self.unjudged += tokens
         ended = self.settle("relay.await", wait_ms=random.choice([0, 20, 900]))
         counters = self.get("relay.read", "Counter")["got"]["tuples"]
         failed = ended["failed_tasks"]
+        tokens, self.unjudged = self.unjudged, []
         self.recorder.add("relay.round", tokens=tokens, failed=failed, counters=counters)
 
     def token(self, hops):

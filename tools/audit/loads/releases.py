@@ -3,6 +3,7 @@
 import itertools
 import random
 import shutil
+from collections.abc import Callable
 
 import commands
 from calls import local_part
@@ -28,7 +29,7 @@ class Releases(Roads):
             reweigh(folder / "graph.gr")
         drop_space(self.options, self.caller, "audit-maps")
         self.shown = 0
-        self.tiered, self.turns, self.closed_before = False, itertools.count(), set()
+        self.tiered, self.turns = False, itertools.count()
         commands.output(*self.load(), *self.files(), "--origins", first / "origins.csv")
         await_caches(self.caller)
         with Graph(first) as self.graph:
@@ -50,20 +51,13 @@ class Releases(Roads):
     def weight(self, edge):
         """Live weights are odd, and loaded ones even, so that it is plain which must be kept."""
         weight = super().weight(edge)
-        if not commands.is_current(self.options):
-            # An earlier release keeps no live weight beneath a closure.
-            self.closed_before |= {edge} if weight == "closed" else set()
-        elif edge not in self.closed_before and random.random() < 0.1:
+        if random.random() < 0.1:
             weight = "open"
         return weight if isinstance(weight, str) else weight | 1
 
     def release(self):
         """A release without a file keeps the map, and gives the space tiers."""
-        if not commands.is_current(self.options):
-            return
-        # An earlier release's space gets them first, and a new one after some releases without.
-        old = self.options.release != commands.HOME
-        if random.random() < 0.25 or not self.tiered and (old or next(self.turns) >= 2):
+        if random.random() < 0.25 or not self.tiered and next(self.turns) >= 2:
             self.replace("map.reread", "--tiers")
             self.tiered = True
         else:
@@ -71,21 +65,15 @@ class Releases(Roads):
             self.replace("map.release", *self.files())
 
     def replace(self, op, *words):
-        """Some attempts are killed. The same release is tried until one succeeds."""
-        before, attempts = self.run(), []
-        page = self.caller.call("map.page", "GET", "/v1/reach?origin=capital&page_size=10")["got"]
-
-        def succeeds():
-            patience = random.choice([random.uniform(1, 5), 120, 120])
-            done = commands.attempt(*self.load(), *words, "--replace", timeout=patience)
-            attempts.append([done.returncode, done.stderr[-300:]])
-            return done.returncode == 0
-
-        until(succeeds, "a release")
+        before = self.run()
+        paths = "/v1/reach?origin=capital&page_size=10", "/v1/traffic"
+        # The pages of a list keep to one map only once the upgrade from 0.4.0 is finalized.
+        paths = paths if commands.is_current(self.options) else []
+        pages = [self.caller.call("map.page", "GET", path)["got"] for path in paths]
+        attempts = replace_map(lambda: (*self.load(), *words))
         self.recorder.add(op, before=before, after=self.run(), attempts=attempts)
-        # A cursor that names no map may meet a service of 0.4.0, which makes no such promise.
-        if "&map=" in page.get("next", ""):
-            for server in self.services():
+        for page, server in itertools.product(pages, self.services()):
+            if page.get("next"):
                 path, run = local_part(page["next"]), page["run"]
                 self.caller.once("map.old_page", "GET", path, None, server, (200, 404), run=run)
 
@@ -93,6 +81,23 @@ class Releases(Roads):
         ask = {"origin": "capital", "to": 1}
         asked = self.caller.call("map.route", "GET", "/v1/route?origin=capital&to=1", ask=ask)
         return asked["got"]["run"]
+
+
+def replace_map(load: Callable[[], tuple]) -> list[list]:
+    """Some attempts are killed. The same release is tried until one succeeds."""
+    attempts = []
+
+    def succeeds() -> bool:
+        patience = random.choice([random.uniform(1, 5), 120, 120])
+        done = commands.attempt(*load(), "--replace", timeout=patience)
+        attempts.append([done.returncode, done.stderr[-300:]])
+        return done.returncode == 0
+
+    try:
+        until(succeeds, "a release")
+    except TimeoutError as late:
+        raise TimeoutError(f"{late}; its attempts ended with {attempts}") from None
+    return attempts
 
 
 def reweigh(file):

@@ -8,7 +8,7 @@ from urllib.parse import urlencode
 import commands
 from calls import Caller, local_part
 from graph import Graph, as_csv
-from loads.space import PARTITIONS, until
+from loads.space import until
 
 WRITERS = 3
 # So many partitions get tiers and doors, as a large cluster does.
@@ -34,8 +34,7 @@ class Roads:
     def prepare(self):
         folder = self.options.record
         size = "--edges", self.options.edges, "--updates", 1, "--lookups", 1
-        flags = "--partitions", WIDE if commands.is_current(self.options) else PARTITIONS
-        load_graph(self.options, self.caller, "audit-roads", folder, size, *flags)
+        load_graph(self.options, self.caller, "audit-roads", folder, size, "--partitions", WIDE)
         with Graph(folder) as self.graph:
             self.loaded = self.graph.weights("edges")
         # Each edge has one writer, so the order of its rows is known.
@@ -121,8 +120,6 @@ class Roads:
 
     def batched_look(self):
         """Records each lookup of a batch as an answer of its own."""
-        if not commands.is_current(self.options):
-            return
         asks = [dict(zip(("from", "to"), self.vertices(2)), path=True) for _ in range(4)]
         asks.append({"origin": MOVING, "to": self.vertices(1)[0]})
         batch = self.caller.once(self.op("batch"), "POST", "/v1/routes", asks)

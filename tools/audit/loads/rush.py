@@ -70,7 +70,7 @@ class Rush:
         def fired():
             self.caller.call("rush.wait", "GET", f"/v1/route?from={tail}&to={head}")
             stats = nodes.call("stats", "GET", "/v1/spaces/audit-rush/stats")["got"]
-            return [[part["term"], part["fired"]] for part in stats["partitions"]]
+            return {rule["name"]: rule["fired"] for rule in stats["rules"]}
 
         before, row = fired(), as_csv([(tail, head, random.randrange(10**6))])
         self.caller.call("rush.write", "POST", "/v1/traffic", row)

@@ -19,10 +19,13 @@ class Silent(Tickets):
         return super().source().replace("rules.inRuns();", "")
 
     def steps(self):
+        self.start_taker()
+        return [(self.fall_silent, 1)]
+
+    def start_taker(self):
         words = "audit/loads/JavaTaker.java", self.options.cluster, f"audit-{self.name}"
         self.taker = commands.java(*words, with_client=True)
         self.taker.stdout.readline()
-        return [(self.fall_silent, 1)]
 
     def fall_silent(self):
         """The first ticket must stay for another taker. Once it wakes, it must get the second."""

@@ -2,12 +2,14 @@
 
 import itertools
 import time
+from collections.abc import Callable
 
 from calls import GIVE_UP_SECONDS, Caller, local_part
 from commands import HOME
 from record import now
 
 PARTITIONS = 7
+Steps = list[tuple[Callable[[], object], float]]
 
 
 class SpaceLoad:
@@ -41,16 +43,16 @@ class SpaceLoad:
     def get(self, op, query, **notes):
         return self.caller.call(op, "GET", f"{self.space}/tuples/{query}", **notes)
 
-    def scan(self, op, kind, page_size=10_000, space=None):
+    def scan(self, op, kind, page_size=10_000, space=None, match=""):
         """Records the pages, which come from any servers, as one event."""
-        path = f"{space or self.space}/tuples/{kind}?page_size={page_size}"
+        path = f"{space or self.space}/tuples/{kind}?page_size={page_size}{match}"
         first = page = self.caller.call("page", "GET", path)
         tuples = list(page["got"]["tuples"])
         while page["got"].get("next"):
             path = local_part(page["got"]["next"])
             page = self.caller.call("page", "GET", path, answers=(200, 404))
             if page["status"] == 404:
-                return self.scan(op, kind, page_size, space)
+                return self.scan(op, kind, page_size, space, match)
             tuples += page["got"]["tuples"]
         return self.recorder.add(op, begin=first["begin"], end=page["end"], tuples=tuples)
 

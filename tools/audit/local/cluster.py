@@ -15,10 +15,12 @@ from record import now
 
 NODES = 5
 SLOTS = NODES + 1
+SMALL_GRAPHS = "roads", "maps", "town"
 SPACES = {"--meridian": "audit-roads", "--rush": "audit-rush", "--maps": "audit-maps"}
-SERVICES = {f"{graph}-{n}": f"audit-{graph}" for n in (1, 2, 3) for graph in ("roads", "maps")}
+SPACES |= {"--town": "audit-town"}
+SERVICES = {f"{graph}-{n}": f"audit-{graph}" for n in (1, 2, 3) for graph in SMALL_GRAPHS}
 SERVICES |= {"rush-1": "audit-rush", "rush-2": "audit-rush"}
-REGIONS = {f"{graph}-{n}": f"{n}/2" for n in (1, 2) for graph in ("roads", "maps")}
+REGIONS = {f"{graph}-{n}": f"{n}/2" for n in (1, 2) for graph in SMALL_GRAPHS}
 PORTS = 3 * SLOTS + len(SERVICES)
 JAVA_OPTIONS = "-Xms128m -Xmx{}m -XX:ActiveProcessorCount={}"
 LEAST_HEAP_MB, EDGES_A_MB = 700, 4000
@@ -29,7 +31,7 @@ class Cluster:
 
     def __init__(self, folder, ports, recorder, options):
         self.folder, self.recorder = folder, recorder
-        self.release = options.release
+        self.first_release = options.release
         self.heap_mb = heap_mb(options)
         self.running, self.witnesses, self.disks = {}, {}, {}
         self.network = Network(self.cuttable)
@@ -40,6 +42,7 @@ class Cluster:
         )
         self.service_ports = {name: next(ports) for name in SERVICES}
         self.members = self.slots[:NODES]
+        self.releases = dict.fromkeys([*self.slots, *SERVICES], options.release)
         self.addresses = ",".join(self.advertised.values())
         for slot in self.slots:
             self.network.expose(slot, port_of(self.advertised[slot]), port_of(self.listen[slot]))
@@ -74,14 +77,15 @@ class Cluster:
         others = ",".join(self.advertised[other] for other in self.members if other != slot)
         where = "--listen", self.listen[slot], "--advertise", self.advertised[slot]
         where += "--http", self.http[slot], "--data", data or self.data(slot), "--host", slot
-        self.launch(slot, self.release / "blackboard", "node", *where, how or f"--join={others}")
+        command = self.releases[slot] / "blackboard"
+        self.launch(slot, command, "node", *where, how or f"--join={others}")
 
     def serve(self, name):
         where = "--cluster", self.addresses, "--space", SERVICES[name]
         where += "--port", self.service_ports[name]
-        if name in REGIONS and self.release == commands.HOME:
+        if name in REGIONS:
             where += "--region", REGIONS[name]
-        self.launch(name, self.release / "meridian", "serve", *where)
+        self.launch(name, self.releases[name] / "meridian", "serve", *where)
 
     def service_url(self, name):
         return f"http://{LOOPBACK}:{self.service_ports[name]}"
@@ -91,7 +95,7 @@ class Cluster:
         caller.call("ready", "GET", "/ready")
 
     def launch(self, name, *words):
-        heap = LEAST_HEAP_MB if name.startswith(("roads", "maps")) else self.heap_mb
+        heap = LEAST_HEAP_MB if name.startswith(SMALL_GRAPHS) else self.heap_mb
         cores = 8 if name.startswith("rush") else 4
         environment = os.environ | {"BLACKBOARD_JAVA_OPTS": JAVA_OPTIONS.format(heap, cores)}
         with open(self.folder / f"{name}.log", "a") as log:
@@ -151,7 +155,7 @@ class Cluster:
 
     def status(self, timeout=30):
         words = "cluster", "status", "--json", "--cluster", self.addresses
-        done = commands.attempt(self.release / "blackboard", *words, timeout=timeout)
+        done = commands.attempt("blackboard", *words, timeout=timeout)
         return json.loads(done.stdout or "{}") or {"healthy": None, "problems": [done.stderr]}
 
     def numbers(self):

@@ -274,37 +274,29 @@ class Faults:
         self.copy_disk(successor)
 
     def rolling_restart(self):
+        self.restart_in_turn(self.cluster.members)
+
+    def restart_in_turn(self, slots):
         """As the manual has it: each node is stopped as soon as can-stop allows."""
-        for slot, number in self.cluster.numbers().items():
-            end = now() + 180
+        numbers = self.cluster.numbers()
+        for slot in slots:
+            number, end = numbers[slot], now() + 180
             while (done := self.cluster.operate("can-stop", number)).returncode:
+                self.recorder.add("may.not.stop", end=now(), said=done.stdout + done.stderr)
                 if now() > end:
                     raise RuntimeError(f"node {number} may never stop: {done.stdout}{done.stderr}")
             self.cluster.stop(slot)
             self.start([slot])
 
-    def new_release(self):
-        """Nodes of two releases may refuse each other, so all stop. The services follow later."""
-        for slot in self.cluster.members:
-            self.cluster.stop(slot)
-        self.cluster.release = HOME
-        self.start(self.shuffled())
-        self.cluster.await_healthy()
-        time.sleep(SHORT_SECONDS)
-        self.cluster.kill(*SERVICES)
-        for name in SERVICES:
-            self.cluster.serve(name)
-        (self.cluster.folder / "record" / "upgraded").touch()
-        for name in SERVICES:
-            self.cluster.await_ready(name)
-
     def kill_service(self):
-        self.restart_service(self.random.choice(list(SERVICES)))
+        self.restart_services(self.random.choice(list(SERVICES)))
 
-    def restart_service(self, name):
-        self.cluster.kill(name)
-        self.cluster.serve(name)
-        self.cluster.await_ready(name)
+    def restart_services(self, *names):
+        self.cluster.kill(*names)
+        for name in names:
+            self.cluster.serve(name)
+        for name in names:
+            self.cluster.await_ready(name)
 
     def lose_for_long(self):
         """The node returns to find that its replicas have been rebuilt elsewhere."""

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from calls import Caller
 from local import faults
-from local.cluster import SERVICES
+from local.cluster import SERVICES, SMALL_GRAPHS
 from local.faults import LONG_SECONDS, SHORT_SECONDS, between
 
 NAMES = ["cut_pairs", "slow_one", "pause_service", "cut_service", "cut_clients"]
@@ -64,7 +64,7 @@ class Faults(faults.Faults):
         self.network.heal()
 
     def one_service_each(self):
-        return [f"{graph}-{self.random.choice([1, 2])}" for graph in ("roads", "maps", "rush")]
+        return [f"{graph}-{self.random.choice([1, 2])}" for graph in (*SMALL_GRAPHS, "rush")]
 
     def depart(self, verb):
         """The newest node dies and leaves the map, and a new machine joins. Its disk is kept."""

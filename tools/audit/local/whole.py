@@ -15,7 +15,7 @@ from pathlib import Path
 import commands
 import report
 from checks.replies import SLIP
-from local import faults, partial, pasts, rebuild
+from local import faults, partial, pasts, rebuild, rolling
 from local.cluster import PORTS, SERVICES, SPACES, Cluster, heap_mb
 from local.disk import Disk
 from local.proxy import LOOPBACK
@@ -102,12 +102,12 @@ def inject(options, cluster, recorder, clients):
     end, dealer = now() + options.minutes * 60, random.Random(options.seed)
     calm = min(CALM_SECONDS, 5 + options.minutes * 5)
     time.sleep(calm)
-    begin, injector = now(), pasts.Faults(cluster, recorder, options.seed)
+    begin, injector = now(), rolling.Faults(cluster, recorder, options.seed)
     # Copying the disks for later has paused each node in turn.
     recorder.add("disturbance", begin=begin, end=now())
     names = [name for name in options.faults if name != rebuild.NAME]
     deck = dealer.sample(names, len(names))
-    deck += ["new_release"] if options.release != commands.HOME else []
+    deck += rolling.steps(names)[::-1] if options.release != commands.HOME else []
     while deck or names and now() < end:
         name = deck.pop() if deck else dealer.choice(names)
         if not deal(name, getattr(injector, name), cluster, recorder, clients):
@@ -125,7 +125,8 @@ def deal(name, fault, cluster, recorder, clients):
         undone = now()
         cluster.await_healthy()
         cluster.await_http()
-        await_mark(clients, cluster.folder / "record" / "all-started")
+        if name == "finalize":
+            await_mark(clients, cluster.folder / "record" / "all-started")
         say(f"{name}: {undone - begin:.0f} s, and healthy {now() - undone:.0f} s later")
     except (OSError, RuntimeError, subprocess.TimeoutExpired) as error:
         trouble = repr(error)
