@@ -298,6 +298,19 @@ tests:
           - exp_labels: { severity: warning }
             exp_annotations: { summary: "The newest speeds were measured over 15 minutes ago." }
 
+  - name: a map that has lost data
+    interval: 1m
+    input_series:
+      - series: meridian_needs_rebuild{instance="a"}
+        values: 0 1
+    alert_rule_test:
+      - { alertname: MeridianNeedsRebuild, eval_time: 0m, exp_alerts: [] }
+      - alertname: MeridianNeedsRebuild
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: "Lookups are refused after a loss of data. Run 'meridian load --replace'." }
+
   - name: a service that stays cold
     interval: 1m
     input_series:

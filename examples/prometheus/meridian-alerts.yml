@@ -31,6 +31,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has no map, or its cache is still cold."
 
+      - alert: MeridianNeedsRebuild
+        expr: max by (job) (meridian_needs_rebuild) == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "Lookups are refused after a loss of data. Run 'meridian load --replace'."
+
       - alert: MeridianLookupsSlow
         expr: histogram_quantile(0.99, rate(meridian_http_request_seconds_bucket{route="/v1/route"}[5m])) > 1
         for: 5m

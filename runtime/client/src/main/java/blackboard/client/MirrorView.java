@@ -81,6 +81,11 @@ public final class MirrorView {
     return version.version();
   }
 
+  /** The space that is mirrored. */
+  public SpaceInfo space() {
+    return mirror.space.spec();
+  }
+
   /** The count of parked tasks at this version. */
   public long parked() {
     return version.parked();

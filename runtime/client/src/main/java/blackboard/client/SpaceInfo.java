@@ -1,5 +1,6 @@
 package blackboard.client;
 
+import blackboard.wire.control.SkippedVersions;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
 
@@ -22,6 +23,19 @@ public record SpaceInfo(
     String program,
     byte[] layout,
     List<String> pausedRules) {
+  /**
+   * Whether an operator has accepted a loss of this space's data between two versions. The earlier
+   * may be from before its backup. Some 3 × 10^10 versions without a loss count as one too.
+   */
+  public boolean mayHaveLostData(long earlier, long later) {
+    return SkippedVersions.anyBetween(earlier, later, firstVersion);
+  }
+
+  /** How many losses were accepted up to a version, since the space was created or restored. */
+  public int lossesBefore(long version) {
+    return SkippedVersions.countBefore(version, firstVersion);
+  }
+
   @Internal
   public static SpaceInfo of(SpaceSpec spec) {
     return new SpaceInfo(

@@ -1,5 +1,6 @@
 package meridian.index;
 
+import meridian.rules.BuildStart;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
@@ -92,7 +93,8 @@ public final class RoadIndex {
           FeedTime.class,
           Streets.class,
           WayPage.class,
-          Outpost.class);
+          Outpost.class,
+          BuildStart.class);
 
   private final Tables tables;
   private final Catalog catalog;
@@ -613,9 +615,14 @@ public final class RoadIndex {
     return atlas().map(atlas -> atlas.roads(box, most)).orElse(List.of());
   }
 
-  /** A change that a failed task has not applied would make answers wrong without a sign. */
+  /** A change that has failed, or was lost, would make answers wrong without a sign. */
   private void refuseIfDamaged() {
     refuseIfDamaged(tables.parkedCount());
+    if (tables.mayHaveLostData()) {
+      throw new BlackboardException.Refused(
+          BlackboardException.Reason.UNAVAILABLE,
+          "the index may be wrong, because a loss of data was accepted since it was built; 'meridian load --replace' builds it again, with the traffic that is left");
+    }
   }
 
   static void refuseIfDamaged(long parked) {

@@ -32,6 +32,11 @@ public interface Tables {
   /** How many tasks have failed and wait for an operator. */
   long parkedCount();
 
+  /** Whether a {@link DataLoss} may have left these rows at odds with each other. */
+  default boolean mayHaveLostData() {
+    return false;
+  }
+
   /** May be shared for as long as the rows stay the same. */
   KeptClimbs climbs();
 
@@ -73,8 +78,7 @@ public interface Tables {
   default <R extends Record> R require(Class<R> table, long key) {
     R row = get(table, key);
     if (row == null) {
-      throw new IllegalStateException(
-          "the space lacks its " + table.getSimpleName() + " at key " + key + "; load it again");
+      throw new MissingRowException(table, key);
     }
     return row;
   }
@@ -221,6 +225,11 @@ public interface Tables {
     @Override
     public long parkedCount() {
       return view.parked();
+    }
+
+    @Override
+    public boolean mayHaveLostData() {
+      return DataLoss.affects(view);
     }
   }
 }

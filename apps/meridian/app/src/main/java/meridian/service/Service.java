@@ -1,5 +1,6 @@
 package meridian.service;
 
+import meridian.index.DataLoss;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.MirrorView;
@@ -241,7 +242,7 @@ public final class Service implements AutoCloseable {
     RoadIndex index = RoadIndex.of(view);
     Map<String, Object> status = new LinkedHashMap<>();
     status.put("run", view.version());
-    status.put("failed_tasks", view.parked());
+    status.put("failed_tasks", view.parked()); status.put("needs_rebuild", DataLoss.affects(view));
     status.put("map", index.isMap());
     status.put("vertices", index.vertexCount());
     status.put("edges", index.edgeCount());
@@ -318,6 +319,7 @@ public final class Service implements AutoCloseable {
       metrics.gauge("meridian_run", "The last finished run that is known here.", view.version());
       metrics.gauge("meridian_failed_tasks", "Tasks that failed, at that run.", view.parked());
     }
+metrics.gauge("meridian_needs_rebuild", "1 while lookups are refused after an accepted loss of data.", link.needsRebuild() ? 1 : 0);
     return metrics.response();
   }
 

@@ -1,5 +1,7 @@
 package meridian.service;
 
+import meridian.rules.BuildStart;
+import meridian.index.DataLoss;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Mirror;
@@ -99,10 +101,10 @@ final class SpaceLink implements AutoCloseable {
   private volatile @Nullable NextMap nextMap;
   private volatile String trouble = "the graph is being loaded";
   private volatile boolean isFilled;
-  private volatile boolean warm;
+  private volatile boolean warm; private volatile boolean needsRebuild;
   private volatile boolean closed;
 
-  private CompletableFuture<Long> sighting = CompletableFuture.completedFuture(0L);
+  private CompletableFuture<Long> sighting = CompletableFuture.completedFuture(0L); private CompletableFuture<?> lossCheck = CompletableFuture.completedFuture(true);
 
   SpaceLink(
       Blackboard cluster,
@@ -196,7 +198,7 @@ final class SpaceLink implements AutoCloseable {
     open = null;
     nextMap = null;
     warm = false;
-    isFilled = false;
+    isFilled = false; needsRebuild = false;
     cacheWarning = Optional.empty();
     if (old != null) {
       if (regions != null) {
@@ -297,12 +299,20 @@ final class SpaceLink implements AutoCloseable {
       if (sighting.isDone()) {
         sighting = now.mirror().latest().compute(now.cursors()::note);
       }
+if (lossCheck.isDone()) { lossCheck = checkForLoss(now); }
     } catch (BlackboardException _) {
       // The space is gone, and the next refresh lets go of it.
     }
   }
 
-  private Open opened() {
+  /** This also keeps the rows cached that each run's first lookup needs for its own check. */
+private CompletableFuture<?> checkForLoss(Open now) {
+boolean mayNote = MeridianSpace.has(now.space(), BuildStart.class);
+return now.mirror().latest().compute(view -> { needsRebuild = DataLoss.affects(view); return DataLoss.missingStart(view); })
+.thenCompose(rows -> mayNote && !rows.isEmpty() ? now.space().async().write(rows).thenApply(_ -> true) : CompletableFuture.completedFuture(true));
+}
+
+private Open opened() {
     Open now = open;
     if (now == null) {
       throw new HttpError(503, "not_loaded", trouble);
@@ -310,7 +320,10 @@ final class SpaceLink implements AutoCloseable {
     return now;
   }
 
-  boolean isWarm() {
+  /** Whether the map was last seen to be affected by a {@link DataLoss}. It never waits. */
+boolean needsRebuild() { return needsRebuild; }
+
+boolean isWarm() {
     return warm;
   }
 

@@ -1,5 +1,6 @@
 package meridian.rules;
 
+import java.util.Arrays;
 import blackboard.api.Bag;
 import blackboard.api.Keys;
 import blackboard.api.Out;
@@ -21,7 +22,7 @@ final class IncidentRules {
   private final Table<Long, Catalog> catalogs;
   private final CellMail mail;
   private final Table<Long, Incident> incidents;
-  private final Bag<Long, IncidentReport> reports;
+  private final Bag<Long, IncidentReport> reports; private final Bag<Long, IncidentReport.Restated> restatements;
   private final Bag<Long, Incident.Deadline> deadlines;
 
   IncidentRules(Rules rules, Keys<Long> numbers, Table<Long, Catalog> catalogs, CellMail mail) {
@@ -32,7 +33,7 @@ final class IncidentRules {
     deadlines =
         rules
             .bag(Incident.Deadline.class, numbers, _ -> Catalog.KEY)
-            .merge(Incident.Deadline::id, (_, later) -> later);
+            .merge(Incident.Deadline::id, (_, later) -> later); restatements = rules.bag(IncidentReport.Restated.class, numbers, _ -> Catalog.KEY);
   }
 
   void define(Rules rules) {
@@ -40,7 +41,7 @@ final class IncidentRules {
         .rule("report incident", reports)
         .with(incidents.rows())
         .with(catalogs.slot())
-        .fire(this::replace);
+        .fire(this::replace); rules.rule("restate incident", restatements).with(incidents.rows()).with(catalogs.slot()).fire(this::restate);
     rules
         .rule("end incident", deadlines)
         .at(deadline -> Instant.ofEpochMilli(deadline.endMillis()))
@@ -81,8 +82,29 @@ final class IncidentRules {
 
   private void end(Incident incident, Rows<Incident> all, Catalog served, Out out) {
     all.remove(incident.id());
-    Edit lifting = Edit.Traffic.of(Edit.Traffic.UNBLOCK_ALL, incident.id());
-    LongStream.of(incident.cells())
+    lift(incident.id(), incident.cells(), served, out);
+  }
+
+  private void restate(IncidentReport.Restated again, Rows<Incident> all, Slot<Catalog> served, Out out) {
+    IncidentReport report = again.report();
+    long id = report.incident().id();
+    Optional<Incident> listed = all.find(id);
+    if (served.get().map() != report.map()
+        || !Arrays.equals(listed.map(Incident::ends).orElse(new long[0]), again.ends())) {
+      return;
+    }
+    lift(id, again.holders(), served.get(), out);
+    report.blocks().forEach(change -> out.emit(mail.changes(), change));
+    List<Incident.Carried> cells =
+        LongStream.of(report.incident().cells())
+            .mapToObj(cell -> new Incident.Carried(id, report.map(), cell))
+            .toList();
+    listed.ifPresent(it -> all.put(follow(it, cells, served.get())));
+  }
+
+  private void lift(long incident, long[] cells, Catalog served, Out out) {
+    Edit lifting = Edit.Traffic.of(Edit.Traffic.UNBLOCK_ALL, incident);
+    LongStream.of(cells)
         .filter(served::has)
         .forEach(cell -> out.emit(mail.changes(), new Change(cell, lifting)));
   }

@@ -164,6 +164,7 @@ public final class Meridian implements Program {
     releasing.define(rules);
     new IncidentRules(rules, numbers, catalogs, mail).define(rules);
     rules.table(FeedTime.class, numbers, _ -> Catalog.KEY, FeedTime::kind);
+    rules.table(BuildStart.class, numbers, _ -> Catalog.KEY, BuildStart::map);
     rules.table(Outpost.class, numbers, _ -> Outpost.KEY, Outpost::id);
     rules.table(GrowthClaim.class, numbers, _ -> GrowthClaim.KEY, GrowthClaim::id);
     // The rules of 0.4.0 would misread closure tables, shifts, stamps and packed rows. They know

@@ -3,7 +3,7 @@ package blackboard.core.ledger;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
-import blackboard.core.limits.SkippedVersions;
+import blackboard.wire.control.SkippedVersions;
 import blackboard.core.progress.Balance;
 import blackboard.core.progress.Due;
 import blackboard.core.progress.Ending;

@@ -8,7 +8,7 @@ import blackboard.core.ledger.Ledger;
 import blackboard.core.ledger.Life;
 import blackboard.core.ledger.Life.Step;
 import blackboard.core.limits.Eras;
-import blackboard.core.limits.SkippedVersions;
+import blackboard.wire.control.SkippedVersions;
 import blackboard.core.machine.Leadership;
 import blackboard.core.progress.Phase;
 import blackboard.core.room.Surroundings;

@@ -37,6 +37,14 @@ public record SpentVersions(List<Name> names, long forgotten) {
         .reduce(forgotten, Math::max);
   }
 
+  /**
+   * Where a restored space starts that would go on at some version. It leaves out whole multiples
+   * of {@link #PER_SPACE}, so that its jump can be told from {@link SkippedVersions}.
+   */
+  public long restoredStart(String name, long version) {
+    return version + Math.ceilDiv(Math.max(0, end(name) - version), PER_SPACE) * PER_SPACE;
+  }
+
   SpentVersions with(Name spent) {
     var next = new ArrayList<>(names);
     next.removeIf(it -> it.name.equals(spent.name));

@@ -1,5 +1,6 @@
 package meridian.index.load;
 
+import meridian.rules.BuildStart;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import java.util.Arrays;
@@ -58,7 +59,16 @@ final class FirstLoad implements Depot {
           .run(TRIAL_RUNS);
     }
     mendFailures();
+    if (hasLostData(space)) {
+      throw new BadInputException("the graph is not served, because a loss of data was accepted during this load; load it again");
+    }
+    uploads.whole(List.of(new BuildStart(0, space.spec().firstVersion())));
     tenure.finish(catalog.get());
+  }
+
+  /** Such a load cannot go on, since it takes any cell that it finds for a finished subtree. */
+  static boolean hasLostData(Space space) {
+    return space.spec().lossesBefore(space.freshVersion().version()) > 0;
   }
 
   /** On a busy machine a task may fail for its time alone. While one is parked, no lookup works. */

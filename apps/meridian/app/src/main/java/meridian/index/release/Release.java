@@ -1,5 +1,7 @@
 package meridian.index.release;
 
+import meridian.index.DataLoss;
+import meridian.rules.BuildStart;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
@@ -95,6 +97,11 @@ public final class Release {
     static State in(MirrorView view) {
       return new State(view.version(), RoadIndex.of(view).catalog(), RoadIndex.releases(view));
     }
+
+    /** A later release may have retired the map already. */
+    boolean hasServed(long map) {
+      return served.map() == map || releases.retirement(map).isPresent();
+    }
   }
 
   private final Blackboard cluster;
@@ -110,6 +117,7 @@ public final class Release {
   private final long map;
   private final int firstCell;
   private final Catalog old;
+  private final BuildStart start;
 
   private int rosterParts;
   private long ownedNanos = System.nanoTime();
@@ -148,6 +156,7 @@ public final class Release {
       int end = numbers.firstCell(plan.cellCount(), keptMaps(before)) + plan.cellCount();
       // An earlier release's rules would misread the new map, or could not store it.
       settings.deployRules();
+      read(mirror, DataLoss::missingStart).forEach(space::write);
       if (settings.mayOverlap(space, before.served())) {
         space.write(new Overlap(Catalog.KEY, loader));
       }
@@ -160,6 +169,7 @@ public final class Release {
     } while (!isBuilding(after.releases()) || after.served().map() != before.served().map());
     old = after.served();
     map = after.releases().lastMap();
+    start = new BuildStart(map, after.run());
     firstCell = after.releases().nextCell() - plan.cellCount();
   }
 
@@ -198,6 +208,11 @@ public final class Release {
       Settlement.makeUp(space, mirror, leftovers, progress);
       // What a failed task holds can be carried over only if it is applied first.
       space.retryAll();
+      permit.save(List.of(start));
+      if (read(mirror, DataLoss::affects)) {
+        progress.accept("matching the closures to the incidents, after a loss of data");
+        new IncidentRepair(space, mirror, permit, old).run();
+      }
       VertexMatching succession = match();
       origins = new OriginCarrier(space, old.map(), succession, job.origins());
       var next = new Register(job.graph(), origins.wanted(Leftovers.IGNORED), map, job.columns());
@@ -409,6 +424,7 @@ public final class Release {
                   space.write(new Switch(catalog, originChanges, inTiers));
                 })
             .carryOut();
+    refuseAfterLoss(state);
     long run =
         state.releases().retirement(old.map()).map(Releases.Retired::lastRun).orElse(state.run());
     progress.accept("the new map is served from run " + run);
@@ -419,7 +435,15 @@ public final class Release {
     requireOwn(state());
   }
 
+  /** The loss may have taken parts of the new map too. */
+  private void refuseAfterLoss(State state) {
+    if (space.spec().mayHaveLostData(start.run(), state.run())) {
+      throw new BadInputException("a loss of data was accepted during this load; run it again");
+    }
+  }
+
   private void requireOwn(State state) {
+    refuseAfterLoss(state);
     if (!isBuilding(state.releases())) {
       throw superseded();
     }

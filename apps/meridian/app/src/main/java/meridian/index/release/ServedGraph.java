@@ -1,5 +1,6 @@
 package meridian.index.release;
 
+import meridian.index.DataLoss;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.Space;
@@ -58,6 +59,10 @@ public record ServedGraph(Source source, Graph graph) {
       throw new BadInputException(
           "a map with turn restrictions cannot be read back; name its file");
     }
+    // Nothing counts a map's ways, so a loss could have taken some unseen.
+if (ids.length < catalog.vertexCount() || (Nodes.hasStreets(catalog) && hasLostData(space))) {
+      throw new BadInputException("parts of the served graph may have been lost; name its file");
+    }
     var numbers = new LongObjectHashMap<int[]>();
     var at = new Graph.Coordinates(new int[ids.length], new int[ids.length]);
     for (Places cell : cells) {
@@ -106,7 +111,10 @@ public record ServedGraph(Source source, Graph graph) {
     return new ServedGraph(new Source(catalog.map(), unloading), graph);
   }
 
-  private static void forEachCell(Space space, long[] cells, Consumer<Cell> visitor) {
+  private static boolean hasLostData(Space space) {
+try (Mirror mirror = space.mirror(CACHE_BYTES, RoadIndex.TABLES)) { return Release.read(mirror, DataLoss::affects); } }
+
+private static void forEachCell(Space space, long[] cells, Consumer<Cell> visitor) {
     try (Mirror mirror = space.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
       Arrays.sort(cells);
       for (int first = 0; first < cells.length; first += CELLS_AT_ONCE) {

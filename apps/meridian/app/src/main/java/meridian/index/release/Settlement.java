@@ -1,5 +1,9 @@
 package meridian.index.release;
 
+import meridian.rules.BuildStart;
+import org.jspecify.annotations.Nullable;
+import meridian.index.MissingRowException;
+import java.util.function.Supplier;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -57,7 +61,12 @@ final class Settlement {
   static void makeUp(Space space, Mirror mirror, Leftovers leftovers, Consumer<String> progress) {
     for (Unreported owed : space.readAll(Match.of(Unreported.class))) {
       progress.accept("finishing a release that stopped after its switch");
-      Catalog old = Release.read(mirror, view -> RoadIndex.ofSpare(view, owed.map()).catalog());
+      Catalog old = space.read(Match.of(Catalog.class).at(Catalog.spareKey(owed.map()))).orElse(null);
+      if (old == null) {
+        progress.accept("its leftovers have been lost");
+        space.remove(Match.of(Unreported.class).at(Catalog.KEY), owed.map());
+        continue;
+      }
       var settlement = new Settlement(space, mirror, old, leftovers, progress);
       settlement.reportOrigins();
       settlement.run();
@@ -70,6 +79,8 @@ final class Settlement {
     leftovers.save();
     discardFailures();
     space.write(origins().stream().map(one -> new Erase(one.source())).toList());
+    var starts = Match.of(BuildStart.class).at(Catalog.KEY);
+    space.readAll(starts).stream().filter(one -> one.map() <= old.map()).forEach(one -> space.remove(starts, one.map()));
     space.remove(Match.of(Unreported.class).at(Catalog.KEY), old.map());
   }
 
@@ -107,34 +118,61 @@ final class Settlement {
     for (long[] some : CellBatches.of(cells, CELLS_AT_ONCE)) {
       Release.read(
               CompletableFuture.completedFuture(mirror.latest()),
-              view -> leftIn(some, new Tables.Mirrored(view)))
+              view -> leftIn(some, view))
           .forEach(leftovers::traffic);
     }
   }
 
   /** The rows that would give the edges left behind their state again. */
-  private static List<TrafficRow> leftIn(long[] cells, Tables tables) {
+  private static List<TrafficRow> leftIn(long[] cells, MirrorView view) {
+    Tables tables = new Tables.Mirrored(view);
     tables.prefetchCells(cells);
+    Release.State state = Release.State.in(view);
     List<TrafficRow> rows = new ArrayList<>();
     for (long cell : cells) {
-      Weights weights = tables.weights(cell);
-      List<EdgeState> edges = EdgeState.touched(tables.shape(cell), weights);
-      Successors next = weights.successors().orElseThrow();
-      tables.prefetch(Shape.class, receivers(edges, next));
-      for (EdgeState edge : edges) {
-        if (tables.standsForSegment(edge.from(), edge.to()) && !isCarried(edge, next, tables)) {
-          long from = tables.id(edge.from());
-          long to = tables.id(edge.to());
-          if (edge.hasLiveWeight() && edge.live() >= 0) {
-            rows.add(new TrafficRow(from, to, edge.live()));
-          }
-          if (edge.weight() < 0) {
-            rows.add(new TrafficRow(from, to, TrafficRow.CLOSED));
-          }
-        }
-      }
+      rows.addAll(unlessLost(() -> leftIn(cell, state, tables)));
     }
     return rows;
+  }
+
+  private static List<TrafficRow> leftIn(long cell, Release.State state, Tables tables) {
+    Weights weights = tables.weights(cell);
+    List<EdgeState> edges = EdgeState.touched(tables.shape(cell), weights);
+    // After a loss of data, a cell may have gone to no map, or to one that the space has forgotten.
+    Successors next = weights.successors().filter(one -> state.hasServed(one.map())).orElse(null);
+    if (next != null) {
+      tables.prefetch(Shape.class, receivers(edges, next));
+    }
+    List<TrafficRow> rows = new ArrayList<>();
+    for (EdgeState edge : edges) {
+      rows.addAll(unlessLost(() -> leftOf(edge, next, tables)));
+    }
+    return rows;
+  }
+
+  private static List<TrafficRow> leftOf(EdgeState edge, @Nullable Successors next, Tables tables) {
+    if (!tables.standsForSegment(edge.from(), edge.to()) || (next != null && isCarried(edge, next, tables))) {
+      return List.of();
+    }
+    long from = tables.id(edge.from());
+    long to = tables.id(edge.to());
+    List<TrafficRow> rows = new ArrayList<>();
+    if (edge.hasLiveWeight() && edge.live() >= 0) {
+      rows.add(new TrafficRow(from, to, edge.live()));
+    }
+    if (edge.weight() < 0) {
+      rows.add(new TrafficRow(from, to, TrafficRow.CLOSED));
+    }
+    return rows;
+  }
+
+  /** A map that has lost some rows must still be settled, or no later release could begin. */
+  private static List<TrafficRow> unlessLost(Supplier<List<TrafficRow>> rows) {
+    try {
+      return rows.get();
+    } catch (MissingRowException _) {
+      return List.of();
+    }
   }
 
   /** The keys of the next map's cells that were sent these edges. A node's copies share one. */
@@ -168,7 +206,7 @@ final class Settlement {
     for (List<Parked.Task> tasks = failures(); !tasks.isEmpty(); tasks = failures()) {
       for (Parked.Task task : tasks) {
         if (task.trigger() instanceof Change change && old.has(change.cell())) {
-          read(view -> rowsOf(change, new Tables.Mirrored(view))).forEach(leftovers::failed);
+          read(view -> unlessLost(() -> rowsOf(change, new Tables.Mirrored(view)))).forEach(leftovers::failed);
         }
       }
       leftovers.save();

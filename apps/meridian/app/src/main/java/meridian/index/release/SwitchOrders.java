@@ -26,7 +26,7 @@ record SwitchOrders(
     long overdueRun = 0;
     int attempts = 0;
     Release.State state = nextRun.get();
-    for (; !hasSwitched(state); state = nextRun.get()) {
+    for (; !state.hasServed(map); state = nextRun.get()) {
       Releases releases = state.releases();
       if (releases.building(map).isEmpty()) {
         throw Release.superseded();
@@ -48,8 +48,5 @@ record SwitchOrders(
     return state;
   }
 
-  /** A later release may have retired the new map already. */
-  private boolean hasSwitched(Release.State state) {
-    return state.served().map() == map || state.releases().retirement(map).isPresent();
-  }
+  
 }

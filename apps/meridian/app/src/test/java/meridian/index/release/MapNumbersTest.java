@@ -3,7 +3,7 @@ package meridian.index.release;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import blackboard.core.limits.SkippedVersions;
+import blackboard.wire.control.SkippedVersions;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

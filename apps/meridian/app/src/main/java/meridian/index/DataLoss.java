@@ -1,0 +1,69 @@
+package meridian.index;
+
+import blackboard.client.MirrorView;
+import blackboard.client.SpaceInfo;
+import java.util.List;
+import meridian.rules.BuildStart;
+import meridian.rules.Catalog;
+import meridian.rules.Releases;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells whether an operator has accepted a loss of data since the served map was built. Its cells
+ * may then be from different runs, and no traffic would bring them back in step.
+ *
+ * <p>Run numbers leap at a loss, so the first run after it already shows it. See
+ * journal/an-index-that-cannot-be-trusted.md.
+ */
+public final class DataLoss {
+  /** Each view works this out once. */
+  private static final class Verdict {
+    volatile @Nullable Boolean isAffected;
+  }
+
+  private DataLoss() {}
+
+  public static boolean affects(MirrorView view) {
+    Verdict verdict = view.shared(Verdict.class, Verdict::new);
+    Boolean known = verdict.isAffected;
+    if (known == null) {
+      known = judge(view);
+      verdict.isAffected = known;
+    }
+    return known;
+  }
+
+  private static boolean judge(MirrorView view) {
+    SpaceInfo space = view.space();
+    if (space.firstVersion() == 0 && !space.mayHaveLostData(0, view.version())) {
+      return false;
+    }
+    Catalog served = view.get(Catalog.class, Catalog.KEY);
+    if (served == null) {
+      return false;
+    }
+    BuildStart noted = view.get(BuildStart.class, Catalog.KEY, served.map());
+    long start = noted != null ? noted.run() : inferredStart(view, served.map());
+    return space.mayHaveLostData(start, view.version());
+  }
+
+  /**
+   * The row that the served map lacks if an earlier release loaded it. It should be written soon,
+   * since the next release or a restore removes what it is inferred from.
+   */
+  public static List<BuildStart> missingStart(MirrorView view) {
+    Catalog served = view.get(Catalog.class, Catalog.KEY);
+    return served == null || view.get(BuildStart.class, Catalog.KEY, served.map()) != null
+        ? List.of()
+        : List.of(new BuildStart(served.map(), inferredStart(view, served.map())));
+  }
+
+  /** The space knows only when its last loader started. Any other map counts as old as itself. */
+  private static long inferredStart(MirrorView view, long map) {
+    Releases releases = RoadIndex.releases(view);
+    long first = view.space().firstVersion();
+    return releases.lastMap() == map && releases.turn() <= view.version()
+        ? Math.max(first, releases.turn())
+        : first;
+  }
+}

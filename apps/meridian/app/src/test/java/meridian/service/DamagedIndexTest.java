@@ -1,0 +1,213 @@
+package meridian.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.client.Backup;
+import blackboard.client.Match;
+import blackboard.client.Restore;
+import blackboard.client.Space;
+import blackboard.node.Embedded;
+import blackboard.node.process.RunningNode;
+import blackboard.wire.FormatLevel;
+import blackboard.core.limits.Tuning;
+import blackboard.net.Address;
+import blackboard.program.Programs;
+import java.util.Arrays;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+import meridian.graph.EdgeList;
+import meridian.index.RoadIndex;
+import meridian.rules.BuildStart;
+import meridian.rules.Catalog;
+import meridian.rules.Incident;
+import meridian.rules.Names;
+import meridian.rules.Places;
+import meridian.rules.Shape;
+import meridian.rules.Weights;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A service answers from no index that may differ from the weights of its edges. */
+@Timeout(120)
+class DamagedIndexTest {
+  private static final int LENGTH = 1500;
+  private static final int PARTITIONS = 3;
+
+  @TempDir Path folder;
+  private FeedRig rig;
+
+  @BeforeEach
+  void loadAndServe() throws Exception {
+    rig = new FeedRig(Embedded.start(folder.resolve("node")));
+    load(() -> {});
+    rig.serve(_ -> {});
+    rig.ok("POST /v1/traffic", "1,2,7");
+  }
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  @Test
+  void afterALossLookupsAreRefusedUntilTheMapIsBuiltAgain() throws Exception {
+    acceptALoss();
+    rig.serve(_ -> {});
+    assertRefused();
+    rig.ok("POST /v1/traffic", "2,3,8");
+    load(this::assertRefused);
+    assertThat(time(1, LENGTH)).isEqualTo(7 + 8 + 10 * (LENGTH - 3));
+    assertThat(rig.ok("GET /v1/status", "").toString())
+        .contains("\"needs_rebuild\":false", "\"accepted_losses\":1");
+  }
+
+  @Test
+  void aMapWhoseLoaderNotedNoStartIsJudgedByItsRelease() throws Exception {
+    acceptALoss();
+    load(() -> {});
+    forgetStarts();
+    rig.serve(_ -> {});
+    assertThat(time(1, 2)).isEqualTo(7);
+
+    acceptALoss();
+    forgetStarts();
+    load(() -> {
+      try (var mirror = rig.space().mirror(1 << 20, RoadIndex.TABLES)) {
+        assertThatThrownBy(() -> RoadIndex.of(mirror.latest()).route(1, 2, false))
+            .hasMessageContaining("loss of data");
+      }
+    });
+  }
+
+  @Test
+  void aRestoredSpaceIsRefusedOnlyIfItsBackupCameAfterTheLoss() throws Exception {
+    backUp("before");
+    acceptALoss();
+    backUp("after");
+    load(() -> {});
+    backUp("rebuilt");
+    restore("before");
+    assertThat(time(1, 2)).isEqualTo(7);
+    restore("after");
+    assertRefused();
+    restore("rebuilt");
+    assertThat(time(1, 2)).isEqualTo(7);
+    restore("before");
+    assertThat(time(1, 2)).isEqualTo(7);
+  }
+
+  @Test
+  void theRebuiltMapClosesJustTheEdgesOfTheListedIncidents() throws Exception {
+    rig.ok("PUT /v1/incidents/listed", "{\"edges\":[[700,701]]}");
+    Incident listed = rig.space().readAll(Match.of(Incident.class)).getFirst();
+    rig.ok("DELETE /v1/incidents/listed", "");
+    rig.ok("PUT /v1/incidents/lost", "{\"edges\":[[1,2],[3,4]]}");
+    rig.ok("POST /v1/traffic", "3,4,closed");
+    // The list goes back, and the cells do not.
+    Incident lost = rig.space().readAll(Match.of(Incident.class)).getFirst();
+    rig.space().remove(Match.of(Incident.class).at(Catalog.KEY), lost.id());
+    rig.space().write(listed);
+    acceptALoss();
+    load(() -> {});
+    rig.serve(_ -> {});
+    assertThat(rig.changes())
+        .containsExactlyInAnyOrder("[1,2,7]", "[3,4,\"closed\"]", "[700,701,\"closed\"]");
+    rig.ok("DELETE /v1/incidents/listed", "");
+    assertThat(time(700, 701)).isEqualTo(10);
+  }
+
+  @Test
+  void aMapThatHasLostACellIsBuiltAgainOnlyFromItsFile() throws Exception {
+    Space space = rig.space();
+    for (Places places : space.readAll(Match.of(Places.class))) {
+      if (Arrays.stream(places.ids()).anyMatch(id -> id == LENGTH)) {
+        Stream.of(Places.class, Shape.class, Weights.class)
+            .forEach(type -> space.remove(Match.of(type).at(Names.key(places.cell()))));
+      }
+    }
+    acceptALoss();
+    assertThatThrownBy(rig.loader(PARTITIONS, _ -> {})::readBack).hasMessageContaining("name its file");
+    load(() -> {});
+    rig.serve(_ -> {});
+    assertThat(time(1, LENGTH)).isEqualTo(7 + 10 * (LENGTH - 2));
+  }
+
+  private void load(Runnable beforeSwitch) {
+    var edges = new EdgeList(2 * LENGTH);
+    for (int v = 1; v < LENGTH; v++) {
+      edges.addBothWays(v - 1, v, 10);
+    }
+    rig.loader(PARTITIONS, step -> {
+          if (step.equals("switching")) {
+            beforeSwitch.run();
+          }
+        })
+        .load(edges.toGraph(LENGTH), List.of(), true);
+  }
+
+  private long time(int from, int to) {
+    return rig.ok("GET /v1/route?from=%d&to=%d".formatted(from, to), "").path("time").asLong();
+  }
+
+  private void assertRefused() {
+    for (String path : List.of("route?from=1&to=2", "route?from=1&to=2&stale=ok", "traffic")) {
+      var reply = rig.send("GET /v1/" + path, "");
+      assertThat(reply.statusCode()).isEqualTo(503);
+      assertThat(reply.body()).contains("loss of data", "meridian load --replace");
+    }
+    assertThat(rig.ok("GET /v1/status", "").path("needs_rebuild").asBoolean()).isTrue();
+  }
+
+  private void forgetStarts() {
+    Space space = rig.space();
+    for (BuildStart start : space.readAll(Match.of(BuildStart.class))) {
+      space.remove(Match.of(BuildStart.class).at(Catalog.KEY), start.map());
+    }
+    space.freshVersion();
+  }
+
+  private void backUp(String file) throws IOException {
+    try (var out = Files.newOutputStream(folder.resolve(file))) {
+      Backup.save(rig.node.client().client(), FeedRig.SPACE, out).join();
+    }
+  }
+
+  private void restore(String file) throws Exception {
+    rig.node.client().drop(FeedRig.SPACE);
+    Restore.from(folder.resolve(file), rig.node.client(), Optional.empty(), OptionalInt.empty());
+    rig.space().freshVersion();
+    rig.serve(_ -> {});
+  }
+
+  /** Each start begins a segment of the log, so the one that is deleted holds no write. */
+  private void acceptALoss() throws IOException {
+    Path data = folder.resolve("node");
+    rig.close();
+    Embedded.start(data).close();
+    try (Stream<Path> files = Files.list(data)) {
+      Files.delete(
+          files
+              .filter(file -> file.getFileName().toString().startsWith("log-"))
+              .max(Comparator.naturalOrder())
+              .orElseThrow());
+    }
+    var accepting =
+        new RunningNode.Settings(data, 0, true, FormatLevel.NEWEST, List.of(), new Address("127.0.0.1", 0),
+            Optional.empty(), "", "", "", 2, 512L << 20, true, Tuning.DEFAULT, Optional.empty());
+    try (var node = RunningNode.start(accepting, Programs::load, _ -> {})) {
+      node.serving().join();
+    }
+    rig = new FeedRig(Embedded.start(data));
+    rig.space().freshVersion();
+  }
+}
