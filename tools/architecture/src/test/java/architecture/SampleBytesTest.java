@@ -50,6 +50,7 @@ class SampleBytesTest {
       List.of(
           "InPlace$Ints.add(",
           "Bag.leasedInOrder(",
+          "Bag.neverDiscard(",
           "Bag.index(",
           "Table.index(",
           "Index.",

@@ -37,6 +37,14 @@ public interface Bag<K, B> {
    */
   <F> Bag<K, B> retry(int attempts, Duration firstPause, Bag<?, F> failed, Function<B, F> asFailed);
 
+  /**
+   * Refuses to discard a parked task of this bag, for a program whose state would be wrong without
+   * it. The task can still be retried. The program's own tools can use {@code discardAnyway}.
+   *
+   * @param advice tells the operator what to do instead
+   */
+  Bag<K, B> neverDiscard(String advice);
+
   /** Removes each tuple that is still here after this long. */
   Bag<K, B> expireAfter(Duration age);
 

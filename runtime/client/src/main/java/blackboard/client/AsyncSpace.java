@@ -708,12 +708,16 @@ public final class AsyncSpace {
 
   /** Retries or discards one parked task, or all. Gives how many there were. */
   public CompletableFuture<Long> unpark(Optional<String> task, boolean discard) {
-    return typing
-        .newestTypes()
-        .thenCompose(types -> {
-          beforeChange.run();
-          return new Inspection(this).unpark(types, task, discard);
-        });
+    return typesForChange().thenCompose(types -> new Inspection(this).unpark(types, task, discard));
+  }
+
+  /** As {@link Space#discardAnyway}. Gives 1 if the task was still parked, and else 0. */
+  public CompletableFuture<Long> discardAnyway(String task) {
+    return typesForChange().thenCompose(types -> new Inspection(this).discardAnyway(types, task));
+  }
+
+  private CompletableFuture<Types> typesForChange() {
+    return typing.newestTypes().thenApply(types -> { beforeChange.run(); return types; });
   }
 
   /** By partition. */

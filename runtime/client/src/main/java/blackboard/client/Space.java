@@ -294,6 +294,11 @@ public final class Space {
     return Futures.await(async.unpark(Optional.of(task), true)) > 0;
   }
 
+  /** The same even if its bag is declared {@code neverDiscard}, for a tool that mends the state. */
+  public boolean discardAnyway(String task) {
+    return Futures.await(async.discardAnyway(task)) > 0;
+  }
+
   public long discardAll() {
     return Futures.await(async.unpark(Optional.empty(), true));
   }

@@ -65,6 +65,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   private boolean guarded;
   private boolean inOrder;
   private boolean leasedInOrder;
+  private @Nullable String discardAdvice;
   private @Nullable Retries retries;
   private @Nullable AddedFields lacked;
 
@@ -392,6 +393,12 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     return retries;
   }
 
+  /** Why an operator may not discard its parked tasks, if so. */
+  public Optional<String> whyNoDiscard() {
+    return Optional.ofNullable(discardAdvice)
+        .map(advice -> "the program forbids discarding a failed %s: %s".formatted(name, advice));
+  }
+
   public Optional<String> whyNoLease() {
     return bag && merge == null
         ? Optional.empty()
@@ -411,6 +418,13 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
         "a type can have " + IndexDef.MAX_PER_TYPE + " indexes");
     indexes.add(new IndexDef(owner, this));
     return indexes.getLast();
+  }
+
+  @Override
+  public Bag<Object, Object> neverDiscard(String advice) {
+    owner.require(bag && discardAdvice == null, name + " can have one neverDiscard(), and only if it is a bag");
+    discardAdvice = Objects.requireNonNull(advice);
+    return this;
   }
 
   @Override

@@ -3,6 +3,8 @@ package meridian.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import blackboard.client.Backup;
 import blackboard.client.Match;
 import blackboard.client.Restore;
@@ -57,6 +59,31 @@ class DamagedIndexTest {
   @AfterEach
   void stop() {
     rig.close();
+  }
+
+  @Test
+  void aFailedRepairIsRetriedOrReplacedButNeverDiscarded() {
+    Space space = rig.space();
+    long root = space.readAll(Match.of(Catalog.class)).getFirst().root();
+    Match<Shape> atRoot = Match.of(Shape.class).at(Names.key(root));
+    Shape shape = space.read(atRoot).orElseThrow();
+    for (int weight : new int[] {20, 30}) {
+      space.remove(atRoot);
+      rig.ok("POST /v1/traffic", IntStream.range(1, LENGTH).mapToObj(v -> "%d,%d,%d".formatted(v, v + 1, weight)).collect(Collectors.joining(" ")));
+      space.freshVersion();
+      space.write(shape);
+      space.freshVersion();
+      String task = space.parked(1).tasks().getFirst().id();
+      assertThatThrownBy(space::discardAll).hasMessageContaining("meridian load --replace");
+      assertThatThrownBy(() -> space.discard(task)).hasMessageContaining("meridian load --replace");
+      assertThat(rig.send("GET /v1/route?from=1&to=2", "").statusCode()).isEqualTo(503);
+      if (weight == 20) {
+        space.retryAll();
+        assertThat(time(1, LENGTH)).isEqualTo(20 * (LENGTH - 1));
+      }
+    }
+    load(() -> {});
+    assertThat(time(1, LENGTH)).isEqualTo(rig.ok("GET /v1/traffic", "").path("rows").valueStream().mapToLong(row -> row.path(2).asLong()).sum());
   }
 
   @Test

@@ -24,6 +24,9 @@ public final class LevelCheck {
         program.types().stream().anyMatch(TupleType::isLeasedInOrder),
         "the program uses leasedInOrder()");
     refuseIf(
+        program.types().stream().anyMatch(type -> type.whyNoDiscard().isPresent()),
+        "the program uses neverDiscard()");
+    refuseIf(
         program.types().stream().anyMatch(type -> type.storedFields().hasExtensions()),
         "the program adds a field to a nested record");
     for (RuleDef rule : program.rules()) {

@@ -2,6 +2,7 @@ package blackboard.client.reads;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import blackboard.program.TupleType;
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -187,8 +188,50 @@ public final class Inspection {
   }
 
   public CompletableFuture<Long> unpark(Types types, Optional<String> id, boolean discard) {
-    Optional<Tokens.ParkedTask> one =
-        id.map(text -> Tokens.read(text, Tokens.ParkedTask.class, "a parked task", partitions));
+    Optional<Tokens.ParkedTask> one = id.map(this::task);
+    if (discard && one.isEmpty()) {
+      return open.client.onLoop(() -> requireAllDiscardable(types)).thenCompose(_ -> unparkEach(types, one, true));
+    }
+    one.filter(_ -> discard).ifPresent(task -> requireDiscardable(types, task.type()));
+    return unparkEach(types, one, discard);
+  }
+
+  public CompletableFuture<Long> discardAnyway(Types types, String id) {
+    return unparkEach(types, Optional.of(task(id)), true);
+  }
+
+  private Tokens.ParkedTask task(String id) {
+    return Tokens.read(id, Tokens.ParkedTask.class, "a parked task", partitions);
+  }
+
+  private static Optional<String> whyNoDiscard(Types types, int type) {
+    return Optional.ofNullable(types.schema.type(type)).flatMap(TupleType::whyNoDiscard);
+  }
+
+  private static void requireDiscardable(Types types, int type) {
+    Optional<String> why = whyNoDiscard(types, type);
+    if (why.isPresent()) throw new Refused(Reason.INVALID, why.get());
+  }
+
+  /** Looks for a first task of each type that may not be discarded. */
+  private CompletableFuture<List<Boolean>> requireAllDiscardable(Types types) {
+    List<CompletableFuture<Boolean>> looks = new ArrayList<>();
+    for (TupleType type : types.schema.types()) {
+      if (type.whyNoDiscard().isEmpty()) continue;
+      var first = new Request.ListParked(1, type.id(), Optional.empty());
+      for (int p = 0; p < partitions.count; p++) {
+        looks.add(
+            partitions.ask(p, first, Reply.ParkedTasks.class, 0, timeoutMillis)
+                .thenApply(found -> {
+                  found.tasks().forEach(task -> requireDiscardable(types, task.type()));
+                  return true;
+                }));
+      }
+    }
+    return Futures.all(looks);
+  }
+
+  private CompletableFuture<Long> unparkEach(Types types, Optional<Tokens.ParkedTask> one, boolean discard) {
     return open.client
         .onLoop(() -> {
           if (one.isPresent()) {
@@ -201,6 +244,7 @@ public final class Inspection {
           // A merge parks tuples too, and so may a rule that has gone since.
           for (Layout.Type type : Layout.decode(types.spec.layout()).types()) {
             if (!type.kind().isBag()) continue;
+ if (discard && whyNoDiscard(types, type.id()).isPresent()) continue;
             boolean mayBeLeftOut = !discard && types.schema.type(type.id()) == null;
             for (int p = 0; p < partitions.count; p++) {
               CompletableFuture<Long> call = unpark(p, type.id(), Optional.empty(), discard);

@@ -532,7 +532,7 @@ public final class Release {
       if (tasks.isEmpty() || releases(space).lastMap() != map) {
         return;
       }
-      tasks.forEach(task -> space.discard(task.id()));
+      tasks.forEach(task -> space.discardAnyway(task.id()));
     }
   }
 

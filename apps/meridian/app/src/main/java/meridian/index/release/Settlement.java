@@ -210,7 +210,7 @@ final class Settlement {
         }
       }
       leftovers.save();
-      tasks.forEach(task -> space.discard(task.id()));
+      tasks.forEach(task -> space.discardAnyway(task.id()));
       count += tasks.size();
       space.freshVersion();
     }
