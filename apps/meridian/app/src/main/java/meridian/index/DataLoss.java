@@ -1,5 +1,9 @@
 package meridian.index;
 
+import meridian.rules.Weights;
+import meridian.rules.Names;
+import meridian.rules.Change;
+import blackboard.client.BlackboardException;
 import blackboard.client.MirrorView;
 import blackboard.client.SpaceInfo;
 import java.util.List;
@@ -45,6 +49,32 @@ public final class DataLoss {
     BuildStart noted = view.get(BuildStart.class, Catalog.KEY, served.map());
     long start = noted != null ? noted.run() : inferredStart(view, served.map());
     return space.mayHaveLostData(start, view.version());
+  }
+
+  /**
+   * Refuses traffic that a cell of an affected map might ignore. If the loss has taken a switch
+   * back, the cells that remember it still count as replaced.
+   */
+  public static void requireLiveCells(MirrorView view, List<Record> tuples) {
+    for (Record tuple : tuples) {
+      if (tuple instanceof Change change && !isLive(view, change.cell())) {
+        throw new BlackboardException.Refused(
+            BlackboardException.Reason.UNAVAILABLE,
+            "this part of the map takes no traffic, because a loss of data was accepted; 'meridian load --replace' builds it again");
+      }
+    }
+  }
+
+  private static boolean isLive(MirrorView view, long cell) {
+    Weights weights = view.get(Weights.class, Names.key(cell));
+    if (weights == null || weights.retired()) {
+      return false;
+    }
+    if (weights.successors().isEmpty()) {
+      return true;
+    }
+    BuildStart next = view.get(BuildStart.class, Catalog.KEY, weights.successors().get().map());
+    return next != null && !view.space().mayHaveLostData(next.run(), view.version());
   }
 
   /**

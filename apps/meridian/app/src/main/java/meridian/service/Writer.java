@@ -2,6 +2,7 @@ package meridian.service;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import meridian.index.DataLoss;
 import blackboard.client.AsyncSpace;
 import blackboard.client.MirrorView;
 import blackboard.client.Saved;
@@ -151,13 +152,13 @@ final class Writer {
     RoadIndex index = RoadIndex.of(view);
     long safeUntil = releases.safeUntil(view.version());
     long map = index.catalog().map();
-    TrafficBatch draft = translator.draft(index, this::isLeft);
+    boolean hasLostData = DataLoss.affects(view); TrafficBatch draft = hasLostData ? null : translator.draft(index, this::isLeft);
     if (draft != null
         && RoadIndex.addedEdges(view) < MOST_EDGES_FOR_DRAFTS
         && open.budget().beginDraft(draft.newEdges(), view.version())) {
       return new Attempt(map, true, draft, view, safeUntil, IndexGrowth.NONE, view.version());
     }
-    TrafficBatch batch = translator.translate(index, this::isLeft);
+    TrafficBatch batch = translator.translate(index, this::isLeft); if (hasLostData) { DataLoss.requireLiveCells(view, batch.tuples()); }
     return new Attempt(map, true, batch, null, safeUntil, index.growth(batch), view.version());
   }
 

@@ -3,6 +3,7 @@ package meridian.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import meridian.rules.Releases;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import blackboard.client.Backup;
@@ -151,6 +152,26 @@ class DamagedIndexTest {
         .containsExactlyInAnyOrder("[1,2,7]", "[3,4,\"closed\"]", "[700,701,\"closed\"]");
     rig.ok("DELETE /v1/incidents/listed", "");
     assertThat(time(700, 701)).isEqualTo(10);
+  }
+
+  @Test
+  void cellsThatRememberALostSwitchRefuseTrafficAndLoseNoIncident() throws Exception {
+    rig.ok("PUT /v1/incidents/crash", "{\"edges\":[[700,701]]}");
+    Space space = rig.space();
+    List<Record> before =
+        Stream.of(Catalog.class, Incident.class, BuildStart.class)
+            .<Record>map(type -> space.readAll(Match.of(type)).getFirst())
+            .toList();
+    load(() -> {});
+    space.write(before);
+    space.remove(Match.of(Releases.class).at(Catalog.KEY));
+    acceptALoss();
+    rig.serve(_ -> {});
+    assertThat(rig.send("POST /v1/traffic", "2,3,8").body()).contains("takes no traffic");
+    load(() -> {});
+    assertThat(rig.changes()).contains("[700,701,\"closed\"]");
+    rig.ok("POST /v1/traffic", "2,3,8");
+    assertThat(time(2, 3)).isEqualTo(8);
   }
 
   @Test

@@ -14,17 +14,16 @@ import java.util.stream.Collectors;
 import meridian.graph.BadInputException;
 import meridian.index.MissingRowException;
 import meridian.index.RoadIndex;
-import meridian.index.load.Permit;
+
 import meridian.rules.Annotations;
 import meridian.rules.Catalog;
 import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
 
 /**
- * Makes a map's cells close just the edges of the listed incidents, before a release carries their
- * blocks over. A loss of data may have taken the list back and not the cells, or the reverse.
+ * Makes a map's cells close just the edges of the listed incidents. A loss of data may have taken the list back and not the cells, or the reverse, and a failed task may have held a block.
  */
-record IncidentRepair(Space space, Mirror mirror, Permit permit, Catalog map) {
+record IncidentRepair(Space space, Mirror mirror,  Catalog map) {
   private static final long[] NO_EDGES = {};
 
   void run() {
@@ -34,7 +33,7 @@ record IncidentRepair(Space space, Mirror mirror, Permit permit, Catalog map) {
     due.addAll(listed.keySet());
     while (!due.isEmpty()) {
       Map<Long, long[]> before = listed;
-      permit.save(
+      space.write(
           due.stream()
               .map(id -> restated(id, before.getOrDefault(id, NO_EDGES), holders.getOrDefault(id, Set.of())))
               .toList());

@@ -202,16 +202,15 @@ public final class Release {
             BEAT_SECONDS,
             BEAT_SECONDS,
             TimeUnit.SECONDS);
-    OriginCarrier origins;
-    try {
+    OriginCarrier origins; boolean hasLostData; try {
       shutOutEarlierLoaders();
       Settlement.makeUp(space, mirror, leftovers, progress);
       // What a failed task holds can be carried over only if it is applied first.
       space.retryAll();
       permit.save(List.of(start));
-      if (read(mirror, DataLoss::affects)) {
+      hasLostData = read(mirror, DataLoss::affects); if (hasLostData) {
         progress.accept("matching the closures to the incidents, after a loss of data");
-        new IncidentRepair(space, mirror, permit, old).run();
+        new IncidentRepair(space, mirror, old).run();
       }
       VertexMatching succession = match();
       origins = new OriginCarrier(space, old.map(), succession, job.origins());
@@ -233,6 +232,10 @@ public final class Release {
       beats.shutdownNow();
     }
     try {
+      // An old cell that had failed, or was lost, has passed no incident on.
+      if (hasLostData || mirror.latest().parked() > 0) {
+        new IncidentRepair(space, mirror, state().served()).run();
+      }
       applySettings();
     } finally {
       origins.wanted(leftovers);
