@@ -56,10 +56,17 @@ public final class MeridianSpace {
       throw new BadInputException(
           "the space " + spec.name() + " runs another program; choose another with --space");
     }
-    if (layout.type(Releasing.Clearing.class.getSimpleName()).isEmpty()) {
+    if (!hasRecentRules(spec)) {
       deploy(cluster, spec, MeridianSpace::rules);
     }
     return cluster.space(spec.name(), rules(spec));
+  }
+
+  /** Whether a space has Meridian's rules of 0.4.0 or later. */
+  public static boolean hasRecentRules(SpaceInfo spec) {
+    Layout layout = Layout.decode(spec.layout());
+    return Stream.of(Catalog.class, Shape.class, Change.class, Releasing.Clearing.class)
+        .allMatch(type -> layout.type(type.getSimpleName()).isPresent());
   }
 
   /**

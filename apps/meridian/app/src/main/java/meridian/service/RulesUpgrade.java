@@ -39,7 +39,7 @@ final class RulesUpgrade {
         || Arrays.equals(complete, spec.layout())) {
       return;
     }
-    if (MeridianSpace.lacksTypes(spec)) {
+    if (MeridianSpace.hasRecentRules(spec) && MeridianSpace.lacksTypes(spec)) {
       attempt = CompletableFuture.runAsync(() -> deploy(spec), Thread::startVirtualThread);
     } else {
       complete = spec.layout();

@@ -154,6 +154,8 @@ final class SpaceLink implements AutoCloseable {
   private void refresh() {
     try {
       Optional<SpaceInfo> spec = cluster.find(name);
+      // This comes first, since a space whose newer rules were lost serves nobody until it has them.
+      spec.ifPresent(rulesUpgrade::consider);
       Open old = open;
       if (spec.isEmpty()) {
         forget();
@@ -178,8 +180,6 @@ final class SpaceLink implements AutoCloseable {
                 Currency.of(space, mirror));
         nextMap =
             new NextMap(cluster.client(), space, mirror, options.cacheBytes(), this::cachedNewMap);
-      } else {
-        rulesUpgrade.consider(spec.get());
       }
     } catch (BlackboardException | BadInputException | CompletionException e) {
       report(String.valueOf(e.getMessage()));

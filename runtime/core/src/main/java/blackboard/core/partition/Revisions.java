@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.wire.FormatLevel;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.Ledger;
@@ -48,6 +49,11 @@ final class Revisions {
 
   record Inherited(long millis) {}
 
+  /** It is stored for the day when the program that declares it is lost, and does not load. */
+  record DataVersion(int number) {}
+
+  private static final Codec<DataVersion> DATA_VERSIONS = Codec.of(DataVersion.class);
+
   private static final Codec<Inherited> INHERITED = Codec.of(Inherited.class);
   private static final Codec<SpaceSpec> SPECS = Codec.of(SpaceSpec.class);
   private static final Codec<Pledges> PLEDGES = Codec.of(Pledges.class);
@@ -61,6 +67,7 @@ final class Revisions {
   private final boolean inherits;
 
   private Pledges pledges;
+  private int dataVersion;
   private @Nullable SpaceSpec stored;
 
   /** The revision of the leader's engine. */
@@ -75,6 +82,8 @@ final class Revisions {
     unchecked = new UncheckedRevision(ledger.life().number() > 0);
     stored = running(context.store).orElse(null);
     inherits = stored == null && ledger.phase().revision() > 0;
+    byte[] version = context.store.get(Trees.META, Trees.META_DATA_VERSION, 0, 0);
+    dataVersion = version == null ? 0 : DATA_VERSIONS.decode(version).number();
     byte[] bytes = context.store.get(Trees.META, Trees.META_PLEDGES, 0, 0);
     pledges = bytes == null ? new Pledges(0, 0, 0, 0) : PLEDGES.decode(bytes);
     context.keysRevision = pledges.keysRevision();
@@ -124,7 +133,7 @@ final class Revisions {
     Loaded newest = surroundings.program().orElse(null);
     SpaceSpec lost = lostAndUnloadable();
     if (lost != null && newest != null) {
-      return unchecked.objectionWithout(lost, context.store, newest);
+      return unchecked.objectionWithout(lost, dataVersion, context.store, newest);
     }
     return chosen == null || spec == null || newest == null
         ? Optional.empty()
@@ -176,6 +185,10 @@ final class Revisions {
       }
       stored = withStoredLayout(spec);
       context.store.put(Trees.META, Trees.META_RUNNING, 0, 0, SPECS.encode(stored));
+    }
+    if (spec != null && chosen != null && chosen.schema().dataVersion() != dataVersion && context.level().isAtLeast(FormatLevel.V5)) {
+      dataVersion = chosen.schema().dataVersion();
+      context.store.put(Trees.META, Trees.META_DATA_VERSION, 0, 0, DATA_VERSIONS.encode(new DataVersion(dataVersion)));
     }
     int revision = ledger.phase().revision();
     context.held = spec != null && spec.isHeld() && pledges.lapsed != revision;

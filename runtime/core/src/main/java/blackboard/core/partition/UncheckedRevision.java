@@ -55,7 +55,10 @@ final class UncheckedRevision {
    * The same if the running program cannot be loaded. No deploy can then hold the space for its
    * checks, but no task or client changes it either, so the leader tries the keys itself.
    */
-  Optional<String> objectionWithout(SpaceSpec running, Store store, Loaded newest) {
+  Optional<String> objectionWithout(SpaceSpec running, int dataVersion, Store store, Loaded newest) {
+    if (newest.schema().dataVersion() < dataVersion) {
+      return needsLostProgram(running, newest, "misread data version " + dataVersion);
+    }
     long tupleCount =
         newest.schema().types().stream()
             .mapToLong(type -> store.rowCount(Trees.tuples(type.id())))
@@ -65,12 +68,14 @@ final class UncheckedRevision {
       tried = trial;
       foundMisplaced = Misplaced.anyIn(store, newest.schema());
     }
-    return foundMisplaced
-        ? Optional.of(
-            ("%s: the program of revision %d would give a tuple another key. Deploy that of"
-                    + " revision %d again, which this node cannot load")
-                .formatted(SpaceSpec.UNCHECKED, trial.revision, running.revision()))
-        : Optional.empty();
+    return foundMisplaced ? needsLostProgram(running, newest, "give a tuple another key") : Optional.empty();
+  }
+
+  private static Optional<String> needsLostProgram(SpaceSpec lost, Loaded newest, String harm) {
+    return Optional.of(
+        ("%s: the program of revision %d would %s. Deploy that of revision %d again, which this"
+                + " node cannot load")
+            .formatted(SpaceSpec.UNCHECKED, newest.spec().revision(), harm, lost.revision()));
   }
 
   private boolean isUnchecked(Code running, Step step, Loaded newest) {
@@ -81,6 +86,6 @@ final class UncheckedRevision {
       return false;
     }
     var change = new ProgramChange(running.schema().layout(), running.schema(), newest.schema());
-    return change.needsHold() || (hasLeapt && change.needsJointRuns());
+    return newest.schema().dataVersion() < running.schema().dataVersion() || change.needsHold() || (hasLeapt && change.needsJointRuns());
   }
 }

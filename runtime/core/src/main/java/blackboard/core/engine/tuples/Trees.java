@@ -61,6 +61,9 @@ public final class Trees {
   /** The partition's format level, from level 5 on. */
   public static final long META_LEVEL = 64;
 
+  /** Also in {@link #META}, from level 5 on, at (this, 0, 0): the data version, unless it is 0. */
+  public static final long META_DATA_VERSION = 65;
+
   /** Also in {@link #META}, from level 5 on, at (this, a source): how far that is appended. */
   public static final long META_SOURCES = 80;
 
