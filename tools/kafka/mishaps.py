@@ -4,7 +4,8 @@ import signal
 import time
 
 from events import connector
-from rig import HERE, Process, Rig, require, say, until
+from rig import HERE, Process, Rig, require, run, say, until
+from traffic import Traffic
 
 SPACE = ["--space", "echo"]
 
@@ -119,10 +120,42 @@ def check_writing(rig: Rig) -> None:
     settings.write_text(usual)
 
 
+def check_traffic(rig: Rig) -> None:
+    roads = Traffic(rig)
+    command = [roads.meridian, "traffic", "--url", roads.url, *rig.kafka, "--topic", "rows"]
+    backup = rig.folder / "roads.backup"
+
+    def await_weights(weights: dict[int, int]) -> None:
+        until(f"the edges weigh {weights}", lambda: roads.observe() or roads.seen == weights)
+
+    rig.admin("create", "rows", 1)
+    rig.blackboard("backup", backup, "--space", "meridian")
+    follower = rig.spawn("mishap-traffic", *command)
+    rig.produce("rows", ["1\t1,2,7"])
+    await_weights({1: 7})
+
+    say("Meridian's map is released again")
+    run(roads.meridian, "load", "--cluster", rig.cluster, "--replace")
+    rig.produce("rows", ["2\t2,3,8"])
+    await_weights({1: 7, 2: 8})
+
+    say("Meridian's space is restored from a backup that lacks those rows")
+    rig.blackboard("drop", "--space", "meridian")
+    rig.blackboard("restore", backup)
+    follower.require_alive()
+    rig.produce("rows", ["3\t3,4,9"])
+    follower.require_refusal("Use another --group")
+    rig.spawn("mishap-traffic-again", *command).require_refusal("Use another --group")
+    roads.seen = {}
+    rig.spawn("mishap-traffic-anew", *command, "--group", "anew")
+    await_weights({1: 7, 2: 8, 3: 9})
+
+
 def check_mishaps(rig: Rig) -> None:
     rig.blackboard("deploy", *SPACE, HERE / "Echo.java")
     rig.admin("create", "source,sink", 1)
     check_reading(rig)
     check_rivals(rig)
     check_writing(rig)
+    check_traffic(rig)
     say("mishaps: all held")

@@ -250,7 +250,7 @@ public final class Service implements AutoCloseable {
     status.put("warm", link.isWarm());
     options.region().ifPresent(region -> status.put("region", region.toString()));
     link.cacheWarning().ifPresent(warning -> status.put("warning", warning));
-    status.put("space", space);
+    status.put("space", space); status.put("space_id", view.space().id()); status.put("accepted_losses", view.space().lossesBefore(view.version()));
     status.put("cluster", Long.toHexString(cluster.client().knownCluster().orElseThrow()));
     status.put("pid", ProcessHandle.current().pid());
     status.put("cpu_seconds", cpuSeconds());
