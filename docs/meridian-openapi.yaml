@@ -442,6 +442,9 @@ paths:
                   region: { type: string, description: "I/N, if it holds one region." }
                   warning: { type: string, description: "What to do, if the cache cannot hold its share." }
                   space: { type: string }
+                  space_id: { type: integer, description: It changes when the space is restored or made again. }
+                  accepted_losses: { type: integer, description: How many losses of data were accepted in this space. }
+                  needs_rebuild: { type: boolean, description: Whether lookups are refused because of such a loss. }
                   cluster: { type: string, description: "The cluster's id." }
                   pid: { $ref: "#/components/schemas/Whole" }
                   cpu_seconds: { type: number }

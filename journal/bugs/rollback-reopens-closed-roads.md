@@ -25,4 +25,6 @@ On a real node we closed three edges, rolled back, and sent one more row for eac
 `Rules.dataVersion` is a number that no deploy or rollback may lower. Any program that changes a field's unit or meaning needs the same.
 Meridian's new rules come only after `cluster finalize`, from which only a backup leads back anyway.
 
-The number is not stored, but read from the present program. So it is not checked if that no longer loads, or if an accepted loss of the control group takes the deploy away.
+At first only a deploy compared the numbers. When an accepted loss took the control group back to before a deploy, the space went back to the earlier program by itself, as `LostLayoutsTest` showed.
+A partition now refuses that step, and says that the space needs a deploy. It stores the number, so this also holds if the lost program does not load.
+An operator's own deploy over a program that no longer loads is still not checked.
