@@ -81,23 +81,25 @@ public final class OwnedPartition {
     String known =
         purposeIn(inherited)
             .orElseGet(() -> id.partition() == 0 ? purpose : awaitFirstPartitionsPurpose());
-requireSame(known, purpose);
+    requireSame(known, purpose);
     this.purpose = purpose;
     announce(inherited.map(GroupNote::text).orElse(""));
   }
 
   /** Stops a worker whose destination is no longer the one that it {@link #claim claimed}. */
-public void requirePurpose(String now) { requireSame(purpose, now); }
+  public void requirePurpose(String now) {
+    requireSame(purpose, now);
+  }
 
-private void requireSame(String known, String purpose) {
+  private void requireSame(String known, String purpose) {
     if (!known.equals(purpose)) {
       throw new KafkaException(
           "the group %s has served %s, and this is %s. Use another --group; after a restore or a loss, see docs/kafka.md"
               .formatted(group, known, purpose));
     }
-}
+  }
 
-/** Rivals that join a new group together each get some partitions, so one must decide for all. */
+  /** Rivals that join a new group together each get some partitions, so one must decide for all. */
   private String awaitFirstPartitionsPurpose() {
     var first = new TopicPartition(id.topic(), 0);
     while (true) {

@@ -717,7 +717,12 @@ public final class AsyncSpace {
   }
 
   private CompletableFuture<Types> typesForChange() {
-    return typing.newestTypes().thenApply(types -> { beforeChange.run(); return types; });
+    return typing
+        .newestTypes()
+        .thenApply(types -> {
+          beforeChange.run();
+          return types;
+        });
   }
 
   /** By partition. */

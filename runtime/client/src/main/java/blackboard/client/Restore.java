@@ -239,12 +239,16 @@ public final class Restore {
     Layout layout = Layout.decode(old.layout());
     long firstVersion = head.version() + (layout.inRuns() ? 1 : 0);
     return NodeRoom.forPartitions(client, partitions, replicas)
-        .thenCompose(_ -> client.currentMap()).thenCompose(map -> client.change(token -> new ControlRequest.StartRestore(
+        .thenCompose(_ -> client.currentMap())
+        .thenCompose(map ->
+            client.change(token ->
+                new ControlRequest.StartRestore(
                     new ControlRequest.CreateSpace(
                         token,
                         name,
                         partitions,
-                        old.traced(), map.roll().spent().restoredStart(name, firstVersion),
+                        old.traced(),
+                        map.roll().spent().restoredStart(name, firstVersion),
                         head.jar(),
                         partitions == old.partitions()
                             ? old.layout()

@@ -422,7 +422,9 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
 
   @Override
   public Bag<Object, Object> neverDiscard(String advice) {
-    owner.require(bag && discardAdvice == null, name + " can have one neverDiscard(), and only if it is a bag");
+    owner.require(
+        bag && discardAdvice == null,
+        name + " can have one neverDiscard(), and only if it is a bag");
     discardAdvice = Objects.requireNonNull(advice);
     return this;
   }

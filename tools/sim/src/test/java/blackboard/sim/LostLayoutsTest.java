@@ -76,9 +76,14 @@ class LostLayoutsTest {
   }
 
   record OtherMeaning() implements Program {
-@Override public void define(Rules rules) { new First().define(rules); rules.dataVersion(1); } }
+    @Override
+    public void define(Rules rules) {
+      new First().define(rules);
+      rules.dataVersion(1);
+    }
+  }
 
-private final Script script = AcceptedLossTest.unaudited(9, 1, new First());
+  private final Script script = AcceptedLossTest.unaudited(9, 1, new First());
   private String name;
   private List<SimNode> others;
 
@@ -166,16 +171,24 @@ private final Script script = AcceptedLossTest.unaudited(9, 1, new First());
     assertThat(rows()).containsExactly(row);
   }
 
-  @ParameterizedTest @ValueSource(booleans = {true, false}) void aLostDataVersionStopsTheSpaceUntilItsProgramIsBack(boolean loads) {
-var row = new First.Row(1);
-loseADeploy(new OtherMeaning(), row); others.forEach(node -> node.cannotLoad = it -> !loads && it instanceof OtherMeaning);
-startOthers();
-assertThatThrownBy(this::rows).hasMessageContaining("needs a deploy");
-if (loads) { assertThatThrownBy(() -> deploy(new First())).hasMessageContaining("data version 1"); } else { others.forEach(node -> node.cannotLoad = _ -> false); deploy(new OtherMeaning()); }
-assertThat(rows()).containsExactly(row);
-}
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLostDataVersionStopsTheSpaceUntilItsProgramIsBack(boolean loads) {
+    var row = new First.Row(1);
+    loseADeploy(new OtherMeaning(), row);
+    others.forEach(node -> node.cannotLoad = it -> !loads && it instanceof OtherMeaning);
+    startOthers();
+    assertThatThrownBy(this::rows).hasMessageContaining("needs a deploy");
+    if (loads) {
+      assertThatThrownBy(() -> deploy(new First())).hasMessageContaining("data version 1");
+    } else {
+      others.forEach(node -> node.cannotLoad = _ -> false);
+      deploy(new OtherMeaning());
+    }
+    assertThat(rows()).containsExactly(row);
+  }
 
-@Test
+  @Test
   void aClientThatHearsOfTheLossBeforeTheLeaderMissesNoRow() {
     loseADeploy(new OtherKey(), new First.Row(4711));
     List<String> unaware = others.stream().map(SimNode::address).toList();

@@ -70,9 +70,12 @@ final class TopicTraffic {
           new TopicRequest(
               partition.next(leastEnd).first(mostRecords), speeds, byWay, partition::say);
       try {
-        if (!request.isEmpty()) { request.note(send(partition, request));
-// A service follows its space's name through a restore, and so hides that from its callers.
-partition.requirePurpose(destination(partition)); }
+        if (!request.isEmpty()) {
+          request.note(send(partition, request));
+          // A service follows its space's name through a restore, and so hides that from its
+          // callers.
+          partition.requirePurpose(destination(partition));
+        }
       } catch (ServiceClient.TooLargeException e) {
         // Only the service knows how many segments some ways have.
         mostRecords = request.batch.records().size() / 2;
@@ -85,7 +88,10 @@ partition.requirePurpose(destination(partition)); }
     }
   }
 
-  /** It is the same for all services of one space, and for each of its maps. It changes whenever saved rows may be gone: with a drop, a restore or an accepted loss. */
+  /**
+   * It is the same for all services of one space, and for each of its maps. It changes whenever
+   * saved rows may be gone: with a drop, a restore or an accepted loss.
+   */
   private String destination(OwnedPartition partition) {
     while (true) {
       try {
@@ -95,7 +101,11 @@ partition.requirePurpose(destination(partition)); }
               "upgrade the service at " + client.url() + " to follow a topic");
         }
         int losses = status.path("accepted_losses").asInt();
-return "the traffic of space %d in cluster %s%s".formatted(status.path("space_id").asInt(), status.path("cluster").asString(), losses == 0 ? "" : ", after accepted loss " + losses);
+        return "the traffic of space %d in cluster %s%s"
+            .formatted(
+                status.path("space_id").asInt(),
+                status.path("cluster").asString(),
+                losses == 0 ? "" : ", after accepted loss " + losses);
       } catch (ServiceClient.UnavailableException e) {
         partition.retryAfter(e.reason());
       }

@@ -1,15 +1,15 @@
 package meridian.index;
 
-import meridian.rules.Weights;
-import meridian.rules.Names;
-import meridian.rules.Change;
 import blackboard.client.BlackboardException;
 import blackboard.client.MirrorView;
 import blackboard.client.SpaceInfo;
 import java.util.List;
 import meridian.rules.BuildStart;
 import meridian.rules.Catalog;
+import meridian.rules.Change;
+import meridian.rules.Names;
 import meridian.rules.Releases;
+import meridian.rules.Weights;
 import org.jspecify.annotations.Nullable;
 
 /**

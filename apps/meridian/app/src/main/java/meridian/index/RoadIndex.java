@@ -1,6 +1,5 @@
 package meridian.index;
 
-import meridian.rules.BuildStart;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
@@ -51,6 +50,7 @@ import meridian.index.traffic.Segment;
 import meridian.index.traffic.TrafficBatch;
 import meridian.index.traffic.TrafficRows;
 import meridian.rules.AddedEdges;
+import meridian.rules.BuildStart;
 import meridian.rules.Catalog;
 import meridian.rules.Clique;
 import meridian.rules.Define;

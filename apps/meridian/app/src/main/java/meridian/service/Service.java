@@ -1,6 +1,5 @@
 package meridian.service;
 
-import meridian.index.DataLoss;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.MirrorView;
@@ -32,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import meridian.graph.BadInputException;
+import meridian.index.DataLoss;
 import meridian.index.NotFoundException;
 import meridian.index.NotLoadedException;
 import meridian.index.OldMapException;
@@ -242,7 +242,8 @@ public final class Service implements AutoCloseable {
     RoadIndex index = RoadIndex.of(view);
     Map<String, Object> status = new LinkedHashMap<>();
     status.put("run", view.version());
-    status.put("failed_tasks", view.parked()); status.put("needs_rebuild", DataLoss.affects(view));
+    status.put("failed_tasks", view.parked());
+    status.put("needs_rebuild", DataLoss.affects(view));
     status.put("map", index.isMap());
     status.put("vertices", index.vertexCount());
     status.put("edges", index.edgeCount());
@@ -250,7 +251,9 @@ public final class Service implements AutoCloseable {
     status.put("warm", link.isWarm());
     options.region().ifPresent(region -> status.put("region", region.toString()));
     link.cacheWarning().ifPresent(warning -> status.put("warning", warning));
-    status.put("space", space); status.put("space_id", view.space().id()); status.put("accepted_losses", view.space().lossesBefore(view.version()));
+    status.put("space", space);
+    status.put("space_id", view.space().id());
+    status.put("accepted_losses", view.space().lossesBefore(view.version()));
     status.put("cluster", Long.toHexString(cluster.client().knownCluster().orElseThrow()));
     status.put("pid", ProcessHandle.current().pid());
     status.put("cpu_seconds", cpuSeconds());
@@ -319,7 +322,10 @@ public final class Service implements AutoCloseable {
       metrics.gauge("meridian_run", "The last finished run that is known here.", view.version());
       metrics.gauge("meridian_failed_tasks", "Tasks that failed, at that run.", view.parked());
     }
-metrics.gauge("meridian_needs_rebuild", "1 while lookups are refused after an accepted loss of data.", link.needsRebuild() ? 1 : 0);
+    metrics.gauge(
+        "meridian_needs_rebuild",
+        "1 while lookups are refused after an accepted loss of data.",
+        link.needsRebuild() ? 1 : 0);
     return metrics.response();
   }
 

@@ -1,7 +1,5 @@
 package meridian.service;
 
-import meridian.rules.BuildStart;
-import meridian.index.DataLoss;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Mirror;
@@ -32,10 +30,12 @@ import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import meridian.graph.BadInputException;
+import meridian.index.DataLoss;
 import meridian.index.MeridianSpace;
 import meridian.index.NodeRooms;
 import meridian.index.NotLoadedException;
 import meridian.index.RoadIndex;
+import meridian.rules.BuildStart;
 import meridian.rules.Catalog;
 import org.jspecify.annotations.Nullable;
 
@@ -101,10 +101,12 @@ final class SpaceLink implements AutoCloseable {
   private volatile @Nullable NextMap nextMap;
   private volatile String trouble = "the graph is being loaded";
   private volatile boolean isFilled;
-  private volatile boolean warm; private volatile boolean needsRebuild;
+  private volatile boolean warm;
+  private volatile boolean needsRebuild;
   private volatile boolean closed;
 
-  private CompletableFuture<Long> sighting = CompletableFuture.completedFuture(0L); private CompletableFuture<?> lossCheck = CompletableFuture.completedFuture(true);
+  private CompletableFuture<Long> sighting = CompletableFuture.completedFuture(0L);
+  private CompletableFuture<?> lossCheck = CompletableFuture.completedFuture(true);
 
   SpaceLink(
       Blackboard cluster,
@@ -154,7 +156,8 @@ final class SpaceLink implements AutoCloseable {
   private void refresh() {
     try {
       Optional<SpaceInfo> spec = cluster.find(name);
-      // This comes first, since a space whose newer rules were lost serves nobody until it has them.
+      // This comes first, since a space whose newer rules were lost serves nobody until it has
+      // them.
       spec.ifPresent(rulesUpgrade::consider);
       Open old = open;
       if (spec.isEmpty()) {
@@ -198,7 +201,8 @@ final class SpaceLink implements AutoCloseable {
     open = null;
     nextMap = null;
     warm = false;
-    isFilled = false; needsRebuild = false;
+    isFilled = false;
+    needsRebuild = false;
     cacheWarning = Optional.empty();
     if (old != null) {
       if (regions != null) {
@@ -299,20 +303,30 @@ final class SpaceLink implements AutoCloseable {
       if (sighting.isDone()) {
         sighting = now.mirror().latest().compute(now.cursors()::note);
       }
-if (lossCheck.isDone()) { lossCheck = checkForLoss(now); }
+      if (lossCheck.isDone()) {
+        lossCheck = checkForLoss(now);
+      }
     } catch (BlackboardException _) {
       // The space is gone, and the next refresh lets go of it.
     }
   }
 
   /** This also keeps the rows cached that each run's first lookup needs for its own check. */
-private CompletableFuture<?> checkForLoss(Open now) {
-boolean mayNote = MeridianSpace.has(now.space(), BuildStart.class);
-return now.mirror().latest().compute(view -> { needsRebuild = DataLoss.affects(view); return DataLoss.missingStart(view); })
-.thenCompose(rows -> mayNote && !rows.isEmpty() ? now.space().async().write(rows).thenApply(_ -> true) : CompletableFuture.completedFuture(true));
-}
+  private CompletableFuture<?> checkForLoss(Open now) {
+    boolean mayNote = MeridianSpace.has(now.space(), BuildStart.class);
+    return now.mirror()
+        .latest()
+        .compute(view -> {
+          needsRebuild = DataLoss.affects(view);
+          return DataLoss.missingStart(view);
+        })
+        .thenCompose(rows ->
+            mayNote && !rows.isEmpty()
+                ? now.space().async().write(rows).thenApply(_ -> true)
+                : CompletableFuture.completedFuture(true));
+  }
 
-private Open opened() {
+  private Open opened() {
     Open now = open;
     if (now == null) {
       throw new HttpError(503, "not_loaded", trouble);
@@ -321,9 +335,11 @@ private Open opened() {
   }
 
   /** Whether the map was last seen to be affected by a {@link DataLoss}. It never waits. */
-boolean needsRebuild() { return needsRebuild; }
+  boolean needsRebuild() {
+    return needsRebuild;
+  }
 
-boolean isWarm() {
+  boolean isWarm() {
     return warm;
   }
 

@@ -2,7 +2,6 @@ package meridian.service;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import meridian.index.DataLoss;
 import blackboard.client.AsyncSpace;
 import blackboard.client.MirrorView;
 import blackboard.client.Saved;
@@ -20,6 +19,7 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import meridian.graph.BadInputException;
+import meridian.index.DataLoss;
 import meridian.index.MeridianSpace;
 import meridian.index.NotFoundException;
 import meridian.index.RoadIndex;
@@ -152,13 +152,17 @@ final class Writer {
     RoadIndex index = RoadIndex.of(view);
     long safeUntil = releases.safeUntil(view.version());
     long map = index.catalog().map();
-    boolean hasLostData = DataLoss.affects(view); TrafficBatch draft = hasLostData ? null : translator.draft(index, this::isLeft);
+    boolean hasLostData = DataLoss.affects(view);
+    TrafficBatch draft = hasLostData ? null : translator.draft(index, this::isLeft);
     if (draft != null
         && RoadIndex.addedEdges(view) < MOST_EDGES_FOR_DRAFTS
         && open.budget().beginDraft(draft.newEdges(), view.version())) {
       return new Attempt(map, true, draft, view, safeUntil, IndexGrowth.NONE, view.version());
     }
-    TrafficBatch batch = translator.translate(index, this::isLeft); if (hasLostData) { DataLoss.requireLiveCells(view, batch.tuples()); }
+    TrafficBatch batch = translator.translate(index, this::isLeft);
+    if (hasLostData) {
+      DataLoss.requireLiveCells(view, batch.tuples());
+    }
     return new Attempt(map, true, batch, null, safeUntil, index.growth(batch), view.version());
   }
 

@@ -3,27 +3,26 @@ package meridian.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import meridian.rules.Releases;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import blackboard.client.Backup;
 import blackboard.client.Match;
 import blackboard.client.Restore;
 import blackboard.client.Space;
-import blackboard.node.Embedded;
-import blackboard.node.process.RunningNode;
-import blackboard.wire.FormatLevel;
 import blackboard.core.limits.Tuning;
 import blackboard.net.Address;
+import blackboard.node.Embedded;
+import blackboard.node.process.RunningNode;
 import blackboard.program.Programs;
-import java.util.Arrays;
+import blackboard.wire.FormatLevel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.graph.EdgeList;
 import meridian.index.RoadIndex;
@@ -32,6 +31,7 @@ import meridian.rules.Catalog;
 import meridian.rules.Incident;
 import meridian.rules.Names;
 import meridian.rules.Places;
+import meridian.rules.Releases;
 import meridian.rules.Shape;
 import meridian.rules.Weights;
 import org.junit.jupiter.api.AfterEach;
@@ -70,7 +70,11 @@ class DamagedIndexTest {
     Shape shape = space.read(atRoot).orElseThrow();
     for (int weight : new int[] {20, 30}) {
       space.remove(atRoot);
-      rig.ok("POST /v1/traffic", IntStream.range(1, LENGTH).mapToObj(v -> "%d,%d,%d".formatted(v, v + 1, weight)).collect(Collectors.joining(" ")));
+      rig.ok(
+          "POST /v1/traffic",
+          IntStream.range(1, LENGTH)
+              .mapToObj(v -> "%d,%d,%d".formatted(v, v + 1, weight))
+              .collect(Collectors.joining(" ")));
       space.freshVersion();
       space.write(shape);
       space.freshVersion();
@@ -84,7 +88,13 @@ class DamagedIndexTest {
       }
     }
     load(() -> {});
-    assertThat(time(1, LENGTH)).isEqualTo(rig.ok("GET /v1/traffic", "").path("rows").valueStream().mapToLong(row -> row.path(2).asLong()).sum());
+    assertThat(time(1, LENGTH))
+        .isEqualTo(
+            rig.ok("GET /v1/traffic", "")
+                .path("rows")
+                .valueStream()
+                .mapToLong(row -> row.path(2).asLong())
+                .sum());
   }
 
   @Test
@@ -184,7 +194,8 @@ class DamagedIndexTest {
       }
     }
     acceptALoss();
-    assertThatThrownBy(rig.loader(PARTITIONS, _ -> {})::readBack).hasMessageContaining("name its file");
+    assertThatThrownBy(rig.loader(PARTITIONS, _ -> {})::readBack)
+        .hasMessageContaining("name its file");
     load(() -> {});
     rig.serve(_ -> {});
     assertThat(time(1, LENGTH)).isEqualTo(7 + 10 * (LENGTH - 2));
@@ -195,11 +206,13 @@ class DamagedIndexTest {
     for (int v = 1; v < LENGTH; v++) {
       edges.addBothWays(v - 1, v, 10);
     }
-    rig.loader(PARTITIONS, step -> {
-          if (step.equals("switching")) {
-            beforeSwitch.run();
-          }
-        })
+    rig.loader(
+            PARTITIONS,
+            step -> {
+              if (step.equals("switching")) {
+                beforeSwitch.run();
+              }
+            })
         .load(edges.toGraph(LENGTH), List.of(), true);
   }
 
@@ -250,8 +263,22 @@ class DamagedIndexTest {
               .orElseThrow());
     }
     var accepting =
-        new RunningNode.Settings(data, 0, true, FormatLevel.NEWEST, List.of(), new Address("127.0.0.1", 0),
-            Optional.empty(), "", "", "", 2, 512L << 20, true, Tuning.DEFAULT, Optional.empty());
+        new RunningNode.Settings(
+            data,
+            0,
+            true,
+            FormatLevel.NEWEST,
+            List.of(),
+            new Address("127.0.0.1", 0),
+            Optional.empty(),
+            "",
+            "",
+            "",
+            2,
+            512L << 20,
+            true,
+            Tuning.DEFAULT,
+            Optional.empty());
     try (var node = RunningNode.start(accepting, Programs::load, _ -> {})) {
       node.serving().join();
     }

@@ -1,6 +1,5 @@
 package meridian.rules;
 
-import java.util.Arrays;
 import blackboard.api.Bag;
 import blackboard.api.Keys;
 import blackboard.api.Out;
@@ -9,6 +8,7 @@ import blackboard.api.Rules;
 import blackboard.api.Slot;
 import blackboard.api.Table;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -22,7 +22,8 @@ final class IncidentRules {
   private final Table<Long, Catalog> catalogs;
   private final CellMail mail;
   private final Table<Long, Incident> incidents;
-  private final Bag<Long, IncidentReport> reports; private final Bag<Long, IncidentReport.Restated> restatements;
+  private final Bag<Long, IncidentReport> reports;
+  private final Bag<Long, IncidentReport.Restated> restatements;
   private final Bag<Long, Incident.Deadline> deadlines;
 
   IncidentRules(Rules rules, Keys<Long> numbers, Table<Long, Catalog> catalogs, CellMail mail) {
@@ -33,7 +34,8 @@ final class IncidentRules {
     deadlines =
         rules
             .bag(Incident.Deadline.class, numbers, _ -> Catalog.KEY)
-            .merge(Incident.Deadline::id, (_, later) -> later); restatements = rules.bag(IncidentReport.Restated.class, numbers, _ -> Catalog.KEY);
+            .merge(Incident.Deadline::id, (_, later) -> later);
+    restatements = rules.bag(IncidentReport.Restated.class, numbers, _ -> Catalog.KEY);
   }
 
   void define(Rules rules) {
@@ -41,7 +43,12 @@ final class IncidentRules {
         .rule("report incident", reports)
         .with(incidents.rows())
         .with(catalogs.slot())
-        .fire(this::replace); rules.rule("restate incident", restatements).with(incidents.rows()).with(catalogs.slot()).fire(this::restate);
+        .fire(this::replace);
+    rules
+        .rule("restate incident", restatements)
+        .with(incidents.rows())
+        .with(catalogs.slot())
+        .fire(this::restate);
     rules
         .rule("end incident", deadlines)
         .at(deadline -> Instant.ofEpochMilli(deadline.endMillis()))
@@ -85,7 +92,8 @@ final class IncidentRules {
     lift(incident.id(), incident.cells(), served, out);
   }
 
-  private void restate(IncidentReport.Restated again, Rows<Incident> all, Slot<Catalog> served, Out out) {
+  private void restate(
+      IncidentReport.Restated again, Rows<Incident> all, Slot<Catalog> served, Out out) {
     IncidentReport report = again.report();
     long id = report.incident().id();
     Optional<Incident> listed = all.find(id);

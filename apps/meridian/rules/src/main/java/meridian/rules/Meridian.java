@@ -83,7 +83,12 @@ public final class Meridian implements Program {
     var shapes = rules.table(Shape.class, cells, shape -> Names.key(shape.cell()));
     var weights = rules.table(Weights.class, cells, row -> Names.key(row.cell()));
     var cliques = rules.table(Clique.class, cells, row -> Names.key(row.cell()), Clique::of);
-    var changes = rules.bag(Change.class, cells, change -> Names.key(change.cell())).inOrder().neverDiscard("routes would be wrong without it. Retry it, or build the index again with 'meridian load --replace'");
+    var changes =
+        rules
+            .bag(Change.class, cells, change -> Names.key(change.cell()))
+            .inOrder()
+            .neverDiscard(
+                "routes would be wrong without it. Retry it, or build the index again with 'meridian load --replace'");
     var places = rules.table(Places.class, cells, row -> Names.key(row.cell()));
 
     Keys<Long> numbers = placing.numbers();
@@ -100,7 +105,10 @@ public final class Meridian implements Program {
     var mail =
         new CellMail(
             changes,
-            rules.bag(Expiry.class, cells, due -> Names.key(due.cell())).merge(Expiry::earlier).neverDiscard("some speeds would never end without it. Retry it"),
+            rules
+                .bag(Expiry.class, cells, due -> Names.key(due.cell()))
+                .merge(Expiry::earlier)
+                .neverDiscard("some speeds would never end without it. Retry it"),
             rules.bag(Incident.Carried.class, numbers, _ -> Catalog.KEY),
             rules.bag(Relay.class, cells, relay -> Names.gateKey(relay.cell())).inOrder());
 

@@ -2,7 +2,6 @@ package blackboard.client.reads;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import blackboard.program.TupleType;
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -21,6 +20,7 @@ import blackboard.client.typing.Types;
 import blackboard.client.writes.Writes;
 import blackboard.program.Layout;
 import blackboard.program.StackText;
+import blackboard.program.TupleType;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
@@ -190,7 +190,9 @@ public final class Inspection {
   public CompletableFuture<Long> unpark(Types types, Optional<String> id, boolean discard) {
     Optional<Tokens.ParkedTask> one = id.map(this::task);
     if (discard && one.isEmpty()) {
-      return open.client.onLoop(() -> requireAllDiscardable(types)).thenCompose(_ -> unparkEach(types, one, true));
+      return open.client
+          .onLoop(() -> requireAllDiscardable(types))
+          .thenCompose(_ -> unparkEach(types, one, true));
     }
     one.filter(_ -> discard).ifPresent(task -> requireDiscardable(types, task.type()));
     return unparkEach(types, one, discard);
@@ -221,7 +223,8 @@ public final class Inspection {
       var first = new Request.ListParked(1, type.id(), Optional.empty());
       for (int p = 0; p < partitions.count; p++) {
         looks.add(
-            partitions.ask(p, first, Reply.ParkedTasks.class, 0, timeoutMillis)
+            partitions
+                .ask(p, first, Reply.ParkedTasks.class, 0, timeoutMillis)
                 .thenApply(found -> {
                   found.tasks().forEach(task -> requireDiscardable(types, task.type()));
                   return true;
@@ -231,7 +234,8 @@ public final class Inspection {
     return Futures.all(looks);
   }
 
-  private CompletableFuture<Long> unparkEach(Types types, Optional<Tokens.ParkedTask> one, boolean discard) {
+  private CompletableFuture<Long> unparkEach(
+      Types types, Optional<Tokens.ParkedTask> one, boolean discard) {
     return open.client
         .onLoop(() -> {
           if (one.isPresent()) {
@@ -244,7 +248,7 @@ public final class Inspection {
           // A merge parks tuples too, and so may a rule that has gone since.
           for (Layout.Type type : Layout.decode(types.spec.layout()).types()) {
             if (!type.kind().isBag()) continue;
- if (discard && whyNoDiscard(types, type.id()).isPresent()) continue;
+            if (discard && whyNoDiscard(types, type.id()).isPresent()) continue;
             boolean mayBeLeftOut = !discard && types.schema.type(type.id()) == null;
             for (int p = 0; p < partitions.count; p++) {
               CompletableFuture<Long> call = unpark(p, type.id(), Optional.empty(), discard);

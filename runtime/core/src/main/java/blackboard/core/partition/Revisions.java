@@ -1,6 +1,5 @@
 package blackboard.core.partition;
 
-import blackboard.wire.FormatLevel;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.Ledger;
@@ -14,6 +13,7 @@ import blackboard.core.verbs.Refusal;
 import blackboard.core.verbs.Regrouping;
 import blackboard.program.Layout;
 import blackboard.program.ProgramException;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.space.Reply;
@@ -186,9 +186,17 @@ final class Revisions {
       stored = withStoredLayout(spec);
       context.store.put(Trees.META, Trees.META_RUNNING, 0, 0, SPECS.encode(stored));
     }
-    if (spec != null && chosen != null && chosen.schema().dataVersion() != dataVersion && context.level().isAtLeast(FormatLevel.V5)) {
+    if (spec != null
+        && chosen != null
+        && chosen.schema().dataVersion() != dataVersion
+        && context.level().isAtLeast(FormatLevel.V5)) {
       dataVersion = chosen.schema().dataVersion();
-      context.store.put(Trees.META, Trees.META_DATA_VERSION, 0, 0, DATA_VERSIONS.encode(new DataVersion(dataVersion)));
+      context.store.put(
+          Trees.META,
+          Trees.META_DATA_VERSION,
+          0,
+          0,
+          DATA_VERSIONS.encode(new DataVersion(dataVersion)));
     }
     int revision = ledger.phase().revision();
     context.held = spec != null && spec.isHeld() && pledges.lapsed != revision;

@@ -55,7 +55,8 @@ final class UncheckedRevision {
    * The same if the running program cannot be loaded. No deploy can then hold the space for its
    * checks, but no task or client changes it either, so the leader tries the keys itself.
    */
-  Optional<String> objectionWithout(SpaceSpec running, int dataVersion, Store store, Loaded newest) {
+  Optional<String> objectionWithout(
+      SpaceSpec running, int dataVersion, Store store, Loaded newest) {
     if (newest.schema().dataVersion() < dataVersion) {
       return needsLostProgram(running, newest, "misread data version " + dataVersion);
     }
@@ -68,7 +69,9 @@ final class UncheckedRevision {
       tried = trial;
       foundMisplaced = Misplaced.anyIn(store, newest.schema());
     }
-    return foundMisplaced ? needsLostProgram(running, newest, "give a tuple another key") : Optional.empty();
+    return foundMisplaced
+        ? needsLostProgram(running, newest, "give a tuple another key")
+        : Optional.empty();
   }
 
   private static Optional<String> needsLostProgram(SpaceSpec lost, Loaded newest, String harm) {
@@ -86,6 +89,8 @@ final class UncheckedRevision {
       return false;
     }
     var change = new ProgramChange(running.schema().layout(), running.schema(), newest.schema());
-    return newest.schema().dataVersion() < running.schema().dataVersion() || change.needsHold() || (hasLeapt && change.needsJointRuns());
+    return newest.schema().dataVersion() < running.schema().dataVersion()
+        || change.needsHold()
+        || (hasLeapt && change.needsJointRuns());
   }
 }

@@ -1,6 +1,5 @@
 package meridian.index.load;
 
-import meridian.rules.BuildStart;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import java.util.Arrays;
@@ -17,6 +16,7 @@ import meridian.index.build.Builder;
 import meridian.index.build.Depot;
 import meridian.index.build.Register;
 import meridian.index.traffic.TrafficBatch;
+import meridian.rules.BuildStart;
 import meridian.rules.Catalog;
 import meridian.rules.Clique;
 import meridian.rules.Edit;
@@ -60,7 +60,8 @@ final class FirstLoad implements Depot {
     }
     mendFailures();
     if (hasLostData(space)) {
-      throw new BadInputException("the graph is not served, because a loss of data was accepted during this load; load it again");
+      throw new BadInputException(
+          "the graph is not served, because a loss of data was accepted during this load; load it again");
     }
     uploads.whole(List.of(new BuildStart(0, space.spec().firstVersion())));
     tenure.finish(catalog.get());

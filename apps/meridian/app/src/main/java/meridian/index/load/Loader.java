@@ -317,7 +317,8 @@ public final class Loader {
         .find(name)
         .filter(spec -> deployment.partitions().orElse(spec.partitions()) == spec.partitions())
         .map(spec -> MeridianSpace.open(cluster, spec))
-        .filter(space -> LoadRight.isLabelled(space.within(PATIENCE), fingerprint)).filter(space -> !FirstLoad.hasLostData(space.within(PATIENCE)));
+        .filter(space -> LoadRight.isLabelled(space.within(PATIENCE), fingerprint))
+        .filter(space -> !FirstLoad.hasLostData(space.within(PATIENCE)));
   }
 
   /** The space, if it holds a whole graph and that may be replaced as asked. */

@@ -6,7 +6,6 @@ import blackboard.client.Space;
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -14,16 +13,16 @@ import java.util.stream.Collectors;
 import meridian.graph.BadInputException;
 import meridian.index.MissingRowException;
 import meridian.index.RoadIndex;
-
 import meridian.rules.Annotations;
 import meridian.rules.Catalog;
 import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
 
 /**
- * Makes a map's cells close just the edges of the listed incidents. A loss of data may have taken the list back and not the cells, or the reverse, and a failed task may have held a block.
+ * Makes a map's cells close just the edges of the listed incidents. A loss of data may have taken
+ * the list back and not the cells, or the reverse, and a failed task may have held a block.
  */
-record IncidentRepair(Space space, Mirror mirror,  Catalog map) {
+record IncidentRepair(Space space, Mirror mirror, Catalog map) {
   private static final long[] NO_EDGES = {};
 
   void run() {
@@ -35,7 +34,9 @@ record IncidentRepair(Space space, Mirror mirror,  Catalog map) {
       Map<Long, long[]> before = listed;
       space.write(
           due.stream()
-              .map(id -> restated(id, before.getOrDefault(id, NO_EDGES), holders.getOrDefault(id, Set.of())))
+              .map(id ->
+                  restated(
+                      id, before.getOrDefault(id, NO_EDGES), holders.getOrDefault(id, Set.of())))
               .toList());
       // The rules pass over an incident that a feed has changed meanwhile.
       Map<Long, long[]> after = edgesByIncident();
@@ -57,7 +58,9 @@ record IncidentRepair(Space space, Mirror mirror,  Catalog map) {
   }
 
   private Map<Long, long[]> edgesByIncident() {
-    return space.scan(Match.of(Incident.class)).collect(Collectors.toMap(Incident::id, Incident::ends));
+    return space
+        .scan(Match.of(Incident.class))
+        .collect(Collectors.toMap(Incident::id, Incident::ends));
   }
 
   private IncidentReport.Restated restated(long id, long[] ends, Set<Long> holders) {

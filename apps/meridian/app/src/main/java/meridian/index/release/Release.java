@@ -1,7 +1,5 @@
 package meridian.index.release;
 
-import meridian.index.DataLoss;
-import meridian.rules.BuildStart;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.Match;
@@ -28,6 +26,7 @@ import java.util.stream.Stream;
 import meridian.graph.BadInputException;
 import meridian.graph.Pace;
 import meridian.graph.StoredMap;
+import meridian.index.DataLoss;
 import meridian.index.RoadIndex;
 import meridian.index.Standings;
 import meridian.index.build.Assembly;
@@ -37,6 +36,7 @@ import meridian.index.load.Loader;
 import meridian.index.load.Permit;
 import meridian.index.load.Upload;
 import meridian.index.traffic.TrafficBatch;
+import meridian.rules.BuildStart;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Chore;
@@ -202,13 +202,16 @@ public final class Release {
             BEAT_SECONDS,
             BEAT_SECONDS,
             TimeUnit.SECONDS);
-    OriginCarrier origins; boolean hasLostData; try {
+    OriginCarrier origins;
+    boolean hasLostData;
+    try {
       shutOutEarlierLoaders();
       Settlement.makeUp(space, mirror, leftovers, progress);
       // What a failed task holds can be carried over only if it is applied first.
       space.retryAll();
       permit.save(List.of(start));
-      hasLostData = read(mirror, DataLoss::affects); if (hasLostData) {
+      hasLostData = read(mirror, DataLoss::affects);
+      if (hasLostData) {
         progress.accept("matching the closures to the incidents, after a loss of data");
         new IncidentRepair(space, mirror, old).run();
       }

@@ -1,6 +1,5 @@
 package meridian.index.release;
 
-import meridian.index.DataLoss;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.Space;
@@ -16,6 +15,7 @@ import meridian.graph.EdgeList;
 import meridian.graph.Graph;
 import meridian.graph.SplitMap;
 import meridian.graph.TrafficRow;
+import meridian.index.DataLoss;
 import meridian.index.EdgeVisitor;
 import meridian.index.Nodes;
 import meridian.index.RoadIndex;
@@ -60,7 +60,7 @@ public record ServedGraph(Source source, Graph graph) {
           "a map with turn restrictions cannot be read back; name its file");
     }
     // Nothing counts a map's ways, so a loss could have taken some unseen.
-if (ids.length < catalog.vertexCount() || (Nodes.hasStreets(catalog) && hasLostData(space))) {
+    if (ids.length < catalog.vertexCount() || (Nodes.hasStreets(catalog) && hasLostData(space))) {
       throw new BadInputException("parts of the served graph may have been lost; name its file");
     }
     var numbers = new LongObjectHashMap<int[]>();
@@ -112,9 +112,12 @@ if (ids.length < catalog.vertexCount() || (Nodes.hasStreets(catalog) && hasLostD
   }
 
   private static boolean hasLostData(Space space) {
-try (Mirror mirror = space.mirror(CACHE_BYTES, RoadIndex.TABLES)) { return Release.read(mirror, DataLoss::affects); } }
+    try (Mirror mirror = space.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
+      return Release.read(mirror, DataLoss::affects);
+    }
+  }
 
-private static void forEachCell(Space space, long[] cells, Consumer<Cell> visitor) {
+  private static void forEachCell(Space space, long[] cells, Consumer<Cell> visitor) {
     try (Mirror mirror = space.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
       Arrays.sort(cells);
       for (int first = 0; first < cells.length; first += CELLS_AT_ONCE) {

@@ -1,9 +1,5 @@
 package meridian.index.release;
 
-import meridian.rules.BuildStart;
-import org.jspecify.annotations.Nullable;
-import meridian.index.MissingRowException;
-import java.util.function.Supplier;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -14,12 +10,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import meridian.graph.TrafficRow;
+import meridian.index.MissingRowException;
 import meridian.index.RoadIndex;
 import meridian.index.Standings;
 import meridian.index.Tables;
+import meridian.rules.BuildStart;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Define;
@@ -33,6 +32,7 @@ import meridian.rules.Standing;
 import meridian.rules.Successors;
 import meridian.rules.Unreported;
 import meridian.rules.Weights;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What follows a switch: reports what the retired map could not hand over, and only then lets go of
@@ -61,7 +61,8 @@ final class Settlement {
   static void makeUp(Space space, Mirror mirror, Leftovers leftovers, Consumer<String> progress) {
     for (Unreported owed : space.readAll(Match.of(Unreported.class))) {
       progress.accept("finishing a release that stopped after its switch");
-      Catalog old = space.read(Match.of(Catalog.class).at(Catalog.spareKey(owed.map()))).orElse(null);
+      Catalog old =
+          space.read(Match.of(Catalog.class).at(Catalog.spareKey(owed.map()))).orElse(null);
       if (old == null) {
         progress.accept("its leftovers have been lost");
         space.remove(Match.of(Unreported.class).at(Catalog.KEY), owed.map());
@@ -80,7 +81,9 @@ final class Settlement {
     discardFailures();
     space.write(origins().stream().map(one -> new Erase(one.source())).toList());
     var starts = Match.of(BuildStart.class).at(Catalog.KEY);
-    space.readAll(starts).stream().filter(one -> one.map() <= old.map()).forEach(one -> space.remove(starts, one.map()));
+    space.readAll(starts).stream()
+        .filter(one -> one.map() <= old.map())
+        .forEach(one -> space.remove(starts, one.map()));
     space.remove(Match.of(Unreported.class).at(Catalog.KEY), old.map());
   }
 
@@ -116,9 +119,7 @@ final class Settlement {
     // These cells' edges no longer change, and a fresh look at each batch would undo the runs'
     // pace.
     for (long[] some : CellBatches.of(cells, CELLS_AT_ONCE)) {
-      Release.read(
-              CompletableFuture.completedFuture(mirror.latest()),
-              view -> leftIn(some, view))
+      Release.read(CompletableFuture.completedFuture(mirror.latest()), view -> leftIn(some, view))
           .forEach(leftovers::traffic);
     }
   }
@@ -151,7 +152,8 @@ final class Settlement {
   }
 
   private static List<TrafficRow> leftOf(EdgeState edge, @Nullable Successors next, Tables tables) {
-    if (!tables.standsForSegment(edge.from(), edge.to()) || (next != null && isCarried(edge, next, tables))) {
+    if (!tables.standsForSegment(edge.from(), edge.to())
+        || (next != null && isCarried(edge, next, tables))) {
       return List.of();
     }
     long from = tables.id(edge.from());
@@ -206,7 +208,8 @@ final class Settlement {
     for (List<Parked.Task> tasks = failures(); !tasks.isEmpty(); tasks = failures()) {
       for (Parked.Task task : tasks) {
         if (task.trigger() instanceof Change change && old.has(change.cell())) {
-          read(view -> unlessLost(() -> rowsOf(change, new Tables.Mirrored(view)))).forEach(leftovers::failed);
+          read(view -> unlessLost(() -> rowsOf(change, new Tables.Mirrored(view))))
+              .forEach(leftovers::failed);
         }
       }
       leftovers.save();

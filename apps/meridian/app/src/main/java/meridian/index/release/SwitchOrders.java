@@ -47,6 +47,4 @@ record SwitchOrders(
     }
     return state;
   }
-
-  
 }
