@@ -395,7 +395,7 @@ class LoaderTest {
     assertThatThrownBy(() -> endToEnd("failed"))
         .isInstanceOf(BlackboardException.class)
         .hasMessageContaining("parked");
-    space.async().unpark(Optional.empty(), true).join();
+    space.discardAnyway(space.parked(1).tasks().getFirst().id());
     try (Mirror mirror = space.mirror(1 << 20, RoadIndex.TABLES)) {
       space.write(
           RoadIndex.of(mirror.latest()).traffic(List.of(new TrafficRow(1, 999, 5))).tuples());
