@@ -91,11 +91,11 @@ public final class OwnedPartition {
     requireSame(purpose, now);
   }
 
-  private void requireSame(String known, String purpose) {
-    if (!known.equals(purpose)) {
+  private void requireSame(String served, String wanted) {
+    if (!served.equals(wanted)) {
       throw new KafkaException(
           "the group %s has served %s, and this is %s. Use another --group; after a restore or a loss, see docs/kafka.md"
-              .formatted(group, known, purpose));
+              .formatted(group, served, wanted));
     }
   }
 
