@@ -16,6 +16,7 @@ import blackboard.program.ProgramException;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
+import blackboard.wire.codec.Since;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
@@ -50,6 +51,7 @@ final class Revisions {
   record Inherited(long millis) {}
 
   /** It is stored for the day when the program that declares it is lost, and does not load. */
+  @Since(5)
   record DataVersion(int number) {}
 
   private static final Codec<DataVersion> DATA_VERSIONS = Codec.of(DataVersion.class);
