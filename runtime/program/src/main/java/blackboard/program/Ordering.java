@@ -27,6 +27,11 @@ public final class Ordering implements Comparator<Position> {
                 type, Objects.checkIndex(range.field(), type.storedFields().declaredCount())));
   }
 
+  private Ordering(RankedField field, Range range) {
+    this.field = field;
+    this.range = range;
+  }
+
   /** A range between two values of one field, each encoded as for a filter. */
   public static Ordering of(
       Layout.Type type,
@@ -61,7 +66,18 @@ public final class Ordering implements Comparator<Position> {
   public Position markOf(Position position, byte[] tuple) {
     return new Position(
         field.placeOf(position, new Input(tuple), range.byArrival()),
-        RankedField.hash(1, position));
+        (RankedField.hash(1, position) << 1) | (range.byArrival() ? 1 : 0));
+  }
+
+  /**
+   * This order with equal values as they were when a mark was made, which its last bit tells. A bag
+   * may have gained or lost a merge since.
+   */
+  public Ordering asAt(Position mark) {
+    boolean byArrival = (mark.row() & 1) == 1;
+    return new Ordering(
+        field,
+        new Range(range.field(), range.from(), range.below(), range.descending(), byArrival));
   }
 
   /** Compares two marks. */

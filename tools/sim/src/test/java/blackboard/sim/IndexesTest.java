@@ -118,6 +118,28 @@ class IndexesTest {
     assertThat(seen).isEqualTo(all.subList(10, 300).reversed());
   }
 
+  record Queue(boolean merges) implements Program {
+    @Override
+    public void define(Rules rules) {
+      var jobs = rules.bag(Job.class, rules.hashed(Long.class), Job::id);
+      jobs.index().on(Job::team).sortedBy(Job::due);
+      if (merges) jobs.merge((_, arrived) -> arrived);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pagesKeepTheirOrderOfEqualValuesWhenTheBagGainsOrLosesAMerge(boolean merges) {
+    Script script = new Script(1, 2, new Queue(merges));
+    List<Job> tied = IntStream.range(0, 40).mapToObj(i -> new Job(i, "red", 1)).toList();
+    script.await(script.space.write(tied));
+    Page<Job> first = script.await(script.space.page(RED_BY_DUE, 20, Optional.empty()));
+    AsyncSpace space = script.deploy(new Queue(!merges));
+    var seen = new ArrayList<>(first.tuples());
+    seen.addAll(script.await(space.page(RED_BY_DUE, 100, first.next())).tuples());
+    assertThat(seen).containsExactlyInAnyOrderElementsOf(tied);
+  }
+
   @Test
   void onePartitionMayHaveAWholePage() {
     Script script = new Script(3, 8, new Jobs(false, true));

@@ -63,13 +63,13 @@ final class MergingScan {
       long timeoutMillis,
       ReplyRoom room) {
     this.partitions = partitions;
-    this.search = search;
+    this.search = from.after().map(search::goingOnFrom).orElse(search);
     this.takeable = takeable;
     this.from = from;
     this.most = most;
     this.timeoutMillis = timeoutMillis;
     this.room = room;
-    order = search.order().orElseThrow();
+    order = this.search.order().orElseThrow();
     heads = new PriorityQueue<>(Comparator.comparing(Head::mark, order));
   }
 

@@ -4,6 +4,7 @@ import blackboard.program.Ordering;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Fit;
+import blackboard.wire.space.Position;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
@@ -50,6 +51,13 @@ public record ResolvedMatch(
 
   public ResolvedMatch at(int partition) {
     return new ResolvedMatch(filter, partition, partition + 1, atLeader, isConstructed, fit, order);
+  }
+
+  /** This search in the very order in which it reached a cursor. */
+  public ResolvedMatch goingOnFrom(Position cursor) {
+    Ordering then = order.orElseThrow().asAt(cursor);
+    Filter ranged = filter.withoutRange().within(then.range);
+    return new ResolvedMatch(ranged, first, end, atLeader, isConstructed, fit, Optional.of(then));
   }
 
   public boolean inOnePartition() {
