@@ -11,8 +11,11 @@ import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 
-/** What a query finds through an index. Each iterator holds one page at a time. */
-record QueryMatches<R>(TupleType type, Match<Record> match, Source source) implements Matches<R> {
+/**
+ * What a query finds through an index. Each iterator holds one page at a time. It is not a record,
+ * whose fields would be shown as the answer of a query that returns it.
+ */
+final class QueryMatches<R> implements Matches<R> {
   /** Gives a page of the query's snapshot: the first, or the one at a cursor. */
   interface Source {
     Reads.Slice fetch(Match<Record> match, Optional<Tokens.ScanCursor> from, int most);
@@ -22,6 +25,16 @@ record QueryMatches<R>(TupleType type, Match<Record> match, Source source) imple
   private static final int FIRST_PAGE = 32;
 
   private static final int LARGEST_PAGE = 8192;
+
+  private final TupleType type;
+  private final Match<Record> match;
+  private final Source source;
+
+  private QueryMatches(TupleType type, Match<Record> match, Source source) {
+    this.type = type;
+    this.match = match;
+    this.source = source;
+  }
 
   static <R> Matches<R> of(IndexDef index, Object[] values, Source source) {
     List<String> fields = index.fieldNames();

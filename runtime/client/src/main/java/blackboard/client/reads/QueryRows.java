@@ -118,7 +118,11 @@ final class QueryRows implements Snapshot, AutoCloseable {
   }
 
   private Reads.Slice search(Match<Record> match, Optional<Tokens.ScanCursor> from, int most) {
-    if (closed) throw new IllegalStateException("an index can be read only within its query");
+    if (closed) {
+      throw new BlackboardException.Refused(
+          BlackboardException.Reason.INVALID,
+          "an index can be read only within its query, so return tuples instead");
+    }
     try {
       return searcher.fetch(match, from, most, pageBytes);
     } catch (BlackboardException e) {

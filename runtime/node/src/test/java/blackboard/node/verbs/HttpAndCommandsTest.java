@@ -495,12 +495,14 @@ class HttpAndCommandsTest extends OnCluster {
           public record Order(long id, Status status, int cents) {}
           public record Dearest(Status status, int below) {}
           public record Total(Status status) {}
+          public record Unread(Status status) {}
           public void define(Rules rules) {
             var orders = rules.table(Order.class, rules.hashed(Long.class), Order::id);
             var byStatus = orders.index().on(Order::status);
             var byPrice = orders.index().on(Order::status).sortedBy(Order::cents);
             rules.query(Dearest.class, (q, now) ->
                 now.find(byPrice, q.status()).below(q.below()).descending().iterator().next().id());
+            rules.query(Unread.class, (q, now) -> now.find(byStatus, q.status()));
             rules.query(Total.class, (q, now) -> {
               long[] sums = new long[2];
               for (Order order : now.find(byStatus, q.status())) sums[0] += order.cents();
@@ -518,6 +520,8 @@ class HttpAndCommandsTest extends OnCluster {
             "{'id':%d,'status':'%s','cents':%d}"
                 .formatted(id, id % 2 == 0 ? "OPEN" : "PAID", 1000 - id);
     post(orders, IntStream.range(0, 1000).mapToObj(order).toList().toString()).ok();
+    Answer unread = post(space + "/queries/Unread", "{'status':'OPEN'}");
+    assertThat(unread.json().toString()).contains("bad_request", "only within its query");
 
     Answer first =
         get(orders + "?status=OPEN&order_by=-cents&from_value=4&below_value=8&page_size=1");
