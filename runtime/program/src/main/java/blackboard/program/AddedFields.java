@@ -60,7 +60,7 @@ public final class AddedFields {
         .findFirst();
   }
 
-  private boolean hasRecordExtendedAt(int place, byte[] tuple) {
+  boolean hasRecordExtendedAt(int place, byte[] tuple) {
     int declared = places.declaredBefore(places.earlierForms(place).findFirst().orElseThrow());
     try {
       return ExtendedField.of(places, declared)
@@ -130,6 +130,12 @@ public final class AddedFields {
   public boolean hasDataAfter(int fields, byte[] tuple) {
     byte[] rest = after(fields, tuple);
     return !Arrays.equals(rest, new byte[rest.length]);
+  }
+
+  /** Whether a tuple has more than the default at one place. */
+  boolean hasDataAt(int place, byte[] tuple) {
+    byte[] value = field(place, tuple);
+    return !Arrays.equals(value, new byte[value.length]);
   }
 
   /** The bytes of one field, or none if the tuple ends before it. */

@@ -62,7 +62,7 @@ public final class Schema {
     }
     for (TupleType type : types) {
       if (type.storedFields().count() < layout.types().get(type.id()).fields().size()) {
-        type.lack(Objects.requireNonNull(addedFields[type.id()]));
+        type.lack(layout.types().get(type.id()), Objects.requireNonNull(addedFields[type.id()]));
       }
       byId[type.id()] = type;
       byName.put(type.name(), type);

@@ -3,6 +3,8 @@ package blackboard.program;
 import blackboard.program.FieldShape.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -28,6 +30,14 @@ record ShapePair(FieldShape narrow, FieldShape wide) {
                 .skip(it.narrow.fieldNames.size())
                 .map(field -> it.wide.name + "." + field))
         .toList();
+  }
+
+  /** The simple names of the records that have gained fields. */
+  Set<String> grownRecords() {
+    return all()
+        .filter(it -> it.wide.fieldNames.size() > it.narrow.fieldNames.size())
+        .map(it -> it.wide.name)
+        .collect(Collectors.toSet());
   }
 
   /** How many constants each enum has gained. That is negative if it has lost some. */

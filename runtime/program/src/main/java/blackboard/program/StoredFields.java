@@ -1,6 +1,8 @@
 package blackboard.program;
 
 import blackboard.program.Layout.Field;
+import blackboard.wire.codec.Codec;
+import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -58,6 +60,11 @@ public record StoredFields(List<Field> all) {
     String name =
         nameAt(places().filter(it -> !isExtension(it)).skip(field).findFirst().orElseThrow());
     return places().filter(it -> nameAt(it).equals(name)).boxed().toList();
+  }
+
+  /** The codec of a field's values in a template, for a record that knows these stored fields. */
+  public Codec<Object> templateCodec(int field, Type declared) {
+    return ExtendedField.of(this, field).inTemplates(Codec.ofType(declared));
   }
 
   /** The declared fields, each with its newest type. */

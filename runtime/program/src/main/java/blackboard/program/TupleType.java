@@ -19,6 +19,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -68,6 +69,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   private @Nullable String discardAdvice;
   private @Nullable Retries retries;
   private @Nullable AddedFields lacked;
+  private @Nullable LackedParts lackedParts;
 
   TupleType(
       Declarations owner,
@@ -285,10 +287,10 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   }
 
   private Codec<Object> templateCodec(int field) {
-    Codec<Object> plain = Codec.ofType(fields.get(field).getGenericType());
+    Type declared = fields.get(field).getGenericType();
     return nestedPlaces(field).isEmpty()
-        ? plain
-        : ExtendedField.of(storedFields, field).inTemplates(plain);
+        ? Codec.ofType(declared)
+        : storedFields.templateCodec(field, declared);
   }
 
   /**
@@ -351,13 +353,19 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     return owner.equals(declarations);
   }
 
-  void lack(AddedFields stored) {
+  void lack(Layout.Type layout, AddedFields stored) {
+    lackedParts = new LackedParts(layout, storedFields, stored);
     lacked = stored;
   }
 
   /** Whether a tuple has more than defaults, which are zeros, in fields that this program lacks. */
   public boolean wouldLoseData(byte[] tuple) {
     return lacked != null && lacked.hasDataAfter(storedFields.count(), tuple);
+  }
+
+  /** The records to which {@link #lackedFields} belong, if there are any. */
+  public @Nullable LackedParts lackedParts() {
+    return lackedParts;
   }
 
   /** None unless a later program added fields that this one does not know. */

@@ -287,6 +287,11 @@ public final class Types {
       int index = field(type, equal.field());
       RecordComponent field = type.fields().get(index);
       constructed |= type.holdsRecord(index);
+      Optional<Filter.Equal> older = inOlderForm(type, index, match.resultType, equal);
+      if (older.isPresent()) {
+        fields.add(older.get());
+        continue;
+      }
       Object value =
           LookAlikes.convert(equal.value(), field.getGenericType(), type + "." + equal.field());
       if (key.isEmpty() && type.keyField().equals(OptionalInt.of(index))) {
@@ -314,6 +319,27 @@ public final class Types {
     int partition = partitionOf(type, key.get());
     return new ResolvedMatch(
         filter, partition, partition + 1, !type.isBag() && !schema.inRuns(), constructed, order);
+  }
+
+  /** Empty unless the records inside this field have gained fields that the caller's lack. */
+  private Optional<Filter.Equal> inOlderForm(
+      TupleType type, int field, Class<?> callers, Match.Equal equal) {
+    if (type.nestedPlaces(field).isEmpty()
+        || !callers.isRecord()
+        || callers == type.recordClass()) {
+      return Optional.empty();
+    }
+    StoredFields known = schema.layout().types().get(type.id()).knownTo(callers);
+    if (field >= known.declaredCount()
+        || known.placesOf(field).size() >= type.storedFields().placesOf(field).size()) {
+      return Optional.empty();
+    }
+    String what = type + "." + equal.field();
+    Type declared = callers.getRecordComponents()[field].getGenericType();
+    Object value = LookAlikes.convert(equal.value(), declared, what);
+    Codec<Object> codec = known.templateCodec(field, declared);
+    return Optional.of(
+        new Filter.Equal(field, LookAlikes.exactly(what, () -> codec.encodeExactly(value))));
   }
 
   private Ordering ordering(TupleType type, Match.Order order) {

@@ -9,6 +9,7 @@ import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.program.AddedFields;
 import blackboard.program.IndexKeys;
+import blackboard.program.LackedParts;
 import blackboard.program.Layout;
 import blackboard.program.Ordering;
 import blackboard.program.Schema;
@@ -118,9 +119,16 @@ public final class Search {
             UserCode.orElse(
                 () -> matcher.test(type.codec().decode(bytes)),
                 _ -> schema.holds(type, filter, bytes));
-    return key.isPresent() && filter.fields().size() == 1
-        ? exact
-        : schema.sieve(type, filter).and(exact);
+    Predicate<byte[]> known =
+        key.isPresent() && filter.fields().size() == 1
+            ? exact
+            : schema.sieve(type, filter).and(exact);
+    // A rolled-back program cannot see what nested records have gained, but a client may.
+    LackedParts lacked = type.lackedParts();
+    return lacked == null
+        ? known
+        : known.and(
+            bytes -> filter.fields().stream().noneMatch(it -> lacked.hasDataIn(it.field(), bytes)));
   }
 
   private Ordering orderOf(Layout.Type stored, Filter ranged) {

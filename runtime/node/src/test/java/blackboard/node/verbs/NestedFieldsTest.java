@@ -142,6 +142,26 @@ class NestedFieldsTest {
   }
 
   @Test
+  void anOlderRecordMatchesWithoutItsProgram() {
+    Space newClient = embedded.deploy(name, new Tipping(), Deployment.DEFAULT);
+    var untipped = new Van(2, new Order(10, 0), 3, "");
+    newClient.write(TIPPED, untipped);
+    var older = Match.of(Old.Van.class).where(Old.Van::order, new Old.Order(10));
+    assertThat(embedded.client().space(name).readAll(older))
+        .containsExactly(new Old.Van(2, new Old.Order(10), 3));
+  }
+
+  @Test
+  void aTemplateComparesTheAddedFieldsAfterARollback() {
+    Space newClient = embedded.deploy(name, new Tipping(), Deployment.DEFAULT);
+    var untipped = new Van(2, new Order(10, 0), 3, "Bob");
+    newClient.write(TIPPED, untipped);
+    deploy(new Old());
+    assertThat(newClient.readAll(Match.of(Van.class).where(Van::order, untipped.order)))
+        .containsExactly(untipped);
+  }
+
+  @Test
   void anOlderClientKeepsTheFieldOrIsRefused() {
     Space space = deploy(new Tipping());
     space.write(TIPPED);

@@ -2,6 +2,7 @@ package blackboard.core.engine.execution;
 
 import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.ParcelView;
+import blackboard.core.engine.tuples.TypePlan;
 import blackboard.program.AddedFields;
 import blackboard.program.TupleType;
 import java.util.List;
@@ -17,7 +18,16 @@ final class CarriedFields {
   private CarriedFields() {}
 
   /** For an attempt whose body has run. Throws if it is not clear where the fields belong. */
-  static void carry(Attempt attempt, TupleType type, byte[] trigger) {
+  static void carry(Attempt attempt, TypePlan plan, byte[] trigger) {
+    var passedOn = new PassedOnRecords();
+    for (TupleType narrowed : plan.narrowedBags) {
+      carry(attempt, narrowed, trigger, passedOn);
+    }
+    passedOn.requireNone(attempt, plan.schema);
+  }
+
+  private static void carry(
+      Attempt attempt, TupleType type, byte[] trigger, PassedOnRecords passedOn) {
     List<byte[]> consumed =
         Stream.concat(
                 Stream.of(trigger).filter(_ -> attempt.task.type() == type.id()),
@@ -33,6 +43,7 @@ final class CarriedFields {
             .filter(parcel -> parcel.type == type.id())
             .toList();
     if (consumed.isEmpty() || emitted.isEmpty()) {
+      consumed.forEach(tuple -> passedOn.leaves(type, tuple));
       return;
     }
     if (consumed.size() > 1 || emitted.size() > 1) {

@@ -23,7 +23,6 @@ import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.engine.tuples.TypePlan;
 import blackboard.core.engine.tuples.UserCode;
-import blackboard.program.TupleType;
 import blackboard.program.budget.Budget;
 import blackboard.program.budget.Retrial;
 import blackboard.wire.codec.Input;
@@ -320,8 +319,8 @@ public final class Runner {
     if (round != null && round.isPartial) {
       checkChangedRows(attempt);
     }
-    for (TupleType narrowed : plan.narrowedBags) {
-      CarriedFields.carry(attempt, narrowed, triggerBytes(attempt));
+    if (plan.carriesFields) {
+      CarriedFields.carry(attempt, plan, triggerBytes(attempt));
     }
     return Step.FIRED;
   }

@@ -323,13 +323,16 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
     }
     Optional<ParcelView> changed = changeOf(parcel.row);
     byte[] replaced =
-        changed == null
-            ? store.get(tree(), high, low, parcel.row)
-            : changed.map(ParcelView::bytes).orElse(null);
+        changed == null ? storedBytes(parcel.row) : changed.map(ParcelView::bytes).orElse(null);
     if (replaced != null) {
       lacked.requireNestedKept(parcel.bytes(), replaced);
       parcel.replaceBytes(type, lacked.complete(parcel.bytes(), replaced));
     }
+  }
+
+  /** A row as it was before the task. */
+  byte @Nullable [] storedBytes(long row) {
+    return store.get(tree(), high, low, row);
   }
 
   private void checkKey(Object row, ParcelView parcel) {

@@ -29,6 +29,9 @@ public final class TypePlan {
   /** The bags to which a later program added fields that this one does not know. */
   public final TupleType[] narrowedBags;
 
+  /** Whether this program lacks fields of a bag, or of a record inside any tuple. */
+  public final boolean carriesFields;
+
   private final @Nullable Role[] roles = new Role[Schema.MAX_TYPES];
 
   /**
@@ -89,6 +92,11 @@ public final class TypePlan {
         schema.types().stream()
             .filter(type -> type.isBag() && type.lackedFields() != null)
             .toArray(TupleType[]::new);
+    carriesFields =
+        narrowedBags.length > 0
+            || schema.types().stream()
+                .map(TupleType::lackedParts)
+                .anyMatch(it -> it != null && it.anyNested());
     this.pausedRules = schema.rules().stream().filter(r -> pausedRules.contains(r.name())).toList();
     pausedTriggers = this.pausedRules.stream().map(RuleDef::trigger).distinct().toList();
     orderedTriggers =

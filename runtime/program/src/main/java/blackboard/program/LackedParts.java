@@ -1,0 +1,71 @@
+package blackboard.program;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Tells which records in a type's tuples have gained fields that a rolled-back program lacks.
+ * Records are known by their simple names, since one may lie in several types.
+ */
+public final class LackedParts {
+  /** An {@link Extension} that the program lacks, of a field that it knows. */
+  private record Part(int field, int place, Set<String> records) {}
+
+  private final String name;
+  private final AddedFields added;
+  private final List<Part> nested;
+
+  /** The places of the fields that the tuple's own record lacks. */
+  private final List<Integer> own;
+
+  LackedParts(Layout.Type type, StoredFields known, AddedFields added) {
+    this.added = added;
+    name = type.name();
+    StoredFields all = type.storedFields();
+    nested =
+        IntStream.range(0, known.declaredCount())
+            .boxed()
+            .flatMap(field ->
+                ExtendedField.of(all, field).extensions().stream()
+                    .filter(it -> it.place() >= known.count())
+                    .map(it -> new Part(field, it.place(), it.shapes().grownRecords())))
+            .toList();
+    own =
+        IntStream.range(known.count(), all.count())
+            .filter(it -> !all.isExtension(it))
+            .boxed()
+            .toList();
+  }
+
+  /** Whether the program lacks a field of some record inside the tuples. */
+  public boolean anyNested() {
+    return !nested.isEmpty();
+  }
+
+  /** Whether the records inside one field of a stored tuple have data that the program lacks. */
+  public boolean hasDataIn(int field, byte[] stored) {
+    return nested.stream().anyMatch(it -> it.field == field && added.hasDataAt(it.place, stored));
+  }
+
+  /** The records of a stored tuple that may have data which the program lacks. */
+  public Set<String> recordsWithData(byte[] stored) {
+    var records = new HashSet<String>();
+    if (own.stream().anyMatch(place -> added.hasDataAt(place, stored))) records.add(name);
+    for (Part part : nested) {
+      if (added.hasDataAt(part.place, stored)) records.addAll(part.records);
+    }
+    return records;
+  }
+
+  /** The records that the program has written into a tuple without some of their fields. */
+  public Set<String> recordsCutShort(byte[] written) {
+    var records = new HashSet<String>();
+    if (!own.isEmpty()) records.add(name);
+    for (Part part : nested) {
+      if (added.hasRecordExtendedAt(part.place, written)) records.addAll(part.records);
+    }
+    return records;
+  }
+}
