@@ -83,8 +83,10 @@ overtake what they hold. The tests missed only the last, and now catch it.
 
 ## What remains
 
-- **The upload breaks the limits.** It is not paced, and it was not profiled.
+- **The upload broke the limits.** It has been [paced](a-paced-upload.md) since.
 - Writes that come just after the switch's run began wait for that run, and are written again. They miss 100 ms.
 - The one joint run was not measured at two billion edges, where it should take freshness to about a second.
+- The switch's run needs some room for its 4,096 gates, as it did for the old cells' chores. It was not tried in a full space.
+- If the task that closes a gate were parked, and retried in a run that is not joint, what that gate holds would wait for the next release. We know no way to make that task fail.
 - The paced deletion was not measured under load.
 - A map that is given up is still deleted in one run. The release that moves a space to tiers still retires in one, since such a map's gates may lie in earlier tiers than its cells.

@@ -112,7 +112,10 @@ done
 watch_room &
 watcher=$!
 if [[ -n ${RELEASE_AT:-} ]]; then
-  (sleep "$RELEASE_AT" && exec nice -n 19 "$servers/meridian" load --cluster "$work/cluster" --replace "${graph[@]}") >&2 &
+  # The loader would have a machine of its own. Its niceness counts only within its session.
+  (sleep "$RELEASE_AT" &&
+    exec setsid nice -n 19 sh -c 'echo 19 >/proc/self/autogroup; exec "$@"' loader \
+      "$servers/meridian" load --cluster "$work/cluster" --replace "${graph[@]}") >&2 &
   release=$!
 fi
 # The driver restarts a node that it killed with the launcher in blackboard.home.

@@ -73,9 +73,10 @@ public final class Release {
   private static final int BEAT_SECONDS = 20;
   private static final int ROSTER_PART = 20_000;
 
-  /** Few, so that the served map's runs stay short. */
-  private static final int BATCHES_IN_FLIGHT = 4;
+  /** So many nodes get one batch of the upload at a time, since each saves a replica of it. */
+  private static final int NODES_PER_BATCH = 3;
 
+  private static final int MOST_BATCHES_IN_FLIGHT = 16;
   private static final int LEAST_CELLS_PER_RUN = 512;
 
   /** A joint run is slower than others, so the gates may hold this many relays before one. */
@@ -344,7 +345,9 @@ public final class Release {
   }
 
   private Catalog upload(Register next) {
-    var upload = new Upload(this::send, BATCHES_IN_FLIGHT);
+    var writer = new RestingWriter(this::send, System::nanoTime, Release::after);
+    int batches = cluster.client().map().join().staying() / NODES_PER_BATCH;
+    var upload = new Upload(writer::write, Math.clamp(batches, 1, MOST_BATCHES_IN_FLIGHT));
     try {
       return upload(next, upload);
     } finally {
@@ -378,14 +381,12 @@ public final class Release {
 
   private void awaitServices() {
     progress.accept("letting the services fetch the new map");
-    new FetchWait(this::fetchingNote, System::nanoTime, Release::sleep)
+    new FetchWait(this::fetchingNote, System::nanoTime, time -> after(time).join())
         .await(plan.overview().edgeCount());
   }
 
-  private static void sleep(Duration time) {
-    new CompletableFuture<Boolean>()
-        .completeOnTimeout(true, time.toNanos(), TimeUnit.NANOSECONDS)
-        .join();
+  private static CompletableFuture<?> after(Duration time) {
+    return new CompletableFuture<>().completeOnTimeout(true, time.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   private Optional<FeedTime> fetchingNote() {
