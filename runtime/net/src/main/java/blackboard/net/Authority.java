@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -68,6 +70,7 @@ public final class Authority {
                   key, List.of("-exportcert", "-rfc", "-alias", "ca", "-file", draft.toString())));
       Files.setPosixFilePermissions(certificate, PosixFilePermissions.fromString("rw-r--r--"));
     }
+    requireTrusted(key, certificate);
     Path token = folder.resolve(Credentials.TOKEN_FILE);
     boolean hadToken = Files.exists(token);
     if (!hadToken) {
@@ -81,6 +84,26 @@ public final class Authority {
         draft -> writeKey(draft, key, "https", HTTPS_DAYS, names, "serverAuth"));
     sync(folder.resolve(".."));
     return renewal && !hadToken;
+  }
+
+  /** After a change of authority, the old key would sign certificates that nobody accepts. */
+  private static void requireTrusted(Path key, Path authorities) throws IOException {
+    var trusted = new KeyFiles(read(authorities), Optional.empty(), Optional.empty());
+    try {
+      var own = KeyFiles.open(Optional.of(read(key))).orElseThrow().chain().getFirst();
+      if (!List.of(trusted.trust().getAcceptedIssuers()).contains(own)) {
+        throw new IOException(
+            "%s is the key of an authority that %s does not name; put the current authority's key in its place"
+                .formatted(key, Credentials.AUTHORITY_FILE));
+      }
+    } catch (GeneralSecurityException e) {
+      throw new IOException(
+          "cannot check %s against %s: %s".formatted(key, authorities, e.getMessage()), e);
+    }
+  }
+
+  private static ByteBuffer read(Path file) throws IOException {
+    return ByteBuffer.wrap(Files.readAllBytes(file));
   }
 
   /** Makes the folder of a client that has no key. It lacks only its {@link #writeToken token}. */

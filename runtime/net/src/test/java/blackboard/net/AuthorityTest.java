@@ -44,6 +44,22 @@ class AuthorityTest {
   }
 
   @Test
+  void aKeyRenewsOnlyWhileItsFolderTrustsItsAuthority(@TempDir Path next) throws IOException {
+    Authority.issue(folder, List.of());
+    Authority.issue(next, List.of());
+    Path trusted = folder.resolve(Credentials.AUTHORITY_FILE);
+    String successor = Files.readString(next.resolve(Credentials.AUTHORITY_FILE));
+    Files.writeString(trusted, successor + Files.readString(trusted));
+    Authority.issue(folder, List.of());
+
+    Files.writeString(trusted, successor);
+    KeyFiles before = KeyFiles.read(folder);
+    assertThatThrownBy(() -> Authority.issue(folder, List.of()))
+        .hasMessageContaining("authority that ca.pem does not name");
+    assertThat(KeyFiles.read(folder)).isEqualTo(before);
+  }
+
+  @Test
   void aFirstRunThatWasKilledIsDoneAgainButANodesCopyIsLeftAlone() throws IOException {
     Files.writeString(folder.resolve(Authority.KEY_FILE + ".new"), "half");
     Authority.issue(folder, List.of());
