@@ -1,5 +1,6 @@
 package blackboard.node.cluster;
 
+import blackboard.core.control.ReplicaSpread;
 import blackboard.core.health.BadLinks;
 import blackboard.core.health.Health;
 import blackboard.core.health.RunWaits;
@@ -158,7 +159,22 @@ record StatusReport(
         found.badLinks().all(),
         spaces,
         Stream.concat(mismatches.stream(), found.problems().stream()).toList(),
-        warnings);
+        Stream.concat(warnings.stream(), tooFewNodes(found.map()).stream()).toList());
+  }
+
+  /** A group counts as healthy with as many replicas as the cluster can hold, even just one. */
+  private static List<String> tooFewNodes(ClusterMap map) {
+    List<String> lines = new ArrayList<>();
+    for (ClusterMap.Space space : map.spaces()) {
+      int asked = map.replicasOf(space.spec().id());
+      int kept = ReplicaSpread.replicasWanted(map, space.spec().id());
+      if (kept < asked) {
+        lines.add(
+            "space %s keeps only %d of its %d replicas until the cluster has %d nodes"
+                .formatted(space.spec().name(), kept, asked, asked));
+      }
+    }
+    return lines;
   }
 
   /** A deposed leader may not know it yet, so each partition is counted once. */

@@ -140,11 +140,12 @@ class ClusterCommandTest {
 
   /** tools/rolling has the upgrade itself. */
   @Test
-  void aSmallNewClusterHasNothingToFinalizeAndCannotRoll() {
+  void aSmallNewClusterWarnsOfItsSizeHasNothingToFinalizeAndCannotRoll() {
     start(1);
 
     assertThat(status().get("level").asInt()).isEqualTo(5);
     assertThat(status().get("upgrade").isNull()).isTrue();
+    assertThat(succeed("status")).contains("Warning: space post keeps only 1 of its 3 replicas");
     assertThat(succeed("finalize")).contains("nothing to finalize");
     assertThat(fail("roll", "--back-to", folder.toString())).contains("holds no release");
     assertThat(fail("roll")).contains("fewer than 3 nodes");
@@ -161,6 +162,7 @@ class ClusterCommandTest {
   void growsFromOneNodeAndShrinksAgainWhileNodesDie() {
     start(1);
     succeed("scale", "--nodes", "3");
+    assertThat(status().get("warnings")).isEmpty();
     assertThat(status().get("nodes")).allMatch(node -> node.get("leaders").asInt() == 2);
     scaleUnderLoad(5, 1);
     cluster.awaitHealthy(PATIENCE);
