@@ -135,11 +135,14 @@ class UpgradeTest {
   }
 
   @Test
-  void deployingOverAnotherProgramNamesTheTypesThatItHides() {
+  void aDeployOrARollbackNamesTheTypesThatItHides() {
     cluster.client.deploy("mistaken", First.class, Deployment.withPartitions(2));
     String bank = Cluster.HOME.resolve("examples/Bank.java").toString();
     assertThat(cluster.run("deploy", "--space", "mistaken", bank).err())
         .contains("leaves out Passed, Stamped, Tally, Fed.");
+    assertThat(cluster.run("rollback", "--space", "mistaken").err())
+        .contains("leaves out Account, ")
+        .doesNotContain("Stamped");
     cluster.ok("drop", "--space", "mistaken");
   }
 

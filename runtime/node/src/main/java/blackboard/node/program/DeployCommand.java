@@ -8,9 +8,7 @@ import blackboard.node.command.SpaceOption;
 import blackboard.program.Layout;
 import blackboard.program.ProgramJar;
 import blackboard.program.Programs;
-import blackboard.program.TupleType;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -64,23 +62,10 @@ public final class DeployCommand implements Runnable {
       System.out.printf(
           "%s runs revision %d on %d partitions%n",
           space.name(), spec.revision(), spec.partitions());
-      if (spec.revision() > 1) noteTypesLeftOut(jar, Layout.decode(spec.layout()));
-    }
-  }
-
-  /** Deploying to the wrong space looks like any other upgrade, but hides all its tuples. */
-  private static void noteTypesLeftOut(byte[] jar, Layout layout) {
-    List<String> declared =
-        Programs.load(jar, layout).types().stream().map(TupleType::name).toList();
-    List<String> leftOut =
-        layout.types().stream()
-            .map(Layout.Type::name)
-            .filter(name -> !declared.contains(name))
-            .toList();
-    if (!leftOut.isEmpty()) {
-      System.err.printf(
-          "This program leaves out %s. Any such tuples are kept, and 'blackboard rollback' shows them again.%n",
-          String.join(", ", leftOut));
+      if (spec.revision() > 1) {
+        Layout stored = Layout.decode(spec.layout());
+        HiddenTypes.warn(Programs.load(jar, stored), stored);
+      }
     }
   }
 }

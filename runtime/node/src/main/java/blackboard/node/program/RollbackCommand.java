@@ -1,9 +1,11 @@
 package blackboard.node.program;
 
 import blackboard.client.Blackboard;
+import blackboard.client.BlackboardException;
 import blackboard.client.SpaceInfo;
 import blackboard.node.command.ClusterOption;
 import blackboard.node.command.SpaceOption;
+import blackboard.program.Layout;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,7 +24,7 @@ public final class RollbackCommand implements Runnable {
   @Option(
       names = "--to",
       paramLabel = "REVISION",
-      description = "Default: the program before the present one.")
+      description = "One that 'spaces' lists. Default: the program before the present one.")
   private @Nullable Integer revision;
 
   @Override
@@ -33,6 +35,13 @@ public final class RollbackCommand implements Runnable {
               space.name(), revision == null ? OptionalInt.empty() : OptionalInt.of(revision));
       System.out.printf(
           "%s runs the earlier program as revision %d%n", space.name(), spec.revision());
+      try {
+        HiddenTypes.warn(
+            connection.space(space.name()).async().schema(), Layout.decode(spec.layout()));
+      } catch (BlackboardException e) {
+        // A failed command would be repeated, and a second rollback undoes the first.
+        System.err.println("Could not check which types it leaves out: " + e.getMessage());
+      }
     }
   }
 }
