@@ -78,7 +78,7 @@ public final class ExplainCommand extends SpaceCommand {
     for (SpaceFigures.RuleFigures rule : figures.rules()) {
       if (rule.blocked() > 0) {
         say(
-            "Triggers of '%s' that wait for an input or a guard: %d"
+            "Triggers of '%s' that wait for an input or a condition: %d"
                 .formatted(rule.name(), rule.blocked()));
       }
       if (!rule.advice().isEmpty()) {
