@@ -374,13 +374,17 @@ class AcceptedLossTest {
   /** A group that goes back has two histories, which is what the operator has accepted. */
   static Script unaudited(int nodes, int partitions, Program program) {
     Script script = new Script(nodes, partitions, program);
+    stopAuditing(script);
+    return script;
+  }
+
+  static void stopAuditing(Script script) {
     for (SimNode node : script.cluster.nodes()) {
       node.isAudited = false;
       node.kill();
       node.start();
     }
     script.runFor(10 * SECONDS);
-    return script;
   }
 
   /** As the command does with {@code --accept-data-loss}, up to its wait for the moves. */

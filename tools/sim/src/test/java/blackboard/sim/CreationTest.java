@@ -5,14 +5,18 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.client.AsyncSpace;
+import blackboard.client.Match;
 import blackboard.core.agent.DirectCall;
 import blackboard.core.health.Health;
+import blackboard.sim.TreeSum.Note;
 import blackboard.wire.Envelope;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.CreationRequest;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,13 +89,18 @@ class CreationTest {
       Optional<ClusterMap> map = cluster.liveMap();
       if (map.isEmpty()
           || !cluster.nodes().stream()
-              .allMatch(it -> it.map().equals(map) && map.get().isUp(it.id()))) {
+              .allMatch(it -> hasMap(it, map.get()) && map.get().isUp(it.id()))) {
         return Optional.of("the nodes do not share a map that has them all");
       }
       Health health = Health.of(map.get(), statuses);
       return health.healthy() && health.isAtRest() && map.get().control().replicas().size() == 3
           ? Optional.empty()
           : Optional.of("it is not at rest: " + health.problems());
+    }
+
+    private static boolean hasMap(SimNode node, ClusterMap map) {
+      Codec<ClusterMap> maps = Codec.of(ClusterMap.class);
+      return node.map().filter(it -> Arrays.equals(maps.encode(it), maps.encode(map))).isPresent();
     }
 
     void empty(int id) {
@@ -143,6 +152,11 @@ class CreationTest {
   void emptiedFoundersWaitForTheRestEvenIfTheCommandIsRepeated(int emptied, boolean restIsDown) {
     var pods = new Pods(1, 3).created();
     var before = Map.copyOf(pods.served);
+    pods.clients.await(pods.clients.create("test", new TreeSum(false), 2, false));
+    AsyncSpace space = pods.clients.await(pods.clients.operator().space("test"));
+    List<Long> keys = LongStream.range(0, 10).boxed().toList();
+    pods.clients.await(space.write(keys.stream().map(it -> new Note(it, new long[1])).toList()));
+    pods.rest();
     List<SimNode> rest = pods.cluster.nodes().subList(emptied, 3);
     Runnable heal =
         pods.world.network().cut(FOUNDERS.subList(emptied, 3), FOUNDERS.subList(0, emptied));
@@ -154,8 +168,17 @@ class CreationTest {
 
     heal.run();
     rest.forEach(SimNode::start);
+    if (emptied == 2) {
+      pods.runFor(30 * SECONDS);
+      assertThat(pods.cluster.health().groups()).allMatch(Health.GroupHealth::needsLossAccepted);
+      assertThat(pods.refusal()).contains("belongs to a cluster");
+      EmptiedDisksTest.acceptLoss(pods.cluster, pods.clients);
+    }
     pods.rest();
     assertThat(pods.served).isEqualTo(before);
+    assertThat(pods.clients.await(pods.clients.insist(() -> space.readAll(Match.of(Note.class)))))
+        .map(Note::key)
+        .containsExactlyInAnyOrderElementsOf(keys);
   }
 
   @Test
@@ -253,6 +276,9 @@ class CreationTest {
         }
         default -> {
           var _ = pods.request(node.id());
+          if (losesMajorities && pods.cluster.liveMap().isPresent()) {
+            EmptiedDisksTest.acceptLoss(pods.cluster, pods.clients);
+          }
         }
       }
       pods.runFor(dice.spread(10 * MILLIS, 3 * SECONDS));
@@ -260,6 +286,10 @@ class CreationTest {
     pods.world.weather().setStormy(false);
     pods.runFor(5 * SECONDS);
     var _ = pods.clients.await(pods.request(1));
+    for (int round = 0; losesMajorities && round < 10 && pods.flaw().isPresent(); round++) {
+      pods.runFor(2 * SECONDS);
+      EmptiedDisksTest.acceptLoss(pods.cluster, pods.clients);
+    }
     pods.rest();
     assertThat(pods.served).hasSize(3);
   }

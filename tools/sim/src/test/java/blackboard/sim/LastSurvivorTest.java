@@ -82,7 +82,7 @@ class LastSurvivorTest {
     assertThat(script.readAll(Note.class)).map(Note::key).containsExactlyInAnyOrder(0L, 1L);
   }
 
-  private static void drain(Script script, int id) {
+  static void drain(Script script, int id) {
     script.cluster.markDrained(id);
     script.await(script.clients.change(new ControlRequest.Drain(100 + id, List.of(id), true)));
     script.world.timeline().runUntil(script.cluster.node(id)::hasLeft, 20 * SECONDS);

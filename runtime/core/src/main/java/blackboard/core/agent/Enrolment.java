@@ -424,6 +424,7 @@ public final class Enrolment {
           Incarnation admitted = admitted(id, map);
           self = admitted;
           new SavedIncarnation(admitted, false).write(storage);
+          LostReplicas.mark(storage, id, map);
           storage.setIdentity(new Identity(map.cluster(), id));
           storage.sync(() -> then.accept(admitted, map));
         });

@@ -124,6 +124,10 @@ final class Replicas {
       noteSolitude();
       return;
     }
+    // The map that an empty folder began with may have been old. One that names the folder is not.
+    if (parts.storage().startedEmpty() && matched != null && !namesThisFolder(matched)) {
+      LostReplicas.mark(parts.storage(), self, map);
+    }
     map.forEachGroup((group, placement) -> {
       Replica replica = open.get(group);
       boolean mayBeHere = strays.contains(group) && LostMoves.mayHaveMoved(placement, map);
@@ -141,6 +145,10 @@ final class Replicas {
     spaces.forEach((id, space) -> map.space(id).ifPresent(each -> space.want(each.spec())));
     noteSolitude();
     reviewMoves();
+  }
+
+  private boolean namesThisFolder(ClusterMap map) {
+    return map.member(self).filter(it -> it.profile().boot() == parts.storage().bootId()).isPresent();
   }
 
   /** A node that a lost move took the group from must not help an old replica to revive it. */
@@ -497,7 +505,7 @@ final class Replicas {
         losses.acceptLossOf(word.nodes(), best.lastTerm());
       }
       word.nodes().forEach(node -> losses.declareGone(node, best.lastTerm(), best.lastIndex()));
-    } else if (heir.node() == self) {
+    } else if (heir.node() == self && word.risky().contains(best.group())) {
       Placement at = heir.at();
       List<Integer> target =
           at.replicas().stream().filter(it -> !word.nodes().contains(it)).toList();

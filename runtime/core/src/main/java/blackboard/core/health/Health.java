@@ -2,6 +2,8 @@ package blackboard.core.health;
 
 import blackboard.core.control.ReplicaSpread;
 import blackboard.core.host.GroupStatus;
+import blackboard.core.host.Reasons;
+import blackboard.core.raft.Amnesia;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.NodeReply.Diagnosis;
@@ -46,6 +48,7 @@ public record Health(
    * @param answering the nodes that answered and have a replica
    * @param sure those of them whose disks count towards a majority
    * @param current the voters that the leader finds caught up, and whose disks are saving
+   * @param needsLossAccepted whether all that it waits for is an operator's word to go on
    * @param problem what it waits for and what to do, in words for a user; empty if it is healthy
    */
   public record GroupHealth(
@@ -60,6 +63,7 @@ public record Health(
       List<Integer> answering,
       List<Integer> sure,
       List<Integer> current,
+      boolean needsLossAccepted,
       String problem) {
 
     /** Whether it would still have a leader's majority without these nodes. */
@@ -112,7 +116,7 @@ public record Health(
           answering.stream().filter(node -> sure.contains(node) || intact.test(node)).toList();
       return new GroupHealth(
           group, placement, leader, bestLog, blank, voters, learners, consulted, answering, trusted,
-          current, problem);
+          current, needsLossAccepted, problem);
     }
 
     private int sureVoters(Collection<Integer> gone) {
@@ -385,6 +389,7 @@ public record Health(
                 .distinct()
                 .toList();
     Optional<NodeRequest.Heir> heir = Optional.empty();
+    boolean needsLossAccepted = false;
     String problem = "";
     if (leader == 0 || 2 * missing.size() >= voters.size()) {
       leader = 0;
@@ -397,15 +402,24 @@ public record Health(
                   : Stream.concat(missing.stream(), consulted.stream()))
               .filter(n -> !answering.contains(n))
               .toList();
+      List<Integer> amnesic =
+          replicas.entrySet().stream()
+              .filter(e -> e.getValue().reason().equals(Reasons.AMNESIC))
+              .map(Map.Entry::getKey)
+              .filter(n -> voters.contains(n) || learners.contains(n))
+              .toList();
       if (heir.isEmpty() && isLost(best == null, placement, voters, answering, shutOut(map))) {
         problem =
             group.equals(Group.CONTROL)
                 ? "lost with every replica; restore backups into a new cluster"
                 : "lost with every replica; drop the space and restore it from a backup";
+      } else if (awaited.isEmpty() && (heir.isPresent() || Amnesia.mayHideCommits(amnesic, voters))) {
+        needsLossAccepted = true;
+        problem = heir.isPresent() ? outdated(bestNode) : forgotten(amnesic, bestNode);
       } else if (heir.isEmpty()) {
         problem = whyLeaderless(voters, awaited, sure);
       } else {
-        problem = awaited.isEmpty() ? outdated(bestNode) : waitingFor(awaited, List.of());
+        problem = waitingFor(awaited, List.of());
       }
     } else if (!missing.isEmpty()) {
       problem = "working without " + name(missing);
@@ -429,6 +443,7 @@ public record Health(
         answering,
         sure,
         current,
+        needsLossAccepted,
         problem);
   }
 
@@ -440,6 +455,7 @@ public record Health(
       NodeStatus.Replica log, Placement placement, List<Integer> sure, ClusterMap map) {
     List<Integer> voters = log.voters();
     return log.targetEpoch() < placement.settledEpoch()
+        || log.reason().equals(Reasons.MISSED_MOVE)
         || (log.targetEpoch() == placement.settledEpoch()
             && !(placement.holders().containsAll(voters) && log.learners().isEmpty()))
         || (voters.stream().anyMatch(node -> map.member(node).isEmpty())
@@ -447,9 +463,16 @@ public record Health(
   }
 
   private static String outdated(int node) {
-    return ("no leader: the best copy, on node %d, is out of date; to go on from it, stop another"
-            + " of its holders and run 'cluster remove' for that one")
+    return ("no leader: the best copy, on node %d, is out of date; to go on from it, run"
+            + " 'cluster accept-data-loss'")
         .formatted(node);
+  }
+
+  private static String forgotten(List<Integer> amnesic, int bestNode) {
+    return ("no leader: %s restarted on empty or damaged disks, so saved data may be lost; start"
+            + " them on their own data folders, or run 'cluster accept-data-loss' to go on from"
+            + " the copy on node %d")
+        .formatted(name(amnesic), bestNode);
   }
 
   private static String whyLeaderless(

@@ -6,7 +6,14 @@ import blackboard.core.raft.Raft;
 import java.util.List;
 
 /** Says what a group waits for, in words for a user. */
-final class Reasons {
+public final class Reasons {
+  /** Status knows the next two by their words, so they are formats. */
+  public static final String AMNESIC =
+      "this node's replica was lost with its disk, and no leader has filled it; see `cluster status`";
+
+  public static final String MISSED_MOVE =
+      "this node's replica has missed a move and waits for another to lead";
+
   static final String NO_REPLICA = "this node holds no replica of it";
   static final String CATCHING_UP = "this node's replica is catching up";
 
@@ -15,14 +22,24 @@ final class Reasons {
   /** Why a replica knows of no leader, given the voters that it cannot hear from. */
   static String leaderless(Raft raft, List<Integer> missing) {
     int voterCount = raft.members().voters().size();
+    if (raft.isAmnesic()) {
+      return AMNESIC;
+    }
     if (voterCount == 0) {
       return "this node's replica is empty and has not yet heard from a leader";
     }
     if (2 * (voterCount - missing.size()) <= voterCount && !missing.isEmpty()) {
       return unreachable(voterCount, missing);
     }
+    if (raft.hasMissedMove() && missing.isEmpty()) {
+      return MISSED_MOVE;
+    }
     if (raft.lacksCommitted()) {
       return "this node's replica lacks saved data and waits for another to lead";
+    }
+    if (!raft.amnesicMembers().isEmpty()) {
+      return "saved data may have been lost with the disks of %s; see `cluster status`"
+          .formatted(nodes(raft.amnesicMembers(), " and "));
     }
     if (missing.isEmpty() || !raft.isElectionStuck()) {
       return "its replicas are choosing a leader";

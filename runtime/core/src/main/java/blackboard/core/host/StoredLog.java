@@ -30,6 +30,11 @@ record StoredLog(Storage storage, GroupLog log) implements Log {
   }
 
   @Override
+  public void endAmnesia() {
+    log.startUnsure(false);
+  }
+
+  @Override
   public void reinstate(long sureBootId) {
     log.reinstate(sureBootId);
   }

@@ -71,13 +71,28 @@ public final class GroupLog {
   }
 
   public void markSure() {
+    boolean wasAmnesic = isAmnesic();
     sure = true;
     save();
+    if (wasAmnesic) {
+      // An idle log is not synced, and a power cut must not bring the amnesia back.
+      storage.sync(() -> {});
+    }
+  }
+
+  /** Whether it is known to have lost entries, and has not been sure since. */
+  public boolean isAmnesic() {
+    return BootIds.showsAmnesia(bootId, sure);
   }
 
   /** For when the group shows that another folder has acted as this replica. */
   public void doubt() {
-    bootId = storage.newBootId();
+    startUnsure(isAmnesic());
+  }
+
+  /** Takes a new boot id, which says whether it is amnesic. */
+  public void startUnsure(boolean amnesic) {
+    bootId = storage.newBootId(amnesic);
     sure = false;
     save();
   }

@@ -31,6 +31,7 @@ public final class Recovery {
   static final class Found {
     final EntryIndex entries = new EntryIndex();
     LogRecord.Replica replica;
+    boolean isCutBack;
 
     Found(LogRecord.Replica replica) {
       this.replica = replica;
@@ -103,6 +104,11 @@ public final class Recovery {
   /** What the folder is known to have lost, as against what it merely may have. */
   public Optional<String> loss() {
     return damage.isEmpty() && witness.isEmpty() ? Optional.empty() : doubt();
+  }
+
+  /** Whether the loss touches a group. The lost end of the log may have been any group's. */
+  boolean hasLostEntries(Found group) {
+    return group.isCutBack || syncedPosition > endPosition || (witness.isPresent() && !witnessed);
   }
 
   /** As {@link Storage#readBlob}. */
@@ -343,6 +349,7 @@ public final class Recovery {
     Optional<String> fault = replica.checkpoint().flatMap(c -> faultIn(replica.group(), c));
     if (fault.isPresent()) {
       damage.add(fault.get());
+      found.isCutBack = true;
       entries.startAfter(0, 0);
       found.replica =
           new LogRecord.Replica(
@@ -354,6 +361,7 @@ public final class Recovery {
             "the log has lost entry %d of partition %d of space %d%s"
                 .formatted(index, replica.group().partition(), replica.group().space(), gap));
         entries.endAt(index - 1);
+        found.isCutBack = true;
       }
     }
   }

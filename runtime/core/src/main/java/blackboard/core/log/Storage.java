@@ -57,6 +57,7 @@ public final class Storage implements AutoCloseable {
   private final SharedLog log;
   private final Optional<String> doubt;
   private final long bootId;
+  private final boolean startedEmpty;
   private final TreeMap<Group, GroupLog> groups = new TreeMap<>();
   private Optional<Identity> identity;
 
@@ -84,7 +85,8 @@ public final class Storage implements AutoCloseable {
     this.shelf = new Shelf(disk);
     this.room = new DiskRoom(disk, chores, options);
     this.doubt = recovered.doubt();
-    this.bootId = doubt.isEmpty() ? recovered.bootId() : newBootId();
+    this.bootId = doubt.isEmpty() ? recovered.bootId() : newBootId(false);
+    this.startedEmpty = recovered.identity().isEmpty();
     this.identity = recovered.identity();
     this.nextFreeSpaceNanos = loop.nanos();
     this.nextCheckpointNanos = loop.nanos();
@@ -138,6 +140,11 @@ public final class Storage implements AutoCloseable {
     return bootId;
   }
 
+  /** Whether the folder belonged to no node when this process opened it. */
+  public boolean startedEmpty() {
+    return startedEmpty;
+  }
+
   public Optional<Identity> identity() {
     return identity;
   }
@@ -161,7 +168,7 @@ public final class Storage implements AutoCloseable {
     GroupLog found = groups.get(group);
     if (found == null) {
       var empty =
-          new LogRecord.Replica(group, newBootId(), false, new byte[0], Optional.empty(), 0);
+          new LogRecord.Replica(group, newBootId(false), false, new byte[0], Optional.empty(), 0);
       found = new GroupLog(this, empty, new EntryIndex());
       groups.put(group, found);
       log.append(empty);
@@ -368,9 +375,11 @@ public final class Storage implements AutoCloseable {
     for (Recovery.Found found : recovered.groups()) {
       LogRecord.Replica replica = found.replica;
       if (doubt.isPresent()) {
+        boolean amnesic =
+            recovered.hasLostEntries(found) || BootIds.showsAmnesia(replica.bootId(), replica.sure());
         replica =
             new LogRecord.Replica(
-                replica.group(), newBootId(), false, replica.state(), replica.checkpoint(), 0);
+                replica.group(), newBootId(amnesic), false, replica.state(), replica.checkpoint(), 0);
       }
       var group = new GroupLog(this, replica, found.entries);
       if (doubt.isPresent() && recovered.loss().isEmpty()) {
@@ -394,8 +403,9 @@ public final class Storage implements AutoCloseable {
   }
 
   /** Positive, so that 0 can stand for none. */
-  long newBootId() {
-    return random.nextLong(1, Long.MAX_VALUE);
+  long newBootId(boolean amnesic) {
+    long drawn = random.nextLong(1, Long.MAX_VALUE);
+    return amnesic ? BootIds.markAmnesia(drawn) : drawn;
   }
 
   /** An idle log has room written ahead, so the first to find none may be a new map. */

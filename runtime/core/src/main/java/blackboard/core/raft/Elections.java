@@ -35,6 +35,7 @@ final class Elections {
   private int refusedNode;
   private long handedTerm;
   private List<Integer> silent = List.of();
+  private List<Integer> amnesic = List.of();
   private int attempts;
   private long timer;
   private boolean mayLeadAlone = true;
@@ -52,6 +53,10 @@ final class Elections {
   /** The voters that did not answer this replica's last complete attempt. */
   List<Integer> silentVoters() {
     return silent;
+  }
+
+  List<Integer> amnesicMembers() {
+    return amnesic;
   }
 
   /** Whether an election has gone on for longer than a healthy one takes. */
@@ -115,6 +120,7 @@ final class Elections {
     poll = null;
     trial = null;
     silent = List.of();
+    amnesic = List.of();
   }
 
   /** Drops the votes so far, and stands later unless a leader is found first. */
@@ -221,6 +227,7 @@ final class Elections {
     Poll last = trial;
     if (last != null) {
       silent = raft.members().voters().stream().filter(node -> !last.answered(node)).toList();
+      amnesic = Amnesia.blockers(raft, last.ballots);
     }
     trial = null;
     if (raft.memory.isSaving()) {
@@ -246,14 +253,18 @@ final class Elections {
   }
 
   private void conclude() {
-    if (poll != null && poll.answered(raft.self) && poll.won()) {
+    if (poll != null && poll.answered(raft.self) && isWon(poll)) {
       if (poll.term > 1) {
         environment.elected(poll.term == handedTerm);
       }
       raft.lead(poll.ballots);
-    } else if (trial != null && trial.won()) {
+    } else if (trial != null && isWon(trial)) {
       stand();
     }
+  }
+
+  private boolean isWon(Poll counted) {
+    return counted.won() && Amnesia.blockers(raft, counted.ballots).isEmpty();
   }
 
   /** Decides a trial vote for a candidate whose log is good enough. */

@@ -14,6 +14,9 @@ public interface Log {
   /** Takes a new boot id, under which it is not sure. */
   void doubt();
 
+  /** Takes a new boot id that shows no {@link Amnesia}, under which it is not sure. */
+  void endAmnesia();
+
   /** Takes an earlier boot id again, under which it is sure. */
   void reinstate(long sureBootId);
 

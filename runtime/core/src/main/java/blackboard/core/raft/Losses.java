@@ -57,9 +57,16 @@ public final class Losses {
     }
   }
 
-  /** Makes sure that every later leader knows that commits may have been lost; see {@link Eras}. */
+  /**
+   * Makes sure that every later leader knows that commits may have been lost; see {@link Eras}.
+   * Only then does this replica stop waiting for them.
+   */
   private void beginEraAfter(long term) {
     raft.observe(Eras.firstTermAfter(term));
+    memory.dropFloor();
+    if (raft.isAmnesic()) {
+      log.endAmnesia();
+    }
   }
 
   /**
@@ -124,7 +131,6 @@ public final class Losses {
 
   private void voteAlone(long epoch, List<Integer> target, long reachedEpoch) {
     beginEraAfter(raft.term());
-    memory.dropFloor();
     var only = List.of(new Members.Member(raft.self, true, 0));
     raft.propose(new Members(only, epoch, target, reachedEpoch, raft.commitIndex()));
   }

@@ -1,5 +1,6 @@
 package blackboard.core.raft;
 
+import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -23,6 +24,11 @@ final class MembersHistory {
   Members at(long index) {
     Map.Entry<Long, Members> found = byIndex.floorEntry(index);
     return found == null ? Members.NONE : found.getValue();
+  }
+
+  /** The members in force at an index, and all later ones. */
+  Collection<Members> from(long index) {
+    return byIndex.tailMap(writtenAt(index), true).values();
   }
 
   /** Where the members in force at an index were written. */

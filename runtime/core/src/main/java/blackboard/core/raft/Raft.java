@@ -2,6 +2,7 @@ package blackboard.core.raft;
 
 import blackboard.core.limits.Eras;
 import blackboard.core.limits.HostTimings;
+import blackboard.core.log.BootIds;
 import blackboard.core.log.Entry;
 import blackboard.core.raft.Message.Accepted;
 import blackboard.core.raft.Message.Append;
@@ -52,11 +53,11 @@ public final class Raft {
   final int self;
   final Log log;
   final Memory memory;
+  final MembersHistory history;
   private final Environment environment;
   private final int windowBytes;
   private final Elections elections;
   private final Losses losses;
-  private final MembersHistory history;
   private final Durability durability;
   private @Nullable RaftLeader leader;
   private @Nullable Follower follower;
@@ -153,7 +154,20 @@ public final class Raft {
 
   /** Whether this replica knows of committed entries that it does not hold. */
   public boolean lacksCommitted() {
-    return memory.isBelowFloor() || memory.isOutdated(members().reachedEpoch());
+    return memory.isBelowFloor() || hasMissedMove();
+  }
+
+  public boolean hasMissedMove() {
+    return memory.isOutdated(members().reachedEpoch());
+  }
+
+  public boolean isAmnesic() {
+    return BootIds.showsAmnesia(log.bootId(), log.sure());
+  }
+
+  /** The members whose {@link Amnesia} stopped this replica's last attempt to be elected. */
+  public List<Integer> amnesicMembers() {
+    return elections.amnesicMembers();
   }
 
   /** Whether no other replica need hold what this one has committed. */
@@ -413,6 +427,10 @@ public final class Raft {
 
   /** Advances the commit index and sends all that is due. */
   public void flush() {
+    // They may have elected another leader, and forgotten that with all that it committed.
+    if (reviewDue && leader != null && !Amnesia.blockers(this, leader.members()).isEmpty()) {
+      resign();
+    }
     if (leader != null) {
       commit(leader.committableIndex());
     }

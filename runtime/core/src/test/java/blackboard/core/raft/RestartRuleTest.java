@@ -2,6 +2,7 @@ package blackboard.core.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.core.limits.Eras;
 import blackboard.core.raft.Message.Accepted;
 import blackboard.core.raft.Message.Append;
 import blackboard.core.raft.Message.Vote;
@@ -101,6 +102,44 @@ class RestartRuleTest {
     stage.pass(1, 2, 3);
     assertThat(stage.node(3).committed()).containsExactly("a");
     assertThat(stage.node(3).sure()).isTrue();
+  }
+
+  /** It fills the first empty disk before it meets the second. */
+  @Test
+  void aDeposedLeaderDoesNotGoOnWithThoseWhoHaveForgottenItsSuccessor() {
+    Stage stage = ledByFirst(3);
+    stage.campaign(2, 3);
+    stage.node(2).write("lost");
+    stage.pass(2, 3);
+    stage.loseAll();
+
+    stage.empty(2);
+    stage.empty(3);
+    stage.node(1).write("a");
+    stage.pass(1, 2);
+    stage.pass(1, 2, 3);
+    assertThat(stage.node(1).committed()).isEmpty();
+    assertThat(List.of(1, 2, 3)).allMatch(id -> stage.node(id).raft.leader() == 0);
+
+    stage.node(3).raft.losses().acceptLossOf(List.of(), 1);
+    stage.pass(1, 2, 3);
+    assertThat(stage.node(3).committed()).containsExactly("a");
+    assertThat(Eras.of(stage.node(1).raft.term())).isEqualTo(1);
+  }
+
+  @Test
+  void anEmptiedDiskIsHarmlessOnceTheOthersHaveCommittedItsNewBootId() {
+    Stage stage = ledByFirst(3);
+    stage.empty(2);
+    stage.node(1).write("a");
+    stage.exchange(letter -> letter.to() != 2 || stage.node(1).raft.members().bootIdOf(2) == 0);
+    stage.loseAll();
+    assertThat(stage.node(2).lastIndex()).isZero();
+
+    stage.empty(3);
+    stage.node(1).write("b");
+    stage.pass(1, 2, 3);
+    assertThat(stage.node(3).committed()).containsExactly("a", "b");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package blackboard.core.raft;
 
+import blackboard.core.log.BootIds;
 import blackboard.core.log.Entry;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -39,6 +40,13 @@ final class Stage {
   /** Starts a node on an empty disk, knowing nothing. */
   Node join(int id) {
     return replace(id, Members.NONE);
+  }
+
+  /** The same, but the node knows that it has lost a replica. */
+  Node empty(int id) {
+    Node node = join(id);
+    node.bootId = BootIds.markAmnesia(node.bootId);
+    return node;
   }
 
   /** Has a node that was replaced answer in its place again, as if it had only been cut off. */
@@ -191,6 +199,11 @@ final class Stage {
     public void doubt() {
       bootId = ++lastBootId;
       sure = false;
+    }
+
+    @Override
+    public void endAmnesia() {
+      doubt();
     }
 
     @Override

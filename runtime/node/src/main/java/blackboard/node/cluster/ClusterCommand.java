@@ -208,6 +208,18 @@ public final class ClusterCommand {
   }
 
   @Command(
+      name = "accept-data-loss",
+      description =
+          "Goes on from the best copy that is left, where most replicas' disks were emptied or"
+              + " damaged.")
+  void acceptDataLoss(@Mixin Where where) {
+    try (Target target = where.open()) {
+      new Moves(target.probe(), where::progress).acceptLoss();
+      where.result("The loss is accepted. The latest writes may be missing, so check the data.");
+    }
+  }
+
+  @Command(
       name = "finalize",
       description =
           "Ends a rolling upgrade. After it, only a backup leads back to the earlier release.")

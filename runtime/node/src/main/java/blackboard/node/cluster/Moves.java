@@ -1,6 +1,7 @@
 package blackboard.node.cluster;
 
 import blackboard.core.health.Health;
+import blackboard.core.health.LossAcceptance;
 import blackboard.core.health.Removal;
 import blackboard.node.command.CommandException;
 import blackboard.wire.Group;
@@ -30,6 +31,7 @@ final class Moves {
   private static final long STALL_SECONDS = 600;
 
   private static final long STILL_SECONDS = 3;
+  private static final long ACCEPTING_SECONDS = 60;
 
   private final Probe probe;
   private final Consumer<String> progress;
@@ -226,6 +228,26 @@ final class Moves {
               .formatted(health.describe(lost)));
     }
     return leavers;
+  }
+
+  /** Has each group that waits only for this word go on from its best copy. */
+  void acceptLoss() {
+    Health health = probe.requireHealth();
+    probe.requireClusterAdmin(health.map());
+    Removal plan = LossAcceptance.plan(health);
+    if (plan.waiting().isEmpty()) {
+      throw new CommandException(
+          "nothing was changed: no group waits only for a loss to be accepted; see 'cluster status'");
+    }
+    Deadline deadline = Deadline.inSeconds(ACCEPTING_SECONDS);
+    do {
+      tell(health, List.of(), plan);
+      if (!deadline.pause(1000)) {
+        throw new CommandException("some groups still wait; run this command again");
+      }
+      health = probe.requireHealth();
+      plan = LossAcceptance.plan(health);
+    } while (!plan.waiting().isEmpty());
   }
 
   /** A node that cannot be talked to would never hear of its removal, and would go on serving. */

@@ -60,7 +60,7 @@ public sealed interface NodeRequest {
 
   /**
    * The operator's word that some nodes are gone for good: this node's replicas of these groups
-   * stop waiting for them. Gets {@link NodeReply.Status}.
+   * stop waiting for them. With no nodes, it only accepts a loss. Gets {@link NodeReply.Status}.
    *
    * @param risky those of the groups that may lose commits
    * @param running the addresses of the nodes that have answered the operator. They may have a

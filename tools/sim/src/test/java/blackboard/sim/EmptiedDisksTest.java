@@ -1,0 +1,278 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.client.Match;
+import blackboard.core.health.Health;
+import blackboard.core.health.LossAcceptance;
+import blackboard.core.health.Removal;
+import blackboard.core.limits.Eras;
+import blackboard.core.limits.Tuning;
+import blackboard.sim.TreeSum.Note;
+import blackboard.wire.FormatLevel;
+import blackboard.wire.Group;
+import blackboard.wire.control.NodeStatus;
+import blackboard.wire.space.SpaceSpec;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A group goes on without a majority of its disks only on an operator's word. */
+class EmptiedDisksTest {
+  private static final SimDisk.Folder EMPTY = new SimDisk.Folder(Map.of(), new byte[0]);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyGroupWaitsAndThenGoesOnWithTheSurvivorsTuples(boolean finalized) {
+    FormatLevel level = finalized ? FormatLevel.V5 : FormatLevel.V4;
+    Script script = new Script(3, 2, new TreeSum(false), level);
+    script.cluster.nodes().forEach(node -> node.isAudited = false);
+    writeBehindTheThird(script);
+    restartOn(EMPTY, script, 1);
+    restartOn(EMPTY, script, 2);
+    script.cluster.node(3).start();
+    assertAllWait(script);
+
+    script.cluster.nodes().forEach(SimNode::cutPower);
+    script.cluster.nodes().forEach(SimNode::start);
+    assertAllWait(script);
+
+    assertGoesOnFromTheThird(script);
+  }
+
+  @Test
+  void aLogThatIsCutShortCountsLikeAnEmptyDisk() {
+    Script script = unaudited(3);
+    SimNode damaged = script.cluster.node(2);
+    Map<String, byte[]> earlier = damaged.disk.copy();
+    writeBehindTheThird(script);
+    restartOn(EMPTY, script, 1);
+    restartOn(new SimDisk.Folder(earlier, damaged.disk.folder().witness()), script, 2);
+    script.cluster.node(3).start();
+    assertAllWait(script);
+    assertGoesOnFromTheThird(script);
+  }
+
+  @Test
+  void oneFolderThatIsFoundAgainEndsTheWaitWithNothingLost() {
+    Script script = new Script(3, 2, new TreeSum(false));
+    writeBehindTheThird(script);
+    restartOn(EMPTY, script, 1);
+    SimDisk.Folder mislaid = restartOn(EMPTY, script, 2);
+    script.cluster.node(3).start();
+    assertAllWait(script);
+
+    restartOn(mislaid, script, 2);
+    script.rest();
+    assertThat(keys(script)).isEqualTo(range(0, 20));
+    assertThat(eras(script)).containsOnly(0L);
+  }
+
+  @Test
+  void aVoterThatNeverGotItsFirstEntriesIsNotTakenForEmptied() {
+    Script script = new Script(3, 1, new TreeSum(false));
+    script.cluster.node(3).cutPower();
+    SpaceSpec later = script.await(script.clients.create("later", new TreeSum(false), 1, false));
+    var space = script.await(script.clients.operator().space("later"));
+    script.await(space.write(new Note(7, new long[1])));
+    script.runFor(3 * SECONDS);
+    assertThat(script.placement(new Group(later.id(), 0)).replicas()).contains(3);
+
+    restartOn(EMPTY, script, 1);
+    script.cluster.node(3).start();
+    script.rest();
+    assertThat(script.await(space.readAll(Match.of(Note.class)))).hasSize(1);
+    assertThat(eras(script)).containsOnly(0L);
+  }
+
+  @Test
+  void disksThatWereEmptiedAndFilledInTurnOutliveAPowerCut() {
+    Script script = new Script(3, 2, new TreeSum(false));
+    write(script, 0, 10);
+    for (int id = 1; id <= 3; id++) {
+      restartOn(EMPTY, script, id);
+      script.rest();
+    }
+    script.runFor(100 * MILLIS);
+    script.cluster.nodes().forEach(SimNode::cutPower);
+    restartOn(EMPTY, script, 1);
+    script.cluster.nodes().forEach(SimNode::start);
+    script.rest();
+    assertThat(keys(script)).isEqualTo(range(0, 10));
+  }
+
+  @Test
+  void theControlGroupGoesOnFromTheNewestMapThatIsLeft() {
+    Script script = unaudited(5);
+    List<Integer> voters = script.placement(Group.CONTROL).replicas();
+    SimNode behind = script.cluster.node(voters.getLast());
+    behind.kill();
+    script.runFor(10 * SECONDS);
+    script.await(script.clients.create("later", new TreeSum(false), 1, false));
+    script.runFor(2 * SECONDS);
+    voters.subList(0, 2).forEach(id -> restartOn(EMPTY, script, id));
+    behind.start();
+    script.runFor(30 * SECONDS);
+    assertThat(script.health().leaderless()).contains(Group.CONTROL);
+
+    recover(script);
+    assertThat(behind.map().orElseThrow().specs())
+        .map(SpaceSpec::name)
+        .containsExactly("test", "later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSurvivorThatMissedAMoveIsTheHeir(boolean ofControl) {
+    Script script = AcceptedLossTest.unaudited(6, 1, new TreeSum(false));
+    write(script, 0, 10);
+    script.runFor(2 * SECONDS);
+    Group group = ofControl ? Group.CONTROL : script.partition(0);
+    List<Integer> before = script.placement(group).replicas();
+    SimNode survivor = script.cluster.node(before.getLast());
+    survivor.kill();
+    LastSurvivorTest.drain(script, before.getFirst());
+    script.placement(group).replicas().stream()
+        .filter(id -> id != survivor.id())
+        .forEach(id -> restartOn(EMPTY, script, id));
+    survivor.start();
+    script.runFor(30 * SECONDS);
+    assertThat(script.health().problems())
+        .anyMatch(it -> it.contains("is out of date") && it.contains("accept-data-loss"));
+
+    recover(script);
+    assertThat(keys(script)).isEqualTo(range(0, 10));
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, Long.getLong("seeds", 10));
+  }
+
+  /** Two disks are emptied a moment apart, among writes, a move and a node that falls behind. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void nothingIsLostUnlessTheOperatorWasAsked(long seed) {
+    Script script = new Script(seed, 3 + (int) (seed % 3), 2, new TreeSum(false), Tuning.DEFAULT);
+    Dice dice = script.world.dice();
+    List<SimNode> nodes = new ArrayList<>(script.cluster.nodes());
+    AcceptedLossTest.stopAuditing(script);
+    Collections.shuffle(nodes, dice);
+    write(script, 0, 10);
+    script.runFor(2 * SECONDS);
+    if (nodes.size() > 3 && dice.nextBoolean()) {
+      script.operator.drain(nodes.getLast());
+    } else if (dice.nextBoolean()) {
+      script.cluster.add().isAudited = false;
+      script.runFor(dice.nextLong(4 * SECONDS));
+    }
+    script.runFor(dice.spread(MILLIS, SECONDS));
+    SimProcess behind = nodes.get(2).process();
+    behind.pause();
+    var later = script.space.within(Duration.ofSeconds(3)).write(notes(10, 20));
+    boolean isSaved = script.await(later.handle((_, failure) -> failure == null));
+    restartOn(EMPTY, script, nodes.get(0).id());
+    script.world.timeline().after(dice.spread(MILLIS, 5 * SECONDS), behind::resume);
+    script.runFor(dice.spread(MILLIS, 5 * SECONDS));
+    restartOn(EMPTY, script, nodes.get(1).id());
+
+    boolean wasAsked = false;
+    for (int round = 0; round < 4; round++) {
+      script.runFor(15 * SECONDS);
+      wasAsked |= acceptLoss(script.cluster, script.clients);
+    }
+    assertThat(script.health().problems()).isEmpty();
+    write(script, 20, 30);
+    assertThat(keys(script))
+        .containsAll(range(0, isSaved && !wasAsked ? 20 : 10))
+        .containsAll(range(20, 30));
+  }
+
+  /** Does what one round of {@code cluster accept-data-loss} does, and says if any group waited. */
+  static boolean acceptLoss(SimCluster cluster, SimClients clients) {
+    var statuses = cluster.nodes().stream().flatMap(it -> it.status().stream()).toList();
+    Health health = Health.of(cluster.liveMap().orElseThrow(), statuses);
+    Removal plan = LossAcceptance.plan(health);
+    for (int node : plan.survivors()) {
+      String address = health.map().member(node).orElseThrow().address();
+      var _ = clients.operator().node(address, plan.word(health, List.of()));
+    }
+    return !plan.waiting().isEmpty();
+  }
+
+  private static void recover(Script script) {
+    acceptLoss(script.cluster, script.clients);
+    script.runFor(20 * SECONDS);
+    assertThat(script.health().problems()).isEmpty();
+  }
+
+  private static Script unaudited(int nodes) {
+    return AcceptedLossTest.unaudited(nodes, 2, new TreeSum(false));
+  }
+
+  /** All get the first ten notes, and only the first two nodes the next ten. */
+  private static void writeBehindTheThird(Script script) {
+    write(script, 0, 10);
+    script.runFor(2 * SECONDS);
+    script.cluster.node(3).kill();
+    write(script, 10, 20);
+  }
+
+  private static void assertAllWait(Script script) {
+    script.runFor(30 * SECONDS);
+    assertThat(script.health().groups())
+        .map(Health.GroupHealth::problem)
+        .allMatch(it -> it.contains("nodes 1, 2 restarted on empty") && it.contains("accept-data-loss"));
+    var read = script.space.within(Duration.ofSeconds(5)).readAll(Match.of(Note.class));
+    assertThat(Depot.failureOf(script, read)).hasMessageContaining("lost with");
+  }
+
+  private static void assertGoesOnFromTheThird(Script script) {
+    recover(script);
+    assertThat(keys(script)).isEqualTo(range(0, 10));
+    assertThat(eras(script)).containsOnly(1L);
+    script.cluster.node(3).kill();
+    write(script, 10, 15);
+    assertThat(keys(script)).isEqualTo(range(0, 15));
+  }
+
+  private static SimDisk.Folder restartOn(SimDisk.Folder folder, Script script, int id) {
+    SimNode node = script.cluster.node(id);
+    node.kill();
+    SimDisk.Folder left = node.disk.exchange(folder);
+    node.start();
+    return left;
+  }
+
+  private static void write(Script script, long from, long to) {
+    script.await(script.space.write(notes(from, to)));
+  }
+
+  private static List<Note> notes(long from, long to) {
+    return range(from, to).stream().map(it -> new Note(it, new long[1])).toList();
+  }
+
+  private static List<Long> keys(Script script) {
+    return script.readAll(Note.class).stream().map(Note::key).sorted().toList();
+  }
+
+  private static List<Long> range(long from, long to) {
+    return LongStream.range(from, to).boxed().toList();
+  }
+
+  private static List<Long> eras(Script script) {
+    return script.health().nodes().values().stream()
+        .flatMap(it -> it.replicas().stream())
+        .map(NodeStatus.Replica::term)
+        .map(Eras::of)
+        .toList();
+  }
+}
