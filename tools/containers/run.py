@@ -119,6 +119,13 @@ class Life:
         assert refused.returncode == 1 and last.name in refused.stderr, refused
         assert not any(pod.is_ready() for pod in emptied)
         last.start()
+
+        def asks_for_the_word(pod: Pod) -> bool:
+            return "accept-data-loss" in pod.execute("blackboard cluster status").stdout
+
+        wait_until(asks_for_the_word, last)
+        assert not any(pod.is_ready() for pod in self.pods)
+        output_of(last, "blackboard cluster accept-data-loss")
         with self.writer:
             wait_until(Pod.is_ready, *self.pods)
         assert self._ids() == ids

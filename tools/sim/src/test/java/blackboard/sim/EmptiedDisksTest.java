@@ -188,6 +188,12 @@ class EmptiedDisksTest {
     for (int round = 0; round < 4; round++) {
       script.runFor(15 * SECONDS);
       wasAsked |= acceptLoss(script.cluster, script.clients);
+      List<Integer> drained = List.of(nodes.getLast().id());
+      // The end of the drain may be among what was lost.
+      if (nodes.getLast().hasLeft() && !Removal.plan(script.health(), drained).risky().isEmpty()) {
+        AcceptedLossTest.tell(script, drained);
+        wasAsked = true;
+      }
     }
     assertThat(script.health().problems()).isEmpty();
     write(script, 20, 30);

@@ -539,8 +539,8 @@ public final class Agent implements Owner {
       }
       case NodeRequest.Abandon word -> {
         caller.audit(
-            "gives up on nodes %s, accepting a loss in %d groups"
-                .formatted(word.nodes(), word.risky().size()));
+            (word.nodes().isEmpty() ? "accepts" : "gives up on nodes " + word.nodes() + ", accepting")
+                + " a loss in %d groups".formatted(word.risky().size()));
         replicas.abandon(word);
         parts.storage().sync(() -> answer(caller, new NodeReply.Status(status())));
       }

@@ -338,6 +338,32 @@ class ClusterCommandTest {
   }
 
   @Test
+  void twoWipedNodesWaitUntilTheLossIsAccepted() {
+    start(3);
+    assertEachArrivedOnce();
+    cluster.awaitHealthy(PATIENCE);
+    assertThat(fail("accept-data-loss")).contains("nothing was changed");
+    // The survivor has all once its logs are the best.
+    cluster.await(
+        health ->
+            health.groups().stream().mapToLong(it -> it.bestLog().lastIndex()).sum()
+                == health.nodes().values().stream()
+                    .filter(it -> it.node() == 1)
+                    .flatMap(it -> it.replicas().stream())
+                    .mapToLong(it -> it.lastIndex())
+                    .sum(),
+        PATIENCE,
+        true);
+    List.of(2, 3).forEach(cluster::wipe);
+    List.of(2, 3).forEach(cluster::start);
+    cluster.await(it -> it.groups().stream().allMatch(group -> group.needsLossAccepted()), PATIENCE, true);
+    assertThat(succeed("status")).contains("nodes 2, 3 restarted on empty", "accept-data-loss");
+    succeed("accept-data-loss");
+    send();
+    assertEachArrivedOnce();
+  }
+
+  @Test
   void afterAPowerCutTheOperatorsWordOnTheDisksEndsTheWait() throws IOException {
     start(3);
     cluster.awaitHealthy(PATIENCE);
