@@ -18,6 +18,9 @@ import blackboard.wire.control.NodeRequest;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import blackboard.wire.control.ControlRequest;
+import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +55,33 @@ class PartialCutTest {
       script.runFor(3 * SECONDS);
     }
     assertThat(script.moves()).as("nobody is taken for dead").isEmpty();
+  }
+
+  /**
+   * The write is expected to fail, since consensus takes no detour. Once it succeeds, close
+   * journal/bugs/even-voters-split-by-cut.md.
+   */
+  @Test
+  void fourVotersThatAreSplitInHalvesWaitThoughAnotherNodeReachesBoth() {
+    Script script = new Script(5, 1, new TreeSum(false));
+    script.await(script.clients.change(new ControlRequest.Replicate(1, script.spec.id(), 5)));
+    script.runFor(5 * SECONDS);
+    SimNode bridge = script.cluster.node(5);
+    script.operator.drain(bridge);
+    script.world.timeline().runUntil(() -> script.cluster.staying().stream().allMatch(it -> it.status().orElseThrow().replicas().getLast().voters().size() == 4), 10 * SECONDS);
+    List<String> all = script.cluster.nodes().stream().map(SimNode::address).toList();
+    Runnable out = script.world.network().cut(all.subList(0, 2), all.subList(2, 4));
+    Runnable back = script.world.network().cut(all.subList(2, 4), all.subList(0, 2));
+    script.runFor(SECONDS);
+
+    var write = script.space.within(Duration.ofSeconds(20)).write(script.onePerPartition());
+    assertThat(Depot.failureOf(script, write)).hasMessageContaining("is not available");
+    assertThat(script.health().groups().getLast().voters()).containsOnly(1, 2, 3, 4);
+    assertThat(bridge.isRunning()).isTrue();
+
+    out.run();
+    back.run();
+    addUp(script, 0, 5);
   }
 
   /** The client stands where a node's own HTTP API does: on one side of the cut. */
