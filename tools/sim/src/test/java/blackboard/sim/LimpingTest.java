@@ -101,6 +101,24 @@ class LimpingTest {
     assertThat(leaders()).contains(victim);
   }
 
+  @Test
+  void aVerySlowDiskGivesItsLeadToTheOnlyFollowerInReachThoughThatLimpsALittle() {
+    work(8);
+    List<SimNode> holders =
+        script.placement(script.partition(0)).replicas().stream().map(script.cluster::node).toList();
+    SimNode leader = holders.get(0);
+    SimNode bridge = holders.get(1);
+    Runnable mend = slowDown(bridge, Part.LINK);
+    work(4);
+    mend.run();
+    var _ = script.world.network().cut(List.of(leader.address()), List.of(holders.get(2).address()));
+    var _ = script.world.network().cut(List.of(holders.get(2).address()), List.of(leader.address()));
+    leader.slowDownDisk(60);
+    work(5);
+    assertThat(script.health().slowNodes()).containsOnly(leader.id(), bridge.id());
+    assertThat(script.leader(script.partition(0))).isNotSameAs(leader);
+  }
+
   private Runnable slowDown(SimNode node, Part part) {
     return switch (part) {
       case LINK -> script.world.network().delay(node.address(), 50 * MILLIS);

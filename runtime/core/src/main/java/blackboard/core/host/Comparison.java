@@ -40,6 +40,20 @@ record Comparison(Vitals own, boolean isBusy, List<Links.Partner> partners) {
         partners, it -> it.roundTripMillis() + it.lostBeats() * MILLIS_PER_LOST_BEAT);
   }
 
+  /**
+   * Whether a node that limps too, or has yet to serve its time for that, would still commit far
+   * sooner. This never holds both ways, so no lead goes back and forth.
+   */
+  static boolean limpsFarLess(Vitals other, Vitals own) {
+    return other.limps()
+        && other.stretchPercent() < LEAST_STRETCH_PERCENT
+        && commitMillis(own) > LEAST_SYNC_MILLIS + SYNC_FACTOR * commitMillis(other);
+  }
+
+  private static int commitMillis(Vitals vitals) {
+    return vitals.roundTripMillis() + vitals.syncMillis();
+  }
+
   /** A link is as bad from either end, but only a slow node has mostly bad ones. */
   private static int ofBetterHalf(
       List<Links.Partner> partners, ToIntFunction<Links.Partner> figure) {

@@ -165,6 +165,10 @@ public final class Links implements Detours.Direct {
     return link == null ? Vitals.UNKNOWN : link.vitals();
   }
 
+  public Vitals ownVitals() {
+    return vitals;
+  }
+
   /** Sets what this node's beats say of it. */
   public void announce(Vitals own) {
     vitals = own;
