@@ -10,6 +10,7 @@ final class Follower {
   private final Raft raft;
   private final Log log;
   final int leader;
+  final boolean beganEmpty;
 
   /** The log is known to be the leader's up to here. */
   private long heldIndex;
@@ -23,6 +24,7 @@ final class Follower {
     this.raft = raft;
     this.log = raft.log;
     this.leader = leader;
+    beganEmpty = log.lastIndex() == 0;
     toldSure = log.sure();
   }
 

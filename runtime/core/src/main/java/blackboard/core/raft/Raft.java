@@ -116,6 +116,11 @@ public final class Raft {
     return follower != null;
   }
 
+  /** Whether all that this replica holds has come from the leader of a term. */
+  boolean wasFilledIn(long leaderTerm) {
+    return follower != null && follower.beganEmpty && leaderTerm == term();
+  }
+
   /** The era of the last leader whose log this replica has taken for its own. */
   long followedEra() {
     return followedEra;

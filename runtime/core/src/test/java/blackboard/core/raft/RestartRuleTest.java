@@ -320,6 +320,29 @@ class RestartRuleTest {
     assertThat(wiped.raft.leader()).isZero();
   }
 
+  /** The map may never hear that the group has reached the first placement of an era. */
+  @Test
+  void aNewcomerDoesNotStartAgainForOldEntriesThatItsOwnLeaderSent() {
+    Stage stage = ledByFirst(1);
+    for (int i = 0; i < 30; i++) {
+      stage.node(1).write("x".repeat(100));
+    }
+    long epoch = Eras.firstTermAfter(0);
+    stage.node(1).raft.place(epoch, List.of(1));
+    stage.pass(1);
+
+    Losses newcomer = stage.join(2).raft.losses();
+    stage.node(1).raft.place(epoch + 1, List.of(1, 2));
+    for (int round = 0; round < 20; round++) {
+      stage.node(1).fireTimers();
+      for (Letter letter : stage.take(_ -> true)) {
+        assertThat(letter.to() == 2 && newcomer.isOutlivedBy(letter.message())).isFalse();
+        stage.deliver(letter);
+      }
+    }
+    assertThat(stage.node(2).committed()).hasSize(30);
+  }
+
   @Test
   void nodesThatLeftAndCameBackEmptyDoNotElectOneThatMissedTheMove() {
     Stage stage = ledByFirst(3);
