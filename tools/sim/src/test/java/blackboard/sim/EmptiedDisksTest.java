@@ -13,6 +13,7 @@ import blackboard.core.limits.Tuning;
 import blackboard.sim.TreeSum.Note;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
+import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
@@ -91,6 +92,21 @@ class EmptiedDisksTest {
     script.cluster.node(3).start();
     script.rest();
     assertThat(script.await(space.readAll(Match.of(Note.class)))).hasSize(1);
+    assertThat(eras(script)).containsOnly(0L);
+  }
+
+  @Test
+  void foundersThatNeverOpenedTheirReplicasStartANewSpace() {
+    Script script = new Script(5, 1, new TreeSum(false));
+    List<SimNode> absent = script.cluster.nodes().subList(3, 5);
+    script.runFor(3 * SECONDS);
+    absent.forEach(SimNode::cutPower);
+    script.await(script.clients.create("later", new TreeSum(false), 10, false));
+    assertThat(script.health().groups())
+        .anyMatch(it -> absent.stream().allMatch(node -> it.placement().holds(node.id())));
+
+    absent.forEach(node -> restartOn(EMPTY, script, node.id()));
+    script.rest();
     assertThat(eras(script)).containsOnly(0L);
   }
 

@@ -2,7 +2,6 @@ package blackboard.core.agent;
 
 import blackboard.core.log.Storage;
 import blackboard.wire.control.ClusterMap;
-import blackboard.wire.control.Placement;
 
 /**
  * Tells a replica that was lost with its folder from one that has yet to get its first entries.
@@ -13,9 +12,12 @@ final class LostReplicas {
 
   /** Makes amnesic the replicas that a map from before this folder places on its node. */
   static void mark(Storage storage, int node, ClusterMap map) {
-    var asFounder = new Placement.Founder(node, storage.bootId());
+    // No earlier folder can have run as a node that this very map admits.
+    if (map.version() == Math.max(1, map.roll().since(node))) {
+      return;
+    }
     map.forEachGroup((group, at) -> {
-      if (at.holds(node) && !storage.holds(group) && !at.founders().contains(asFounder)) {
+      if (at.holds(node) && !storage.holds(group)) {
         storage.group(group).startUnsure(true);
       }
     });

@@ -147,6 +147,15 @@ final class Replicas {
     reviewMoves();
   }
 
+  /** A node that crashes as it first joins may be named a founder while its folder is empty. */
+  private void noteUnformed(ClusterMap map) {
+    open.forEach((group, replica) -> {
+      if (replica.placement.forming() && namesThisFolder(map)) {
+        host.losses(group).ifPresent(Losses::noteUnformed);
+      }
+    });
+  }
+
   private boolean namesThisFolder(ClusterMap map) {
     return map.member(self).filter(it -> it.profile().boot() == parts.storage().bootId()).isPresent();
   }
@@ -364,6 +373,7 @@ final class Replicas {
     oldStates.enforce();
     if (matched != null) {
       deleteSpareJars();
+      noteUnformed(matched);
     }
     if ((++beats > MOST_BEATS_REPLAYING || !isReplaying()) && host.isFitToLead()) {
       askForLeads();
