@@ -36,7 +36,7 @@ and 6 of 50 storms catch that bug. Without planted bugs, 3,000 storms passed.
 
 One early storm failed with two leaders in a term. Two nodes had elected one while the third was down, and then both were emptied. That is outside the guarantees, so each seed now runs twice:
 with one disk lost at a time under the full audit, and with majorities lost under the sole demand of one healthy cluster.
-A group whose majority was emptied still goes on from its last disk without asking anybody, as it did before.
+A group whose majority was emptied then still went on from its last disk without asking anybody. [Now it waits](emptied-disks.md).
 
 ## What running pods as processes found
 

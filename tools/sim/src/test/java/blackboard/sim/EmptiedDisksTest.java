@@ -13,7 +13,6 @@ import blackboard.core.limits.Tuning;
 import blackboard.sim.TreeSum.Note;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
-import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
@@ -252,7 +251,8 @@ class EmptiedDisksTest {
     script.runFor(30 * SECONDS);
     assertThat(script.health().groups())
         .map(Health.GroupHealth::problem)
-        .allMatch(it -> it.contains("nodes 1, 2 restarted on empty") && it.contains("accept-data-loss"));
+        .allMatch(
+            it -> it.contains("nodes 1, 2 restarted on empty") && it.contains("accept-data-loss"));
     var read = script.space.within(Duration.ofSeconds(5)).readAll(Match.of(Note.class));
     assertThat(Depot.failureOf(script, read)).hasMessageContaining("lost with");
   }

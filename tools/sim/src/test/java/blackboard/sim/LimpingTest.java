@@ -105,14 +105,18 @@ class LimpingTest {
   void aVerySlowDiskGivesItsLeadToTheOnlyFollowerInReachThoughThatLimpsALittle() {
     work(8);
     List<SimNode> holders =
-        script.placement(script.partition(0)).replicas().stream().map(script.cluster::node).toList();
+        script.placement(script.partition(0)).replicas().stream()
+            .map(script.cluster::node)
+            .toList();
     SimNode leader = holders.get(0);
     SimNode bridge = holders.get(1);
     Runnable mend = slowDown(bridge, Part.LINK);
     work(4);
     mend.run();
-    var _ = script.world.network().cut(List.of(leader.address()), List.of(holders.get(2).address()));
-    var _ = script.world.network().cut(List.of(holders.get(2).address()), List.of(leader.address()));
+    var _ =
+        script.world.network().cut(List.of(leader.address()), List.of(holders.get(2).address()));
+    var _ =
+        script.world.network().cut(List.of(holders.get(2).address()), List.of(leader.address()));
     leader.slowDownDisk(60);
     work(5);
     assertThat(script.health().slowNodes()).containsOnly(leader.id(), bridge.id());

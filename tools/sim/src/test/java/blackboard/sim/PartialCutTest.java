@@ -13,14 +13,14 @@ import blackboard.core.limits.Tuning;
 import blackboard.sim.TreeSum.Note;
 import blackboard.sim.TreeSum.Part;
 import blackboard.sim.TreeSum.Subtotal;
+import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import blackboard.wire.control.ControlRequest;
-import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,7 +68,15 @@ class PartialCutTest {
     script.runFor(5 * SECONDS);
     SimNode bridge = script.cluster.node(5);
     script.operator.drain(bridge);
-    script.world.timeline().runUntil(() -> script.cluster.staying().stream().allMatch(it -> it.status().orElseThrow().replicas().getLast().voters().size() == 4), 10 * SECONDS);
+    script
+        .world
+        .timeline()
+        .runUntil(
+            () ->
+                script.cluster.staying().stream()
+                    .allMatch(
+                        it -> it.status().orElseThrow().replicas().getLast().voters().size() == 4),
+            10 * SECONDS);
     List<String> all = script.cluster.nodes().stream().map(SimNode::address).toList();
     Runnable out = script.world.network().cut(all.subList(0, 2), all.subList(2, 4));
     Runnable back = script.world.network().cut(all.subList(2, 4), all.subList(0, 2));

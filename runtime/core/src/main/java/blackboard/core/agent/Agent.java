@@ -539,7 +539,9 @@ public final class Agent implements Owner {
       }
       case NodeRequest.Abandon word -> {
         caller.audit(
-            (word.nodes().isEmpty() ? "accepts" : "gives up on nodes " + word.nodes() + ", accepting")
+            (word.nodes().isEmpty()
+                    ? "accepts"
+                    : "gives up on nodes " + word.nodes() + ", accepting")
                 + " a loss in %d groups".formatted(word.risky().size()));
         replicas.abandon(word);
         parts.storage().sync(() -> answer(caller, new NodeReply.Status(status())));

@@ -157,7 +157,9 @@ final class Replicas {
   }
 
   private boolean namesThisFolder(ClusterMap map) {
-    return map.member(self).filter(it -> it.profile().boot() == parts.storage().bootId()).isPresent();
+    return map.member(self)
+        .filter(it -> it.profile().boot() == parts.storage().bootId())
+        .isPresent();
   }
 
   /** A node that a lost move took the group from must not help an old replica to revive it. */

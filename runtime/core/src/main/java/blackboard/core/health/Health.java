@@ -115,8 +115,19 @@ public record Health(
       List<Integer> trusted =
           answering.stream().filter(node -> sure.contains(node) || intact.test(node)).toList();
       return new GroupHealth(
-          group, placement, leader, bestLog, blank, voters, learners, consulted, answering, trusted,
-          current, needsLossAccepted, problem);
+          group,
+          placement,
+          leader,
+          bestLog,
+          blank,
+          voters,
+          learners,
+          consulted,
+          answering,
+          trusted,
+          current,
+          needsLossAccepted,
+          problem);
     }
 
     private int sureVoters(Collection<Integer> gone) {
@@ -413,7 +424,8 @@ public record Health(
             group.equals(Group.CONTROL)
                 ? "lost with every replica; restore backups into a new cluster"
                 : "lost with every replica; drop the space and restore it from a backup";
-      } else if (awaited.isEmpty() && (heir.isPresent() || Amnesia.mayHideCommits(amnesic, voters))) {
+      } else if (awaited.isEmpty()
+          && (heir.isPresent() || Amnesia.mayHideCommits(amnesic, voters))) {
         needsLossAccepted = true;
         problem = heir.isPresent() ? outdated(bestNode) : forgotten(amnesic, bestNode);
       } else if (heir.isEmpty()) {

@@ -22,7 +22,10 @@ final class Leads {
       List<Integer> takers =
           replica.raft.peers().stream()
               .map(Raft.Peer::node)
-              .filter(node -> toAnyone || links.vitalsOf(node).takesLeads() || Comparison.limpsFarLess(links.vitalsOf(node), links.ownVitals()))
+              .filter(node ->
+                  toAnyone
+                      || links.vitalsOf(node).takesLeads()
+                      || Comparison.limpsFarLess(links.vitalsOf(node), links.ownVitals()))
               .sorted(
                   Comparator.comparing((Integer node) -> !links.vitalsOf(node).takesLeads())
                       .thenComparing(node -> links.vitalsOf(node).limps())

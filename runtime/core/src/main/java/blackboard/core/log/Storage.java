@@ -376,10 +376,16 @@ public final class Storage implements AutoCloseable {
       LogRecord.Replica replica = found.replica;
       if (doubt.isPresent()) {
         boolean amnesic =
-            recovered.hasLostEntries(found) || BootIds.showsAmnesia(replica.bootId(), replica.sure());
+            recovered.hasLostEntries(found)
+                || BootIds.showsAmnesia(replica.bootId(), replica.sure());
         replica =
             new LogRecord.Replica(
-                replica.group(), newBootId(amnesic), false, replica.state(), replica.checkpoint(), 0);
+                replica.group(),
+                newBootId(amnesic),
+                false,
+                replica.state(),
+                replica.checkpoint(),
+                0);
       }
       var group = new GroupLog(this, replica, found.entries);
       if (doubt.isPresent() && recovered.loss().isEmpty()) {

@@ -147,7 +147,9 @@ public final class Losses {
    * went back, so it may hold commits that the leader has lost.
    */
   public boolean isOutlivedBy(Message message) {
-    if (!(message instanceof Append append) || log.lastIndex() == 0 || raft.wasFilledIn(append.term())) {
+    if (!(message instanceof Append append)
+        || log.lastIndex() == 0
+        || raft.wasFilledIn(append.term())) {
       return false;
     }
     // A move that the control group has lost may have given it a vote, and even a leader.

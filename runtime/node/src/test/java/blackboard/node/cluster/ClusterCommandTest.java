@@ -356,7 +356,8 @@ class ClusterCommandTest {
         true);
     List.of(2, 3).forEach(cluster::wipe);
     List.of(2, 3).forEach(cluster::start);
-    cluster.await(it -> it.groups().stream().allMatch(group -> group.needsLossAccepted()), PATIENCE, true);
+    cluster.await(
+        it -> it.groups().stream().allMatch(group -> group.needsLossAccepted()), PATIENCE, true);
     assertThat(succeed("status")).contains("nodes 2, 3 restarted on empty", "accept-data-loss");
     succeed("accept-data-loss");
     send();
