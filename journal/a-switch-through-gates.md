@@ -81,6 +81,11 @@ After each of the 28, every edge had its last acknowledged weight.
 We broke the gates on purpose in six ways: not closing them, not sending writes through them, dropping held incidents, not telling them of an abandoned map, emptying them in reverse, and letting a write in a joint run
 overtake what they hold. The tests missed only the last, and now catch it.
 
+Another 26 releases then ran on three nodes, in spaces that 0.4.0 had loaded and left in mid-release. They had 16 and 64 partitions in tiers, and 12 that moved to tiers behind regional services.
+They took 2.1 million weights, 1,700 changes of incidents, expiring speeds and changing origins. In 23 of them a node, a service or the loader was killed, the loader was paused, a rival began, or a backup was made.
+After each, all edges and origins were as acknowledged, and 300 to 400 routes agreed with Dijkstra's algorithm. The four backups were restored, released again, and answered exactly.
+None of these runs lasted until an old map's deletion.
+
 ## What remains
 
 - **The upload broke the limits.** It has been [paced](a-paced-upload.md) since.
