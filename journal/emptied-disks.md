@@ -40,6 +40,8 @@ That is kept for a copy that has missed a move, where status used to advise stop
 - **"A new cluster has no emptied disks."** In seed 25 with the focus `LEVEL_4`, two nodes lost power after their admission and before they had saved it. A space was placed on them, and they came back empty.
   The mark now ends if a map that names the new folder shows that the group has never reported a leader. An older map cannot be believed, since the survivor may have died just after the space was made.
 - **"A learner can always have been promoted unseen."** Two of 400 storms with one emptied disk then waited, while the control group grew from two voters to three. Beside two voters, a learner now counts only if the log names an earlier boot id for it.
+- **"Recovery knows every replica that it has cut back."** It knows nothing of those that came after the damaged byte. On three processes, with one disk emptied and one bit flipped early in another's log,
+  only the control group waited, and a space served without 40 of its 120 confirmed tuples. A node whose log has lost its end now marks what its map places on it, as an empty one does.
 
 ## What remains
 
@@ -47,4 +49,5 @@ That is kept for a copy that has missed a move, where status used to advise stop
 - A node of 0.4.0 neither sets nor reads the mark, so a group with one may behave as in 0.4.0.
 - A new partition confirms writes before the map shows that it has a leader. If two of its disks are emptied in between, it does not wait. That is usually under a second, but lasts as long as the control group is down.
 - An empty folder that got an old map, and restarts before it gets a newer one, does not mark the groups that only the newer one gives it.
+  Nor does a damaged one mark the replicas that it has wholly lost, if it restarts before it has opened them.
 - A node that crashes in its first join can still be taken for emptied. If one of only two voters is emptied then, the group waits though nothing is lost. None of 2,500 such storms met it.

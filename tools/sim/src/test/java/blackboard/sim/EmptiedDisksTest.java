@@ -49,11 +49,15 @@ class EmptiedDisksTest {
     assertGoesOnFromTheThird(script);
   }
 
-  @Test
-  void aLogThatIsCutShortCountsLikeAnEmptyDisk() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLogThatIsCutShortCountsLikeAnEmptyDisk(boolean losesAWholeSpace) {
     Script script = unaudited(3);
     SimNode damaged = script.cluster.node(2);
     Map<String, byte[]> earlier = damaged.disk.copy();
+    if (losesAWholeSpace) {
+      script.await(script.clients.create("later", new TreeSum(false), 1, false));
+    }
     writeBehindTheThird(script);
     restartOn(EMPTY, script, 1);
     restartOn(new SimDisk.Folder(earlier, damaged.disk.folder().witness()), script, 2);

@@ -124,8 +124,8 @@ final class Replicas {
       noteSolitude();
       return;
     }
-    // The map that an empty folder began with may have been old. One that names the folder is not.
-    if (parts.storage().startedEmpty() && matched != null && !namesThisFolder(matched)) {
+    // The first map after the loss may have been old. One that names the folder as it is now is not.
+    if (parts.storage().mayLackReplicas() && !namesThisFolder(matched == null ? map : matched)) {
       LostReplicas.mark(parts.storage(), self, map);
     }
     map.forEachGroup((group, placement) -> {

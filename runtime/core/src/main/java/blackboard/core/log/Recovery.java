@@ -108,7 +108,11 @@ public final class Recovery {
 
   /** Whether the loss touches a group. The lost end of the log may have been any group's. */
   boolean hasLostEntries(Found group) {
-    return group.isCutBack || syncedPosition > endPosition || (witness.isPresent() && !witnessed);
+    return group.isCutBack || hasLostItsEnd();
+  }
+
+  boolean hasLostItsEnd() {
+    return syncedPosition > endPosition || (witness.isPresent() && !witnessed);
   }
 
   /** As {@link Storage#readBlob}. */

@@ -57,7 +57,7 @@ public final class Storage implements AutoCloseable {
   private final SharedLog log;
   private final Optional<String> doubt;
   private final long bootId;
-  private final boolean startedEmpty;
+  private final boolean mayLackReplicas;
   private final TreeMap<Group, GroupLog> groups = new TreeMap<>();
   private Optional<Identity> identity;
 
@@ -86,7 +86,7 @@ public final class Storage implements AutoCloseable {
     this.room = new DiskRoom(disk, chores, options);
     this.doubt = recovered.doubt();
     this.bootId = doubt.isEmpty() ? recovered.bootId() : newBootId(false);
-    this.startedEmpty = recovered.identity().isEmpty();
+    this.mayLackReplicas = recovered.identity().isEmpty() || recovered.hasLostItsEnd();
     this.identity = recovered.identity();
     this.nextFreeSpaceNanos = loop.nanos();
     this.nextCheckpointNanos = loop.nanos();
@@ -140,9 +140,12 @@ public final class Storage implements AutoCloseable {
     return bootId;
   }
 
-  /** Whether the folder belonged to no node when this process opened it. */
-  public boolean startedEmpty() {
-    return startedEmpty;
+  /**
+   * Whether replicas may be gone without a trace. When this process opened the folder, it belonged
+   * to no node, or its log had lost its end.
+   */
+  public boolean mayLackReplicas() {
+    return mayLackReplicas;
   }
 
   public Optional<Identity> identity() {
