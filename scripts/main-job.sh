@@ -9,7 +9,7 @@
 #   GENERATE        more flags for `meridian generate`, such as --shuffle or --grid
 #   GRAPH, COORDS   files to use in place of a generated graph
 #   MAP=1           generate an OpenStreetMap map, on which --positions can be given
-#   RELEASE_AT      load the graph again with --replace, this many seconds after the driver starts
+#   RELEASE_AT      load the graph again with --replace, on spare cores, this many seconds after the driver starts
 #   NODES_NICE      the niceness of each node's session; by default 5 for three nodes
 #   SERVERS         another checkout or release, whose nodes, loader and services run
 #   DRIVER          another checkout or release, whose `meridian bench` runs

@@ -158,8 +158,9 @@ class ManualTest {
         tested.addAll(Manual.groups("snippets\\(\"(\\S+)\", \"java\"\\)", Files.readString(test)));
       }
     }
-    try (Stream<Path> pages = Files.list(Cluster.HOME.resolve("docs"))) {
-      for (String page : pages.map(path -> path.getFileName().toString()).toList()) {
+    Path docs = Cluster.HOME.resolve("docs");
+    try (Stream<Path> pages = Files.walk(docs)) {
+      for (String page : pages.map(path -> docs.relativize(path).toString()).toList()) {
         if (page.endsWith(".md") && !Manual.snippets(page, "java").isEmpty()) {
           assertThat(tested).as("the pages whose Java a test compiles or runs").contains(page);
         }

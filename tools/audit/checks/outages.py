@@ -8,6 +8,8 @@ WRITES += [
     "map.traffic",
     "till.write",
     "run-job.add",
+    "ordered-job.add",
+    "retried-job.add",
     "cascade.write",
     "ticket.write",
     "ballot.vote",

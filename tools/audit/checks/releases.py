@@ -27,7 +27,7 @@ def check(record, folder):
     return [exact, fresh, kept, pages(record["map.old_page"])]
 
 
-def pages(later_pages):
+def pages(later_pages: list[dict]) -> Verdict:
     verdict = Verdict(
         "release-pages", "after a release, a cursor goes on in its own run or expires"
     )

@@ -68,7 +68,7 @@ def check_cost(record):
             }
             doors = fired.pop("open door")
             tasks = sum(fired.values())
-            verdict.require(doors <= 1, f"{doors} tasks at doors")
+            verdict.require(0 <= doors <= 1, f"{doors} tasks at doors")
             verdict.require(0 <= tasks <= levels, f"{tasks} tasks for {levels} levels")
             verdict.saw("lone updates", 1)
             verdict.saw("their tasks", tasks)

@@ -27,7 +27,7 @@ class Jobs(SpaceLoad):
             f"{self.prefix}.add", "Job", [{"id": n, "batch": f"b{n % 3}", "text": "é"} for n in ids]
         )
 
-    def work(self, habits=None):
+    def work(self, habits: list[str] | None = None) -> None:
         path = f"{self.space}/tuples/Job/lease?lease_ms={LEASE_MS}&wait_ms=300"
         got = self.caller.keyed(f"{self.prefix}.lease", "POST", path, lease_ms=LEASE_MS)["got"]
         if not got["tuples"]:

@@ -22,7 +22,7 @@ class Silent(Tickets):
         self.start_taker()
         return [(self.fall_silent, 1)]
 
-    def start_taker(self):
+    def start_taker(self) -> None:
         words = "audit/loads/JavaTaker.java", self.options.cluster, f"audit-{self.name}"
         self.taker = commands.java(*words, with_client=True)
         self.taker.stdout.readline()

@@ -43,7 +43,9 @@ class SpaceLoad:
     def get(self, op, query, **notes):
         return self.caller.call(op, "GET", f"{self.space}/tuples/{query}", **notes)
 
-    def scan(self, op, kind, page_size=10_000, space=None, match=""):
+    def scan(
+        self, op: str, kind: str, page_size: int = 10_000, space: str | None = None, match: str = ""
+    ) -> dict:
         """Records the pages, which come from any servers, as one event."""
         path = f"{space or self.space}/tuples/{kind}?page_size={page_size}{match}"
         first = page = self.caller.call("page", "GET", path)

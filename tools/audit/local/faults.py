@@ -276,7 +276,7 @@ class Faults:
     def rolling_restart(self):
         self.restart_in_turn(self.cluster.members)
 
-    def restart_in_turn(self, slots):
+    def restart_in_turn(self, slots: list[str]) -> None:
         """As the manual has it: each node is stopped as soon as can-stop allows."""
         numbers = self.cluster.numbers()
         for slot in slots:
@@ -291,7 +291,7 @@ class Faults:
     def kill_service(self):
         self.restart_services(self.random.choice(list(SERVICES)))
 
-    def restart_services(self, *names):
+    def restart_services(self, *names: str) -> None:
         self.cluster.kill(*names)
         for name in names:
             self.cluster.serve(name)

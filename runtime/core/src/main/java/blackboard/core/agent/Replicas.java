@@ -124,7 +124,8 @@ final class Replicas {
       noteSolitude();
       return;
     }
-    // The first map after the loss may have been old. One that names the folder as it is now is not.
+    // The first map after the loss may have been old. One that names the folder as it is now is
+    // not.
     if (parts.storage().mayLackReplicas() && !namesThisFolder(matched == null ? map : matched)) {
       LostReplicas.mark(parts.storage(), self, map);
     }
