@@ -31,6 +31,8 @@ A tuple's place and a second hash make a *mark*, which clients compute too. So a
 - A boxed `Long` was read as eight bytes in a tuple of fixed widths, where it is a varying integer. `IndexKeysTest` found it.
 - A write that waits for a run was weighed as 120 bytes a tuple. With eight indexes one large write put 9.1 MB on a node with a budget of 6.3. Its entries are now weighed too.
 - A restore bounded its pieces by the size of the whole first tree, which entries now fill. It adds up the pieces instead.
+- The simulator demanded the same bytes from every replica. During a deploy, one searched by an index while another scanned, and both found the same three tuples. Only the first knew that no more followed.
+  The check now follows the other's cursor, and demands that it leads to nothing. Making a scan look ahead for its next match would have slowed every full page.
 
 ## Measured
 
@@ -53,6 +55,8 @@ One call was made at a time, for random values, after twice as many to warm up. 
 | The same by a scan of all | 3 | 271 | | |
 
 **The target of 5 ms for a first page was missed here.** A page costs about what a count of nothing does, so the time is in closing a version and asking twelve partitions, and not in the index.
+A later run on eight shared cores, at a load of 60 to 137, missed it too. A customer's orders took 8.1 ms (p99 19) beside 8.2 (18) for the count, and 299 by a scan.
+The first 100 in an order took 16.9 (30) beside 12.7 (25), and a range of 100 took 13.4 (31). The two builds took 63 and 56 s, beside writes with a p99 of 134 and 38 ms and a worst of 1,475 and 1,730.
 It has not been run on quiet cores, where [a version took about 3 ms](searching-by-field.md#what-was-left).
 
 One index took the space from 517 to 976 MB. Changing the indexed field of 500,000 rows, twice, took the nodes 4.1 and 5.5 s of processor time without an index, 14.8 and 17.4 with the unsorted one,

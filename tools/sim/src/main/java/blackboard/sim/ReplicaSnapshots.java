@@ -19,7 +19,11 @@ record ReplicaSnapshots(SimCluster cluster, SpaceSpec spec) {
   static final Codec<Request> REQUESTS = Codec.of(Request.class);
   static final Codec<Reply> REPLIES = Codec.of(Reply.class);
 
-  private record Answer(byte[] bytes, boolean isFromImage) {}
+  private record Answer(byte[] bytes, boolean isFromImage) {
+    Reply.Page page() {
+      return (Reply.Page) REPLIES.decode(bytes);
+    }
+  }
 
   /** No running replica of some partition can serve the version. */
   static final class UnavailableException extends RuntimeException {
@@ -55,6 +59,11 @@ record ReplicaSnapshots(SimCluster cluster, SpaceSpec spec) {
   /** One that got the version with an image names the revision there, which may be newer. */
   Reply agreed(int partition, Request.Read request) {
     List<Answer> answers = answers(partition, request);
+    if (request instanceof Request.Scan scan
+        && !scan.filter().fields().isEmpty()
+        && answers.stream().anyMatch(it -> it.page().next().isEmpty())) {
+      answers.replaceAll(it -> withoutCursorToNothing(partition, scan, it));
+    }
     answers.sort(Comparator.comparing(Answer::isFromImage));
     Answer first = answers.getFirst();
     Reply reply = REPLIES.decode(first.bytes);
@@ -71,6 +80,20 @@ record ReplicaSnapshots(SimCluster cluster, SpaceSpec spec) {
       }
     }
     return reply;
+  }
+
+  /**
+   * During a deploy, one replica may search by an index while another scans. Only the first can
+   * tell that a full page has the last match, so the other's cursor must lead to an empty last
+   * page.
+   */
+  private Answer withoutCursorToNothing(int partition, Request.Scan scan, Answer answer) {
+    Reply.Page page = answer.page();
+    if (page.next().isEmpty()) return answer;
+    var rest = new Request.Scan(scan.version(), scan.filter(), scan.takeable(), page.next(), 1);
+    if (!((Reply.Page) agreed(partition, rest)).found().isEmpty()) return answer;
+    var last = new Reply.Page(page.found(), Optional.empty(), page.revision());
+    return new Answer(REPLIES.encode(last), answer.isFromImage);
   }
 
   /** The reply of each replica that has the version. */
