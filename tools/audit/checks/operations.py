@@ -21,6 +21,8 @@ def recovery(record):
     for fault in record["fault"]:
         verdict.require(not fault["trouble"], f"{fault['name']}: {fault['trouble']}")
         verdict.saw(fault["name"], 1)
+    for fault in record["undealt"]:
+        verdict.saw(fault["name"], 0)
     for death in record["death"]:
         verdict.require(False, f"a process stopped by itself: {death}")
     for slip in record["slip"]:

@@ -98,7 +98,12 @@ def await_mark(clients, file):
 
 
 def inject(options, cluster, recorder, clients):
-    """Deals every fault once, however long that takes, and goes on while there is time."""
+    """Deals every fault once, however long that takes, and goes on while there is time.
+
+    After SIGUSR1 it deals no more, so that a slow run can still end with its verdicts.
+    """
+    told = []
+    signal.signal(signal.SIGUSR1, lambda *_: told.append(True))
     end, dealer = now() + options.minutes * 60, random.Random(options.seed)
     calm = min(CALM_SECONDS, 5 + options.minutes * 5)
     time.sleep(calm)
@@ -108,13 +113,15 @@ def inject(options, cluster, recorder, clients):
     names = [name for name in options.faults if name != rebuild.NAME]
     deck = dealer.sample(names, len(names))
     deck += rolling.steps(names)[::-1] if options.release != commands.HOME else []
-    while deck or names and now() < end:
+    while not told and (deck or names and now() < end):
         name = deck.pop() if deck else dealer.choice(names)
         if not deal(name, getattr(injector, name), cluster, recorder, clients):
             return
         # The next fault should meet the whole rate, not the end of this one's backlog.
         time.sleep(dealer.uniform(2, 5))
-    time.sleep(max(calm, end - now()))
+    for name in deck:
+        recorder.add("undealt", name=name)
+    time.sleep(calm if told else max(calm, end - now()))
 
 
 def deal(name, fault, cluster, recorder, clients):
