@@ -45,6 +45,8 @@ WORKLOADS += [Movers, Quitters, Town]
 # These need this release, so they wait for the upgrade's end where an earlier one begins.
 CURRENT = [Books, JobsInOrder, JobsWithRetries, Latecomers, Leavers]
 WORKLOADS += CURRENT
+# With --slow, a step without a pause must get one, and a rare step must still happen.
+STEP_SECONDS, LONG_PAUSE_SECONDS = 0.15, 5
 
 
 def run(options):
@@ -100,6 +102,8 @@ def work(kind, options, ready, ended):
         return True
 
     def loop(step, pause):
+        if kind not in (Rush, Lookups, Monitor):
+            pause += (options.slow - 1) * (min(pause, LONG_PAUSE_SECONDS) + STEP_SECONDS)
         while guarded(step) and not stop.wait(random.uniform(0, 2 * pause)):
             pass
 

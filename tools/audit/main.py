@@ -29,6 +29,9 @@ def parse():
     load.add_argument("--seed", type=int, default=random.randrange(10**6), help="default: fresh")
     load.add_argument("--edges", type=int, default=20_000, help="of the graph; default 20,000")
     load.add_argument("--rate", type=int, default=1000, help="the rush's updates a second")
+    load.add_argument(
+        "--slow", type=float, default=1, help="lengthen the other clients' pauses so many times"
+    )
     load.add_argument("--rush-edges", type=int, help="of its graph; default 250 times the rate")
     load.add_argument(
         "--release",

@@ -48,6 +48,10 @@ def partial_cuts(record):
             inside = ended_within(window, record[op])
             verdict.require(inside, f"no {op} succeeded during {window}")
             verdict.saw("calls", len(inside))
+        # This tells runs that stood still from scans that hung up before a slow run ended.
+        runs = {gift["got"]["version"] for gift in within(window, record["pot.give"])}
+        verdict.require(len(runs) > 1, f"no run began during {window}")
+        verdict.saw("runs", len(runs))
     return verdict
 
 

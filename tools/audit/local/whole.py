@@ -84,6 +84,7 @@ def start_clients(options, cluster, cleanup):
         words += flag, ",".join(map(cluster.service_url, names))
     words += "--seed", options.seed, "--edges", options.edges, "--rate", options.rate
     words += "--rush-edges", options.rush_edges, "--release", options.release
+    words += "--slow", options.slow
     clients = subprocess.Popen(commands.line(*words), stdout=sys.stderr, start_new_session=True)
     cleanup.callback(kill_group, clients)
     await_mark(clients, record / "started")
