@@ -17,7 +17,7 @@ import urllib.request
 import uuid
 
 
-def post(spaces, path, body):
+def post(spaces: list[str], path: str, body: dict) -> dict:
     """Stays with a node until it fails. The one key makes all the attempts apply once."""
     headers = {"Content-Type": "application/json", "Idempotency-Key": str(uuid.uuid4())}
     for _ in range(100):
@@ -36,7 +36,7 @@ def post(spaces, path, body):
     sys.exit("worker: no node answers")
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("nodes", nargs="+", help="the HTTP addresses of some nodes")
     parser.add_argument("--space", default="jobs")

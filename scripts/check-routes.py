@@ -20,6 +20,7 @@ import sys
 import urllib.error
 import urllib.request
 import xml.etree.ElementTree as ElementTree
+from collections.abc import Iterator
 
 MODES = ["motorcar", "motor_vehicle", "vehicle", "access"]
 FREE = {"yes", "permissive", "designated", "official", "public"}
@@ -34,8 +35,12 @@ OPENINGS = re.compile(
 )
 CAR = {"maxwidth": 1.9, "maxheight": 2, "maxlength": 4.8, "maxweight": 2}
 
+Tags = dict[str, str]
+Steps = list[tuple[int, int]]
+Place = int | list[float]
 
-def permission(tags, direction=""):
+
+def permission(tags: Tags, direction: str = "") -> str | None:
     """free, local or none, or else None where no tag speaks of cars."""
     for key in (key for mode in MODES for key in (f"{mode}:{direction}", mode)):
         if key in tags:
@@ -44,12 +49,12 @@ def permission(tags, direction=""):
     return None
 
 
-def too_small(tags):
+def too_small(tags: Tags) -> bool:
     limits = {key: re.fullmatch(r"(\d+\.?\d*) ?[mt]?", tags.get(key, "")) for key in CAR}
     return any(limit and 0 < float(limit[1]) < CAR[key] for key, limit in limits.items())
 
 
-def use_of(tags, direction):
+def use_of(tags: Tags, direction: str) -> str:
     """How a car may use a way in one direction: free, local or none."""
     said = permission(tags, direction)
     one_way = tags.get("oneway")
@@ -73,7 +78,7 @@ def use_of(tags, direction):
     return "local" if use == "free" and in_car_park else use
 
 
-def blocks(tags):
+def blocks(tags: Tags) -> bool:
     said = permission(tags)
     kind = tags.get("barrier", "no")
     low_kerb = kind == "kerb" and (
@@ -84,7 +89,7 @@ def blocks(tags):
 
 
 class Map:
-    def __init__(self, file):
+    def __init__(self, file: str) -> None:
         self.at, self.blocked, self.buildings, self.rules = {}, set(), [], []
         self.ways = collections.defaultdict(set)  # The ways that a car may drive each segment by.
         self.free = set()
@@ -99,14 +104,14 @@ class Map:
         self.network = self.open_network()
         self.open_nodes = {head for _, head in self.free}
 
-    def read_node(self, node, tags, element):
+    def read_node(self, node: int, tags: Tags, element: ElementTree.Element) -> None:
         self.at[node] = (float(element.get("lon")), float(element.get("lat")))
         if blocks(tags):
             self.blocked.add(node)
         if permission(tags) == "local":
             self.gates.add(node)
 
-    def read_way(self, way, tags, element):
+    def read_way(self, way: int, tags: Tags, element: ElementTree.Element) -> None:
         nodes = [int(nd.get("ref")) for nd in element.iter("nd")]
         known = [self.at[node] for node in nodes if node in self.at]
         if "building" in tags and known:
@@ -123,7 +128,7 @@ class Map:
                     if use == "free" and other not in self.gates:
                         self.free.add((one, other))
 
-    def read_relation(self, relation, tags, element):
+    def read_relation(self, relation: int, tags: Tags, element: ElementTree.Element) -> None:
         kind = tags.get("restriction:motorcar", tags.get("restriction", ""))
         exempt = set(tags.get("except", "").split(";")) & set(MODES)
         if tags.get("type") == "restriction" and re.match("no_|only_", kind) and not exempt:
@@ -132,7 +137,7 @@ class Map:
                 members[member.get("role"), member.get("type")].add(int(member.get("ref")))
             self.rules.append((relation, kind, members))
 
-    def open_network(self):
+    def open_network(self) -> set[int]:
         """The largest set of nodes that open roads join both ways, from a few tries."""
         onward, back = collections.defaultdict(list), collections.defaultdict(list)
         for one, other in self.free:
@@ -142,7 +147,7 @@ class Map:
         tries = random.Random(0).choices(sorted(onward), k=10)
         return max((flood(node, onward) & flood(node, back) for node in tries), key=len)
 
-    def crossings(self, steps, at_node):
+    def crossings(self, steps: Steps, at_node: bool) -> int:
         """How often a route comes from an open road through a zone to an open road."""
         is_open = []
         for step in steps:
@@ -153,13 +158,13 @@ class Map:
             is_open.append(True)
         return max(0, sum(stretch for stretch, _ in itertools.groupby(is_open)) - 1)
 
-    def joins_network_to_itself(self, path, partial):
+    def joins_network_to_itself(self, path: list[int], partial: bool) -> bool:
         if not partial:
             return {path[0], path[-1]} <= self.network
         ends = [tuple(path[:2]), tuple(path[-2:])]
         return all(step in self.free and set(step) <= self.network for step in ends)
 
-    def faults(self, reply, partial):
+    def faults(self, reply: dict, partial: bool) -> Iterator[str]:
         """What a route breaks. With `partial`, its first and last nodes need not be reached."""
         path, said = reply["path"], reply.get("zone_crossings", 0)
         steps = list(zip(path, path[1:]))
@@ -183,7 +188,7 @@ class Map:
             if self.breaks(steps, kind, members):
                 yield f"breaks the {kind} of relation {relation}"
 
-    def breaks(self, steps, kind, members):
+    def breaks(self, steps: Steps, kind: str, members: dict[tuple[str, str], set[int]]) -> bool:
         via_ways = members["via", "way"]
         for i, step in enumerate(steps[:-1]):
             if not self.ways[step] & members["from", "way"]:
@@ -207,7 +212,7 @@ class Map:
         return False
 
 
-def flood(start, links):
+def flood(start: int, links: dict[int, list[int]]) -> set[int]:
     seen, waiting = {start}, [start]
     while waiting:
         for node in links[waiting.pop()]:
@@ -217,7 +222,7 @@ def flood(start, links):
     return seen
 
 
-def ask(url, start, end):
+def ask(url: str, start: Place, end: Place) -> dict:
     places = [p if isinstance(p, int) else f"{p[0]:.6f},{p[1]:.6f}" for p in (start, end)]
     try:
         with urllib.request.urlopen(
@@ -230,10 +235,10 @@ def ask(url, start, end):
         return json.load(error)
 
 
-def check_routes(roads, url, count, dice):
+def check_routes(roads: Map, url: str, count: int, dice: random.Random) -> bool:
     segments = sorted(roads.ways)
 
-    def place(partial):
+    def place(partial: bool) -> Place:
         one, other = dice.choice(segments)
         share = dice.random()
         along = [a + share * (b - a) for a, b in zip(roads.at[one], roads.at[other])]
@@ -256,7 +261,7 @@ def check_routes(roads, url, count, dice):
     return broken == 0 and judged == count
 
 
-def check_buildings(roads, url, count, dice):
+def check_buildings(roads: Map, url: str, count: int, dice: random.Random) -> bool:
     outcomes, distances = collections.Counter(), []
     for _ in range(count if len(roads.buildings) > 1 else 0):
         reply = ask(url, *dice.sample(roads.buildings, 2))
@@ -273,7 +278,7 @@ def check_buildings(roads, url, count, dice):
     return outcomes[False] <= 0.005 * outcomes.total()
 
 
-def main():
+def main() -> int:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )

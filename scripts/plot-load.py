@@ -16,21 +16,21 @@ SERIES = [
 ]
 
 
-def height_of(millis):
+def height_of(millis: float | None) -> float:
     """A delay that is infinite, or off the scale, is drawn at the top."""
     decades = DECADES if millis is None else min(DECADES, math.log10(max(1, millis)))
     return round(TOP + PLOT_HEIGHT * (1 - decades / DECADES), 1)
 
 
-def text(x, y, words, anchor="start", colour="#333"):
+def text(x: float, y: float, words: str, anchor: str = "start", colour: str = "#333") -> None:
     print(f'<text x="{x}" y="{y}" text-anchor="{anchor}" fill="{colour}">{words}</text>')
 
 
-def rule(y, style):
+def rule(y: float, style: str) -> None:
     print(f'<path d="M{LEFT} {y}h{PLOT_WIDTH}" {style}/>')
 
 
-def main():
+def main() -> None:
     reports = sorted(map(json.loads, sys.stdin), key=lambda report: report["updates_per_second"])
     rates = [report["updates_per_second"] for report in reports]
     places = [round(LEFT + PLOT_WIDTH * rate / rates[-1], 1) for rate in rates]
