@@ -37,6 +37,7 @@ final class Headroom {
 
   private long ignoredTerm;
   private long ignoredProbes;
+  private long commitIndexAtFirstProbe;
 
   boolean isOutgrown() {
     return state == State.OUTGROWN;
@@ -88,7 +89,12 @@ final class Headroom {
 
   /** Entries that may not fit are a last resort, for a leader that has found no other way. */
   private boolean isNeeded(Append append, BooleanSupplier isSpare) {
-    ignoredProbes = (append.term() == ignoredTerm ? ignoredProbes : 0) + (append.probe() ? 1 : 0);
+    // Rivals that reach only this replica depose each other, so the count outlasts barren terms.
+    if (append.term() != ignoredTerm && append.commitIndex() > commitIndexAtFirstProbe) {
+      ignoredProbes = 0;
+      commitIndexAtFirstProbe = append.commitIndex();
+    }
+    ignoredProbes += append.probe() ? 1 : 0;
     ignoredTerm = append.term();
     return ignoredProbes > MOST_IGNORED_PROBES || !isSpare.getAsBoolean();
   }
