@@ -119,6 +119,7 @@ class Life:
         assert refused.returncode == 1 and last.name in refused.stderr, refused
         assert not any(pod.is_ready() for pod in emptied)
         last.start()
+        wait_until(Pod.is_live, last)
 
         def asks_for_the_word(pod: Pod) -> bool:
             return "accept-data-loss" in pod.execute("blackboard cluster status").stdout
