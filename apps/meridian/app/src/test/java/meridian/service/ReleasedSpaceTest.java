@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import meridian.rules.Edit;
+import meridian.rules.Change;
+import blackboard.client.Space;
 import blackboard.client.Backup;
 import blackboard.client.Deployment;
 import blackboard.client.Restore;
@@ -83,6 +86,24 @@ class ReleasedSpaceTest {
       MeridianSpace.deploy(node.client(), before, MeridianSpace::rules);
       assertThat(node.client().find(SPACE).orElseThrow().revision())
           .isEqualTo(before.revision() + 1);
+    }
+  }
+
+  @Test
+  void theCommandDiscardsNoRepairOfTheLastReleasesRules() throws Exception {
+    try (Embedded node = Embedded.start(folder.resolve("node"), 4)) {
+      restoreNewest(node, SPACE);
+      Space space = MeridianSpace.open(node.client(), node.client().find(SPACE).orElseThrow());
+      space.write(new Change(1L << 39, new Edit.Lift(0, 0)));
+      assertThat(space.freshVersion().parked()).isOne();
+      String launcher = Path.of(System.getProperty("blackboard.home"), "blackboard").toString();
+      Process discard =
+          new ProcessBuilder(launcher, "parked", "--cluster=" + node.address(), "--space=" + SPACE, "--discard=all")
+              .redirectErrorStream(true)
+              .start();
+      assertThat(new String(discard.getInputStream().readAllBytes(), UTF_8))
+          .contains("cannot be discarded");
+      assertThat(space.freshVersion().parked()).isOne();
     }
   }
 

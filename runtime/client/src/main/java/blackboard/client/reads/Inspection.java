@@ -35,6 +35,12 @@ import java.util.function.ToIntFunction;
 
 /** The verbs that look into a space's tasks rather than at its tuples. */
 public final class Inspection {
+  /**
+   * This system property names the class of a bag that counts as {@code neverDiscard}, for a program
+   * that 0.4.0 deployed and that so could not declare it.
+   */
+  public static final String NEVER_DISCARD = "blackboard.neverDiscard";
+
   private final OpenSpace open;
   private final Partitions partitions;
   private final long timeoutMillis;
@@ -207,7 +213,15 @@ public final class Inspection {
   }
 
   private static Optional<String> whyNoDiscard(Types types, int type) {
-    return Optional.ofNullable(types.schema.type(type)).flatMap(TupleType::whyNoDiscard);
+    return Optional.ofNullable(types.schema.type(type)).flatMap(one -> one.whyNoDiscard().or(() -> launchersObjection(one)));
+  }
+
+  private static Optional<String> launchersObjection(TupleType type) {
+    return type.recordClass().getName().equals(System.getProperty(NEVER_DISCARD))
+        ? Optional.of(
+            "a failed %s cannot be discarded, since the program's answers would be wrong without it. Retry it, or load the program's data again"
+                .formatted(type.name()))
+        : Optional.empty();
   }
 
   private static void requireDiscardable(Types types, int type) {
@@ -219,7 +233,7 @@ public final class Inspection {
   private CompletableFuture<List<Boolean>> requireAllDiscardable(Types types) {
     List<CompletableFuture<Boolean>> looks = new ArrayList<>();
     for (TupleType type : types.schema.types()) {
-      if (type.whyNoDiscard().isEmpty()) continue;
+      if (whyNoDiscard(types, type.id()).isEmpty()) continue;
       var first = new Request.ListParked(1, type.id(), Optional.empty());
       for (int p = 0; p < partitions.count; p++) {
         looks.add(

@@ -1,5 +1,6 @@
 package blackboard.node.cluster;
 
+import blackboard.client.reads.Inspection;
 import blackboard.client.LocalFolder;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
@@ -143,6 +144,8 @@ final class Processes {
             .splitAsStream(usersOptions)
             .filter(option -> !option.isEmpty())
             .toList());
+    Optional.ofNullable(System.getProperty(Inspection.NEVER_DISCARD))
+        .ifPresent(bag -> command.add("-D" + Inspection.NEVER_DISCARD + "=" + bag));
     command.addAll(List.of("-cp", classPath(), MAIN_CLASS, "node"));
     command.addAll(List.of("--data", folder.data(node).toString(), "--id", "" + node));
     command.addAll(List.of("--listen", settings.address(node)));
