@@ -1,8 +1,8 @@
 package meridian.index;
 
+import blackboard.wire.control.SpentVersions;
 import blackboard.client.BlackboardException;
 import blackboard.client.MirrorView;
-import blackboard.client.SpaceInfo;
 import java.util.List;
 import meridian.rules.BuildStart;
 import meridian.rules.Catalog;
@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether an operator has accepted a loss of data since the served map was built. Its cells
- * may then be from different runs, and no traffic would bring them back in step.
+ * may then be from different runs, and no traffic would bring them back in step. A map that replaces a damaged one
+ * counts too, until its loader has made its closures.
  *
  * <p>Run numbers leap at a loss, so the first run after it already shows it. See
  * journal/an-index-that-cannot-be-trusted.md.
@@ -38,17 +39,13 @@ public final class DataLoss {
   }
 
   private static boolean judge(MirrorView view) {
-    SpaceInfo space = view.space();
-    if (space.firstVersion() == 0 && !space.mayHaveLostData(0, view.version())) {
-      return false;
-    }
     Catalog served = view.get(Catalog.class, Catalog.KEY);
     if (served == null) {
       return false;
     }
     BuildStart noted = view.get(BuildStart.class, Catalog.KEY, served.map());
     long start = noted != null ? noted.run() : inferredStart(view, served.map());
-    return space.mayHaveLostData(start, view.version());
+    return (noted != null && noted.lacksIncidents()) || view.space().mayHaveLostData(start, view.version());
   }
 
   /**
@@ -88,12 +85,18 @@ public final class DataLoss {
         : List.of(new BuildStart(served.map(), inferredStart(view, served.map())));
   }
 
-  /** The space knows only when its last loader started. Any other map counts as old as itself. */
+  /**
+   * The space knows only when its last loader started. Any other map counts as older than all runs.
+   *
+   * <p>A restore by 0.4.0 may have left out any number of runs, but then went on near a multiple of
+   * {@link SpentVersions#PER_SPACE}. So only a rise in the remainder shows a loss before a backup.
+   */
   private static long inferredStart(MirrorView view, long map) {
     Releases releases = RoadIndex.releases(view);
+    long begun = releases.lastMap() == map && releases.turn() <= view.version() ? releases.turn() : 0;
     long first = view.space().firstVersion();
-    return releases.lastMap() == map && releases.turn() <= view.version()
-        ? Math.max(first, releases.turn())
-        : first;
+    return begun >= first
+        ? begun
+        : first - Math.max(0, first % SpentVersions.PER_SPACE - begun % SpentVersions.PER_SPACE);
   }
 }

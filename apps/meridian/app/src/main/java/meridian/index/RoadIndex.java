@@ -621,7 +621,7 @@ public final class RoadIndex {
     if (tables.mayHaveLostData()) {
       throw new BlackboardException.Refused(
           BlackboardException.Reason.UNAVAILABLE,
-          "the index may be wrong, because a loss of data was accepted since it was built; 'meridian load --replace' builds it again, with the traffic that is left");
+          "the index may be wrong, because a loss of data was accepted since it was built, or its rebuild has not finished; 'meridian load --replace' builds it again, with the traffic that is left");
     }
   }
 

@@ -3,6 +3,8 @@ package meridian.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import blackboard.client.Backup;
 import blackboard.client.Match;
 import blackboard.client.Restore;
@@ -127,12 +129,19 @@ class DamagedIndexTest {
     });
   }
 
-  @Test
-  void aRestoredSpaceIsRefusedOnlyIfItsBackupCameAfterTheLoss() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestoredSpaceIsRefusedOnlyIfItsBackupCameAfterTheLoss(boolean notesStarts) throws Exception {
+    Runnable forget = notesStarts ? () -> {} : this::forgetStarts;
+    // A service would note the start again.
+    rig.close();
+    rig = new FeedRig(Embedded.start(folder.resolve("node")));
+    forget.run();
     backUp("before");
     acceptALoss();
     backUp("after");
     load(() -> {});
+    forget.run();
     backUp("rebuilt");
     restore("before");
     assertThat(time(1, 2)).isEqualTo(7);
@@ -178,6 +187,9 @@ class DamagedIndexTest {
     acceptALoss();
     rig.serve(_ -> {});
     assertThat(rig.send("POST /v1/traffic", "2,3,8").body()).contains("takes no traffic");
+    assertThatThrownBy(() -> load("the new map is served", () -> { throw new IllegalStateException("the loader dies"); }))
+        .hasMessage("the loader dies");
+    assertRefused();
     load(() -> {});
     assertThat(rig.changes()).contains("[700,701,\"closed\"]");
     rig.ok("POST /v1/traffic", "2,3,8");
@@ -202,6 +214,10 @@ class DamagedIndexTest {
   }
 
   private void load(Runnable beforeSwitch) {
+    load("switching", beforeSwitch);
+  }
+
+  private void load(String atStep, Runnable action) {
     var edges = new EdgeList(2 * LENGTH);
     for (int v = 1; v < LENGTH; v++) {
       edges.addBothWays(v - 1, v, 10);
@@ -209,8 +225,8 @@ class DamagedIndexTest {
     rig.loader(
             PARTITIONS,
             step -> {
-              if (step.equals("switching")) {
-                beforeSwitch.run();
+              if (step.startsWith(atStep)) {
+                action.run();
               }
             })
         .load(edges.toGraph(LENGTH), List.of(), true);

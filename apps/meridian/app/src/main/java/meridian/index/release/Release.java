@@ -121,6 +121,7 @@ public final class Release {
   private final BuildStart start;
 
   private int rosterParts;
+  private boolean lacksIncidents;
   private long ownedNanos = System.nanoTime();
 
   private Release(
@@ -204,14 +205,13 @@ public final class Release {
             BEAT_SECONDS,
             TimeUnit.SECONDS);
     OriginCarrier origins;
-    boolean hasLostData;
     try {
       shutOutEarlierLoaders();
       Settlement.makeUp(space, mirror, leftovers, progress);
       // What a failed task holds can be carried over only if it is applied first.
       space.retryAll();
       permit.save(List.of(start));
-      hasLostData = read(mirror, DataLoss::affects);
+      boolean hasLostData = read(mirror, DataLoss::affects);
       if (hasLostData) {
         progress.accept("matching the closures to the incidents, after a loss of data");
         new IncidentRepair(space, mirror, old).run();
@@ -228,7 +228,7 @@ public final class Release {
       Catalog catalog = upload(next);
       awaitServices();
       carryOver(succession, next);
-      switchTo(catalog, next, origins);
+      switchTo(catalog, next, origins, hasLostData);
     } catch (RuntimeException e) {
       abandon(e);
       throw e;
@@ -237,8 +237,9 @@ public final class Release {
     }
     try {
       // An old cell that had failed, or was lost, has passed no incident on.
-      if (hasLostData || mirror.latest().parked() > 0) {
+      if (lacksIncidents) {
         new IncidentRepair(space, mirror, state().served()).run();
+        space.write(start);
       }
       applySettings();
     } finally {
@@ -416,7 +417,7 @@ public final class Release {
     }
   }
 
-  private void switchTo(Catalog catalog, Register next, OriginCarrier origins) {
+  private void switchTo(Catalog catalog, Register next, OriginCarrier origins, boolean hasLostData) {
     origins.catchUp(next, permit);
     space.write(new Steer(new Steer.Notice(map)));
     progress.accept("switching");
@@ -427,7 +428,12 @@ public final class Release {
                 () -> stateAfter(space.write(Steer.NOTHING).version()),
                 () -> origins.catchUp(next, permit),
                 originChanges -> {
-                  refuseIfFailed(catalog);
+                  List<Parked.Task> failed = space.parked(Settlement.MOST_PARKED).tasks();
+                  refuseIfFailed(failed, catalog);
+                  if (hasLostData || !failed.isEmpty()) {
+                    lacksIncidents = true;
+                    space.write(new BuildStart(map, start.run(), true));
+                  }
                   space.write(new Switch(catalog, originChanges, inTiers));
                 })
             .carryOut();
@@ -512,8 +518,8 @@ public final class Release {
   }
 
   /** A release mends an old map whose tasks have failed, but must not serve a new one like it. */
-  private void refuseIfFailed(Catalog catalog) {
-    for (Parked.Task task : space.parked(Settlement.MOST_PARKED).tasks()) {
+  private static void refuseIfFailed(List<Parked.Task> failed, Catalog catalog) {
+    for (Parked.Task task : failed) {
       if (!isOld(task, catalog)) {
         throw new BadInputException(
             "the old map is still served, because a task of the rule '%s' has failed: %s"

@@ -213,6 +213,10 @@ final class Settlement {
         }
       }
       leftovers.save();
+      if (count == 0) {
+        // A task that failed just at the switch may hold a block, and is the only sign of that.
+        new IncidentRepair(space, mirror, Release.state(mirror).served()).run();
+      }
       tasks.forEach(task -> space.discardAnyway(task.id()));
       count += tasks.size();
       space.freshVersion();
