@@ -3,6 +3,7 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
@@ -68,6 +69,14 @@ class UnfinishedUpgradesTest {
       rules
           .rule("add", rules.bag(Add.class, keys, Add::key))
           .fire((add, out) -> out.emit(done, new Done(add.key, add.number, edition)));
+    }
+  }
+
+  record Versioned(int edition) implements Program {
+    @Override
+    public void define(Rules rules) {
+      new Plain(edition).define(rules);
+      rules.dataVersion(1);
     }
   }
 
@@ -264,20 +273,7 @@ class UnfinishedUpgradesTest {
     startPlain();
     saveUnloadable(new Plain(2)::equals);
     var failures = new AtomicInteger();
-    SimProcess process = new SimClients("http", script.world, script.cluster).process;
-    var client =
-        new Client(
-            process,
-            List.of(SimNode.addressOf(1)),
-            script.world.dice().fork(),
-            process,
-            (jar, layout) -> {
-              Schema schema = script.cluster.load(jar, layout);
-              if (!script.cluster.node(1).cannotLoad.test(schema.program())) return schema;
-              failures.incrementAndGet();
-              throw new ProgramException("it needs more memory");
-            },
-            Client.Settings.DEFAULT);
+    Client client = clientThatLoadsAsNodesDo(failures);
     space = script.await(client.space("test"));
     assertFires(1, all());
     assertThat(script.await(client.space("test")).spec().revision()).isEqualTo(1);
@@ -327,6 +323,39 @@ class UnfinishedUpgradesTest {
     script.runFor(10 * SECONDS);
     assertThat(script.leader(group)).isNotSameAs(small);
     assertFires(1, all());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aProgramThatNoLongerLoadsKeepsItsDataVersion(boolean restarts) {
+    script = new Script(3, PARTITIONS, new Versioned(1));
+    space = script.space;
+    script.runFor(10 * SECONDS);
+    script.cluster.nodes().forEach(node -> node.cannotLoad = new Versioned(1)::equals);
+    restart(_ -> restarts);
+    Client client = clientThatLoadsAsNodesDo(new AtomicInteger());
+
+    assertThatThrownBy(() -> script.await(deploying(client, new Plain(2))))
+        .hasMessageContaining("has data version 1");
+    script.await(deploying(client, new Versioned(2)).thenCompose(client::awaitRevision));
+    assertFires(2, all());
+  }
+
+  private Client clientThatLoadsAsNodesDo(AtomicInteger failures) {
+    SimProcess process = new SimClients("http", script.world, script.cluster).process;
+    return
+        new Client(
+            process,
+            List.of(SimNode.addressOf(1)),
+            script.world.dice().fork(),
+            process,
+            (jar, layout) -> {
+              Schema schema = script.cluster.load(jar, layout);
+              if (!script.cluster.node(1).cannotLoad.test(schema.program())) return schema;
+              failures.incrementAndGet();
+              throw new ProgramException("it needs more memory");
+            },
+            Client.Settings.DEFAULT);
   }
 
   private void startPlain() {

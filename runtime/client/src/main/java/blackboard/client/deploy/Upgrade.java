@@ -3,6 +3,8 @@ package blackboard.client.deploy;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import blackboard.client.transport.Partitions;
+import blackboard.wire.FormatLevel;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Client;
@@ -150,16 +152,35 @@ public final class Upgrade {
                 ? completedFuture(new Upgrade(client, old, jar, next, null, token))
                 : failedFuture(failure))
         .thenCompose(upgrade ->
-            upgrade.compareWithPresent().thenCompose(_ -> upgrade.attempt(MOST_ATTEMPTS)));
+            upgrade.dataVersion().thenCompose(upgrade::compareWithPresent).thenCompose(_ -> upgrade.attempt(MOST_ATTEMPTS)));
   }
 
-  private CompletableFuture<?> compareWithPresent() {
-    if (present != null && next.dataVersion() < present.dataVersion()) {
+  /** If the present program does not load, its partitions remember. None has one at level 4. */
+  private CompletableFuture<Long> dataVersion() {
+    if (present != null) return completedFuture((long) present.dataVersion());
+    return client
+        .currentMap()
+        .thenCompose(map ->
+            map.level().isAtLeast(FormatLevel.V5)
+                ? client.onLoop(this::storedDataVersion)
+                : completedFuture(0L));
+  }
+
+  private CompletableFuture<Long> storedDataVersion() {
+    Partitions partitions = client.open(old).partitions;
+    long millis = client.settings.timeoutMillis();
+    return partitions
+        .onAll(one -> partitions.ask(one, new Request.GetDataVersion(), Reply.Counted.class, 0, millis))
+        .thenApply(all -> all.stream().mapToLong(Reply.Counted::count).max().orElseThrow());
+  }
+
+  private CompletableFuture<?> compareWithPresent(long dataVersion) {
+    if (next.dataVersion() < dataVersion) {
       throw new Refused(
           Reason.INVALID,
           ("%s has data version %d, which a program of version %d would misread; deploy one that"
                   + " reads it, or restore an earlier backup")
-              .formatted(old.name(), present.dataVersion(), next.dataVersion()));
+              .formatted(old.name(), dataVersion, next.dataVersion()));
     }
     return FieldCheck.of(
             client, old, next, () -> completedFuture(Stream.ofNullable(present).toList()))

@@ -53,6 +53,7 @@ final class CallDispatcher {
       case Request.KeepHold keep -> outgoing.answer(caller, revisions.keepHold(keep));
       case Request.GetKeysAge() -> outgoing.answerIfLeading(caller, revisions.keysAge());
       case Request.GetOldCallsTime() -> outgoing.answerIfLeading(caller, revisions.oldCallsTime());
+      case Request.GetDataVersion() -> outgoing.answerIfLeading(caller, revisions.dataVersion());
       case Request.Forgo forgo ->
           outgoing.answer(caller, revisions.forgo(forgo, tracker.heard().first()));
       case Request.JoinRuns join ->
@@ -66,7 +67,7 @@ final class CallDispatcher {
     if (parts.regrouper.stall().isPresent()) {
       throw new Refusal(Reply.Why.NOT_YET, parts.regrouper.stall().get());
     }
-    if (!(request instanceof Request.GetStats || request instanceof Request.Forgo)) {
+    if (!(request instanceof Request.GetStats || request instanceof Request.Forgo || request instanceof Request.GetDataVersion)) {
       parts.revisions.refuseAfterLoss(request);
     }
     int mostBytes =

@@ -50,7 +50,7 @@ final class Revisions {
 
   record Inherited(long millis) {}
 
-  /** It is stored for the day when the program that declares it is lost, and does not load. */
+  /** It is stored for the day when the program that declares it does not load. */
   @Since(5)
   record DataVersion(int number) {}
 
@@ -239,6 +239,10 @@ final class Revisions {
       pledge(new Pledges(keep.revision(), pledges.lapsed, pledges.forgone, context.clockMillis));
     }
     return new Reply.Saved(phase.version());
+  }
+
+  Reply dataVersion() {
+    return new Reply.Counted(dataVersion);
   }
 
   /** A deploy that could move a tuple seals its hold here before any client has its program. */

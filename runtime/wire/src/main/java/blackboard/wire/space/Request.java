@@ -429,4 +429,8 @@ public sealed interface Request {
    * before, which a deploy has moved since. Gets {@link Reply.Counted}.
    */
   record GetOldCallsTime() implements Request {}
+
+  /** To the leader: the data version of the last program that it ran. Gets {@link Reply.Counted}. */
+  @Since(5)
+  record GetDataVersion() implements Request {}
 }
