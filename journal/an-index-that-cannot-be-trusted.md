@@ -52,10 +52,21 @@ A whole request that failed before it reached a cell, such as a `Delivery`, may 
 `meridian traffic --kafka` now names its space by its id and its count of losses, and checks both after each request. It stops if either has changed, like the other connectors after a restore.
 Going back by itself would need offsets in the space, and would start old rows' `ttl` anew.
 
+## Four gaps in the first design
+
+| Gap | Choice | Not chosen |
+|---|---|---|
+| The rules of 0.4.0 cannot declare `neverDiscard`. | The launcher names their bag in a system property, which covers commands and HTTP. | A class name in the client would teach the runtime an application. Refusing every ordered bag before `finalize` would stop other programs. |
+| A restored map with no noted start hid a loss before its backup. | The remainder of the space's first run, by 10^12, is compared with that of the last loader's turn. | The plain difference would refuse sound maps that 0.4.0 restored, since it left out any number of runs. |
+| An incident in a failed or lost cell was missing from the switch until the loader's next step, and for good if it died. | The loader marks the `BuildStart` before the switch, and lookups are refused until it clears the mark. They were refused before the switch anyway. | Making the blocks before the switch would race with the feeds. |
+| A deploy over a program that does not load had no `dataVersion` to compare. | It asks the partitions, which already store the number. So it needs them all to answer. | A field in the layout would change a released record. |
+
 ## What is left
 
-- The rules of 0.4.0 do not forbid a discard, so before `finalize` one is as harmful as in that release.
-- A map that 0.4.0 loaded has no noted start until a service or a loader infers it after `finalize`. A backup from before that hides an earlier loss.
-  In a space that has ever had a loss, such a map is also refused from when a loader of 0.4.0 begins until one switches.
-- An incident in a failed or lost cell is out of step from the switch until the loader's next step. If the loader dies just then, it stays so until the incident is sent again.
+- Before `finalize`, a command or node of 0.4.0, or a user's Java client, can still discard a repair.
+- A restore by 0.4.0 under a dropped name erases the sign of a loss.
+- A map that 0.4.0 loaded has no noted start until after `finalize`, and 0.4.0 keeps only its last loader's turn. So in a space that has ever had a loss, a sound map is refused from when a later loader of 0.4.0 begins until one switches.
+  We saw that on real nodes. By the code, so is a first map that 0.4.0 loaded under the name of a dropped space which had been restored from after a loss.
+- If an old cell's first failure comes in the few runs between the loader's last look and the switch, the map has no mark. The parked task then stops lookups, and a settlement makes the closures before it discards one.
+  But if the loader dies just then, and an operator retries that task instead of loading again, its rows are lost.
 - A reader of a silent topic notices a restore only at the next record.
