@@ -343,19 +343,18 @@ class UnfinishedUpgradesTest {
 
   private Client clientThatLoadsAsNodesDo(AtomicInteger failures) {
     SimProcess process = new SimClients("http", script.world, script.cluster).process;
-    return
-        new Client(
-            process,
-            List.of(SimNode.addressOf(1)),
-            script.world.dice().fork(),
-            process,
-            (jar, layout) -> {
-              Schema schema = script.cluster.load(jar, layout);
-              if (!script.cluster.node(1).cannotLoad.test(schema.program())) return schema;
-              failures.incrementAndGet();
-              throw new ProgramException("it needs more memory");
-            },
-            Client.Settings.DEFAULT);
+    return new Client(
+        process,
+        List.of(SimNode.addressOf(1)),
+        script.world.dice().fork(),
+        process,
+        (jar, layout) -> {
+          Schema schema = script.cluster.load(jar, layout);
+          if (!script.cluster.node(1).cannotLoad.test(schema.program())) return schema;
+          failures.incrementAndGet();
+          throw new ProgramException("it needs more memory");
+        },
+        Client.Settings.DEFAULT);
   }
 
   private void startPlain() {

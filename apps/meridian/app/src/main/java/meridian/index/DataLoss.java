@@ -1,8 +1,8 @@
 package meridian.index;
 
-import blackboard.wire.control.SpentVersions;
 import blackboard.client.BlackboardException;
 import blackboard.client.MirrorView;
+import blackboard.wire.control.SpentVersions;
 import java.util.List;
 import meridian.rules.BuildStart;
 import meridian.rules.Catalog;
@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether an operator has accepted a loss of data since the served map was built. Its cells
- * may then be from different runs, and no traffic would bring them back in step. A map that replaces a damaged one
- * counts too, until its loader has made its closures.
+ * may then be from different runs, and no traffic would bring them back in step. A map that
+ * replaces a damaged one counts too, until its loader has made its closures.
  *
  * <p>Run numbers leap at a loss, so the first run after it already shows it. See
  * journal/an-index-that-cannot-be-trusted.md.
@@ -45,7 +45,8 @@ public final class DataLoss {
     }
     BuildStart noted = view.get(BuildStart.class, Catalog.KEY, served.map());
     long start = noted != null ? noted.run() : inferredStart(view, served.map());
-    return (noted != null && noted.lacksIncidents()) || view.space().mayHaveLostData(start, view.version());
+    return (noted != null && noted.lacksIncidents())
+        || view.space().mayHaveLostData(start, view.version());
   }
 
   /**
@@ -93,7 +94,8 @@ public final class DataLoss {
    */
   private static long inferredStart(MirrorView view, long map) {
     Releases releases = RoadIndex.releases(view);
-    long begun = releases.lastMap() == map && releases.turn() <= view.version() ? releases.turn() : 0;
+    long begun =
+        releases.lastMap() == map && releases.turn() <= view.version() ? releases.turn() : 0;
     long first = view.space().firstVersion();
     return begun >= first
         ? begun

@@ -3,8 +3,6 @@ package meridian.service;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import blackboard.client.Backup;
 import blackboard.client.Match;
 import blackboard.client.Restore;
@@ -41,6 +39,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A service answers from no index that may differ from the weights of its edges. */
 @Timeout(120)
@@ -131,7 +131,8 @@ class DamagedIndexTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aRestoredSpaceIsRefusedOnlyIfItsBackupCameAfterTheLoss(boolean notesStarts) throws Exception {
+  void aRestoredSpaceIsRefusedOnlyIfItsBackupCameAfterTheLoss(boolean notesStarts)
+      throws Exception {
     Runnable forget = notesStarts ? () -> {} : this::forgetStarts;
     // A service would note the start again.
     rig.close();
@@ -187,7 +188,12 @@ class DamagedIndexTest {
     acceptALoss();
     rig.serve(_ -> {});
     assertThat(rig.send("POST /v1/traffic", "2,3,8").body()).contains("takes no traffic");
-    assertThatThrownBy(() -> load("the new map is served", () -> { throw new IllegalStateException("the loader dies"); }))
+    assertThatThrownBy(() ->
+            load(
+                "the new map is served",
+                () -> {
+                  throw new IllegalStateException("the loader dies");
+                }))
         .hasMessage("the loader dies");
     assertRefused();
     load(() -> {});

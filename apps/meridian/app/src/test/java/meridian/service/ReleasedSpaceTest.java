@@ -4,12 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import meridian.rules.Edit;
-import meridian.rules.Change;
-import blackboard.client.Space;
 import blackboard.client.Backup;
 import blackboard.client.Deployment;
 import blackboard.client.Restore;
+import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
 import blackboard.node.Embedded;
 import java.io.IOException;
@@ -32,6 +30,8 @@ import meridian.graph.Graph;
 import meridian.index.MeridianSpace;
 import meridian.index.load.Loader;
 import meridian.osm.OpenStreetMap;
+import meridian.rules.Change;
+import meridian.rules.Edit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -98,7 +98,12 @@ class ReleasedSpaceTest {
       assertThat(space.freshVersion().parked()).isOne();
       String launcher = Path.of(System.getProperty("blackboard.home"), "blackboard").toString();
       Process discard =
-          new ProcessBuilder(launcher, "parked", "--cluster=" + node.address(), "--space=" + SPACE, "--discard=all")
+          new ProcessBuilder(
+                  launcher,
+                  "parked",
+                  "--cluster=" + node.address(),
+                  "--space=" + SPACE,
+                  "--discard=all")
               .redirectErrorStream(true)
               .start();
       assertThat(new String(discard.getInputStream().readAllBytes(), UTF_8))

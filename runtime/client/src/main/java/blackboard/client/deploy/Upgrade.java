@@ -3,8 +3,6 @@ package blackboard.client.deploy;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import blackboard.client.transport.Partitions;
-import blackboard.wire.FormatLevel;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Client;
@@ -13,11 +11,13 @@ import blackboard.client.OpenSpace;
 import blackboard.client.backup.Export;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.KeepAlive;
+import blackboard.client.transport.Partitions;
 import blackboard.program.Layout;
 import blackboard.program.ProgramChange;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.Digests;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
@@ -152,7 +152,10 @@ public final class Upgrade {
                 ? completedFuture(new Upgrade(client, old, jar, next, null, token))
                 : failedFuture(failure))
         .thenCompose(upgrade ->
-            upgrade.dataVersion().thenCompose(upgrade::compareWithPresent).thenCompose(_ -> upgrade.attempt(MOST_ATTEMPTS)));
+            upgrade
+                .dataVersion()
+                .thenCompose(upgrade::compareWithPresent)
+                .thenCompose(_ -> upgrade.attempt(MOST_ATTEMPTS)));
   }
 
   /** If the present program does not load, its partitions remember. None has one at level 4. */
@@ -170,7 +173,8 @@ public final class Upgrade {
     Partitions partitions = client.open(old).partitions;
     long millis = client.settings.timeoutMillis();
     return partitions
-        .onAll(one -> partitions.ask(one, new Request.GetDataVersion(), Reply.Counted.class, 0, millis))
+        .onAll(one ->
+            partitions.ask(one, new Request.GetDataVersion(), Reply.Counted.class, 0, millis))
         .thenApply(all -> all.stream().mapToLong(Reply.Counted::count).max().orElseThrow());
   }
 

@@ -36,8 +36,8 @@ import java.util.function.ToIntFunction;
 /** The verbs that look into a space's tasks rather than at its tuples. */
 public final class Inspection {
   /**
-   * This system property names the class of a bag that counts as {@code neverDiscard}, for a program
-   * that 0.4.0 deployed and that so could not declare it.
+   * This system property names the class of a bag that counts as {@code neverDiscard}, for a
+   * program that 0.4.0 deployed and that so could not declare it.
    */
   public static final String NEVER_DISCARD = "blackboard.neverDiscard";
 
@@ -213,7 +213,8 @@ public final class Inspection {
   }
 
   private static Optional<String> whyNoDiscard(Types types, int type) {
-    return Optional.ofNullable(types.schema.type(type)).flatMap(one -> one.whyNoDiscard().or(() -> launchersObjection(one)));
+    return Optional.ofNullable(types.schema.type(type))
+        .flatMap(one -> one.whyNoDiscard().or(() -> launchersObjection(one)));
   }
 
   private static Optional<String> launchersObjection(TupleType type) {

@@ -72,7 +72,7 @@ public final class Needs {
               Request.ExportHeld.class,
               Request.KeepHold.class,
               Request.Forgo.class,
- Request.GetDataVersion.class,
+              Request.GetDataVersion.class,
               Request.JoinRuns.class));
 
   /** By the number of the case, with which an encoded request begins. */

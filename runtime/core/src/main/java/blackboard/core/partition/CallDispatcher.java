@@ -67,7 +67,9 @@ final class CallDispatcher {
     if (parts.regrouper.stall().isPresent()) {
       throw new Refusal(Reply.Why.NOT_YET, parts.regrouper.stall().get());
     }
-    if (!(request instanceof Request.GetStats || request instanceof Request.Forgo || request instanceof Request.GetDataVersion)) {
+    if (!(request instanceof Request.GetStats
+        || request instanceof Request.Forgo
+        || request instanceof Request.GetDataVersion)) {
       parts.revisions.refuseAfterLoss(request);
     }
     int mostBytes =

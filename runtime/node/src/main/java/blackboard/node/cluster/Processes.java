@@ -1,7 +1,7 @@
 package blackboard.node.cluster;
 
-import blackboard.client.reads.Inspection;
 import blackboard.client.LocalFolder;
+import blackboard.client.reads.Inspection;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
 import blackboard.net.UsersFiles;

@@ -430,7 +430,9 @@ public sealed interface Request {
    */
   record GetOldCallsTime() implements Request {}
 
-  /** To the leader: the data version of the last program that it ran. Gets {@link Reply.Counted}. */
+  /**
+   * To the leader: the data version of the last program that it ran. Gets {@link Reply.Counted}.
+   */
   @Since(5)
   record GetDataVersion() implements Request {}
 }

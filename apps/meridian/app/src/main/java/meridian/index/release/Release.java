@@ -417,7 +417,8 @@ public final class Release {
     }
   }
 
-  private void switchTo(Catalog catalog, Register next, OriginCarrier origins, boolean hasLostData) {
+  private void switchTo(
+      Catalog catalog, Register next, OriginCarrier origins, boolean hasLostData) {
     origins.catchUp(next, permit);
     space.write(new Steer(new Steer.Notice(map)));
     progress.accept("switching");
