@@ -8,6 +8,7 @@ source "$home/scripts/launch.sh"
 find_jdk
 find_jars
 folder=$(mktemp -d)
-maven -q -pl :meridian-app -am test -Dtest='*FixtureTest#write,ReleasedSpaceTest#write' \
+maven -q -T4 -pl tools/architecture -am test \
+  -Dtest='*FixtureTest#write,ReleasedSpaceTest#write,FormatsTest#write,MeridianLayoutTest#write' \
   -Dsurefire.failIfNoSpecifiedTests=false -Dfixture.folder="$folder"
 ls -l "$folder"/*

@@ -1,50 +1,51 @@
 package architecture;
 
-import static java.util.Comparator.comparing;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.MalformedException;
-import blackboard.wire.codec.Since;
 import com.sun.management.ThreadMXBean;
 import com.tngtech.archunit.core.domain.JavaMethodCall;
 import com.tngtech.archunit.core.domain.ReferencedClassObject;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Field;
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.Type;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import meridian.top.Recording;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Records are encoded by the order of their fields and cases, so an innocent edit can change what
- * is stored or sent. This holds every type that the product encodes to the list that 0.4.0 made.
+ * is stored or sent. This holds every type that the product encodes to the lists that releases
+ * made.
  */
 class FormatsTest {
-  private static final Path LEVEL_4 =
-      Path.of("src/test/resources/formats/files1-partitions4-backups3-connections3-peers4.txt");
+  private static final Path FOLDER = Path.of("src/test/resources/formats");
 
-  private final Map<String, String> shapes = new TreeMap<>();
+  private static final Map<Integer, String> LISTS_BY_LEVEL =
+      Map.of(
+          4, "files1-partitions4-backups3-connections3-peers4.txt",
+          5, "files1-partitions5-backups4-connections3-peers4.txt");
 
-  @Test
-  void theListOfLevel4IsNeverEdited() throws IOException {
-    assertThat(LEVEL_4)
-        .hasDigest("SHA-256", "4934358fd4dc6ce4c75306248febdb1f647b3b68c1fc552612cadd24a9909ad5");
+  @ParameterizedTest
+  @CsvSource({
+    "4, 4934358fd4dc6ce4c75306248febdb1f647b3b68c1fc552612cadd24a9909ad5",
+    "5, 00a7b09ebba7d994624a3181c5d164aa5998b3ee1f6df8e557134135a7b1e217"
+  })
+  void aReleasedListIsNeverEdited(int level, String digest) {
+    assertThat(FOLDER.resolve(LISTS_BY_LEVEL.get(level))).hasDigest("SHA-256", digest);
   }
 
   @ParameterizedTest
@@ -52,21 +53,32 @@ class FormatsTest {
     "core.log.Frames, VERSION, 1",
     "net.FrameDecoder, VERSION, 3",
     "core.mesh.Handshake, VERSION, 4",
-    "client.backup.BackupFile, FORMAT_OF_LEVEL_4, 3"
+    "client.backup.BackupFile, FORMAT_OF_LEVEL_4, 3",
+    "client.backup.BackupFile, FORMAT, 4"
   })
-  void level4KeepsItsVersions(String owner, String name, int version)
+  void releasedLevelsKeepTheirVersions(String owner, String name, int version)
       throws ReflectiveOperationException {
     Field field = Class.forName("blackboard." + owner).getDeclaredField(name);
     field.setAccessible(true);
     assertThat(field.getInt(null)).isEqualTo(version);
   }
 
-  @Test
-  void level4KeepsItsShapesAndAllElseIsMarkedAsLater() throws IOException {
-    assertThat(new ReleasedShapes(Files.readAllLines(LEVEL_4)).differencesFrom(encodedTypes()))
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void aReleasedLevelKeepsItsShapesAndAllElseIsMarkedAsLater(int level) throws IOException {
+    var released =
+        new ReleasedShapes(level, Files.readAllLines(FOLDER.resolve(LISTS_BY_LEVEL.get(level))));
+    assertThat(released.differencesFrom(encodedTypes()))
         .as(
-            "Never edit a released record. Add a case, marked @Since(5); see docs/internals/formats.md")
+            "Never edit a released record. Add a case, marked @Since(6); see docs/internals/formats.md")
         .isEmpty();
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "fixture.folder", matches = ".+")
+  void write() throws IOException {
+    String name = LISTS_BY_LEVEL.get(FormatLevel.NEWEST.number());
+    Files.write(Path.of(System.getProperty("fixture.folder"), name), ShapeList.forRelease());
   }
 
   @Test
@@ -93,13 +105,6 @@ class FormatsTest {
     }
   }
 
-  /** A line for each encoded type. */
-  static Collection<String> presentShapes() {
-    var lister = new FormatsTest();
-    encodedTypes().forEach(lister::describe);
-    return lister.shapes.values();
-  }
-
   /** Small numbers are valid cases and lengths, so these reach the innermost fields. */
   private static byte[] mostlySmallBytes(SplittableRandom random) {
     byte[] bytes = new byte[1 + random.nextInt(1 << random.nextInt(10))];
@@ -115,7 +120,7 @@ class FormatsTest {
   }
 
   /** The classes that the product names in a call of {@link Codec#of}. */
-  private static Set<Class<?>> encodedTypes() {
+  static Set<Class<?>> encodedTypes() {
     Set<Class<?>> types = new LinkedHashSet<>();
     for (JavaMethodCall call :
         ArchitectureTest.PRODUCT.get(Codec.class).getMethod("of", Class.class).getCallsOfSelf()) {
@@ -128,40 +133,5 @@ class FormatsTest {
     // No cluster sees this file of a benchmark, and MeridianLayoutTest guards the tuples in it.
     types.remove(Recording.class);
     return types;
-  }
-
-  /** Gives a type's name, and notes its shape and those of its parts. */
-  private String describe(Type type) {
-    if (type instanceof ParameterizedType generic) {
-      return Arrays.stream(generic.getActualTypeArguments())
-          .map(this::describe)
-          .collect(joining(", ", describe(generic.getRawType()) + "<", ">"));
-    }
-    var plain = (Class<?>) type;
-    if (plain.isArray()) {
-      return describe(plain.getComponentType()) + "[]";
-    } else if (plain.getPackageName().startsWith("java.")) {
-      return plain.getSimpleName();
-    }
-    String name = plain.getCanonicalName().replaceFirst("^blackboard\\.", "");
-    if (shapes.putIfAbsent(name, "") == null) {
-      shapes.put(name, name + parts(plain));
-    }
-    return name;
-  }
-
-  private String parts(Class<?> type) {
-    if (type.isRecord()) {
-      return Arrays.stream(ReleasedShapes.releasedFields(type))
-          .map(field -> describe(field.getGenericType()) + " " + field.getName())
-          .collect(joining(", ", "(", ")"));
-    }
-    Stream<String> cases =
-        type.isEnum()
-            ? Arrays.stream(type.getEnumConstants()).map(Object::toString)
-            : Arrays.stream(type.getPermittedSubclasses())
-                .sorted(comparing(it -> it.isAnnotationPresent(Since.class)))
-                .map(this::describe);
-    return cases.collect(joining(" | ", " = ", ""));
   }
 }

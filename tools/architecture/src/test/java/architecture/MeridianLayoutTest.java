@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -29,16 +31,28 @@ class MeridianLayoutTest {
   @MethodSource("releasedLayouts")
   void onlyGainsTypes(Path file) throws IOException, ReflectiveOperationException {
     Layout released = Layout.decode(Files.readAllBytes(file));
-    var program =
-        Class.forName("meridian.rules." + file.getFileName())
-            .asSubclass(Program.class)
-            .getConstructor()
-            .newInstance();
+    Program program = make(Class.forName("meridian.rules." + file.getFileName()));
 
     Schema now = Schema.of(program, released);
 
     assertThat(now.layout().types()).startsWith(released.types().toArray(Layout.Type[]::new));
     assertThat(released.types()).allMatch(type -> now.type(type.id()) != null);
     assertThat(now.layout().table(64)).isEqualTo(released.table(64));
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "fixture.folder", matches = ".+")
+  void write() throws IOException, ReflectiveOperationException {
+    Path folder = Files.createDirectory(Path.of(System.getProperty("fixture.folder"), "layouts"));
+    for (var type : ArchitectureTest.PRODUCT.getPackage("meridian.rules").getClasses()) {
+      if (type.isAssignableTo(Program.class)) {
+        Layout layout = Schema.of(make(type.reflect()), null).layout();
+        Files.write(folder.resolve(type.getSimpleName()), layout.encode());
+      }
+    }
+  }
+
+  private static Program make(Class<?> type) throws ReflectiveOperationException {
+    return type.asSubclass(Program.class).getConstructor().newInstance();
   }
 }

@@ -3,6 +3,7 @@ package architecture;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Grown;
 import blackboard.wire.codec.Since;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -32,8 +33,10 @@ final class ReleasedShapes {
   private record Shape(boolean isRecord, List<String> parts) {}
 
   private final Map<String, Shape> shapes = new LinkedHashMap<>();
+  private final int level;
 
-  ReleasedShapes(List<String> lines) {
+  ReleasedShapes(int level, List<String> lines) {
+    this.level = level;
     for (String line : lines) {
       String[] halves = line.split("\\(| = ", 2);
       boolean isRecord = line.endsWith(")");
@@ -50,7 +53,7 @@ final class ReleasedShapes {
     List<String> differences = new ArrayList<>();
     Set<String> kept = new HashSet<>();
     for (Class<?> type : encoded) {
-      if (!isJdks(type) && !type.isAnnotationPresent(Since.class)) {
+      if (!isJdks(type) && !isLater(type, level)) {
         Comparison closest = closestTo(type);
         differences.addAll(closest.differences);
         closest.seen.forEach(pair -> kept.add(pair.getKey()));
@@ -70,7 +73,7 @@ final class ReleasedShapes {
     String end = type.getCanonicalName().substring(type.getPackageName().length());
     List<String> namesakes = shapes.keySet().stream().filter(it -> it.endsWith(end)).toList();
     var first = new Comparison();
-    first.differences.add(type.getName() + " is new or changed, and is not marked @Since");
+    first.differences.add(type.getName() + " is new or changed, and is not marked as later");
     for (String name : namesakes.isEmpty() ? shapes.keySet() : namesakes) {
       var comparison = new Comparison();
       comparison.compare(name, type);
@@ -90,14 +93,18 @@ final class ReleasedShapes {
   }
 
   /** Only a {@link Grown} record's codec leaves marked fields out, and only those at its end. */
-  static RecordComponent[] releasedFields(Class<?> record) {
+  static RecordComponent[] releasedFields(Class<?> record, int level) {
     RecordComponent[] fields = record.getRecordComponents();
     int count = fields.length;
-    while (Grown.class.isAssignableFrom(record)
-        && fields[count - 1].isAnnotationPresent(Since.class)) {
+    while (Grown.class.isAssignableFrom(record) && isLater(fields[count - 1], level)) {
       count--;
     }
     return Arrays.copyOf(fields, count);
+  }
+
+  private static boolean isLater(AnnotatedElement form, int level) {
+    Since since = form.getAnnotation(Since.class);
+    return since != null && since.value() > level;
   }
 
   private static boolean isJdks(Class<?> type) {
@@ -116,7 +123,7 @@ final class ReleasedShapes {
       if (shape.isRecord() != type.isRecord()) {
         differences.add(name + " is now another kind of type, " + type.getName());
       } else if (type.isRecord()) {
-        compareFields(name, shape.parts(), releasedFields(type));
+        compareFields(name, shape.parts(), releasedFields(type, level));
       } else if (type.isEnum()) {
         compareConstants(name, shape.parts(), type);
       } else {
@@ -168,7 +175,7 @@ final class ReleasedShapes {
       List<String> now =
           Arrays.stream(type.getDeclaredFields())
               .filter(Field::isEnumConstant)
-              .map(it -> it.isAnnotationPresent(Since.class) ? "" : it.getName())
+              .map(it -> isLater(it, level) ? "" : it.getName())
               .toList();
       // Splitting drops the empty names of marked constants, but only from the end.
       if (!List.of(String.join(" ", now).split(" ", 0)).equals(released)) {
@@ -180,10 +187,7 @@ final class ReleasedShapes {
     private void compareCases(String name, List<String> released, List<Class<?>> cases) {
       List<String> was = released.stream().map(it -> it.replaceFirst(".*\\.", "")).toList();
       List<String> now =
-          cases.stream()
-              .filter(it -> !it.isAnnotationPresent(Since.class))
-              .map(Class::getSimpleName)
-              .toList();
+          cases.stream().filter(it -> !isLater(it, level)).map(Class::getSimpleName).toList();
       if (!now.equals(was)) {
         differences.add("%s had the cases %s, and has the unmarked %s".formatted(name, was, now));
         return;

@@ -15,6 +15,10 @@ class ReleasedShapesTest {
       "a.Call = a.Change | a.Get; a.Change = a.Put; a.Put(a.Pair pair, a.Mode mode); a.Get();"
           + " a.Pair(long high, long low); a.Mode = ON | OFF";
 
+  private static final String NEXT_RELEASE =
+      "a.Call = a.Put | a.Get | a.Swap; a.Put(a.Pair pair, a.Mode mode); a.Get(); a.Swap(int count);"
+          + " a.Pair(long high, long low); a.Mode = ON | OFF | AUTO";
+
   sealed interface Call {}
 
   sealed interface Change extends Call {}
@@ -37,7 +41,7 @@ class ReleasedShapesTest {
 
   @Test
   void aRenamedTypeAndMarkedAdditionsPass() {
-    assertThat(differences(RELEASE)).isEmpty();
+    assertThat(differences(4, RELEASE)).isEmpty();
   }
 
   @Test
@@ -60,10 +64,25 @@ class ReleasedShapesTest {
         "a.Get() > a.Get(); a.Gone(int count)"
       })
   void anyOtherChangeIsFound(String now, String was) {
-    assertThat(differences(RELEASE.replace(now, was))).isNotEmpty();
+    assertThat(differences(4, RELEASE.replace(now, was))).isNotEmpty();
   }
 
-  private static List<String> differences(String release) {
-    return new ReleasedShapes(List.of(release.split("; "))).differencesFrom(List.of(Call.class));
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '>',
+      value = {
+        "int count > long count",
+        "a.Get | a.Swap > a.Get",
+        "a.Get | a.Swap > a.Swap | a.Get",
+        "OFF | AUTO > OFF"
+      })
+  void aMarkExcusesNothingOnceItsLevelIsReleased(String now, String was) {
+    assertThat(differences(5, NEXT_RELEASE)).isEmpty();
+    assertThat(differences(5, NEXT_RELEASE.replace(now, was))).isNotEmpty();
+  }
+
+  private static List<String> differences(int level, String release) {
+    return new ReleasedShapes(level, List.of(release.split("; ")))
+        .differencesFrom(List.of(Call.class));
   }
 }

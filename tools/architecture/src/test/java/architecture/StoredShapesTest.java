@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * same ones. A fixture holds only some cases; this compares every one.
  */
 class StoredShapesTest {
-  private static final Collection<String> PRESENT = FormatsTest.presentShapes();
+  private static final Collection<String> PRESENT = ShapeList.nested();
 
   private static final List<String> RELEASES =
       List.of(

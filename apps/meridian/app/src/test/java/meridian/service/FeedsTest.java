@@ -236,7 +236,7 @@ class FeedsTest {
   @Test
   void aServiceRefusesWhatTheRulesOf040LackUntilItHasReplacedThem() throws Exception {
     try (var rig = new FeedRig(Embedded.start(folder, 4))) {
-      ReleasedSpaceTest.restoreNewest(rig.node, FeedRig.SPACE);
+      ReleasedSpaceTest.restoreLevel4(rig.node, FeedRig.SPACE);
       var upgraded = new CompletableFuture<String>();
       rig.serve(line ->
           Optional.of(line).filter(it -> it.contains("now runs")).ifPresent(upgraded::complete));

@@ -128,7 +128,7 @@ class PagesTest {
   void aCursorNamesItsMapOnlyOnceNoServiceOf040CanMeetIt(@TempDir Path folder) throws Exception {
     node.close();
     node = Embedded.start(folder, 4);
-    ReleasedSpaceTest.restoreNewest(node, SPACE);
+    ReleasedSpaceTest.restoreLevel4(node, SPACE);
     String reach = "/v1/reach?origin=free&page_size=100";
     JsonNode first = serve().get(reach);
     assertThat(first.path("next").asString()).doesNotContain("&map=");

@@ -50,7 +50,8 @@ class ReleasedSpaceTest {
   /** From 0.3.0, in tiers. */
   static final String TIERED_FIXTURE = "loaded-space-3.zip";
 
-  private static final String NEWEST_FIXTURE = "loaded-space-4.zip";
+  private static final String LEVEL_4_FIXTURE = "loaded-space-4.zip";
+  private static final String NEWEST_FIXTURE = "loaded-space-5.zip";
 
   private static final String SPACE = "meridian";
   private static final int SIDE = 45;
@@ -61,7 +62,7 @@ class ReleasedSpaceTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {FIXTURE, TIERED_FIXTURE, NEWEST_FIXTURE})
+  @ValueSource(strings = {FIXTURE, TIERED_FIXTURE, LEVEL_4_FIXTURE, NEWEST_FIXTURE})
   void answersAsTheReleaseDid(String name) throws Exception {
     Path zip = Path.of(getClass().getResource("/" + name).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
@@ -81,7 +82,7 @@ class ReleasedSpaceTest {
   @Test
   void thisReleasesRulesReplaceTheLastOnesWithoutAHold() throws Exception {
     try (Embedded node = Embedded.start()) {
-      restoreNewest(node, SPACE);
+      restoreLevel4(node, SPACE);
       SpaceInfo before = node.client().find(SPACE).orElseThrow();
       MeridianSpace.deploy(node.client(), before, MeridianSpace::rules);
       assertThat(node.client().find(SPACE).orElseThrow().revision())
@@ -92,7 +93,7 @@ class ReleasedSpaceTest {
   @Test
   void theCommandDiscardsNoRepairOfTheLastReleasesRules() throws Exception {
     try (Embedded node = Embedded.start(folder.resolve("node"), 4)) {
-      restoreNewest(node, SPACE);
+      restoreLevel4(node, SPACE);
       Space space = MeridianSpace.open(node.client(), node.client().find(SPACE).orElseThrow());
       space.write(new Change(1L << 39, new Edit.Lift(0, 0)));
       assertThat(space.freshVersion().parked()).isOne();
@@ -305,9 +306,9 @@ class ReleasedSpaceTest {
     }
   }
 
-  /** Gives a node a space that runs the rules of the last release. */
-  static void restoreNewest(Embedded node, String space) throws Exception {
-    Path zip = Path.of(ReleasedSpaceTest.class.getResource("/" + NEWEST_FIXTURE).toURI());
+  /** Gives a node a space that runs the rules of 0.4.0. */
+  static void restoreLevel4(Embedded node, String space) throws Exception {
+    Path zip = Path.of(ReleasedSpaceTest.class.getResource("/" + LEVEL_4_FIXTURE).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip)) {
       Restore.from(
           fixture.getPath("backup"), node.client(), Optional.of(space), OptionalInt.empty());

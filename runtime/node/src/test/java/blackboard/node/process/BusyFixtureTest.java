@@ -55,9 +55,14 @@ import org.junit.jupiter.params.provider.FieldSource;
  */
 @Timeout(120)
 class BusyFixtureTest {
-  /** By the format of their partitions: from 0.1.0 to 0.4.0. */
+  /** By the format of their partitions: from 0.1.0 to 0.5.0. */
   static final List<String> FIXTURES =
-      List.of("busy-node-1.zip", "busy-node-2.zip", "busy-node-3.zip", "busy-node-4.zip");
+      List.of(
+          "busy-node-1.zip",
+          "busy-node-2.zip",
+          "busy-node-3.zip",
+          "busy-node-4.zip",
+          "busy-node-5.zip");
 
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final int CHAINS = 8;
@@ -242,13 +247,7 @@ class BusyFixtureTest {
       Thread.sleep(SLEPT_MILLIS + 2000);
       backUpUnderChurn(embedded);
       writeWaitingRun(embedded);
-      // A traced space would keep every byte of what fills the log.
-      Space filler = embedded.deploy("filler", new Everything(), Deployment.withPartitions(1));
-      while (DamageTest.files(data, "checkpoint-").size() < 8) {
-        filler.write(new Grid(0, new int[50_000]));
-        filler.remove(Match.of(Grid.class).at(0L));
-      }
-      cluster.drop("filler");
+      Fixtures.fillLogUntilCheckpoints(embedded, data, 8);
       IntStream.rangeClosed(1, 5).forEach(step -> all.write(grid(step)));
       all.write(chains());
       Backup.save(cluster, "all", folder.resolve("all.backup"));

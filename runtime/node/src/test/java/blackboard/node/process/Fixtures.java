@@ -1,5 +1,9 @@
 package blackboard.node.process;
 
+import blackboard.client.Deployment;
+import blackboard.client.Match;
+import blackboard.client.Space;
+import blackboard.node.Embedded;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +24,16 @@ final class Fixtures {
         Files.copy(zip, file);
       }
     }
+  }
+
+  /** It uses a space of its own, since a traced one would keep every byte. */
+  static void fillLogUntilCheckpoints(Embedded embedded, Path data, int count) throws IOException {
+    Space filler = embedded.deploy("filler", new Everything(), Deployment.withPartitions(1));
+    while (DamageTest.files(data, "checkpoint-").size() < count) {
+      filler.write(new Everything.Grid(0, new int[50_000]));
+      filler.remove(Match.of(Everything.Grid.class).at(0L));
+    }
+    embedded.client().drop("filler");
   }
 
   /** Writes to the folder that {@code scripts/write-fixture.sh} names. */

@@ -1,0 +1,117 @@
+package meridian.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.client.Backup;
+import blackboard.client.Match;
+import blackboard.client.Restore;
+import blackboard.node.Embedded;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import meridian.graph.Graph;
+import meridian.index.MeridianSpace;
+import meridian.osm.MapText;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Every build must serve a map that 0.5.0 loaded and released again, with its doors, gates, street
+ * names, way ids, zone, expiring speeds and incidents.
+ */
+@Timeout(120)
+class FeedsFixtureTest {
+  private static final String FIXTURE = "fed-space-5.zip";
+  private static final String ROAD_WORKS = "[2,1,\"closed\"]";
+  private static final String LASTING_SPEED = "[1,2,40030]";
+
+  @TempDir Path folder;
+
+  /** Deadlines follow the wall clock, so only the state after them is the same on every date. */
+  @Test
+  void itsFeedsGoOn() throws Exception {
+    Path zip = Path.of(getClass().getResource("/" + FIXTURE).toURI());
+    try (FileSystem fixture = FileSystems.newFileSystem(zip);
+        var rig = new FeedRig(Embedded.start())) {
+      Restore.from(
+          fixture.getPath("backup"), rig.node.client(), Optional.empty(), OptionalInt.empty());
+      rig.serve(_ -> {});
+      passAllDeadlines(rig);
+      assertThat(answers(rig)).isEqualTo(Files.readAllLines(fixture.getPath("answers")));
+
+      rig.ok("POST /v1/speeds?observed_at=1577836799", "1,2,99");
+      rig.ok("POST /v1/speeds?by=way", "20,backward,10");
+      rig.loader(12, _ -> {}).load(town(), List.of(), true);
+      assertThat(rig.changes())
+          .containsExactlyInAnyOrder(LASTING_SPEED, ROAD_WORKS, "[3,2,40030]", "[4,3,40030]");
+      rig.ok("DELETE /v1/incidents/works", "");
+      assertThat(rig.changes()).hasSize(3).doesNotContain(ROAD_WORKS);
+    }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "fixture.folder", matches = ".+")
+  void write() throws Exception {
+    Path zip = Path.of(System.getProperty("fixture.folder"), FIXTURE);
+    try (FileSystem fixture = FileSystems.newFileSystem(zip, Map.of("create", "true"));
+        var rig = new FeedRig(Embedded.start())) {
+      rig.loader(12, _ -> {}).load(town(), List.of(), false);
+      rig.serve(_ -> {});
+      rig.ok("POST /v1/speeds?observed_at=1577836800", "1,2,10");
+      rig.ok("PUT /v1/incidents/works", "{\"edges\":[[2,1]]}");
+      rig.loader(12, _ -> {}).load(town(), List.of(), true);
+      rig.ok("POST /v1/speeds?by=way&ttl=300", "20,forward,10");
+      rig.ok("PUT /v1/incidents/crash", "{\"edges\":[[2,1],[2,5]],\"ttl\":300}");
+      Backup.save(rig.node.client(), FeedRig.SPACE, folder.resolve("backup"));
+      Files.copy(folder.resolve("backup"), fixture.getPath("backup"));
+
+      assertThat(rig.changes()).hasSize(5);
+      assertThat(MeridianSpace.hasDoors(rig.space().spec())).isTrue();
+      assertThat(rig.space().count(Match.of("Gate"))).isPositive();
+      passAllDeadlines(rig);
+      Files.write(fixture.getPath("answers"), answers(rig));
+    }
+  }
+
+  private static void passAllDeadlines(FeedRig rig) {
+    rig.node.advance(Duration.ofDays(3650));
+    assertThat(rig.changes()).containsExactlyInAnyOrder(LASTING_SPEED, ROAD_WORKS);
+    assertThat(rig.incidents()).containsExactly("works");
+  }
+
+  private static List<String> answers(FeedRig rig) {
+    return Stream.of(
+            "/v1/table?from=1,2,3,4,5,6,7&to=1,2,3,4,5,6,7",
+            "/v1/route?from=1&to=5&path=true",
+            "/v1/route?from=1&to=7&path=true",
+            "/route/v1/driving/0.0015,0;0.0035,0?steps=true")
+        .map(target -> rig.ok("GET " + target, "").toString().replaceAll("\"run\":\\d+", ""))
+        .toList();
+  }
+
+  private Graph town() {
+    var map = new MapText();
+    IntStream.rangeClosed(1, 4).forEach(id -> map.node(id, id, 0, ""));
+    return map.node(5, 2, 1, "")
+        .node(6, 5, 0, "")
+        .node(7, 6, 0, "")
+        .way(10, "highway=primary,name=Westgate", 1, 2)
+        .way(20, "highway=primary,name=Eastgate", 2, 3, 4)
+        .way(30, "highway=primary,oneway=yes", 4, 5)
+        .way(40, "highway=primary", 5, 2)
+        .way(50, "highway=residential,access=destination", 4, 6)
+        .way(60, "highway=primary", 6, 7)
+        .restriction("restriction=no_left_turn", "from:w10 via:n2 to:w40")
+        .read(folder);
+  }
+}
