@@ -124,3 +124,8 @@ With 40 more services, seven for each region, and 14 drivers, 95 machines carrie
 ## Not done
 
 Four times the machines were not compared again. A cold cluster was not given its full load at once, and no map was released at this size.
+
+## The fourth run: the release
+
+The questions: does the release, unpatched and on a new graph, keep the limits? Were the drivers' own tunnels in the lookups' tail, as the last run suggested? Six drivers in place of three should show that.
+And does ten times the load stay exact for ten minutes through a death, which no run has checked?
