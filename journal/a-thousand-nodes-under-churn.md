@@ -99,3 +99,14 @@ Two cuts were not tried. Links that carry only the map's calls beat every 50 ms,
 ## The third run on machines
 
 The question: are the slow ordinary runs the protocol's, or those of machines that are half busy before any work? Twice as many machines tell those apart. The repeated handover has also not run on machines, and no run of this release has lasted ten minutes.
+
+4b6fc1ee, with the same patch, ran on sixty machines of 8 cores for 600 s, on a new graph of the same size. In eight rounds, 24 nodes were killed, 40 joined and 24 were drained. No request failed, and 120 checked answers were exact.
+
+| ms | p50 | p99 | p99.9 | Worst |
+|---|--:|--:|--:|--:|
+| Freshness | 451 | **770** | 1,098 | 1,499 |
+| Acknowledgements | 28 | 138 | 270 | 627 |
+| Pair lookups | 2.5 | 31 | 68 | 138 |
+
+**Freshness keeps its limit, so it was mostly the machines.** The median one was a third busy, a usual run took 250 to 280 ms, and 8 of the 600 seconds had a p99 over 1 s. This says nothing of thirty machines, which were not tried again.
+Acknowledgements and lookups missed the main job's limits. The worst node's machine lost 42 to 50% of its time to its host. The one service's lost up to 26%, and its two worst minutes were those of the lookups too.
