@@ -57,7 +57,7 @@ and the kernel killed an old node. The answers stayed exact.
 
 An earlier run had shown lookups of 67 ms in its worst second, on a busy machine where the service had no cores of
 its own. It answers from its mirror, so once it has them a resize does not reach it;
-[performance.md](../docs/performance.md#changing-size) has the figures. These are all the runs with four kills, in
+[performance.md](figures-before-0.5.0.md#changing-size) has the figures. These are all the runs with four kills, in
 order. Each figure is the worst p99 of any 10 s, and each run checked 204 answers and found none wrong.
 
 | Run | Lookups in the 20 s before | During | After | Freshness | |

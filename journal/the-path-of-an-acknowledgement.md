@@ -49,4 +49,4 @@ In a second trace at 130,000, serving to commit took 2.5, 8.7 and 20 ms on the t
 **4. The client waited as if for many nodes.** It held calls for up to 10 ms so that they would share packets, and the longer they took, the more were open and the
 longer it held them. The limit is now two thirds of a millisecond for each node, so 2 ms for three and as before from 15. This was not measured by itself.
 
-[performance.md](../docs/performance.md#the-main-job) has the result.
+[performance.md](figures-before-0.5.0.md#the-main-job) has the result.

@@ -31,7 +31,7 @@ import org.HdrHistogram.Histogram;
 
 /**
  * Measures the index alone, on one thread with no cluster: its size, the work of the main job's
- * traffic, and the time of its lookups. docs/performance.md has the command.
+ * traffic, and the time of its lookups. docs/internals/benchmarks.md has the command.
  */
 final class Survey extends Interpreter {
   private static final int LEVELS = 16;
