@@ -17,7 +17,7 @@ Meridian's real graph is to take 40,000 updates and 50,000 lookups a second for 
 
 This is one run, on 3e9621ef, of `generated:2000000000:46`: 701,460,705 vertices and 1,992,697,182 edges. Forty-eight nodes of 4 cores held 256 partitions. Sixteen machines of 8 cores
 loaded a part each, and then served a region each. Three drivers sent each lookup to its region's service, and the traffic to any. All were virtual, with TLS,
-and other clusters ran on the same farm. The [manual](../docs/performance.md) has the commands.
+and other clusters ran on the same farm. The [manual](../docs/internals/main-job.md#two-billion-edges) has the commands.
 
 | Milliseconds | Count | p50 | p99 | p99.9 | Worst |
 |---|--:|--:|--:|--:|--:|
