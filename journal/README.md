@@ -23,6 +23,9 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [No record outlives the program that made it](records-made-from-text.md)
 - [Timers at an instant](timers-at-an-instant.md)
 - [A deploy without a hold](a-deploy-without-a-hold.md)
+- [Secondary indexes](secondary-indexes.md)
+- [Nested records gain fields](nested-records-grow.md)
+- [Seeing why a rule failed](debugging-rules.md)
 
 ## Partitions
 
@@ -71,6 +74,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [What a start may trust after a failed sync](after-a-failed-sync.md)
 - [An unfit node is a dead node](an-unfit-node-is-dead.md)
 - [Proving that a folder is the latest](proving-a-clean-stop.md)
+- [When most of a group's disks are emptied](emptied-disks.md)
 - [Five replicas from 50 hosts on](five-replicas-by-default.md)
 - [The fault table, and the cures that failed and worked](the-fault-table.md)
 
@@ -103,6 +107,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [What broke on thirty machines, and why Meridian gained nothing from 64](thirty-machines.md)
 - [Meridian on 4, 16 and 64 machines: twice a step, not three times](meridian-on-many-machines.md)
 - [Fewer packets for small machines](small-machines.md)
+- [Four times the machines](four-times-the-machines.md)
 - [Doors that take all traffic](doors.md)
 - [Rolling upgrades from a release that knows nothing of them](rolling-upgrades.md)
 - [Status names bad links and stalled runs](status-tells-the-truth.md)
@@ -127,6 +132,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Calls that arrive late](calls-that-arrive-late.md)
 - [Storing a keyed write's plan](storing-a-writes-plan.md)
 - [Leases that keep the order at a key](leases-in-order.md)
+- [Retries of leased tuples](retries-of-leases.md)
 - [A topic becomes tuples exactly once](topic-to-tuples.md)
 - [A bag becomes a topic exactly once](bag-to-topic.md)
 - [Following a topic without going back](following-a-topic.md)
@@ -142,6 +148,9 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Zones behind zones](zones-behind-zones.md)
 - [Phases by area](phases-by-area.md)
 - [Releasing a map without a pause](releasing-a-map.md)
+- [A switch through gates](a-switch-through-gates.md)
+- [A paced upload](a-paced-upload.md)
+- [An index that cannot be trusted](an-index-that-cannot-be-trusted.md)
 - [One reading of an edge, and leftovers that outlive their loader](one-reading-of-an-edge.md)
 - [Loading a graph that nobody holds](loading-in-regions.md)
 - [Two billion edges](two-billion-edges.md)
@@ -183,6 +192,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [The baseline](baseline.md)
 - [How the main job is measured](measuring-the-main-job.md)
 - [The figures of 0.3.0, beside those of 0.2.0](figures-of-0.3.0.md)
+- [The figures before the release of 0.5.0](figures-before-0.5.0.md)
 - [A generated country that does not flatter the index](generated-roads.md)
 - [A cheaper driver](a-cheaper-driver.md)
 
@@ -211,3 +221,4 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A tree that shows the system](a-tree-that-shows-the-system.md)
 - [Splitting the flat packages](splitting-the-packages.md)
 - [Keeping the tools out of the product](tools-apart.md)
+- [The manual](the-manual.md)
