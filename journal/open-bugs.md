@@ -1,6 +1,6 @@
 # Open bugs and untried leads
 
-The README's [known issues](../docs/known-issues.md) say what a user sees. This has what it takes to mend them. All were found by models that had not
+The [known issues](../docs/known-issues.md) say what a user sees. This has what it takes to mend them. All were found by models that had not
 written the code, or by a fix's author in what it left. [The caveats](caveats.md) and [the stalls around faults](stalls-around-faults.md) have their own lists.
 
 ## With a script
@@ -20,11 +20,12 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | Bug | Cause, and an idea |
 |---|---|
 | Keyed calls need the control group | [For 16 minutes after a deploy that holds the space](bugs/jar-from-one-node.md), if the key's home is lost too. |
-| A majority of emptied disks goes unnoticed | This is outside the guarantees. The group goes on from the remaining voter, which may lack commits, and begins no era. A vote could say that its log is empty, and a candidate could then wait for `--accept-data-loss`. But a voter that never got its first entries looks the same, so the log would also have to record who has held any. |
+| A majority of emptied disks can still go unnoticed | This is outside the guarantees, and [four cases remain](emptied-disks.md#what-remains). |
+| A damaged map can be served, or a sound one refused | [Both need what 0.4.0 did or stored](an-index-that-cannot-be-trusted.md), or a task that fails just at a switch. |
+| A Java query refuses another revision's records | `LookAlikes.convert` needs identical records. |
 | Finalizing makes updates 1.3 s stale | [The new rules probably start cold](a-deploy-without-a-hold.md#result). |
 | A node that loses 25% of its packets stalls runs for up to 2.9 s | [Its verdict takes over 2 s](the-fault-table.md#what-worked). |
-| A partial cut during a change of replicas | Seed 150005112 at 9a187c8d. A group with four voters elects nobody while links are cut. Not traced. |
-| A cut link beside a slow disk | Seed 150016614 at 9a187c8d. A run takes over 5 s. Not traced. The other 19,998 seeds from 150000000 passed. |
+| Four voters that a cut splits in halves | [Consensus takes no detour](bugs/even-voters-split-by-cut.md). |
 | A regrouping lacks room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
 
 ## Where the manual promises less than 0.3.0's, with no proof that it must
@@ -56,7 +57,9 @@ In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earl
 | Lasting faults | The rule that a run ends within 5 s leaves out slow disks, and bad links in large clusters, since it failed there. Ten minutes of overload have not been tried for false verdicts; 400 s gave none. |
 | Upgrades | A new control leader ignores a hung 0.4.0 node's report, so during a roll moves to that node wait. One stall of 5.6 s in a roll was not explained. |
 | Large clusters | Standby links may prolong an overload of more than 80 nodes: a trial of 84 on a few cores collapsed, with no older build beside it. A dark machine has not been tried under the slower beats. |
-| Data versions | An accepted loss of the deploy of Meridian's new rules seems to get round `Rules.dataVersion`. |
+| Other histories | A draft whose extra random draws dealt the simulator's seeds anew failed twice, and neither failure was traced or mended. Beside a low disk and a narrow link, the full node did not withdraw, and a write was refused. `LostMachineTest` took 934 ms against its bound of 775. |
+| Removals | Once, on an overloaded machine, `cluster remove --accept-data-loss` freed a partition, and then failed with "not a member". |
+| Releases | Nobody has tried a full space at the switch, or the old map's deletion under load. |
 | Kafka | One restart of a connector after SIGTERM stalled for 17 s. |
 | Tables | Nobody has tried slow or vanishing readers of a streamed table under heavy traffic. The indexes of segments and the kept lengths are not counted in `--cache-mib`. |
 | Takes | `Sifting` ignores earmarks. A backup may revive a late return that waits behind a removal. |
@@ -66,7 +69,6 @@ In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earl
 | Test | What a second reader found loose |
 |---|---|
 | `OverloadTest` | [Slightly, with reason](tests-that-pass-every-time.md#two-tests-that-leaned-on-one-history). |
-| `CreationTest` | It stores no tuples, so nothing checks that two emptied nodes get the third's. |
 | `LostMachineTest` | Its seeds all have quick links. Its bound over a calm run should also meet slow ones. |
 | `MergesAcrossUpgradesTest` | Nothing asserts that some read saw the middle of a deploy. |
 | The simulator's excuses | `Supplied.mayPark`, and an `EXPIRED` that comes too soon. `SerialReplay` trusts any late return that is called void. |

@@ -142,3 +142,26 @@ And does ten times the load stay exact for ten minutes through a death, which no
 By the second run's table, that alone would explain the lookups' tail, so the question of the drivers stays open. The limits hold with room to spare on such hosts, and just fail on worse ones.
 
 The load took 354 s, and the services were warm after 46 to 82 s. Together they used 17.5 cores. The worst freshness was 1,073 ms after the death, and 1,286 after the join.
+
+### Ten times the load, for ten minutes
+
+The same build and graph were loaded anew on the 39 nodes. Twenty regions had three services each, which makes 99 machines, and there were 24 drivers. One node's machine was destroyed at 210 s, and another joined at 410.
+
+They carried 400,000 updates and 500,000 lookups a second for 600 s, and no request failed. CHECKED **Every p99 missed its limit.**
+
+| ms | Limit | p50 | p99 | p99.9 | Worst |
+|---|--:|--:|--:|--:|--:|
+| freshness | 1,000 | 1,786 | 3,031 | 3,801 | 4,358 |
+| acknowledgements | 100 | 39 | 195 | 733 | 2,703 |
+| from origins | 20 | 4.1 | 42 | 537 | 6,292 |
+| pairs | 20 | 4.4 | 44 | 506 | 5,079 |
+
+- More regions and more drivers together cut the lookups' median to a third, and halved their p99. Every service's p99 was 34 ms or more, so no single slow machine set it.
+- Freshness was worse than in the run of 60 s. Nodes were about 35% busy and services 42%. But one node's machine lost 36% of its time over the whole run, and each stage waits for its slowest leader. This build printed no stages, so that is a guess.
+- A tier for each top level would need eleven tiers, and a space can have eight. By the third run's stages, the best eight would shorten the slowest tier from 275 to 193 ms, which cannot bring 2 or 3 s under 1 s. It was not built.
+
+So ten times the load needs a shorter chain, and stages that do not wait for a slow machine. More machines would not help.
+
+## Not done
+
+No map was released at this size, and it was not given its full load cold. [Four times the machines](four-times-the-machines.md) has smaller cold clusters.
