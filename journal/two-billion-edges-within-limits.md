@@ -147,7 +147,7 @@ The load took 354 s, and the services were warm after 46 to 82 s. Together they 
 
 The same build and graph were loaded anew on the 39 nodes. Twenty regions had three services each, which makes 99 machines, and there were 24 drivers. One node's machine was destroyed at 210 s, and another joined at 410.
 
-They carried 400,000 updates and 500,000 lookups a second for 600 s, and no request failed. CHECKED **Every p99 missed its limit.**
+They carried 400,000 updates and 500,000 lookups a second for 600 s, and no request failed. All 1,719 checked answers were exact, 91 of them across the country. **Every p99 missed its limit.**
 
 | ms | Limit | p50 | p99 | p99.9 | Worst |
 |---|--:|--:|--:|--:|--:|
@@ -160,7 +160,7 @@ They carried 400,000 updates and 500,000 lookups a second for 600 s, and no requ
 - Freshness was worse than in the run of 60 s. Nodes were about 35% busy and services 42%. But one node's machine lost 36% of its time over the whole run, and each stage waits for its slowest leader. This build printed no stages, so that is a guess.
 - A tier for each top level would need eleven tiers, and a space can have eight. By the third run's stages, the best eight would shorten the slowest tier from 275 to 193 ms, which cannot bring 2 or 3 s under 1 s. It was not built.
 
-So ten times the load needs a shorter chain, and stages that do not wait for a slow machine. More machines would not help.
+So ten times the load needs a shorter chain, and stages that do not wait for a slow machine. With the machines over half idle, more of them are unlikely to help.
 
 ## Not done
 
