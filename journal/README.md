@@ -84,6 +84,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [One gate on growth, and a bound on what tasks hold](one-gate-on-growth.md)
 - [Bounding what readers take](bounding-readers.md)
 - [Room before a reply](room-before-a-reply.md)
+- [The last check of 0.5.0](last-check-of-0.5.md)
 - [The last check of 0.4.0](last-check-of-0.4.md)
 - [The fixes of 0.4.0, one line each](fixes-of-0.4.0.md)
 - [Open bugs and untried leads](open-bugs.md)
@@ -193,6 +194,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [How the main job is measured](measuring-the-main-job.md)
 - [The figures of 0.3.0, beside those of 0.2.0](figures-of-0.3.0.md)
 - [The figures before the release of 0.5.0](figures-before-0.5.0.md)
+- [Figures of 0.5.0](figures-of-0.5.0.md)
 - [A generated country that does not flatter the index](generated-roads.md)
 - [A cheaper driver](a-cheaper-driver.md)
 
