@@ -26,6 +26,9 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | Finalizing makes updates 1.3 s stale | [The new rules probably start cold](a-deploy-without-a-hold.md#result). |
 | A node that loses 25% of its packets stalls runs for up to 2.9 s | [Its verdict takes over 2 s](the-fault-table.md#what-worked). |
 | Four voters that a cut splits in halves | [Consensus takes no detour](bugs/even-voters-split-by-cut.md). |
+| Seeds 500009542 and 500022401 | [A follower that misses a death, and a late return](last-check-of-0.5.md#the-simulator). Neither is traced. |
+| Small nodes with 1,000 partitions each give each other up | Three of six runs hung, and none of three on 0.4.0, so it may be new. Not traced. |
+| Slower than before | [`short-hot`, a node's return at 150,000 updates a second, and perhaps single calls](figures-of-0.5.0.md). Not traced. |
 | A regrouping lacks room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
 
 ## Where the manual promises less than 0.3.0's, with no proof that it must
