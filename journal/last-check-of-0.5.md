@@ -81,6 +81,106 @@ These runs had six workloads on eight cores, and only partial cuts:
 
 The last column may mean that this release warms up more slowly on starved cores. These are single runs beside other work, and that was not traced.
 
+## The scripts of earlier bugs
+
+There are 249 scripts: 182 of 0.3.0's bugs, 21 of 0.4.0's, 26 of 0.2.0's faults and maps, and 20 of this release's own finds. They ran about ten at once on five to seven cores' worth of time, mostly at a load of 80 to 170.
+
+| Commit | Ran | Held at the first try |
+|---|--:|--:|
+| 48f6687b, a rehearsal | 249 | 241 |
+| 2055ea1d, the final code | 226 | 220 |
+
+These are all that did not hold at the first try. No controls ran.
+
+| Script | 48f6687b | 2055ea1d | Why |
+|---|---|---|---|
+| `many-partitions` | Failed 3 of 6 | Held | **Open, and perhaps worse than in 0.4.0,** which held 3 of 3 beside it. Three small nodes with 3,000 partitions gave each other up, and had not finished after 80 s. One failure had four cores to itself, but a heap histogram was taken during it. In two of the passes the write got 503. The cause is untraced. |
+| `known-C5` | Failed | Failed, then held | Tasks were left after 80 s, and no node ended. In the rehearsal a node waited for a processor 93% of the time. A second run on the final code had four cores to itself. |
+| `cut-service-writes-lost-map` | Held | Failed | It listed 43 of 50 closures. The script reads only the first page, and a page ends after 250 ms. A copy that follows `next` held 5 of 5. In the fifth the service was slowed on purpose: the first page had one row, and all pages had 50. That is the likely cause, but the failed run did not record `next`. |
+| `take-after-hang-up` | Failed | Failed | One tuple was gone each time. The script races: on starved cores a node can answer the first takes before SIGSTOP stops it. A copy that looks failed twice, and both times exactly the missing tuples lay unread in their takers' sockets before the close. On 48f6687b, 94 rounds with shorter pauses that waited for the stop lost none. A copy that waits for the stop held on the final code. |
+| `kafka-in-shared-group-splits` | Held | Failed, then failed, then held | Each run printed the right refusal and the same counts, but in two the reader ended after the script's 30 s. The third had idle cores, and took 26 s in all. |
+| `parking-fills-heap` | Failed, then held | Held | It had parked 1.41 of 1.76 million tasks when its time ended, at a load of 156. Side by side, that phase took 66 s, and 57 s on 0.4.0. |
+| `reset-comes-back` | Held | Could not tell, then held | The loader gave up on a node that had only just been started, before the test began. |
+| `drain-cancel` | Could not tell | Could not tell, then held | In the rehearsal the drain ended before the cancel arrived. |
+| `old-closure-stays` | Could not tell | Replaced | It goes straight from 0.2.0, and the upgrade steps now say that 0.4.0 must open such a space first. Copies that do so, with and without finalizing, held on both commits. Their first try on the final code could not tell, since 0.4.0's service did not get ready in time. |
+| `known-H3` | Failed | Did not run | It is the known issue `full-run-refuses-takes`. |
+| `page-expires-in-restart` | Failed | Did not run | It is a known issue. |
+
+Two passes of the rehearsal prove little: `many-leases` stopped at 920,000 leases without a refusal, and `list-while-parked` parked no task.
+
+These 23 ran to their end only in the rehearsal: `stress/many-watches`, `operator/retry-all-kills`, `runs/new-merge-kills-nodes`, `stress/query-hot-key`, `stress/known-C4`, `stress/list-parked`, `stress/kept-jars`, `meridian/regional-lookup-500`, `meridian/table-kills-service`, `meridian/origins-kill-service`, `stress/known-C2`, `stress/known-H3`, `stress/known-H2`, `history/page-expires-in-restart`, `operator/autoscale-orders`, `meridian/replicas-ignored`, `meridian/reach-pages-mix`, `exhaustion/forgotten-watch`, `exhaustion/full-disk`, `exhaustion/meridian-dead-service`, `exhaustion/meridian-new-edges`, `exhaustion/runaway`, `meridian/old-closure-stays`.
+
+Two ran on neither commit: 0.2.0's `programs/run.sh`, which prints measurements and no verdict, and `lost-deploy-changed-key`, which is a test for the simulator.
+
+## The fault table
+
+All 57 rows ran once on 2055ea1d, as two clusters side by side on six cores, which were nearly always busy. **0 of 10,502 checked answers were wrong;** the last three rows check none.
+The cluster became healthy by itself after each row but `reboot-all-but-one`, which needs an operator. Stalls are in seconds.
+
+- `deaf` (2.7 s) missed the goal of 2 s, and `clean-reboot-beside-dead` (8.9 s) that of 5 s. Both are worse than in earlier runs, and neither was traced or repeated.
+- `calm` and `disk-low-follower` were each cluster's first row. Both stalled for 2.6 s and had rows refused with 429. They were already slow in the seconds before the fault, while both clusters were cold.
+- The other long stalls are those of a lost majority, the only service's restart and an overload.
+
+| Row | Freshness | Acknowledgements | Lookups | Failed rows | Failed lookups |
+|---|--:|--:|--:|--:|--:|
+| `calm` | 2.6 | 1.6 | 0.7 | 3,600 | 28 |
+| `kill-leader` | 0.6 | 0.2 | 0.1 | 0 | 0 |
+| `kill-follower` | 0.7 | 0.2 | 0.1 | 0 | 0 |
+| `stop-leader` | 0.7 | 0.4 | 0.2 | 0 | 0 |
+| `stop-follower` | 0.4 | 0.1 | 0.1 | 0 | 0 |
+| `flap` | 1.4 | 0.4 | 0.1 | 0 | 0 |
+| `zone-cut` | 1.9 | 1.7 | 0.1 | 0 | 0 |
+| `zone-reboot` | 1.5 | 0.4 | 0.1 | 0 | 0 |
+| `zone-lost` | 1.6 | 1.3 | 0.1 | 0 | 0 |
+| `two-lost` | 18.6 | 16.8 | 0.1 | 0 | 0 |
+| `crash-beside-dead` | 55.6 | 50.8 | 0.1 | 9,000 | 0 |
+| `clean-reboot-beside-dead` | 8.9 | 4.1 | 0.1 | 0 | 0 |
+| `reboot-all-but-one` | 50.1 | 44.8 | 0.1 | 9,000 | 0 |
+| `small-heap` | 1.5 | 0.9 | 0.1 | 0 | 0 |
+| `sync-hangs-leader` | 0.5 | 0.1 | 0.1 | 0 | 0 |
+| `sync-hangs-follower` | 0.4 | 0.1 | 0.1 | 0 | 0 |
+| `disk-hangs-leader` | 0.4 | 0.1 | 0.1 | 0 | 0 |
+| `disk-hangs-follower` | 0.3 | 0.1 | 0.1 | 0 | 0 |
+| `disk-hangs-long-leader` | 0.6 | 0.1 | 0.1 | 0 | 0 |
+| `disk-hangs-long-follower` | 0.3 | 0.1 | 0.1 | 0 | 0 |
+| `disk-slow-leader` | 0.4 | 0.2 | 0.1 | 0 | 0 |
+| `disk-slow-follower` | 0.3 | 0.1 | 0.1 | 0 | 0 |
+| `disk-stutters-leader` | 0.3 | 0.1 | 0.1 | 0 | 0 |
+| `disk-stutters-follower` | 0.3 | 0.1 | 0.1 | 0 | 0 |
+| `disk-errors-leader` | 0.4 | 0.2 | 0.1 | 0 | 0 |
+| `disk-errors-follower` | 0.4 | 0.2 | 0.1 | 0 | 0 |
+| `disk-full-leader` | 0.6 | 0.3 | 0.1 | 0 | 0 |
+| `disk-full-follower` | 1.2 | 0.5 | 0.1 | 0 | 0 |
+| `disk-low-leader` | 0.9 | 0.4 | 0.2 | 0 | 0 |
+| `disk-low-follower` | 2.6 | 1.7 | 0.9 | 5,490 | 53 |
+| `disk-stays-full` | 0.7 | 0.3 | 0.1 | 0 | 0 |
+| `disk-full-then-killed` | 0.8 | 0.4 | 0.1 | 0 | 0 |
+| `hung-then-dead` | 0.8 | 0.3 | 0.1 | 0 | 0 |
+| `deaf` | 2.7 | 1.0 | 0.1 | 0 | 0 |
+| `mute` | 0.7 | 0.6 | 0.1 | 0 | 0 |
+| `cut-two-zones` | 0.6 | 0.3 | 0.1 | 0 | 0 |
+| `cut-all-but-one` | 0.9 | 0.7 | 0.1 | 0 | 0 |
+| `cut-service` | 0.7 | 0.6 | 0.1 | 0 | 0 |
+| `cut-islands` | 1.5 | 0.1 | 0.1 | 0 | 0 |
+| `loss-one` | 1.0 | 0.3 | 0.1 | 0 | 0 |
+| `loss-one-heavy` | 1.5 | 1.0 | 0.1 | 0 | 0 |
+| `loss-all` | 1.2 | 0.3 | 0.1 | 0 | 0 |
+| `large-packets-node` | 1.3 | 1.2 | 0.1 | 0 | 0 |
+| `large-packets-link` | 1.0 | 0.1 | 0.1 | 0 | 0 |
+| `large-packets-service` | 0.3 | 0.1 | 0.1 | 0 | 0 |
+| `hung-beside-cut` | 2.0 | 1.8 | 0.1 | 0 | 0 |
+| `service-restart` | 8.7 | 8.6 | 7.8 | 9,540 | 14,171 |
+| `rolling-restart` | 1.4 | 0.3 | 0.1 | 0 | 0 |
+| `grow-and-drain` | 1.4 | 0.3 | 0.1 | 0 | 0 |
+| `release` | 1.5 | 0.5 | 0.1 | 0 | 0 |
+| `release-and-kill` | 1.2 | 0.5 | 0.1 | 0 | 0 |
+| `release-and-cut` | 0.9 | 0.3 | 0.1 | 0 | 0 |
+| `release-and-two-lost` | 37.0 | 36.2 | 0.3 | 8,400 | 0 |
+| `release-and-stop` | 1.1 | 0.4 | 0.3 | 0 | 0 |
+| `overload-5x` | 1.8 | 1.4 | 0.6 | 2,490 | 1,278 |
+| `overload-30x` | 7.4 | 4.5 | 1.9 | 11,790 | 6,864 |
+| `dump` | 0.5 | 0.2 | 0.1 | 0 | 0 |
+
 ## Earlier releases' data
 
 **On 2055ea1d, the folders, backups and Meridian spaces of all four earlier releases open whole.** No comparison failed.
