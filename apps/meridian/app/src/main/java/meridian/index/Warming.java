@@ -63,6 +63,8 @@ final class Warming {
   }
 
   void run() {
+    // Every lookup asks this first, and so needs the rows that it reads.
+    var _ = start(Tables::mayHaveLostData).join();
     Optional<Directory> directory =
         start(tables -> Optional.ofNullable(tables.directory(catalog))).join();
     int[] allPages = IntStream.range(0, catalog.firstIds().length).toArray();
