@@ -1,13 +1,16 @@
-"""A release's commands, and the way to get 0.4.0 from this repository's history."""
+"""A release's commands, and the way to get earlier ones from this repository's history."""
 
 import os
 import shutil
 import subprocess
+import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
 HOME = Path(__file__).resolve().parents[2]
-COMMIT_OF_0_4 = "26755374"
+COMMITS = {"0.4.0": "26755374", "0.5.0": "5fdb6f22"}
+PATIENCE_SECONDS = 600
 
 
 class Broken(Exception):
@@ -17,6 +20,13 @@ class Broken(Exception):
 def require(holds: object, otherwise: str) -> None:
     if not holds:
         raise Broken(otherwise)
+
+
+def wait_for(goal: str, is_reached: Callable[[], object]) -> None:
+    end = time.monotonic() + PATIENCE_SECONDS
+    while not is_reached():
+        require(time.monotonic() < end, f"gave up waiting for {goal}")
+        time.sleep(0.2)
 
 
 @dataclass(frozen=True)
@@ -48,14 +58,16 @@ class Release:
         return ["bash", "-c", find, str(self.folder), *flags, *map(str, words)]
 
 
-def check_out_0_4() -> Path | None:
+def check_out(version: str) -> Path | None:
     """Its launchers build it when they are first run. None if the history is not here."""
-    folder = HOME / "target" / "release-0.4.0"
+    folder = HOME / "target" / f"release-{version}"
     if not folder.exists():
-        archive = subprocess.run(["git", "archive", COMMIT_OF_0_4], cwd=HOME, capture_output=True)
+        archive = subprocess.run(
+            ["git", "archive", COMMITS[version]], cwd=HOME, capture_output=True
+        )
         if archive.returncode != 0:
             return None
-        unfinished = folder.with_name("release-unfinished")
+        unfinished = folder.with_name(f"unfinished-{version}")
         shutil.rmtree(unfinished, ignore_errors=True)
         unfinished.mkdir(parents=True)
         subprocess.run(["tar", "-x", "-C", unfinished], input=archive.stdout, check=True)

@@ -39,10 +39,6 @@ class Roads:
     def load(self, release: Release, *options: object) -> None:
         release.run("meridian", "load", "--cluster", self.cluster, *self.graph, *options)
 
-    def expect_refused_load(self, release: Release) -> None:
-        done = release.attempt("meridian", "load", "--cluster", self.cluster, "--replace")
-        require(done.returncode and "cluster finalize" in done.stderr, f"load: {done.stderr}")
-
     def serve(self, *releases: Release) -> None:
         """Replaces the services that are of another release, as a load balancer lets one do."""
         for place, release in enumerate(releases):

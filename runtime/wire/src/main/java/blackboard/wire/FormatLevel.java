@@ -1,7 +1,7 @@
 package blackboard.wire;
 
 /**
- * One number for all that processes send and store. A release reads two levels and writes its
+ * One number for all that processes send and store. A release reads several levels and writes its
  * cluster's, which rises only once every process reads the higher one. So a process that hears of
  * the rise late does no harm, and connections negotiate nothing.
  */
@@ -9,10 +9,13 @@ public record FormatLevel(int number) {
   /** The formats of 0.4.0. */
   public static final FormatLevel V4 = new FormatLevel(4);
 
+  /** The formats of 0.5.0. */
   public static final FormatLevel V5 = new FormatLevel(5);
 
+  public static final FormatLevel V6 = new FormatLevel(6);
+
   /** The highest that this build reads, at which a new cluster starts. */
-  public static final FormatLevel NEWEST = V5;
+  public static final FormatLevel NEWEST = V6;
 
   public boolean isAtLeast(FormatLevel other) {
     return number >= other.number;

@@ -6,43 +6,47 @@ import blackboard.core.store.Delta;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Input;
+import blackboard.wire.codec.Since;
 import java.lang.reflect.AnnotatedElement;
 import java.util.Set;
 
 /**
- * Fails a simulation in which anything is written that 0.4.0 could not read, until the operator
- * asks for the upgrade to be finalized.
+ * Fails a simulation in which anything is written above the cluster's first level, until the
+ * operator asks for the upgrade to be finalized.
  */
 final class LevelAudit {
   /** The kinds of rows that 0.4.0 keeps up in a partition's first tree. It would ignore others. */
-  private static final Set<Long> RELEASED_META_ROWS =
+  private static final Set<Long> META_ROWS_OF_4 =
       Set.of(0L, 1L, 2L, 4L, 5L, 9L, 16L, 24L, 32L, 33L, 34L, 35L, 39L, 40L, 41L, 42L, 43L, 56L);
 
+  /** Level 5 also has the entries of indexes, whose kinds are negative. */
+  private static final Set<Long> META_ROWS_ADDED_AT_5 = Set.of(64L, 65L, 80L, 81L, 96L);
+
   private final World world;
-  private boolean allowsNewForms;
+  private FormatLevel allowed;
 
   LevelAudit(World world, FormatLevel first) {
     this.world = world;
-    allowsNewForms = first.isAtLeast(FormatLevel.V5);
+    allowed = first;
     world.timeline().witnessNewForms(this::written);
   }
 
   void allowNewForms() {
-    allowsNewForms = true;
+    allowed = FormatLevel.NEWEST;
   }
 
   private void written(AnnotatedElement form) {
-    if (!allowsNewForms) {
+    if (form.getAnnotation(Since.class).value() > allowed.number()) {
       fail(form.toString());
     }
   }
 
   void proposed(Group group, byte[] entry) {
-    if (allowsNewForms || group.equals(Group.CONTROL)) {
+    if (allowed.isAtLeast(FormatLevel.NEWEST) || group.equals(Group.CONTROL)) {
       return;
     }
-    world.coverage().count("levels: an entry was held to 0.4.0's format");
-    if (entry[0] != FormatLevel.V4.number()) {
+    world.coverage().count("levels: an entry was held to " + allowed);
+    if (entry[0] < FormatLevel.V4.number() || entry[0] > allowed.number()) {
       fail("an entry of format " + entry[0]);
     }
     var in = new Input(entry);
@@ -50,10 +54,15 @@ final class LevelAudit {
     Delta.readAllButPatches(
         in,
         (tree, high, _, _, _) -> {
-          if (tree == Trees.META && !RELEASED_META_ROWS.contains(high)) {
+          if (tree == Trees.META && !isReleasedRow(high)) {
             fail("the row " + high + " of a partition's first tree");
           }
         });
+  }
+
+  private boolean isReleasedRow(long kind) {
+    return META_ROWS_OF_4.contains(kind)
+        || (allowed.isAtLeast(FormatLevel.V5) && (kind < 0 || META_ROWS_ADDED_AT_5.contains(kind)));
   }
 
   /** It fails in an event of its own, since a future or a task would swallow what is thrown. */

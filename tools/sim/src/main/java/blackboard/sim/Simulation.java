@@ -159,12 +159,18 @@ final class Simulation {
     World world = World.of(seed, log);
     // With dice of their own, the levels leave the rest of a seed's plan as it is.
     Dice levels = new Dice(~seed);
-    boolean upgrades = focus == Focus.LEVEL_4 || levels.chance(UPGRADING_SHARE);
-    Simulation simulation = draw(world, focus, upgrades ? FormatLevel.V4 : FormatLevel.NEWEST);
+    FormatLevel first = drawFirstLevel(focus, levels);
+    boolean upgrades = !first.isAtLeast(FormatLevel.NEWEST);
+    Simulation simulation = draw(world, focus, first);
     if (upgrades && focus != Focus.LEVEL_4 && levels.chance(FINALIZING_SHARE)) {
       simulation.finalizeAfterNanos = OptionalLong.of(levels.nextLong(simulation.plan.stormNanos));
     }
     return simulation;
+  }
+
+  private static FormatLevel drawFirstLevel(Focus focus, Dice levels) {
+    if (focus == Focus.LEVEL_4 || levels.chance(UPGRADING_SHARE)) return FormatLevel.V4;
+    return levels.chance(UPGRADING_SHARE) ? FormatLevel.V5 : FormatLevel.NEWEST;
   }
 
   private static Simulation draw(World world, Focus focus, FormatLevel first) {

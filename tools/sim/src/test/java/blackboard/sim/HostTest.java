@@ -2,6 +2,9 @@ package blackboard.sim;
 
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
+import static blackboard.wire.FormatLevel.NEWEST;
+import static blackboard.wire.FormatLevel.V4;
+import static blackboard.wire.FormatLevel.V5;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.core.host.GroupStatus;
@@ -49,10 +52,9 @@ class HostTest {
     new HostStorm(seed, _ -> {}).run();
   }
 
-  /** The frames that these tests make by hand announce no level. */
   @BeforeEach
-  void admitTheEarlierRelease() {
-    cluster.level = FormatLevel.V4;
+  void startAtTheLowestLevel() {
+    cluster.level = V4;
   }
 
   @Test
@@ -146,7 +148,7 @@ class HostTest {
     assertThat(cluster.call(3, group, 99, 5000)).isInstanceOf(Failed.class);
     assertThat(status(3).reason()).contains("restart node 1", "cluster remove");
     Envelope read = new Envelope.ToReplica(1, 7, group, ListMachine.encode(0));
-    assertThat(knock(restored, Codec.of(Envelope.class).encode(read)))
+    assertThat(knock(restored, opening(NEWEST), Codec.of(Envelope.class).encode(read)))
         .singleElement()
         .isInstanceOf(Envelope.Redirect.class);
 
@@ -158,12 +160,12 @@ class HostTest {
   void aRedirectSaysWhetherTheCallMayStillTakeEffect() {
     byte[] write =
         Codec.of(Envelope.class).encode(new Envelope.ToLeader(1, 7, group, ListMachine.encode(99)));
-    assertThat(knock(cluster.node(2), write))
+    assertThat(knock(cluster.node(2), opening(NEWEST), write))
         .containsExactly(new Envelope.Redirect(1, 1, "", false));
 
     cluster.node(2).kill();
     cluster.node(3).kill();
-    List<Object> heard = knock(cluster.node(1), write);
+    List<Object> heard = knock(cluster.node(1), opening(NEWEST), write);
     timeline.runFor(10 * SECONDS);
     assertThat(heard).singleElement().hasFieldOrPropertyWithValue("wasAdmitted", true);
   }
@@ -189,16 +191,16 @@ class HostTest {
   void badBytesCloseOnlyTheirConnection() {
     Envelope senseless = new Envelope.ToLeader(1, 7, group, new byte[1]);
     assertThat(knock(cluster.node(1), new byte[] {99, 1, 2})).containsExactly("closed");
-    assertThat(knock(cluster.node(1), Codec.of(Envelope.class).encode(senseless)))
+    assertThat(knock(cluster.node(1), opening(NEWEST), Codec.of(Envelope.class).encode(senseless)))
         .containsExactly("closed");
-    byte[] hello = hello(7, 4, 1, 5, "node4:1").frame();
+    byte[] hello = hello(7, 4, 1, NEWEST, "node4:1").frame();
     assertThat(knock(cluster.node(1), hello, new byte[] {9, 0, 0, 0, 1})).contains("closed");
     write(1);
   }
 
   @Test
   void aNodeOfAnotherClusterIsRefused() {
-    assertThat(knock(cluster.node(1), hello(8, 2, 1, 5, "far:1").frame()))
+    assertThat(knock(cluster.node(1), hello(8, 2, 1, NEWEST, "far:1").frame()))
         .contains(new Handshake.Refusal("the node at node1:1 belongs to another cluster"));
   }
 
@@ -206,7 +208,7 @@ class HostTest {
   void whatFollowsARefusedHelloIsNotTakenForAClientsCall() {
     byte[] call =
         Codec.of(Envelope.class).encode(new Envelope.ToLeader(1, 7, new Group(9, 9), new byte[1]));
-    assertThat(knock(cluster.node(1), hello(7, 2, 3, 5, "node2:1").frame(), call))
+    assertThat(knock(cluster.node(1), hello(7, 2, 3, NEWEST, "node2:1").frame(), call))
         .containsExactly(new Handshake.Refusal("the node at node1:1 is node 1"));
   }
 
@@ -215,23 +217,39 @@ class HostTest {
     byte[] write =
         Codec.of(Envelope.class).encode(new Envelope.ToLeader(1, 7, group, ListMachine.encode(99)));
     cluster.node(4).kill();
-    List<Object> oldClient = knock(cluster.node(2), write);
-    List<Object> oldNode = knock(cluster.node(2), hello(7, 4, 2, 5, "node4:1").frame());
+    cluster.level = V5;
+    List<Object> oldClient = knock(cluster.node(2), opening(V5), write);
+    List<Object> oldNode = knock(cluster.node(2), hello(7, 4, 2, V5, "node4:1").frame());
     assertThat(cluster.node(2).host.oldClients()).hasSize(1);
-    assertThat(oldNode).hasOnlyElementsOfType(Handshake.Beat.class);
+    assertThat(oldNode).hasOnlyElementsOfType(Handshake.Receipt.class);
 
-    cluster.level = FormatLevel.V5;
+    cluster.level = NEWEST;
     cluster.node(2).host.reviewPeers();
     timeline.runFor(100 * MILLIS);
 
-    String why = Speaks.refusal(FormatLevel.V4, FormatLevel.V5);
+    String why = Speaks.refusal(V5, NEWEST);
     assertThat(oldClient).endsWith("closed");
     assertThat(oldNode).endsWith("closed");
-    assertThat(knock(cluster.node(1), write)).containsExactly(new Envelope.Unread(1, false, why));
-    assertThat(knock(cluster.node(1), hello(7, 4, 1, 5, "node4:1").frame()))
+    assertThat(knock(cluster.node(1), opening(V5), write))
+        .containsExactly(new Envelope.Unread(1, false, why));
+    assertThat(knock(cluster.node(1), hello(7, 4, 1, V5, "node4:1").frame()))
         .containsExactly(new Handshake.Refusal(why));
     cluster.node(4).start();
     write(1);
+  }
+
+  @Test
+  void processesThatAnnounceNoLevelAreShutOutEvenAtTheirOwn() {
+    byte[] write =
+        Codec.of(Envelope.class).encode(new Envelope.ToLeader(1, 7, group, ListMachine.encode(99)));
+    cluster.level = V4;
+    cluster.node(4).kill();
+
+    assertThat(knock(cluster.node(1), write))
+        .containsExactly(new Envelope.Redirect(1, 0, Speaks.TOO_OLD, false));
+    assertThat(knock(cluster.node(1), hello(7, 4, 1, V4, "node4:1").frame()))
+        .containsExactly(new Handshake.Refusal(Speaks.TOO_OLD));
+    assertThat(cluster.history(group)).doesNotContain(99L);
   }
 
   private GroupStatus status(int node) {
@@ -258,10 +276,12 @@ class HostTest {
         new Network.Receiver() {
           @Override
           public void frame(Network.Connection from, ByteBuffer frame) {
-            heard.add(
+            Object said =
                 Handshake.isHandshake(frame)
                     ? Handshake.read(frame)
-                    : Codec.of(Envelope.class).decode(frame));
+                    : Codec.of(Envelope.class).decode(frame);
+            boolean answersOpening = said instanceof Envelope.Answer answer && answer.call() < 0;
+            if (!answersOpening) heard.add(said);
           }
 
           @Override
@@ -278,7 +298,13 @@ class HostTest {
     return heard;
   }
 
-  private static Handshake hello(long cluster, int from, int to, long session, String address) {
+  private static byte[] opening(FormatLevel speaks) {
+    return Codec.of(Envelope.class).encode(new Envelope.ToNode(-speaks.number(), 7, new byte[1]));
+  }
+
+  private static Handshake hello(
+      long cluster, int from, int to, FormatLevel speaks, String address) {
+    long session = speaks.equals(V4) ? 5 : (long) -speaks.number() << (Long.SIZE - Byte.SIZE);
     var self = new Incarnation(from, 0, address, List.of(), 0);
     return new Handshake.Hello(cluster, self, to, 0, session);
   }

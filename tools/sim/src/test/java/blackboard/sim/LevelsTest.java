@@ -2,6 +2,7 @@ package blackboard.sim;
 
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
@@ -23,12 +24,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A cluster writes only 0.4.0's formats until its level is raised, and never goes back. */
+/**
+ * A cluster writes only an earlier release's formats until its level is raised, and never goes
+ * back.
+ */
 class LevelsTest {
   record Box(long id) {}
 
   @Since(5)
   record Novelty(int count) {}
+
+  @Since(6)
+  record Latest(int count) {}
 
   enum Mood {
     OLD,
@@ -44,16 +51,17 @@ class LevelsTest {
     Script script = new Script(3, 1, STORE);
     script.await(script.space.write(new Box(1)));
 
-    assertThat(script.clients.operator().level()).isEqualTo(FormatLevel.V5);
-    assertThat(checkpointFormat(script)).isEqualTo(5);
+    assertThat(script.clients.operator().level()).isEqualTo(FormatLevel.V6);
+    assertThat(checkpointFormat(script)).isEqualTo(6);
   }
 
-  @Test
-  void theLevelRisesOnceAndOutlastsRestarts() {
-    Script script = new Script(3, 1, STORE, FormatLevel.V4);
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void theLevelRisesOnceAndOutlastsRestarts(int first) {
+    Script script = new Script(3, 1, STORE, new FormatLevel(first));
     script.await(script.space.write(new Box(1)));
-    assertThat(script.clients.operator().level()).isEqualTo(FormatLevel.V4);
-    assertThat(checkpointFormat(script)).isEqualTo(4);
+    assertThat(script.clients.operator().level().number()).isEqualTo(first);
+    assertThat(checkpointFormat(script)).isEqualTo(first);
 
     script.finalizeUpgrade();
     script.await(script.space.write(new Box(2)));
@@ -63,8 +71,8 @@ class LevelsTest {
     script.await(script.clients.change(raise(FormatLevel.V4, script.cluster.map().orElseThrow())));
 
     assertThat(script.await(script.clients.operator().currentMap()).level())
-        .isEqualTo(FormatLevel.V5);
-    assertThat(checkpointFormat(script)).isEqualTo(5);
+        .isEqualTo(FormatLevel.V6);
+    assertThat(checkpointFormat(script)).isEqualTo(6);
     assertThat(script.await(script.space.readAll(Match.of(Box.class)))).hasSize(2);
   }
 
@@ -80,8 +88,8 @@ class LevelsTest {
             () -> script.await(script.clients.operator().control(raise(FormatLevel.V5, checked))))
         .hasStackTraceContaining("a node has joined meanwhile");
     assertThatThrownBy(
-            () -> script.await(script.clients.operator().control(raise(new FormatLevel(6), now))))
-        .hasStackTraceContaining("cannot read level 6");
+            () -> script.await(script.clients.operator().control(raise(new FormatLevel(7), now))))
+        .hasStackTraceContaining("cannot read level 7");
   }
 
   @Test
@@ -105,6 +113,18 @@ class LevelsTest {
 
     assertThatThrownBy(() -> new Script(STORE, FormatLevel.V4, (_, it) -> planted(it, bug)))
         .hasMessageContainingAll(what, "was written before the upgrade was finalized");
+  }
+
+  @Test
+  void level5AllowsItsOwnFormsButNoLaterOnes() {
+    assertThatCode(() -> writeAtLevel5(() -> Codec.of(Novelty.class).encode(new Novelty(1))))
+        .doesNotThrowAnyException();
+    assertThatThrownBy(() -> writeAtLevel5(() -> Codec.of(Latest.class).encode(new Latest(1))))
+        .hasMessageContainingAll("Latest", "was written before the upgrade was finalized");
+  }
+
+  private static void writeAtLevel5(Runnable write) {
+    var _ = new Script(STORE, FormatLevel.V5, (_, it) -> planted(it, _ -> write.run()));
   }
 
   private static Machine planted(Machine machine, Consumer<Leadership> bug) {

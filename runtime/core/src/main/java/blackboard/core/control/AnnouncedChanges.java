@@ -22,10 +22,10 @@ final class AnnouncedChanges {
     if (heardMillis.size() > MOST) heardMillis.pollFirstEntry();
   }
 
-  /** A client of 0.4.0 announces nothing, so nothing shows that its change is late. */
+  /** Only clients announce their changes. */
   boolean comesLate(Caller caller, long token, int bytes, long nowMillis) {
     Long heard = heardMillis.remove(new Announcement(caller.connection(), token));
-    return caller.isUpgradedClient()
+    return caller.isClient()
         && (heard == null || nowMillis - heard > Timings.announcedChangeMillis(bytes));
   }
 }

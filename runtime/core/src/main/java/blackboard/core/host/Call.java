@@ -29,10 +29,6 @@ final class Call implements Caller {
     /** See {@link Caller#audit}. Only clients make such changes. */
     default void audit(String deed) {}
 
-    default boolean isUpgradedClient() {
-      return false;
-    }
-
     /** Any thread may ask. */
     default boolean isGone() {
       return false;
@@ -76,7 +72,6 @@ final class Call implements Caller {
   private final Loop loop;
   private final long readNanos;
   private final Origin origin;
-  private final boolean isUpgradedClient;
   private final long id;
   private @Nullable Set<Call> unanswered;
   private boolean replied;
@@ -88,7 +83,6 @@ final class Call implements Caller {
     this.loop = loop;
     readNanos = loop.nanos();
     this.origin = origin;
-    isUpgradedClient = origin.isUpgradedClient();
     this.id = id;
   }
 
@@ -133,11 +127,6 @@ final class Call implements Caller {
   @Override
   public boolean isClient() {
     return origin.isClient();
-  }
-
-  @Override
-  public boolean isUpgradedClient() {
-    return isUpgradedClient;
   }
 
   @Override

@@ -130,15 +130,22 @@ final class Clients {
         || envelope instanceof Envelope.Denied
         || envelope instanceof Envelope.Pushed) {
       client.malformed(0, "it sent an answer, not a call");
-    } else if (!client.reads.isAtLeast(owner.level())) {
-      // A refusal for good would tell the caller that its data is at fault.
-      client.reply(
-          new Unread(numberOf(envelope), false, Speaks.refusal(client.reads, owner.level())));
+    } else if (!Speaks.isAdmitted(client.reads, owner.level())) {
+      client.reply(shutOut(envelope, client.reads));
       client.pauseIfFull();
     } else {
       client.serveIfAllowed(envelope);
       client.pauseIfFull();
     }
+  }
+
+  /** A refusal for good would tell the caller that its data is at fault. */
+  private Envelope shutOut(Envelope call, FormatLevel spoken) {
+    String why = Speaks.refusal(spoken, owner.level());
+    // Nodes of the caller's own release may still serve it, and only a redirect sends it to them.
+    return spoken.isAtLeast(owner.level()) && !(call instanceof Envelope.ToNode)
+        ? new Redirect(numberOf(call), 0, why, false)
+        : new Unread(numberOf(call), false, why);
   }
 
   private static long numberOf(Envelope call) {
@@ -321,11 +328,6 @@ final class Clients {
     @Override
     public boolean isClient() {
       return true;
-    }
-
-    @Override
-    public boolean isUpgradedClient() {
-      return reads.isAtLeast(FormatLevel.V5);
     }
 
     @Override

@@ -38,11 +38,6 @@ public interface Caller {
     return false;
   }
 
-  /** Whether the call came from a client of a later release than 0.4.0. */
-  default boolean isUpgradedClient() {
-    return false;
-  }
-
   /** A value that is equal for all calls on one connection. */
   default Object connection() {
     return this;

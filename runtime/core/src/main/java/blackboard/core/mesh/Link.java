@@ -40,8 +40,6 @@ final class Link implements Network.Receiver {
   private static final long ROOM_BYTES = 4 << 20;
   private static final long UNREAD_BYTES = 128 << 20;
   private static final int FIRST_RETRY_MILLIS = 10;
-  private static final String OUTDATED =
-      "it runs an earlier release, and the cluster's upgrade was finalized";
   private static final int MAX_RETRY_MILLIS = 1000;
   private static final int OPENING_TURN_MILLIS = 10;
   private static final String WITHDRAWN = "this node has withdrawn";
@@ -276,7 +274,7 @@ final class Link implements Network.Receiver {
       fail("it is no longer a member");
     } else if ((inbound != null || (welcomed && outbound != null)) && links.isOutdated(session)) {
       closeInbound();
-      fail(OUTDATED);
+      fail(links.whyOutdated());
     }
   }
 
@@ -465,7 +463,7 @@ final class Link implements Network.Receiver {
 
   private void heard(Beat beat) {
     if (links.isOutdated(beat.session())) {
-      fail(OUTDATED);
+      fail(links.whyOutdated());
       return;
     }
     // No patience would have bridged a longer gap.

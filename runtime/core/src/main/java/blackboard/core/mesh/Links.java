@@ -274,9 +274,15 @@ public final class Links implements Detours.Direct {
     return peers.judge(peer).standing();
   }
 
-  /** Whether the process with this session cannot read what the cluster now writes. */
+  /** Whether the process with this session is of too early a release for the cluster. */
   boolean isOutdated(long theirs) {
-    return !Speaks.ofSession(theirs).isAtLeast(peers.level());
+    return !Speaks.isAdmitted(Speaks.ofSession(theirs), peers.level());
+  }
+
+  String whyOutdated() {
+    return Speaks.isTooOld(peers.level())
+        ? Speaks.TOO_OLD
+        : "it runs an earlier release, and the cluster's upgrade was finalized";
   }
 
   boolean isListed(Incarnation peer) {

@@ -160,7 +160,7 @@ final class Attempts {
 
   /** Level 4's removal has no fence, so it counts only up to the revision that its id names. */
   private static int lastRevision(Request.Change change, Call call) {
-    return change instanceof Request.Remove && call.caller.isUpgradedClient()
+    return change instanceof Request.Remove && call.caller.isClient()
         ? change.id().revision()
         : change.lastRevision();
   }

@@ -53,7 +53,7 @@ final class Dating {
    */
   long mostDelayMillis(RequestId id, Caller caller) {
     long millis = id.sentAfter().map(sent -> nowMillis() - sent.millis()).orElse(0L);
-    return caller.isUpgradedClient() || context.level().isAtLeast(FormatLevel.V5)
+    return caller.isClient() || context.level().isAtLeast(FormatLevel.V5)
         ? Math.min(millis, Timings.COPY_MILLIS)
         : millis;
   }

@@ -3,6 +3,7 @@ package blackboard.node.cluster;
 import blackboard.core.health.Health;
 import blackboard.node.command.CommandException;
 import blackboard.wire.FormatLevel;
+import blackboard.wire.Speaks;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.Member;
@@ -18,7 +19,7 @@ import java.util.concurrent.ThreadLocalRandom;
 /** Ends a rolling upgrade, once no process is left that could not read the new formats. */
 final class Finalizer {
   private static final int CLIENTS_NAMED = 5;
-  private static final long ANSWER_MILLIS = 3000;
+  static final long ANSWER_MILLIS = 3000;
   private static final long STATUS_MILLIS = 700;
 
   private final Probe probe;
@@ -73,6 +74,10 @@ final class Finalizer {
     }
   }
 
+  static boolean hasTooOld(Map<Integer, NodeReply.Levels> answers) {
+    return answers.values().stream().anyMatch(it -> Speaks.isTooOld(it.reads()));
+  }
+
   /**
    * What stands in the way, in words for a user.
    *
@@ -99,7 +104,9 @@ final class Finalizer {
       }
     }
     List<String> obstacles = new ArrayList<>();
-    if (!old.isEmpty()) {
+    if (hasTooOld(answers)) {
+      obstacles.add(Speaks.TOO_OLD);
+    } else if (!old.isEmpty()) {
       obstacles.add(
           "the earlier release still runs on %s; restart on this one".formatted(Health.name(old)));
     }

@@ -3,13 +3,17 @@ package blackboard.node.cluster;
 import blackboard.core.health.Health;
 import blackboard.node.command.CommandException;
 import blackboard.wire.FormatLevel;
+import blackboard.wire.Speaks;
+import blackboard.wire.control.ClusterMap;
 import java.io.IOException;
+import java.lang.module.ModuleDescriptor.Version;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -66,7 +70,7 @@ final class RollCommand implements Callable<Integer> {
     }
   }
 
-  private void check(LocalCluster cluster) {
+  private void check(LocalCluster cluster) throws IOException {
     if (earlier != null && !Files.isExecutable(earlier.resolve("blackboard"))) {
       throw new CommandException(earlier + " holds no release: it has no 'blackboard' command");
     }
@@ -74,12 +78,24 @@ final class RollCommand implements Callable<Integer> {
       throw new CommandException(
           "a cluster of fewer than 3 nodes cannot serve without one; use 'cluster down' and 'cluster up'");
     }
-    FormatLevel level = cluster.probe().requireHealth().map().level();
+    ClusterMap map = cluster.probe().requireHealth().map();
+    FormatLevel level = map.level();
     if (earlier != null && level.isAtLeast(FormatLevel.NEWEST)) {
       throw new CommandException(
           "the cluster is at format %s, which no earlier release reads; only a backup leads back"
               .formatted(level));
     }
+    // The first node to restart would be cut off from the rest.
+    if (Finalizer.hasTooOld(cluster.probe().levels(map.members(), Finalizer.ANSWER_MILLIS))
+        || (earlier != null && isTooOld(earlier))) {
+      throw new CommandException("no node was restarted: " + Speaks.TOO_OLD);
+    }
+  }
+
+  private static boolean isTooOld(Path release) throws IOException {
+    String said = run(release, "tell its version", "--version");
+    String version = said.substring(said.lastIndexOf(' ') + 1);
+    return Version.parse(version).compareTo(Version.parse(Speaks.EARLIEST_PARTNER)) < 0;
   }
 
   private static boolean isBack(LocalCluster cluster, int node, Health health) {
@@ -94,15 +110,20 @@ final class RollCommand implements Callable<Integer> {
       cluster.start(node);
       return;
     }
-    String command = earlier.resolve("blackboard").toString();
-    Process up =
-        new ProcessBuilder(
-                command, "cluster", "up", "--cluster", "" + cluster.path(), "--only", "" + node)
-            .redirectErrorStream(true)
-            .start();
-    String said = new String(up.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    if (up.onExit().join().exitValue() != 0) {
-      throw new CommandException(command + " could not start node " + node + ": " + said.strip());
+    String folder = cluster.path().toString();
+    run(earlier, "start node " + node, "cluster", "up", "--cluster", folder, "--only", "" + node);
+  }
+
+  /** Runs another release's command, and returns what it printed. */
+  private static String run(Path release, String purpose, String... words) throws IOException {
+    String command = release.resolve("blackboard").toString();
+    List<String> line = Stream.concat(Stream.of(command), Stream.of(words)).toList();
+    Process process = new ProcessBuilder(line).redirectErrorStream(true).start();
+    String said =
+        new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
+    if (process.onExit().join().exitValue() != 0) {
+      throw new CommandException(command + " could not " + purpose + ": " + said);
     }
+    return said;
   }
 }

@@ -17,6 +17,15 @@ final class GrownCodec extends Codec<Object> {
       throw new IllegalArgumentException(type + " holds an array, so it cannot grow");
     }
     fields = List.of(type.getRecordComponents());
+    if (fields.stream()
+            .filter(it -> it.isAnnotationPresent(Since.class))
+            .map(it -> it.getAnnotation(Since.class).value())
+            .distinct()
+            .count()
+        > 1) {
+      // It has only two shapes, so the later level's fields would be written at the earlier one.
+      throw new IllegalArgumentException(type + " can grow at only one level");
+    }
     codecs = fields.stream().map(field -> Codecs.part(field.getGenericType())).toList();
     whole = constructor(type, fields);
     released =
