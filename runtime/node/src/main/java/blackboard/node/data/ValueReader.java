@@ -13,11 +13,13 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import tools.jackson.core.JsonGenerator;
@@ -41,13 +43,18 @@ record ValueReader(JsonMapper mapper, JsonParser in, Nested nested) {
 
     int lastGivenPlace = -1;
 
+    /** The names of added fields that are left out, by their stored places. */
+    final NavigableMap<Integer, String> leftOut = new TreeMap<>();
+
     /** Notes which of a record's added fields are given, and returns how many it began with. */
     int note(Class<?> type, RecordShape shape, Object[] values) {
       int first = values.length;
       for (; first > 0 && !places.isEmpty(); first--) {
-        Integer place = places.get(type.getSimpleName() + "." + shape.names().get(first - 1));
+        String name = type.getSimpleName() + "." + shape.names().get(first - 1);
+        Integer place = places.get(name);
         if (place == null) break;
-        if (values[first - 1] != null) lastGivenPlace = Math.max(lastGivenPlace, place);
+        if (values[first - 1] == null) leftOut.put(place, name);
+        else lastGivenPlace = Math.max(lastGivenPlace, place);
       }
       return first;
     }
@@ -66,13 +73,30 @@ record ValueReader(JsonMapper mapper, JsonParser in, Nested nested) {
     Object[] values = fields(shape, false, field -> nested.places = type.nestedPlaces(field));
     int known = values.length;
     while (known > required && values[known - 1] == null) known--;
-    Record tuple = make(shape, values, required);
     StoredFields stored = type.storedFields();
+    for (int field = required; field < values.length; field++) {
+      if (values[field] == null) {
+        nested.leftOut.put(stored.placesOf(field).getFirst(), shape.names().get(field));
+      }
+    }
+    Record tuple = make(shape, values, required);
     int end =
         stored.count() == values.length || known == 0
             ? known
             : Math.max(stored.placesOf(known - 1).getFirst(), nested.lastGivenPlace) + 1;
+    if (!type.isBag() || type.merge() != null) requireNoGapBefore(end);
     return end == stored.count() ? tuple : new Prefix(tuple, end);
+  }
+
+  /** A tuple's bytes can end early, but not skip a field, so its default would be stored. */
+  private void requireNoGapBefore(int end) {
+    Map.Entry<Integer, String> gap = nested.leftOut.lowerEntry(end);
+    if (gap != null) {
+      throw new JsonMistake(
+              "it is missing, and its stored value would be lost; give it too, or leave out all the"
+                  + " fields that were added with it or after it")
+          .inField(gap.getValue());
+    }
   }
 
   Object value(Type type) {

@@ -90,6 +90,19 @@ class NestedFieldsTest {
     }
   }
 
+  record Noting() implements Program {
+    record Van(long id, Order order, long trips, String driver, String note) {}
+
+    record Leg(long stop, Order order, String note) {}
+
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.hashed(Long.class);
+      rules.table(Van.class, ids, Van::id);
+      rules.bag(Leg.class, ids, Leg::stop);
+    }
+  }
+
   interface Lists {
     static <T> List<T> both(List<T> first, List<T> second) {
       return Stream.concat(first.stream(), second.stream()).toList();
@@ -193,6 +206,27 @@ class NestedFieldsTest {
     assertThat(vans(space)).containsExactly(new Van(1, new Order(10, 0), 4, "Ann"));
     assertThatThrownBy(() -> reader.apply(json.formatted("\"tip\": 1").getBytes(UTF_8)))
         .hasMessageContaining("missing");
+  }
+
+  @Test
+  void jsonErasesNoAddedFieldThatItLeavesOut() {
+    Space space = deploy(new Tipping());
+    String json = "{\"id\": 1, \"order\": {\"id\": 10}, \"trips\": 4, \"driver\": \"Bob\"}";
+    assertThatThrownBy(() -> read(space, "Van", json))
+        .hasMessageContainingAll("tip", "give it too");
+    String orders = "{\"id\": 1, \"orders\": [{\"id\": 1, \"tip\": 5}, {\"id\": 2}]}";
+    assertThatThrownBy(() -> read(space, "Load", orders)).hasMessageContaining("tip");
+
+    Space noting = deploy(new Noting());
+    String noted = json.replace("10", "10, \"tip\": 5").replace("driver", "note");
+    assertThatThrownBy(() -> read(noting, "Van", noted)).hasMessageContaining("driver");
+    assertThat(read(noting, "Leg", "{\"stop\": 1, \"order\": {\"id\": 2}, \"note\": \"new\"}"))
+        .as("a plain bag's tuple replaces nothing")
+        .hasToString(new Noting.Leg(1, new Order(2, 0), "new").toString());
+  }
+
+  private static Record read(Space space, String type, String json) {
+    return TupleJson.readerOfOne(space.async().schema(), type).apply(json.getBytes(UTF_8));
   }
 
   @Test
