@@ -51,6 +51,7 @@ paths:
       summary: Goes back to the previous program, or to that of a revision.
       parameters:
         - { $ref: "#/components/parameters/revision" }
+        - { $ref: "#/components/parameters/hide_tuples" }
         - { $ref: "#/components/parameters/idempotency_key" }
       responses:
         "200": { description: Done., content: { application/json: { schema: { $ref: "#/components/schemas/Space" } } } }
@@ -425,6 +426,7 @@ components:
     traced: { name: traced, in: query, schema: { type: boolean, default: false } }
     source: { name: source, in: query, schema: { type: string, examples: [Bank.java] } }
     revision: { name: revision, in: query, schema: { type: integer, minimum: 1 } }
+    hide_tuples: { name: hide_tuples, in: query, description: Go back even if that hides the tuples of types that the earlier program lacks., schema: { type: boolean } }
   responses:
     Error:
       description: 400, 404, 413, 429 or 503; 401 or 403 for access; 405, 408, 414, 415, 431 or 501 for a fault in the HTTP itself.

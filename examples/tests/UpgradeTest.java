@@ -140,7 +140,9 @@ class UpgradeTest {
     String bank = Cluster.HOME.resolve("examples/Bank.java").toString();
     assertThat(cluster.run("deploy", "--space", "mistaken", bank).err())
         .contains("leaves out Passed, Stamped, Tally, Fed.");
-    assertThat(cluster.run("rollback", "--space", "mistaken").err())
+    cluster.ok("write", "--space", "mistaken", "Account", "{\"id\":1,\"balance\":5}");
+    assertThat(cluster.run("rollback", "--space", "mistaken").err()).contains("would hide");
+    assertThat(cluster.run("rollback", "--space", "mistaken", "--hide-tuples").err())
         .contains("leaves out Account, ")
         .doesNotContain("Stamped");
     cluster.ok("drop", "--space", "mistaken");

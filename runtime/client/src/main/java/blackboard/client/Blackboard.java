@@ -248,13 +248,13 @@ public final class Blackboard implements AutoCloseable {
   }
 
   private SpaceInfo upgrade(SpaceSpec old, byte[] jar) {
-    return upgrade(old, jar, check(jar, Layout.decode(old.layout())), OptionalLong.empty());
+    return upgrade(old, jar, check(jar, Layout.decode(old.layout())), Upgrade.Terms.OF_DEPLOY);
   }
 
-  private SpaceInfo upgrade(SpaceSpec old, byte[] jar, Schema next, OptionalLong token) {
+  private SpaceInfo upgrade(SpaceSpec old, byte[] jar, Schema next, Upgrade.Terms terms) {
     return SpaceInfo.of(
         Futures.await(
-            Upgrade.to(client, old, jar, next, token).thenCompose(client::awaitRevision)));
+            Upgrade.to(client, old, jar, next, terms).thenCompose(client::awaitRevision)));
   }
 
   private Schema check(byte[] jar, @Nullable Layout previous) {
@@ -289,14 +289,23 @@ public final class Blackboard implements AutoCloseable {
         Futures.await(client.control(new ControlRequest.GetHistory(space.id())));
   }
 
-  /** Goes back to the program before the present one, or to that of a revision in the history. */
+  /**
+   * Goes back to the program before the present one, or to that of a revision in the history. It is
+   * refused while the space has tuples of a type that this program lacks.
+   */
   public SpaceInfo rollback(String name, OptionalInt revision) {
-    return rollback(name, revision, Optional.empty());
+    return rollback(name, revision, Optional.empty(), false);
+  }
+
+  /** As {@link #rollback}, but such tuples are hidden until a program has their type again. */
+  public SpaceInfo rollbackHidingTuples(String name, OptionalInt revision) {
+    return rollback(name, revision, Optional.empty(), true);
   }
 
   /** A repeat under the same idempotency key gets the first result, and goes back no further. */
   @Internal
-  public SpaceInfo rollback(String name, OptionalInt revision, Optional<String> key) {
+  public SpaceInfo rollback(
+      String name, OptionalInt revision, Optional<String> key, boolean mayHideTuples) {
     SpaceSpec now = Client.specIn(currentMap(), name);
     ControlReply.History whole = historyOf(now);
     List<SpaceSpec> history = whole.lasting();
@@ -335,7 +344,7 @@ public final class Blackboard implements AutoCloseable {
             Futures.await(client.control(new ControlRequest.GetJar(history.get(index).program())));
     Schema earlier = refusing(() -> Programs.load(jar.bytes(), Layout.decode(now.layout())));
     try {
-      return upgrade(now, jar.bytes(), earlier, token);
+      return upgrade(now, jar.bytes(), earlier, new Upgrade.Terms(token, mayHideTuples));
     } catch (Unknown unknown) {
       if (revision.isPresent() || key.isPresent()) throw unknown;
       throw new Unknown(

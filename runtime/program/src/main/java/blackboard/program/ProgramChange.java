@@ -28,6 +28,14 @@ public record ProgramChange(Layout stored, @Nullable Schema present, Schema next
         .toList();
   }
 
+  /** The ids of the present program's types that the next one leaves out. */
+  public List<Integer> hiddenTypes() {
+    return stored.types().stream()
+        .map(Layout.Type::id)
+        .filter(id -> presentType(id) != null && next.type(id) == null)
+        .toList();
+  }
+
   private boolean surelyStaysInPlace(TupleType type) {
     TupleType before = presentType(type.id());
     return present != null

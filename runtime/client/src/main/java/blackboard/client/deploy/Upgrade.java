@@ -40,7 +40,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a space another program, unless that would look for a stored tuple at another key or row.
+ * Gives a space another program, unless that would look for a stored tuple at another key or row,
+ * or would hide one against the caller's {@link Terms}.
  *
  * <p>Where it could, the new functions are tried on a snapshot while the space works. Then the
  * space is <em>held</em>: in a revision of its own, it starts no task and takes no write. What has
@@ -51,6 +52,17 @@ import org.jspecify.annotations.Nullable;
  */
 @Internal
 public final class Upgrade {
+  /**
+   * What the caller asks for.
+   *
+   * @param token one under which the control group remembers the change
+   * @param mayHideTuples whether the program may leave out a type that has tuples
+   */
+  public record Terms(OptionalLong token, boolean mayHideTuples) {
+    /** Whoever deploys a program has chosen its types. */
+    public static final Terms OF_DEPLOY = new Terms(OptionalLong.empty(), true);
+  }
+
   private static final long NO_VERSION = -1;
 
   /** A partition serves nobody while it regroups its bags. */
@@ -67,7 +79,7 @@ public final class Upgrade {
   private final SpaceSpec old;
   private final byte[] jar;
   private final Schema next;
-  private final OptionalLong givenToken;
+  private final Terms terms;
   private final @Nullable Schema present;
   private final ProgramChange change;
   private final List<Integer> doubted;
@@ -88,8 +100,8 @@ public final class Upgrade {
       byte[] jar,
       Schema next,
       @Nullable Schema present,
-      OptionalLong givenToken) {
-    this.givenToken = givenToken;
+      Terms terms) {
+    this.terms = terms;
     revision = old.revision();
     this.client = client;
     this.old = old;
@@ -97,7 +109,11 @@ public final class Upgrade {
     this.next = next;
     this.present = present;
     change = new ProgramChange(Layout.decode(old.layout()), present, next);
-    doubted = nameOf(jar).equals(old.program()) ? List.of() : change.doubtedTypes();
+    List<Integer> mustBeEmpty = terms.mayHideTuples ? List.of() : change.hiddenTypes();
+    doubted =
+        nameOf(jar).equals(old.program())
+            ? List.of()
+            : Stream.concat(change.doubtedTypes().stream(), mustBeEmpty.stream()).toList();
   }
 
   /**
@@ -107,26 +123,25 @@ public final class Upgrade {
    */
   public static CompletableFuture<SpaceSpec> to(
       Client client, SpaceSpec old, byte[] jar, Schema next) {
-    return to(client, old, jar, next, OptionalLong.empty());
+    return to(client, old, jar, next, Terms.OF_DEPLOY);
   }
 
-  /** With a token under which the control group remembers the change. */
   public static CompletableFuture<SpaceSpec> to(
-      Client client, SpaceSpec old, byte[] jar, Schema next, OptionalLong token) {
+      Client client, SpaceSpec old, byte[] jar, Schema next, Terms terms) {
     return LostDeploy.restore(client, old, jar)
         .thenCompose(running ->
             definedOn(running, client, old, jar, next)
-                .thenCompose(schema -> withLostLayouts(client, running, jar, schema, token)));
+                .thenCompose(schema -> withLostLayouts(client, running, jar, schema, terms)));
   }
 
   private static CompletableFuture<SpaceSpec> withLostLayouts(
-      Client client, SpaceSpec old, byte[] jar, Schema next, OptionalLong token) {
+      Client client, SpaceSpec old, byte[] jar, Schema next, Terms terms) {
     Layout known = Layout.decode(old.layout());
-    if (known.including(next.layout()).equals(known)) return begin(client, old, jar, next, token);
+    if (known.including(next.layout()).equals(known)) return begin(client, old, jar, next, terms);
     return LostLayouts.restore(client, old)
         .thenCompose(whole ->
             definedOn(whole, client, old, jar, next)
-                .thenCompose(schema -> begin(client, whole, jar, schema, token)));
+                .thenCompose(schema -> begin(client, whole, jar, schema, terms)));
   }
 
   /** A program that does not fit is the caller's mistake, and no fault of this process. */
@@ -143,13 +158,13 @@ public final class Upgrade {
   }
 
   private static CompletableFuture<SpaceSpec> begin(
-      Client client, SpaceSpec old, byte[] jar, Schema next, OptionalLong token) {
+      Client client, SpaceSpec old, byte[] jar, Schema next, Terms terms) {
     // After an accepted loss, the caller may have the only copy of the present jar.
     return (nameOf(jar).equals(old.program()) ? client.define(old, jar) : client.download(old))
-        .thenApply(present -> new Upgrade(client, old, jar, next, present, token))
+        .thenApply(present -> new Upgrade(client, old, jar, next, present, terms))
         .exceptionallyCompose(failure ->
             Futures.isRefusal(failure, Reason.INVALID)
-                ? completedFuture(new Upgrade(client, old, jar, next, null, token))
+                ? completedFuture(new Upgrade(client, old, jar, next, null, terms))
                 : failedFuture(failure))
         .thenCompose(upgrade ->
             upgrade
@@ -210,7 +225,7 @@ public final class Upgrade {
                 if (now == null || (now.revision() == revision && !overtaken))
                   return failedFuture(failure);
                 if (attemptsLeft == 1 || !hasSameProgram(now)) throw changed(old.name());
-                return new Upgrade(client, now, jar, next, present, givenToken)
+                return new Upgrade(client, now, jar, next, present, terms)
                     .attempt(attemptsLeft - 1);
               });
         });
@@ -265,11 +280,11 @@ public final class Upgrade {
             client
                 .define(old, earlier)
                 .thenCompose(schema ->
-                    new Upgrade(client, old, earlier, schema, present, OptionalLong.empty())
+                    new Upgrade(client, old, earlier, schema, present, Terms.OF_DEPLOY)
                         .commit(old)))
         .thenCompose(back -> {
           hasGoneBack = true;
-          return to(client, back, jar, next, givenToken);
+          return to(client, back, jar, next, terms);
         });
   }
 
@@ -384,14 +399,15 @@ public final class Upgrade {
     return client
         .change(token ->
             new ControlRequest.UpgradeSpace(
-                givenToken.orElse(token), from.id(), from.revision(), jar, layout))
+                terms.token.orElse(token), from.id(), from.revision(), jar, layout))
         .thenApply(reply -> ((ControlReply.Deployed) reply).spec());
   }
 
   private void judge(int partition, List<Content> contents) {
     for (Content content : contents) {
       if (content instanceof Content.WaitingRemoval) continue;
-      TupleType type = Objects.requireNonNull(next.type(content.type()));
+      TupleType type = next.type(content.type());
+      if (type == null) throw wouldHide(content);
       if (change.regroups(type.id())) judgeRegrouping(content, type);
       if (change.regroups(type.id())
           && type.merge() != null
@@ -420,6 +436,18 @@ public final class Upgrade {
           "%s cannot change in this way: %s. %s"
               .formatted(type.name(), objection(content, type, place, before), remedy));
     }
+  }
+
+  private Refused wouldHide(Content content) {
+    TupleType type = Objects.requireNonNull(change.presentType(content.type()));
+    List<String> names =
+        change.hiddenTypes().stream().map(it -> change.stored().types().get(it).name()).toList();
+    return new Refused(
+        Reason.INVALID,
+        ("the earlier program lacks %s, and would hide tuples such as %s. Convert them back or take"
+                + " them first, or insist with --hide-tuples (hide_tuples=true over HTTP,"
+                + " rollbackHidingTuples in Java)")
+            .formatted(String.join(", ", names), type.describe(content.bytes())));
   }
 
   private void judgeRegrouping(Content content, TupleType type) {

@@ -190,7 +190,11 @@ public final class NodeHttp implements AutoCloseable {
             RouteInput.parameters("partitions", "replicas", "traced", "source").andBody(),
             admin::deploy)
         .delete(SPACE, Need.ADMIN, admin::drop)
-        .post(SPACE + "/rollback", Need.ADMIN, RouteInput.parameters("revision"), admin::rollback)
+        .post(
+            SPACE + "/rollback",
+            Need.ADMIN,
+            RouteInput.parameters("revision", "hide_tuples"),
+            admin::rollback)
         .post(SPACE + "/rules/{rule}/pause", Need.ADMIN, call -> admin.pause(call, true))
         .post(SPACE + "/rules/{rule}/resume", Need.ADMIN, call -> admin.pause(call, false))
         .get(SPACE + "/stats", Need.MONITOR, inSpace(Monitoring::stats))

@@ -100,7 +100,9 @@ record SpaceAdmin(
         call.number("revision", 1, Integer.MAX_VALUE).stream()
             .mapToInt(Math::toIntExact)
             .findFirst();
-    return revise(call, as -> as.rollback(call.path("space"), revision, call.idempotencyKey()));
+    boolean hides = call.flag("hide_tuples");
+    return revise(
+        call, as -> as.rollback(call.path("space"), revision, call.idempotencyKey(), hides));
   }
 
   CompletableFuture<Response> pause(Call call, boolean paused) {

@@ -6,6 +6,7 @@ import blackboard.client.SpaceInfo;
 import blackboard.node.command.ClusterOption;
 import blackboard.node.command.SpaceOption;
 import blackboard.program.Layout;
+import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -27,12 +28,21 @@ public final class RollbackCommand implements Runnable {
       description = "One that 'spaces' lists. Default: the program before the present one.")
   private @Nullable Integer revision;
 
+  @Option(
+      names = "--hide-tuples",
+      description =
+          "Go back even if that hides the tuples of types that the earlier program lacks.")
+  private boolean hidesTuples;
+
   @Override
   public void run() {
     try (Blackboard connection = cluster.connect()) {
       SpaceInfo spec =
           connection.rollback(
-              space.name(), revision == null ? OptionalInt.empty() : OptionalInt.of(revision));
+              space.name(),
+              revision == null ? OptionalInt.empty() : OptionalInt.of(revision),
+              Optional.empty(),
+              hidesTuples);
       System.out.printf(
           "%s runs the earlier program as revision %d%n", space.name(), spec.revision());
       try {

@@ -77,11 +77,11 @@ class UpgradesTest {
     SpaceInfo good = deploy("", "User::mail");
     SpaceInfo bad = deploy("static final int BAD = 1;", "User::mail");
     Optional<String> key = Optional.of("undo");
-    SpaceInfo first = cluster.rollback("users", OptionalInt.empty(), key);
+    SpaceInfo first = cluster.rollback("users", OptionalInt.empty(), key, false);
 
-    assertThat(cluster.rollback("users", OptionalInt.empty(), key).revision())
+    assertThat(cluster.rollback("users", OptionalInt.empty(), key, false).revision())
         .isEqualTo(first.revision());
-    assertThatThrownBy(() -> cluster.rollback("users", OptionalInt.of(bad.revision()), key))
+    assertThatThrownBy(() -> cluster.rollback("users", OptionalInt.of(bad.revision()), key, false))
         .hasMessageContaining("a different request");
     assertThat(cluster.find("users").orElseThrow().program()).isEqualTo(good.program());
   }
