@@ -37,12 +37,20 @@ public final class AddedFields {
    */
   public byte[] complete(byte[] written, byte[] stored) {
     int known = fieldCount(written);
-    if (!wouldDropNested(written, stored)) return join(written, after(known, stored));
-    byte[] all = written;
-    for (int place = known; place < fieldCount(stored); place++) {
-      all = join(all, isOrphaned(place, written, stored) ? new byte[1] : field(place, stored));
+    if (!hasNestedDataAfter(known, stored)) return join(written, after(known, stored));
+    int count = fieldCount(stored);
+    var all = new byte[count][];
+    Arrays.setAll(all, place -> field(place, place < known ? written : stored));
+    for (int place : extensions) {
+      if (place < known || field(place, stored).length <= 1) continue;
+      if (isOrphaned(place, written, stored)) {
+        all[place] = new byte[1];
+      } else {
+        // The added values follow the stored order of a set, and the writer's may be another.
+        places.earlierForms(place).forEach(form -> all[form] = field(form, stored));
+      }
     }
-    return all;
+    return join(Arrays.stream(all).reduce(new byte[0], AddedFields::join), after(count, stored));
   }
 
   public boolean hasExtensions() {
@@ -60,14 +68,17 @@ public final class AddedFields {
         .findFirst();
   }
 
-  boolean hasRecordExtendedAt(int place, byte[] tuple) {
-    int declared = places.declaredBefore(places.earlierForms(place).findFirst().orElseThrow());
+  private boolean hasRecordExtendedAt(int place, byte[] tuple) {
     try {
-      return ExtendedField.of(places, declared)
-          .hasRecordExtendedAt(place, it -> new Input(field(it, tuple)));
+      return fieldExtendedAt(place).hasRecordExtendedAt(place, it -> new Input(field(it, tuple)));
     } catch (MalformedException _) {
       return true;
     }
+  }
+
+  private ExtendedField fieldExtendedAt(int place) {
+    int firstForm = places.earlierForms(place).findFirst().orElseThrow();
+    return ExtendedField.of(places, places.declaredBefore(firstForm));
   }
 
   /** For a program's own result, which may wait for a revision that loses nothing. */
@@ -100,7 +111,22 @@ public final class AddedFields {
         && field(place, stored).length > 1
         && places
             .earlierForms(place)
-            .anyMatch(it -> it < known && !Arrays.equals(field(it, written), field(it, stored)));
+            .anyMatch(it -> it < known && !Arrays.equals(field(it, written), field(it, stored)))
+        && !hasSameKnownValue(place, written, stored);
+  }
+
+  /** Whether the field that is extended at a place has its stored value, for all a writer knows. */
+  private boolean hasSameKnownValue(int place, byte[] written, byte[] stored) {
+    int known = fieldCount(written);
+    int firstUnknown = places.earlierForms(place).filter(it -> it >= known).min().orElse(place);
+    ExtendedField extended = fieldExtendedAt(place);
+    try {
+      return Arrays.equals(
+          extended.plainFormBefore(firstUnknown, it -> new Input(field(it, written))),
+          extended.plainFormBefore(firstUnknown, it -> new Input(field(it, stored))));
+    } catch (MalformedException _) {
+      return false;
+    }
   }
 
   /** A declared field as a template would give it, or nothing if the tuple ends before it. */
@@ -160,7 +186,11 @@ public final class AddedFields {
     return IntStream.range(known, count)
         .anyMatch(i ->
             Arrays.equals(field(i, result), field(i, defaults))
-                && !Arrays.equals(field(i, result), field(i, waiting)));
+                && !Arrays.equals(plainForm(i, result), plainForm(i, waiting)));
+  }
+
+  private byte[] plainForm(int place, byte[] tuple) {
+    return PlainForm.of(shapes.get(place), new Input(field(place, tuple)), fixedWidth);
   }
 
   /**
@@ -170,9 +200,18 @@ public final class AddedFields {
   public byte[] trimmed(byte[] result, byte[] one, byte[] other, UnaryOperator<byte[]> asRead) {
     return IntStream.range(Math.max(fieldCount(one), fieldCount(other)), fieldCount(result))
         .mapToObj(fields -> first(fields, result))
-        .filter(shorter -> Arrays.equals(asRead.apply(shorter), result))
+        .filter(shorter -> readsAs(shorter, result, asRead))
         .findFirst()
         .orElse(result);
+  }
+
+  private static boolean readsAs(byte[] shorter, byte[] whole, UnaryOperator<byte[]> asRead) {
+    try {
+      return Arrays.equals(asRead.apply(shorter), whole);
+    } catch (MalformedException _) {
+      // A set's records may differ only in what was cut off.
+      return false;
+    }
   }
 
   public static byte[] join(byte[] first, byte[] rest) {

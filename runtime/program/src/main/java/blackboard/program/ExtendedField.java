@@ -58,6 +58,19 @@ record ExtendedField(int place, FieldShape firstShape, List<Extension> extension
 
   /** Whether a value has any record that gained a field in the extension at some place. */
   boolean hasRecordExtendedAt(int at, IntFunction<Input> storedField) {
+    return extensionAt(at).addsTo(formBefore(at, storedField));
+  }
+
+  /** The {@link PlainForm} of a value without the extension at some place, and any later ones. */
+  byte[] plainFormBefore(int at, IntFunction<Input> storedField) {
+    return PlainForm.of(extensionAt(at).shapes().narrow(), formBefore(at, storedField), false);
+  }
+
+  private Extension extensionAt(int at) {
+    return extensions.stream().filter(it -> it.place() == at).findFirst().orElseThrow();
+  }
+
+  private Input formBefore(int at, IntFunction<Input> storedField) {
     List<Extension> earlier = extensions.stream().filter(it -> it.place() < at).toList();
     var narrow = new Rearranged(false);
     new ExtendedField(place, firstShape, earlier)
@@ -66,7 +79,7 @@ record ExtendedField(int place, FieldShape firstShape, List<Extension> extension
             it -> readAdded(storedField.apply(it.place())),
             narrow,
             false);
-    return extensions.get(earlier.size()).addsTo(narrow.toInput());
+    return narrow.toInput();
   }
 
   /** Passes over the first form, and gives its bytes. */

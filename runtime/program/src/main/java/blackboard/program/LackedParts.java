@@ -1,5 +1,6 @@
 package blackboard.program;
 
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -39,9 +40,12 @@ public final class LackedParts {
             .toList();
   }
 
-  /** Whether the program lacks a field of some record inside the tuples. */
-  public boolean anyNested() {
-    return !nested.isEmpty();
+  /** The records of which the program lacks a field. */
+  public Set<String> records() {
+    var records = new HashSet<String>();
+    if (!own.isEmpty()) records.add(name);
+    nested.forEach(part -> records.addAll(part.records));
+    return records;
   }
 
   /** Whether the records inside one field of a stored tuple have data that the program lacks. */
@@ -51,21 +55,26 @@ public final class LackedParts {
 
   /** The records of a stored tuple that may have data which the program lacks. */
   public Set<String> recordsWithData(byte[] stored) {
+    var records = new HashSet<>(nestedRecordsWithData(stored));
+    if (ownData(stored).hasRemaining()) records.add(name);
+    return records;
+  }
+
+  /** The same without the tuple's own record. */
+  public Set<String> nestedRecordsWithData(byte[] stored) {
     var records = new HashSet<String>();
-    if (own.stream().anyMatch(place -> added.hasDataAt(place, stored))) records.add(name);
     for (Part part : nested) {
       if (added.hasDataAt(part.place, stored)) records.addAll(part.records);
     }
     return records;
   }
 
-  /** The records that the program has written into a tuple without some of their fields. */
-  public Set<String> recordsCutShort(byte[] written) {
-    var records = new HashSet<String>();
-    if (!own.isEmpty()) records.add(name);
-    for (Part part : nested) {
-      if (added.hasRecordExtendedAt(part.place, written)) records.addAll(part.records);
-    }
-    return records;
+  /** What the program lacks of a tuple's own record. Defaults at the end count as nothing. */
+  public ByteBuffer ownData(byte[] stored) {
+    byte[] data =
+        own.stream().map(it -> added.field(it, stored)).reduce(new byte[0], AddedFields::join);
+    int end = data.length;
+    while (end > 0 && data[end - 1] == 0) end--;
+    return ByteBuffer.wrap(data, 0, end);
   }
 }

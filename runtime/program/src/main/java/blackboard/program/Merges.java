@@ -1,9 +1,15 @@
 package blackboard.program;
 
+import blackboard.program.RecordParts.Part;
 import blackboard.wire.codec.Codec;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** Applies a bag's merge to two encoded tuples, with care for the fields that were added. */
 public final class Merges {
@@ -56,12 +62,14 @@ public final class Merges {
     if (mayErase || (result == stored && type.wouldLoseData(arrived))) {
       throw new IllegalStateException(UNCLEAR);
     }
+    byte[] unknown = unmerged(added, type, bytes, waiting, arrived);
+    if (type.wouldLoseData(arrived)) {
+      requireSuccessor(type, result, arrived, waiting);
+    } else if (type.wouldLoseData(waiting) && result != stored) {
+      requireSuccessor(type, result, waiting, arrived);
+    }
     return outcome.of(
-        type,
-        result,
-        AddedFields.join(
-            added.trimmed(bytes, waiting, arrived, asRead),
-            unmerged(added, type, bytes, waiting, arrived)));
+        type, result, AddedFields.join(added.trimmed(bytes, waiting, arrived, asRead), unknown));
   }
 
   /** The fields that a rolled-back merge does not know, if one choice of them loses nothing. */
@@ -69,11 +77,33 @@ public final class Merges {
       AddedFields added, TupleType type, byte[] result, byte[] waiting, byte[] arrived) {
     byte[] kept = added.after(type.storedFields().count(), waiting);
     byte[] brought = added.after(type.storedFields().count(), arrived);
-    if (kept.length > 0 && brought.length > 0) {
+    boolean anyData = type.wouldLoseData(waiting) || type.wouldLoseData(arrived);
+    if (anyData && kept.length > 0 && brought.length > 0) {
       throw new IllegalStateException(
           "both tuples have fields that this program does not know; retry once it does");
     }
     added.requireNestedKept(result, kept.length > 0 ? waiting : arrived);
     return kept.length > 0 ? kept : brought;
+  }
+
+  /**
+   * Throws unless a rolled-back merge's result may get the unknown data of one side, its owner. The
+   * result must have taken no value from the other side, which might then be the winner.
+   */
+  private static void requireSuccessor(TupleType type, Object result, byte[] owner, byte[] other) {
+    Set<String> withData = Objects.requireNonNull(type.lackedParts()).recordsWithData(owner);
+    List<Part> merged = RecordParts.fieldsOf(result);
+    List<Part> owners = RecordParts.fieldsOf(type.codec().decode(owner));
+    List<Part> others = RecordParts.fieldsOf(type.codec().decode(other));
+    IntPredicate isOthers = i -> merged.get(i).isLike(others.get(i));
+    IntPredicate mayBeCopy = i -> !RecordParts.recordsIn(merged.get(i).value(), withData).isEmpty();
+    if (IntStream.range(0, merged.size()).allMatch(isOthers)
+        || IntStream.range(0, merged.size())
+            .filter(i -> !merged.get(i).isLike(owners.get(i)))
+            .anyMatch(isOthers.or(mayBeCopy))) {
+      throw new IllegalStateException(
+          "the merge mixes two tuples, of which one has fields that this program does not know;"
+              + " retry once it does");
+    }
   }
 }

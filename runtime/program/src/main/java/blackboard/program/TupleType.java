@@ -320,7 +320,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   }
 
   /** Through the accessor, as a key function and JSON read the field. */
-  private static Function<Object, Object> getter(RecordComponent component) {
+  static Function<Object, Object> getter(RecordComponent component) {
     MethodHandle handle;
     try {
       var accessor = component.getAccessor();

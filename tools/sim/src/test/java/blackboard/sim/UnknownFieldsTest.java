@@ -122,11 +122,14 @@ class UnknownFieldsTest {
     deploy(new First(inRuns));
     write(LongStream.range(0, 200).mapToObj(from -> new Bump(from, 1)).toArray(Record[]::new));
     write(new Reset(2));
+    assertThat(script.await(script.space.parked(10)).tasks())
+        .singleElement()
+        .satisfies(task -> assertThat(task.rule()).isEqualTo("reset"));
     deploy(new Last(inRuns));
 
     assertThat(script.readAll(Account.class))
         .containsExactlyInAnyOrder(
-            new Account(1, 200, "Ann", TAGS), new Account(2, 0, "", List.of()));
+            new Account(1, 200, "Ann", TAGS), new Account(2, 7, "Bob", TAGS));
   }
 
   @ParameterizedTest

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +102,7 @@ final class SortedCodec extends Codec<Object> {
   @Override
   public Object read(Input in) {
     if (values == null) {
-      return Collections.unmodifiableSet(new LinkedHashSet<>(new Codecs.ListCodec(keys).read(in)));
+      return readSet(in);
     }
     var map = new LinkedHashMap<Object, Object>();
     for (int left = Codecs.ListCodec.count(in); left > 0; left--) {
@@ -111,5 +112,34 @@ final class SortedCodec extends Codec<Object> {
       }
     }
     return Collections.unmodifiableMap(map);
+  }
+
+  /**
+   * No two elements were written with equal bytes, so such a pair has lost what told it apart.
+   * Elements that only the program's own {@code equals} or constructor unites are its business.
+   */
+  private Set<Object> readSet(Input in) {
+    var set = new LinkedHashSet<>();
+    int count = Codecs.ListCodec.count(in);
+    int[] starts = new int[count + 1];
+    starts[0] = in.position();
+    for (int i = 0; i < count; i++) {
+      set.add(keys.read(in));
+      if (in.position() == starts[i]) in.skip(1);
+      starts[i + 1] = in.position();
+    }
+    if (set.size() < count && distinctStretches(in.array(), starts) < count) {
+      throw new MalformedException(
+          "a Set has records that differ only in fields which this program does not know; read it"
+              + " with one that does");
+    }
+    return Collections.unmodifiableSet(set);
+  }
+
+  private static long distinctStretches(byte[] bytes, int[] starts) {
+    return IntStream.range(1, starts.length)
+        .mapToObj(i -> ByteBuffer.wrap(bytes, starts[i - 1], starts[i] - starts[i - 1]))
+        .distinct()
+        .count();
   }
 }

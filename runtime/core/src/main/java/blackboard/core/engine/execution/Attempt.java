@@ -18,6 +18,7 @@ import blackboard.core.engine.tuples.Spot;
 import blackboard.core.engine.tuples.TypePlan;
 import blackboard.core.store.Store;
 import blackboard.program.InputDef;
+import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.program.budget.Budget;
 import blackboard.wire.codec.Input;
@@ -36,7 +37,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Attempt implements Out {
   /** A bag tuple with the partition that it comes from. */
-  record Placed(Parcel parcel, int partition) {}
+  record Placed(Parcel parcel, int partition) {
+    SeenTuples.Place placeIn(Schema schema) {
+      TupleType type = Objects.requireNonNull(schema.type(parcel.type()));
+      return new SeenTuples.Place(type, parcel.high(), parcel.low(), parcel.row());
+    }
+  }
 
   /** Ends a wide task that has to wait, before it has spent more time. */
   private static final class HeldBack extends RuntimeException {
@@ -60,6 +66,9 @@ final class Attempt implements Out {
   final List<Placed> taken = new ArrayList<>(0);
   final Input input = new Input(new byte[0]);
 
+  /** None unless the program lacks fields that a later one added. */
+  final @Nullable SeenTuples seen;
+
   /** A batch runs on one thread. */
   final Budget budget = Budget.current();
 
@@ -78,6 +87,7 @@ final class Attempt implements Out {
     this.crowds = crowds;
     this.throttle = throttle;
     this.plan = plan;
+    seen = plan.lackedRecords.isEmpty() ? null : new SeenTuples();
     decodedRows = new DecodedRows(context.store);
     this.context = context;
     needs = new Needs(context);
@@ -104,6 +114,9 @@ final class Attempt implements Out {
     }
     outputs.clear();
     misses.clear();
+    if (seen != null) {
+      seen.clear();
+    }
   }
 
   /** Runs the body and returns true, or notes on the task what it waits for and returns false. */

@@ -70,6 +70,11 @@ final class Binding {
     return trigger;
   }
 
+  /** The bag tuples that it has bound with {@code read}. */
+  List<Placed> read() {
+    return read;
+  }
+
   long chosenBytes() {
     return chosen.stream().flatMap(List::stream).mapToLong(bytes -> bytes.length).sum();
   }
@@ -264,7 +269,7 @@ final class Binding {
         rule.inputs().get(index).type(),
         need.spot().high(),
         need.spot().low(),
-        attempt.input);
+        attempt);
   }
 
   private void scan(Need need, Store.Visitor visitor) {

@@ -319,8 +319,8 @@ public final class Runner {
     if (round != null && round.isPartial) {
       checkChangedRows(attempt);
     }
-    if (plan.carriesFields) {
-      CarriedFields.carry(attempt, plan, triggerBytes(attempt));
+    if (attempt.seen != null) {
+      RollbackGuard.carryUnknownData(attempt, plan, triggerBytes(attempt));
     }
     return Step.FIRED;
   }

@@ -24,9 +24,11 @@ class StoredView implements View<Object> {
   Misses.@Nullable Check check;
 
   private final Input input;
+  private final @Nullable SeenTuples seen;
 
-  StoredView(Store store, TupleType type, long high, long low, Input input) {
-    this.input = input;
+  StoredView(Store store, TupleType type, long high, long low, Attempt attempt) {
+    this.input = attempt.input;
+    this.seen = attempt.seen;
     this.store = store;
     this.type = type;
     this.high = high;
@@ -42,10 +44,17 @@ class StoredView implements View<Object> {
       if (check != null) {
         check.found(row, input.remaining());
       }
+      noteSeen(row);
       return type.codec().readAll(input);
     }
     checkLent(row, row);
     return null;
+  }
+
+  final void noteSeen(long row) {
+    if (seen != null) {
+      seen.add(new SeenTuples.Place(type, high, low, row), store);
+    }
   }
 
   final void checkLent(long first, long last) {
@@ -110,6 +119,7 @@ class StoredView implements View<Object> {
       next = null;
       ended = row.row() == last;
       from = row.row() + 1;
+      noteSeen(row.row());
       return type.codec().decode(row.bytes());
     }
   }

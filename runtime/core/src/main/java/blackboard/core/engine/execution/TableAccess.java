@@ -6,14 +6,15 @@ import blackboard.api.Slot;
 import blackboard.core.engine.tuples.ParcelView;
 import blackboard.core.store.Row;
 import blackboard.core.store.Store;
-import blackboard.program.AddedFields;
 import blackboard.program.OpenRow;
 import blackboard.program.TupleType;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,8 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
 
   /** By row; empty for one that was removed. */
   private @Nullable NavigableMap<Long, Optional<ParcelView>> changes;
+
+  private @Nullable Set<Long> removed;
 
   /** The row that the task set, if it is to stay decoded. Then there is no other change. */
   @Nullable Object decoded;
@@ -55,14 +58,14 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
   }
 
   TableAccess(Attempt attempt, Store store, TupleType type, long high, long low) {
-    super(store, type, high, low, attempt.input);
+    super(store, type, high, low, attempt);
     this.attempt = attempt;
   }
 
   /** Starts afresh for another task. */
   void moveTo(
       Store newStore, TupleType newType, long newHigh, long newLow, boolean mayStayDecoded) {
-    staysDecoded = mayStayDecoded && newType.lackedFields() == null;
+    staysDecoded = mayStayDecoded;
     decoded = null;
     store = newStore;
     type = newType;
@@ -70,6 +73,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
     low = newLow;
     hasOnlyChange = false;
     changes = null;
+    removed = null;
     if (openRows != null) {
       openRows = null;
       patches.clear();
@@ -124,7 +128,6 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
             "a change in place would move a %s to another key or row".formatted(type.name()));
       }
     }
-    keepLackedFields(parcel);
     changeMap().put(row, Optional.of(parcel));
   }
 
@@ -166,6 +169,7 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
 
   private OpenRow open(long row) {
     Runnable count = attempt.outputs::count;
+    noteSeen(row);
     if (changeOf(row) == null
         && decoded == null
         && attempt.decodedRows.get(type, high, low) == null
@@ -305,6 +309,10 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
     valueKnown = false;
     endInPlace(row);
     changeMap().put(row, Optional.empty());
+    if (attempt.seen != null) {
+      if (removed == null) removed = new HashSet<>();
+      removed.add(row);
+    }
   }
 
   private void pack(Object row, ParcelView parcel) {
@@ -312,22 +320,11 @@ final class TableAccess extends StoredView implements Slot<Object>, Rows<Object>
     checkKey(row, parcel);
     valueKnown = false;
     endInPlace(parcel.row);
-    keepLackedFields(parcel);
   }
 
-  /** A program that was rolled back cannot mean to change the fields that it does not know. */
-  private void keepLackedFields(ParcelView parcel) {
-    AddedFields lacked = type.lackedFields();
-    if (lacked == null) {
-      return;
-    }
-    Optional<ParcelView> changed = changeOf(parcel.row);
-    byte[] replaced =
-        changed == null ? storedBytes(parcel.row) : changed.map(ParcelView::bytes).orElse(null);
-    if (replaced != null) {
-      lacked.requireNestedKept(parcel.bytes(), replaced);
-      parcel.replaceBytes(type, lacked.complete(parcel.bytes(), replaced));
-    }
+  /** Whether a rolled-back task has removed a row, even if it has put one there since. */
+  boolean hasRemoved(long row) {
+    return removed != null && removed.contains(row);
   }
 
   /** A row as it was before the task. */

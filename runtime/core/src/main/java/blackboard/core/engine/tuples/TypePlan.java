@@ -8,6 +8,9 @@ import blackboard.program.TupleType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the engine needs to know of each tuple type, worked out once for a revision. */
@@ -26,11 +29,8 @@ public final class TypePlan {
   /** The types that trigger a rule which keeps order and is not paused. */
   public final List<TupleType> orderedTriggers;
 
-  /** The bags to which a later program added fields that this one does not know. */
-  public final TupleType[] narrowedBags;
-
-  /** Whether this program lacks fields of a bag, or of a record inside any tuple. */
-  public final boolean carriesFields;
+  /** The simple names of the records to which a later program added fields that this one lacks. */
+  public final Set<String> lackedRecords;
 
   private final @Nullable Role[] roles = new Role[Schema.MAX_TYPES];
 
@@ -65,6 +65,11 @@ public final class TypePlan {
   public TypePlan(Schema schema, List<String> pausedRules) {
     this.schema = schema;
     weights = new TupleOverheads(schema);
+    lackedRecords =
+        schema.types().stream()
+            .flatMap(type -> Stream.ofNullable(type.lackedParts()))
+            .flatMap(lacked -> lacked.records().stream())
+            .collect(Collectors.toSet());
     List<InputDef> inputs = schema.rules().stream().flatMap(r -> r.inputs().stream()).toList();
     for (TupleType type : schema.types()) {
       List<RuleDef> triggered = schema.rules().stream().filter(r -> r.trigger() == type).toList();
@@ -78,6 +83,7 @@ public final class TypePlan {
       boolean staysDecoded =
           !type.isBag()
               && !type.hasRows()
+              && !lackedRecords.contains(type.name())
               && type.fields().stream().allMatch(field -> field.getType().isPrimitive())
               && inputs.stream()
                   .allMatch(input ->
@@ -88,15 +94,6 @@ public final class TypePlan {
           new Role(
               type, rules, !triggered.isEmpty(), shared, timed, lingers, fleeting, staysDecoded);
     }
-    narrowedBags =
-        schema.types().stream()
-            .filter(type -> type.isBag() && type.lackedFields() != null)
-            .toArray(TupleType[]::new);
-    carriesFields =
-        narrowedBags.length > 0
-            || schema.types().stream()
-                .map(TupleType::lackedParts)
-                .anyMatch(it -> it != null && it.anyNested());
     this.pausedRules = schema.rules().stream().filter(r -> pausedRules.contains(r.name())).toList();
     pausedTriggers = this.pausedRules.stream().map(RuleDef::trigger).distinct().toList();
     orderedTriggers =
