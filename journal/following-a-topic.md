@@ -28,7 +28,7 @@ The successor dates its first request 25 s after the note. A service that accept
 
 The price is one commit to Kafka for each batch, and 25 s for a partition whose owner was killed in mid-request. Kafka's own default for noticing a dead member is 45 s; ours is 10 s. A clean stop or rebalance clears the note.
 
-The note's end matters too. If the old owner's batch did apply, a successor whose first batch was shorter would set some edges back for a moment. So it waits until it has fetched that far.
+The note's end matters too. If the old owner's batch did apply, a successor whose first batch was shorter would set some edges back for a moment. So it waits until it has fetched that far, and [repeats just that request](bugs/kafka-replay-reopens-road.md).
 
 `tools/kafka/run.py --faults late-rows` pauses a reader for 40 s, and delivers its request afterwards. With `sent_at` stripped on the way, an edge's weight went back from 49,634 to 14,634. With it, none went back.
 

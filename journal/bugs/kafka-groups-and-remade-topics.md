@@ -10,6 +10,6 @@ Every offset that a group stores now carries the topic's id and the group's purp
 Claiming first and comparing afterwards would leave both claims in the group, and so refuse the winner too at its next start.
 
 A worker asks for the topic's id after it has fetched each batch, which costs one call to a broker. An offset that is stored late under an old id is ignored.
-A broker whose metadata lags could still vouch for the old topic for a moment. That would double a batch, and skip nothing.
+A broker whose metadata lags could [still vouch for the old topic](kafka-stale-broker-doubles-remade-topic.md).
 
 `tools/kafka/run.py --mishaps` has the first and third cases.

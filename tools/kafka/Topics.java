@@ -5,34 +5,45 @@ import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
-/** The checks' own client of Kafka: SERVERS VERB NAME [NUMBER]. A record is a line with tabs. */
+/** The checks' own client of Kafka: SERVERS VERB NAME [NUMBER [WORD...]]. A record is a line with tabs. */
 public class Topics {
   public static void main(String[] args) throws Exception {
     Map<String, Object> settings = new HashMap<>(Map.of("bootstrap.servers", args[0]));
     String name = args[2];
     switch (args[1]) {
       case "produce" -> produce(settings, name);
+      case "transact" -> transact(settings, name);
       case "dump" -> dump(settings, name, Long.parseLong(args[3]));
-      default -> administer(settings, args[1], name, Integer.parseInt(args[3]));
+      default -> {
+        var words = Arrays.asList(args).subList(4, args.length);
+        administer(settings, args[1], name, Integer.parseInt(args[3]), words);
+      }
     }
   }
 
-  private static void administer(Map<String, Object> settings, String verb, String name, int number)
+  private static void administer(
+      Map<String, Object> settings, String verb, String name, int number, List<String> words)
       throws Exception {
     try (Admin admin = Admin.create(settings)) {
       var all = Map.of(new TopicPartition(name, number), RecordsToDelete.beforeOffset(-1));
@@ -49,9 +60,39 @@ public class Topics {
         }
         case "delete" -> admin.deleteTopics(List.of(name)).all().get();
         case "empty" -> admin.deleteRecords(all).all().get();
-        case "forget-group" -> admin.deleteConsumerGroups(List.of(name)).all().get();
+        case "grow" ->
+            admin.createPartitions(Map.of(name, NewPartitions.increaseTo(number))).all().get();
+        case "configure" -> {
+          var changes =
+              words.stream()
+                  .map(it -> it.split("="))
+                  .map(it -> new ConfigEntry(it[0], it[1]))
+                  .map(it -> new AlterConfigOp(it, AlterConfigOp.OpType.SET));
+          var topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
+          admin.incrementalAlterConfigs(Map.of(topic, changes.toList())).all().get();
+        }
+        case "setting" -> {
+          var topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
+          var found = admin.describeConfigs(List.of(topic)).all().get().get(topic);
+          System.out.println(found.get(words.getFirst()).value());
+        }
+        case "forget-group" -> {
+          awaitEmpty(admin, name);
+          admin.deleteConsumerGroups(List.of(name)).all().get();
+        }
+        case "reset-group" -> {
+          awaitEmpty(admin, name);
+          var offset = Map.of(new TopicPartition(words.getFirst(), 0), new OffsetAndMetadata(number));
+          admin.alterConsumerGroupOffsets(name, offset).all().get();
+        }
         default -> throw new IllegalArgumentException(verb);
       }
+    }
+  }
+
+  private static void awaitEmpty(Admin admin, String group) throws Exception {
+    while (!admin.describeConsumerGroups(List.of(group)).all().get().get(group).members().isEmpty()) {
+      Thread.sleep(100);
     }
   }
 
@@ -80,6 +121,22 @@ public class Topics {
           .map(line -> line.split("\t", 2))
           .map(cells -> new ProducerRecord<>(topic, cells[0], cells[1].replace("\\n", "\n")))
           .forEach(record -> out.send(record, (_, failure) -> haltIfAny(failure)));
+    }
+  }
+
+  /** Sends each line in a transaction of its own, which is aborted if its key is "abort". */
+  private static void transact(Map<String, Object> settings, String topic) {
+    settings.put("transactional.id", topic);
+    try (var out = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      out.initTransactions();
+      for (String line : new BufferedReader(new InputStreamReader(System.in, UTF_8)).lines().toList()) {
+        String[] cells = line.split("\t", 2);
+        out.beginTransaction();
+        out.send(new ProducerRecord<>(topic, cells[0], cells[1]));
+        out.flush();
+        if (cells[0].equals("abort")) out.abortTransaction();
+        else out.commitTransaction();
+      }
     }
   }
 

@@ -73,6 +73,7 @@ class Process:
     def start(self) -> None:
         environment = {"BLACKBOARD_JAVA_OPTS": "-Xmx1g", **os.environ}
         with self.log.open("a") as log:
+            self.log_start = log.tell()
             self.child = subprocess.Popen(
                 self.command, stdin=subprocess.PIPE, stdout=log, stderr=log, env=environment
             )
@@ -96,9 +97,13 @@ class Process:
     def require_alive(self) -> None:
         require(self.child.poll() is None, f"a process stopped by itself; see {self.log}")
 
+    def said(self, words: str) -> bool:
+        return words.encode() in self.log.read_bytes()[self.log_start :]
+
     def require_refusal(self, words: str) -> None:
-        require(self.child.wait(PATIENCE_SECONDS) == 1, f"no exit with 1; see {self.log}")
-        require(words in self.log.read_text(), f"{self.log} lacks '{words}'")
+        until(f"the process of {self.log} exits", lambda: self.child.poll() is not None)
+        require(self.child.returncode == 1, f"no exit with 1; see {self.log}")
+        require(self.said(words), f"{self.log} lacks '{words}'")
 
     def write(self, lines: Iterable[str]) -> None:
         assert self.child.stdin
@@ -152,6 +157,7 @@ class Rig:
             transaction.state.log.replication.factor=1
             transaction.state.log.min.isr=1
             transaction.state.log.num.partitions=1
+            log.cleaner.backoff.ms=500
             group.initial.rebalance.delay.ms=0
             """
         )
@@ -171,14 +177,14 @@ class Rig:
     def topics(self, *arguments: Any) -> list[Any]:
         return [*self.java, "Topics", f"127.0.0.1:{self.ports[0]}", *arguments]
 
-    def admin(self, verb: str, name: str, number: int = 0) -> None:
-        run(*self.topics(verb, name, number))
+    def admin(self, verb: str, name: str, number: int = 0, *words: str) -> None:
+        run("timeout", PATIENCE_SECONDS, *self.topics(verb, name, number, *words))
 
-    def producer(self, topic: str) -> Process:
-        return self.spawn(f"producer-{topic}", *self.topics("produce", topic))
+    def producer(self, topic: str, verb: str = "produce") -> Process:
+        return self.spawn(f"producer-{topic}", *self.topics(verb, topic))
 
-    def produce(self, topic: str, lines: Iterable[str]) -> None:
-        producer = self.producer(topic)
+    def produce(self, topic: str, lines: Iterable[str], verb: str = "produce") -> None:
+        producer = self.producer(topic, verb)
         producer.write(lines)
         producer.finish()
 

@@ -89,7 +89,7 @@ def check(rig: Rig, options: argparse.Namespace) -> None:
 
     if options.mishaps:
         together(lambda: rig.start_cluster(1, 1000), rig.start_broker)
-        check_mishaps(rig)
+        check_mishaps(rig, options.mishaps)
         return
     flows, _ = together(start_flows, rig.start_broker)
     together(*(lambda it=it: it.connect(1 if options.quick else 2) for it in flows))
@@ -105,7 +105,7 @@ def main() -> int:
     add = parser.add_argument
     add("--bin", type=Path, default=HERE.parent.parent, help="the launchers' folder")
     add("--quick", action="store_true", help="a few records and no faults, as ./test runs it")
-    add("--mishaps", action="store_true", help="lost offsets, records and topics, and no faults")
+    add("--mishaps", nargs="?", const="all", help="these cases of mishaps.py, with commas, or all")
     add("--flows", default=",".join(FLOWS), help="default: %(default)s")
     add("--faults", help="some of those that a run prints, with commas; default: all")
     add("--rounds", type=int, default=1, help="how often each fault comes")

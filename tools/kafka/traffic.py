@@ -19,12 +19,13 @@ HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 class Relay(ThreadingHTTPServer):
-    """Stands before the service, so that a reader can be paused just as its request sets out."""
+    """Stands before the service, so that a reader can be stopped while its request is open."""
 
     def __init__(self, service: str) -> None:
         super().__init__(("127.0.0.1", 0), Forwarding)
         self.service = service
         self.before_next: list[Callable[[], None]] = []
+        self.after_next: list[Callable[[], None]] = []
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def handle_error(self, *_: Any) -> None:
@@ -50,6 +51,8 @@ class Forwarding(BaseHTTPRequestHandler):
         except urllib.error.HTTPError as error:
             reply = error
         text = reply.read()
+        while body and self.server.after_next:
+            self.server.after_next.pop()()
         self.send_response_only(reply.status)
         self.send_header("Content-Length", str(len(text)))
         self.end_headers()

@@ -5,7 +5,6 @@ import blackboard.topics.Brokers;
 import blackboard.topics.OwnedPartition;
 import blackboard.topics.TopicReader;
 import java.time.Duration;
-import java.util.Optional;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigException;
@@ -49,12 +48,17 @@ final class BagToTopic {
   }
 
   void run() {
-    progress.createIfMissing();
     TopicReader.follow(brokers, progress.name, connection.group(), this::serve);
   }
 
   /** After any failure only a new producer can learn how the last transaction ended. */
   private void serve(OwnedPartition lane) {
+    var _ =
+        lane.insist(() -> {
+          progress.requireUnchanged();
+          progress.requireOwn(lane);
+          return true;
+        });
     lane.claim(connection.identity());
     while (true) {
       try {
@@ -68,7 +72,7 @@ final class BagToTopic {
   }
 
   private void sendWithNewProducer(OwnedPartition lane) {
-    var producer = brokers.producer(Optional.of(connection.group() + "." + lane.id.partition()));
+    var producer = brokers.transactionalProducer(connection.group() + "." + lane.id.partition());
     try {
       // Nothing is leased while the topic is missing.
       var _ = producer.partitionsFor(connection.topic());

@@ -152,6 +152,7 @@ final class LaneSender {
   }
 
   private void commit(List<ProducerRecord<byte[], byte[]>> records) {
+    progress.requireUnchanged();
     producer.beginTransaction();
     for (var record : records) {
       // The failure of any record fails the commit.

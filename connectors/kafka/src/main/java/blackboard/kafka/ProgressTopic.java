@@ -5,19 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import blackboard.node.command.CommandException;
 import blackboard.topics.Brokers;
 import blackboard.topics.OwnedPartition;
-import java.time.Duration;
+import blackboard.topics.StateTopic;
 import java.util.HashMap;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import org.apache.kafka.clients.admin.NewTopic;
+import java.util.Set;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 
 /**
- * A compacted topic with the number of the last batch that each partition of the space has sent. A
- * group's offsets would not do, since Kafka forgets them after some days.
+ * The topic with the number of the last batch that each partition of the space has sent.
  *
  * <p>Each of its own partitions is a lane, which one process and one transactional id serve.
  */
@@ -25,28 +21,40 @@ final class ProgressTopic {
   /** A space's partition must always have the same lane, or its old sender would not be fenced. */
   static final int LANES = 4;
 
-  private static final Duration POLL = Duration.ofMillis(100);
+  private static final String FOR = " for ";
 
   final String name;
-  private final Brokers brokers;
+  private final StateTopic topic;
+  private final Brokers.Shape shape;
   private final String keyEnd;
 
+  /** Creates the topic if it is missing. */
   ProgressTopic(Connection connection, Brokers brokers) {
-    this.brokers = brokers;
     name = connection.group() + ".progress";
-    keyEnd = " for " + connection.identity();
+    topic = new StateTopic(brokers, name, LANES, connection.topic());
+    keyEnd = FOR + connection.identity();
+    shape = topic.createIfMissing();
+    if (shape.partitions() != LANES) {
+      throw new CommandException(
+          "the topic %s must have %d partitions, not %d. Delete it while no connector runs"
+              .formatted(name, LANES, shape.partitions()));
+    }
   }
 
-  void createIfMissing() {
-    // Each start reads the newest segment whole, since that one is never compacted.
-    var settings = Map.of("cleanup.policy", "compact", "segment.bytes", String.valueOf(16 << 20));
-    int lanes =
-        brokers.createIfMissing(
-            new NewTopic(name, Optional.of(LANES), Optional.empty()).configs(settings));
-    if (lanes != LANES) {
+  /** A broker may make a deleted topic again by itself, with other lanes and no progress. */
+  void requireUnchanged() {
+    if (!topic.brokers().describe(name).equals(shape)) {
       throw new CommandException(
-          "the topic %s must have %d partitions, not %d".formatted(name, LANES, lanes));
+          "the topic %s was deleted, or was given more partitions, while this ran".formatted(name));
     }
+  }
+
+  /** The group's own note of its purpose goes when Kafka forgets the group. */
+  void requireOwn(OwnedPartition lane) {
+    Set<String> served = new HashSet<>();
+    topic.read(0, (_, rest, _) -> served.add(rest));
+    if (served.contains(keyEnd)) return;
+    served.forEach(it -> lane.requireSame(it.replaceFirst(FOR, ""), keyEnd.replaceFirst(FOR, "")));
   }
 
   ProducerRecord<byte[], byte[]> record(int partition, long batch) {
@@ -60,23 +68,12 @@ final class ProgressTopic {
   /** Gives each partition's last batch. The lane's earlier transactions must have ended. */
   Map<Integer, Long> read(OwnedPartition lane) {
     Map<Integer, Long> sent = new HashMap<>();
-    try (var consumer = brokers.consumer(Optional.empty())) {
-      List<TopicPartition> own = List.of(lane.id);
-      consumer.assign(own);
-      consumer.seekToBeginning(own);
-      long end = Objects.requireNonNull(consumer.endOffsets(own).get(lane.id));
-      while (consumer.position(lane.id) < end) {
-        lane.requireOwned();
-        for (var record : consumer.poll(POLL)) {
-          String key = new String(record.key(), UTF_8);
-          if (key.endsWith(keyEnd)) {
-            sent.put(
-                Integer.parseInt(key, 0, key.indexOf(' '), 10),
-                Long.parseLong(new String(record.value(), UTF_8)));
-          }
-        }
-      }
-    }
+    topic.read(
+        lane.id.partition(),
+        (partition, rest, value) -> {
+          if (rest.equals(keyEnd)) sent.put(partition, Long.parseLong(value));
+        });
+    lane.requireOwned();
     return sent;
   }
 }

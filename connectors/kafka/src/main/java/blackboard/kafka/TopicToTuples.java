@@ -1,22 +1,26 @@
 package blackboard.kafka;
 
 import blackboard.client.BlackboardException;
+import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.streams.Appender;
 import blackboard.client.transport.Futures;
 import blackboard.node.data.TupleJson;
 import blackboard.program.Schema;
 import blackboard.topics.Brokers;
-import blackboard.topics.GroupNote;
+import blackboard.topics.Cursor;
 import blackboard.topics.OwnedPartition;
 import blackboard.topics.RecordBatch;
 import blackboard.topics.RejectedTopic;
 import blackboard.topics.RejectedTopic.Rejection;
-import blackboard.topics.TopicReader;
+import blackboard.topics.Source;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -26,43 +30,77 @@ import org.jspecify.annotations.Nullable;
  */
 record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejected) {
   void run() {
-    TopicReader.follow(
-        brokers, connection.topic(), connection.group(), partition -> new Worker(partition).run());
+    Source.follow(
+        brokers,
+        connection.topic(),
+        connection.group(),
+        (source, partition) -> new Worker(partition).run(source));
   }
 
   private final class Worker {
     private final OwnedPartition partition;
-    private final String source;
+
+    /** The offsets of the present batch that are in the rejected topic. */
+    private final Set<Long> setAside = new HashSet<>();
+
+    private String sourceName = "";
     private @Nullable Appender appender;
 
     Worker(OwnedPartition partition) {
       this.partition = partition;
-      source =
-          "kafka %s %d %s %s"
-              .formatted(
-                  partition.topicId,
-                  partition.id.partition(),
-                  connection.type(),
-                  connection.group());
     }
 
-    void run() {
-      long saved = insist(Appender::savedBelow);
-      // Kafka forgets a group that has been away for days, and the space does not.
-      if (saved > partition.inherited.map(GroupNote::offset).orElse(0L)) partition.startAt(saved);
-      else partition.start();
-      partition.claim(connection.identity());
+    void run(Source source) {
+      boolean isBag = connection.space().type(connection.type()).isBag();
+      var cursor =
+          Cursor.open(
+              source,
+              partition,
+              connection.identity(),
+              isBag ? Cursor.Compaction.STOP : Cursor.Compaction.MENTION,
+              this::begin);
       while (true) {
-        RecordBatch records = partition.next();
-        partition.done(insist(to -> save(records, to)), "");
+        RecordBatch records = cursor.next();
+        cursor.done(insist(to -> save(records, to)));
+        setAside.clear();
       }
     }
 
+    /** Returns how far the space has had the log that is to be read. */
+    private long begin(String log) {
+      sourceName =
+          "kafka %s %d %s %s"
+              .formatted(log, partition.id.partition(), connection.type(), connection.group());
+      return insist(Appender::savedBelow);
+    }
+
+    /** A node refuses all its tuples for one that clashes with a stored row, and names none. */
     private RecordBatch save(RecordBatch records, Appender to) {
+      Appender.Batch batch = judge(records, to);
+      try {
+        Futures.await(batch.save());
+      } catch (BlackboardException e) {
+        if (e.reason() != Reason.INVALID && e.reason() != Reason.TOO_LARGE) throw e;
+        int count = records.records().size();
+        if (count > 1) {
+          var _ = save(records.first(count / 2), to);
+          var _ = save(records.after(count / 2), to);
+        } else {
+          reject(
+              records.records().stream().map(it -> new Rejection(it, e.getMessage())).toList(), to);
+          Futures.await(to.batch(records.from(), records.end()).save());
+        }
+      }
+      return records;
+    }
+
+    private Appender.Batch judge(RecordBatch records, Appender to) {
       Appender.Batch batch = to.batch(records.from(), records.end());
       Map<Schema, Function<byte[], Record>> readers = new HashMap<>();
       var bad = new ArrayList<Rejection>();
       for (var record : records.records()) {
+        // Whoever replays the rejected topic must not find it saved too.
+        if (setAside.contains(record.offset())) continue;
         byte[] text = Objects.requireNonNullElseGet(record.value(), () -> new byte[0]);
         try {
           batch.add(
@@ -76,16 +114,22 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
         }
       }
       // Once the batch is saved, no successor need look at its records again.
+      reject(bad, to);
+      return batch;
+    }
+
+    private void reject(List<Rejection> bad, Appender judge) {
+      if (bad.isEmpty()) return;
+      Futures.await(judge.confirmRevision());
       rejected.add(partition, bad);
-      Futures.await(batch.save());
-      return records;
+      bad.forEach(it -> setAside.add(it.record().offset()));
     }
 
     private <T> T insist(Function<Appender, T> step) {
       while (true) {
         try {
           if (appender == null) {
-            appender = Futures.await(Appender.open(connection.space(), source));
+            appender = Futures.await(Appender.open(connection.space(), sourceName));
             appender.requireType(connection.type());
           }
           return step.apply(appender);

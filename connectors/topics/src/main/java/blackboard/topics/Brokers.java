@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,16 +13,21 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -40,9 +46,14 @@ public final class Brokers implements AutoCloseable {
   private static final Map<String, String> FIXED_FOR_PRODUCERS =
       Map.of("enable.idempotence", "true", "acks", "all");
 
-  /** A busy partition that is resumed has to wait for the open fetch of the idle ones. */
   private static final Map<String, String> USUAL_FOR_CONSUMERS =
-      Map.of("fetch.max.wait.ms", "20", "max.poll.records", "20000", "receive.buffer.bytes", "-1");
+      Map.of(
+          // A busy partition that is resumed has to wait for the open fetch of the idle ones.
+          "fetch.max.wait.ms", "20",
+          "max.poll.records", "20000",
+          // An added partition goes unread for so long.
+          "metadata.max.age.ms", "5000",
+          "receive.buffer.bytes", "-1");
 
   private static final Map<String, String> USUAL_FOR_PRODUCERS =
       Map.of("batch.size", "131072", "linger.ms", "100", "send.buffer.bytes", "-1");
@@ -54,6 +65,9 @@ public final class Brokers implements AutoCloseable {
   public interface Action {
     void run(Brokers brokers);
   }
+
+  /** A topic's id, and its count of partitions. */
+  public record Shape(Uuid id, int partitions) {}
 
   private Brokers(TopicOptions options) throws IOException {
     if (options.config != null) {
@@ -89,10 +103,9 @@ public final class Brokers implements AutoCloseable {
     }
   }
 
-  /** A consumer in a group, or else one whose caller assigns its partitions. */
-  public KafkaConsumer<byte[], byte[]> consumer(Optional<String> group) {
+  KafkaConsumer<byte[], byte[]> consumer(String group) {
     Map<String, Object> all = settings(USUAL_FOR_CONSUMERS, FIXED_FOR_CONSUMERS);
-    group.ifPresentOrElse(name -> all.put("group.id", name), () -> all.remove("group.instance.id"));
+    all.put("group.id", group);
     // Under the newer protocol only the brokers may set this.
     if (!given.getOrDefault("group.protocol", "").strip().equalsIgnoreCase("consumer")) {
       all.putIfAbsent("session.timeout.ms", "10000");
@@ -100,9 +113,26 @@ public final class Brokers implements AutoCloseable {
     return new KafkaConsumer<>(all, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
-  public KafkaProducer<byte[], byte[]> producer(Optional<String> transactionalId) {
+  /** A consumer whose caller assigns its partitions. It fetches only while it is called. */
+  KafkaConsumer<byte[], byte[]> loneConsumer(Map<String, String> own) {
+    Map<String, Object> all = settings(USUAL_FOR_CONSUMERS, FIXED_FOR_CONSUMERS);
+    all.keySet().removeIf(it -> it.startsWith("group."));
+    all.putAll(own);
+    return new KafkaConsumer<>(all, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+  }
+
+  public KafkaProducer<byte[], byte[]> transactionalProducer(String id) {
+    return producer("transactional.id", id);
+  }
+
+  /** A producer for callers that wait for each record. */
+  KafkaProducer<byte[], byte[]> promptProducer() {
+    return producer("linger.ms", "0");
+  }
+
+  private KafkaProducer<byte[], byte[]> producer(String setting, String value) {
     Map<String, Object> all = settings(USUAL_FOR_PRODUCERS, FIXED_FOR_PRODUCERS);
-    transactionalId.ifPresent(id -> all.put("transactional.id", id));
+    all.put(setting, value);
     return new KafkaProducer<>(all, new ByteArraySerializer(), new ByteArraySerializer());
   }
 
@@ -118,30 +148,82 @@ public final class Brokers implements AutoCloseable {
     return admin;
   }
 
-  public TopicDescription describe(String topic) {
+  private TopicDescription description(String topic) {
     return Objects.requireNonNull(
         await(admin().describeTopics(List.of(topic)).allTopicNames()).get(topic));
   }
 
-  @Nullable OffsetAndMetadata committed(String group, TopicPartition partition) {
-    return await(admin().listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata())
-        .get(partition);
+  public Shape describe(String topic) {
+    TopicDescription found = description(topic);
+    return new Shape(found.topicId(), found.partitions().size());
   }
 
-  /**
-   * Returns the topic's count of partitions. It asks first, so that a user who has made the topic
-   * needs no right to create one.
-   */
-  public int createIfMissing(NewTopic topic) {
+  /** A topic's count of replicas, if it exists and has several. */
+  Optional<Short> replicas(String topic) {
     try {
-      return describe(topic.name()).partitions().size();
+      int count = description(topic).partitions().getFirst().replicas().size();
+      return Optional.of((short) count).filter(it -> it > 1);
     } catch (UnknownTopicOrPartitionException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Empty if the broker that was asked knows no such topic. */
+  Optional<Shape> find(String topic) {
+    try {
+      return Optional.of(describe(topic));
+    } catch (UnknownTopicOrPartitionException _) {
+      return Optional.empty();
+    }
+  }
+
+  Map<TopicPartition, OffsetAndMetadata> committed(String group) {
+    return await(admin().listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
+  }
+
+  /** The latest offsets count open transactions too. */
+  Map<TopicPartition, Long> offsets(Collection<TopicPartition> ids, OffsetSpec which) {
+    var asked = ids.stream().collect(Collectors.toMap(it -> it, _ -> which));
+    return await(admin().listOffsets(asked).all()).entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, it -> it.getValue().offset()));
+  }
+
+  /** Empty if this user may not know, or the topic is too new for the broker that was asked. */
+  Optional<Boolean> isCompacted(String topic) {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    try {
+      return Optional.ofNullable(
+              await(admin().describeConfigs(List.of(resource)).all()).get(resource))
+          .map(it -> it.get("cleanup.policy"))
+          .map(it -> it.value().contains("compact"));
+    } catch (AuthorizationException | UnknownTopicOrPartitionException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** Whether a producer that Kafka still remembers has ended a transaction in a partition. */
+  boolean hasTransactions(TopicPartition id) {
+    return await(admin().describeProducers(List.of(id)).partitionResult(id))
+        .activeProducers()
+        .stream()
+        .anyMatch(it -> it.coordinatorEpoch().orElse(-1) >= 0);
+  }
+
+  /** It asks first, so that a user who has made the topic needs no right to create one. */
+  Shape createIfMissing(NewTopic topic) {
+    while (true) {
       try {
-        await(admin().createTopics(List.of(topic)).all());
+        Optional<Shape> found = find(topic.name());
+        if (found.isPresent()) return found.get();
+        Uuid id = await(admin().createTopics(List.of(topic)).topicId(topic.name()));
+        return new Shape(id, topic.numPartitions());
+      } catch (AuthorizationException e) {
+        throw new KafkaException(
+            "this needs the topic %s; docs/kafka.md lists the rights".formatted(topic.name()), e);
       } catch (TopicExistsException _) {
-        // Another thread or process was first.
+        // Another thread or process was first, and the brokers will soon have heard.
+        LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
       }
-      return topic.numPartitions();
     }
   }
 

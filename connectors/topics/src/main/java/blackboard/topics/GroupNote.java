@@ -23,6 +23,11 @@ public record GroupNote(long offset, String purpose, String text) {
             .filter(_ -> lines[0].equals(topic.toString()));
   }
 
+  /** Whether an operator has set the offset, and no reader has started since. */
+  boolean isOperators() {
+    return purpose.isEmpty();
+  }
+
   OffsetAndMetadata toStore(Uuid topic) {
     return new OffsetAndMetadata(offset, String.join("\n", topic.toString(), purpose, text));
   }

@@ -16,9 +16,9 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition of a topic, for as long as its group gives it to this process. Its worker calls the
- * public methods, and those that wait throw {@link Revoked} once it must stop. The {@link
- * TopicReader}'s thread calls the others, since only that one may use the consumer.
+ * One partition of a topic, for as long as its group gives it to this process. It stands between
+ * its worker and the {@link TopicReader}'s thread, which alone may use the consumer. The methods
+ * that wait throw {@link Revoked} once the worker must stop.
  */
 public final class OwnedPartition {
   /** Ends a worker whose partition goes to another process, or whose process stops. */
@@ -32,6 +32,8 @@ public final class OwnedPartition {
   private static final long RETRY_MILLIS = 500;
 
   private static final long CLAIM_POLL_MILLIS = 100;
+
+  private static final long IDLE_MILLIS = 60_000;
 
   public final TopicPartition id;
 
@@ -52,6 +54,7 @@ public final class OwnedPartition {
   private boolean isStarted;
   private boolean needsSeek;
   private boolean isIdle;
+  private boolean isOutsideLog;
   private boolean isRevoked;
 
   // These are compared by identity, since each of a worker's commits is a test of its ownership.
@@ -65,7 +68,6 @@ public final class OwnedPartition {
       TopicPartition id,
       Uuid topicId,
       Optional<GroupNote> inherited,
-      long offset,
       Notices notices) {
     this.brokers = brokers;
     this.group = group;
@@ -73,17 +75,22 @@ public final class OwnedPartition {
     this.topicId = topicId;
     this.inherited = inherited;
     this.notices = notices;
-    doneOffset = offset;
+    doneOffset = inherited.map(GroupNote::offset).orElse(0L);
   }
 
   /** Notes what the group is for. Sharing it with another purpose would split the records. */
   public void claim(String purpose) {
+    serve(purpose);
+    announce("");
+  }
+
+  /** The same, but it is stored only with the next note. */
+  void serve(String purpose) {
     String known =
         purposeIn(inherited)
             .orElseGet(() -> id.partition() == 0 ? purpose : awaitFirstPartitionsPurpose());
     requireSame(known, purpose);
     this.purpose = purpose;
-    announce(inherited.map(GroupNote::text).orElse(""));
   }
 
   /** Stops a worker whose destination is no longer the one that it {@link #claim claimed}. */
@@ -91,7 +98,8 @@ public final class OwnedPartition {
     requireSame(purpose, now);
   }
 
-  private void requireSame(String served, String wanted) {
+  /** Stops a worker whose group is known to have served something else. */
+  public void requireSame(String served, String wanted) {
     if (!served.equals(wanted)) {
       throw new KafkaException(
           "the group %s has served %s, and this is %s. Use another --group; after a restore or a loss, see docs/kafka.md"
@@ -104,9 +112,9 @@ public final class OwnedPartition {
     var first = new TopicPartition(id.topic(), 0);
     while (true) {
       Optional<String> known =
-          purposeIn(insist(() -> GroupNote.read(brokers.committed(group, first), topicId)));
+          purposeIn(insist(() -> GroupNote.read(brokers.committed(group).get(first), topicId)));
       if (known.isPresent()) return known.get();
-      requireSameTopic();
+      var _ = insist(this::countInSameTopic);
       sleep(CLAIM_POLL_MILLIS);
     }
   }
@@ -115,44 +123,60 @@ public final class OwnedPartition {
     return note.map(GroupNote::purpose).filter(it -> !it.isEmpty());
   }
 
-  /** Kafka's consumer keeps its position in a topic that is made again, and so skips records. */
-  private void requireSameTopic() {
-    if (!insist(() -> brokers.describe(id.topic())).topicId().equals(topicId)) {
-      throw new KafkaException(
-          "the topic %s was deleted and made again. Start this again to read the new one"
-              .formatted(id.topic()));
-    }
+  /**
+   * Returns the topic's count of partitions, and throws if it was made again. Kafka's consumer
+   * would keep its position in the new one, and so skip records.
+   */
+  int countInSameTopic() {
+    Brokers.Shape now = brokers.describe(id.topic());
+    if (!now.id().equals(topicId)) throw remade();
+    return now.partitions();
   }
 
-  /** Starts to fetch where the group left off, or else at the oldest record. */
-  public synchronized void start() {
-    startAt(doneOffset);
+  KafkaException remade() {
+    return new KafkaException(
+        "the topic %s was deleted and made again, and any unread records went with it. To read the new one, %s"
+            .formatted(id.topic(), howToReset(id.topic(), "--to-earliest")));
   }
 
-  public synchronized void startAt(long offset) {
+  String howToReset(String whereTo) {
+    return howToReset(id.topic() + ":" + id.partition(), whereTo);
+  }
+
+  private String howToReset(String what, String whereTo) {
+    return "stop the group's readers and run: kafka-consumer-groups.sh --bootstrap-server BROKER --group %s --topic %s --reset-offsets %s --execute"
+        .formatted(group, what, whereTo);
+  }
+
+  /** Claims the partition, and starts to fetch. The last owner's note stays for the next. */
+  synchronized void startAt(long offset) {
     doneOffset = offset;
     fetchedOffset = offset;
     isStarted = true;
     needsSeek = true;
+    announce(inherited.map(GroupNote::text).orElse(""));
   }
 
-  /** Waits for the first records that are not {@link #done}, and gives about a megabyte at most. */
-  public RecordBatch next() {
-    return next(0);
-  }
-
-  /** The same, but the batch ends before an offset only if it is full. */
-  public RecordBatch next(long leastEnd) {
-    RecordBatch batch = awaitBatch(leastEnd);
-    requireSameTopic();
-    return batch;
-  }
-
-  private synchronized RecordBatch awaitBatch(long leastEnd) {
+  /**
+   * Gives the first records that are not {@link #done}, which end before an offset only if they
+   * fill a batch. It may give up after a while, and does at once if no more can come.
+   */
+  synchronized Optional<RecordBatch> awaitBatch(long leastEnd) {
+    BooleanSupplier isReady =
+        () ->
+            (fetchedOffset > doneOffset && fetchedOffset >= leastEnd)
+                || waitingBytes >= BATCH_BYTES;
+    long startNanos = System.nanoTime();
     isIdle = true;
     awaitUntil(() ->
-        (fetchedOffset > doneOffset && fetchedOffset >= leastEnd) || waitingBytes >= BATCH_BYTES);
+        isReady.getAsBoolean()
+            || isOutsideLog
+            || (System.nanoTime() - startNanos) / 1_000_000 >= IDLE_MILLIS);
     isIdle = false;
+    return isReady.getAsBoolean() ? Optional.of(firstBatch()) : Optional.empty();
+  }
+
+  private RecordBatch firstBatch() {
     var records = new ArrayList<ConsumerRecord<byte[], byte[]>>();
     long bytes = 0;
     for (var record : waiting) {
@@ -163,11 +187,11 @@ public final class OwnedPartition {
     return new RecordBatch(doneOffset, fetchedOffset, records);
   }
 
-  /** Moves past a batch. The group learns of that soon, with a note for the next owner. */
-  public synchronized void done(RecordBatch batch, String note) {
+  /** Moves past a batch. The group learns of that soon. */
+  synchronized void done(RecordBatch batch) {
     batch.records().forEach(_ -> waitingBytes -= size(waiting.remove()));
     doneOffset = batch.end();
-    wanted = new GroupNote(doneOffset, purpose, note).toStore(topicId);
+    wanted = new GroupNote(doneOffset, purpose, "").toStore(topicId);
   }
 
   /** Returns once the group has stored a note. Any later owner inherits it, or a newer one. */
@@ -219,7 +243,7 @@ public final class OwnedPartition {
 
   private void awaitUntil(BooleanSupplier condition) {
     requireOwned();
-    while (!condition.getAsBoolean()) await(0);
+    while (!condition.getAsBoolean()) await(IDLE_MILLIS);
   }
 
   @SuppressWarnings("WaitNotInLoop") // Each caller has the loop.
@@ -244,6 +268,16 @@ public final class OwnedPartition {
     notifyAll();
   }
 
+  /** Ends the fetching, since the log no longer has the consumer's position. */
+  synchronized void fellOutsideLog() {
+    isOutsideLog = true;
+    notifyAll();
+  }
+
+  synchronized boolean isOutsideLog() {
+    return isOutsideLog;
+  }
+
   synchronized OptionalLong takeSeek() {
     boolean isDue = needsSeek;
     needsSeek = false;
@@ -251,7 +285,7 @@ public final class OwnedPartition {
   }
 
   synchronized boolean wantsRecords() {
-    return isStarted && !needsSeek && waitingBytes < 2 * BATCH_BYTES;
+    return isStarted && !needsSeek && !isOutsideLog && waitingBytes < 2 * BATCH_BYTES;
   }
 
   /** Whether its worker may soon want something of the consumer. */

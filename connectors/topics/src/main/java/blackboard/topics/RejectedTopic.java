@@ -45,6 +45,8 @@ public final class RejectedTopic implements AutoCloseable {
   }
 
   private boolean send(List<Rejection> rejections) {
+    // An operator may clear the topic by deleting it.
+    var _ = brokers.createIfMissing(new NewTopic(topic, Optional.of(1), Optional.empty()));
     KafkaProducer<byte[], byte[]> out = producer();
     var sent = rejections.stream().map(it -> out.send(copyOf(it))).toList();
     out.flush();
@@ -61,15 +63,9 @@ public final class RejectedTopic implements AutoCloseable {
     return true;
   }
 
-  private KafkaProducer<byte[], byte[]> producer() {
-    synchronized (this) {
-      if (producer != null) return producer;
-    }
-    brokers.createIfMissing(new NewTopic(topic, Optional.of(1), Optional.empty()));
-    synchronized (this) {
-      if (producer == null) producer = brokers.producer(Optional.empty());
-      return producer;
-    }
+  private synchronized KafkaProducer<byte[], byte[]> producer() {
+    if (producer == null) producer = brokers.promptProducer();
+    return producer;
   }
 
   private ProducerRecord<byte[], byte[]> copyOf(Rejection it) {

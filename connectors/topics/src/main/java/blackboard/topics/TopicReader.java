@@ -40,6 +40,11 @@ public final class TopicReader {
   /** How long a worker gets to finish its batch, when its partition is taken away. */
   private static final Duration HANDOVER_TIME = Duration.ofSeconds(10);
 
+  private static final Duration BETWEEN_LOOKS = Duration.ofSeconds(5);
+
+  /** One broker that has not heard of a topic proves nothing. */
+  private static final int MISSES_OF_A_DELETED_TOPIC = 3;
+
   private record Worker(OwnedPartition partition, Thread thread) {}
 
   private final Brokers brokers;
@@ -48,18 +53,24 @@ public final class TopicReader {
   private final Consumer<OwnedPartition> work;
   private final Notices notices = new Notices();
   private final Map<TopicPartition, Worker> workers = new HashMap<>();
+
+  /** Under the newer group protocol, the consumer's assignment may still list a revoked one. */
+  private final Set<TopicPartition> owned = new HashSet<>();
+
   private final CompletableFuture<Boolean> ending = new CompletableFuture<>();
 
   private TopicReader(Brokers brokers, String group, Consumer<OwnedPartition> work) {
     this.brokers = brokers;
     this.group = group;
-    consumer = brokers.consumer(Optional.of(group));
+    consumer = brokers.consumer(group);
     this.work = work;
   }
 
   /** Runs until the process is asked to stop, and throws what a worker has thrown. */
   public static void follow(
       Brokers brokers, String topic, String group, Consumer<OwnedPartition> work) {
+    // A poll never fails for want of a broker, and this does.
+    if (brokers.find(topic).isEmpty()) System.err.println("waiting: there is no topic " + topic);
     var reader = new TopicReader(brokers, group, work);
     var closed = new CompletableFuture<Boolean>();
     Runnable stop =
@@ -75,22 +86,39 @@ public final class TopicReader {
     }
   }
 
+  /** A deleted topic's partitions are only taken away, which leaves no worker to notice. */
+  private void watchForDeletion(String topic) {
+    boolean wasSeen = false;
+    for (int misses = 0; misses < MISSES_OF_A_DELETED_TOPIC; ) {
+      try {
+        Thread.sleep(wasSeen ? BETWEEN_LOOKS : IDLE_POLL.multipliedBy(5));
+        boolean isThere = brokers.find(topic).isPresent();
+        wasSeen |= isThere;
+        misses = wasSeen && !isThere ? misses + 1 : 0;
+      } catch (InterruptedException | InterruptException _) {
+        return;
+      } catch (KafkaException e) {
+        notices.say("waiting: " + Brokers.explain(e));
+      }
+    }
+    ending.completeExceptionally(new KafkaException("the topic " + topic + " was deleted"));
+  }
+
   private void run(String topic) {
+    Thread watcher = Thread.startVirtualThread(() -> watchForDeletion(topic));
     try {
       consumer.subscribe(List.of(topic), new Rebalances());
       while (!ending.isDone()) {
         try {
           step();
+        } catch (OffsetOutOfRangeException e) {
+          e.partitions().forEach(this::stopFetching);
         } catch (RetriableException e) {
           notices.say("waiting: " + Brokers.explain(e));
         }
       }
-    } catch (OffsetOutOfRangeException e) {
-      throw new KafkaException(
-          ("Kafka does not have the next records, at %s: it has deleted or lost them. To go on without"
-                  + " them, set the group's offsets with Kafka's tools, or use a new --group")
-              .formatted(e.offsetOutOfRangePartitions()));
     } finally {
+      watcher.interrupt();
       stop(List.copyOf(workers.keySet()), true);
       consumer.close(CloseOptions.timeout(CALL_TIME));
     }
@@ -99,6 +127,14 @@ public final class TopicReader {
           ? known
           : new IllegalStateException(ending.exceptionNow());
     }
+  }
+
+  /** The worker finds out why, and says so. */
+  private void stopFetching(TopicPartition id) {
+    if (!owned.contains(id)) return;
+    consumer.pause(List.of(id));
+    consumer.seekToBeginning(List.of(id));
+    Optional.ofNullable(workers.get(id)).ifPresent(it -> it.partition.fellOutsideLog());
   }
 
   private void step() {
@@ -143,16 +179,14 @@ public final class TopicReader {
   }
 
   private void startWorkers() {
-    Set<TopicPartition> fresh = new HashSet<>(consumer.assignment());
+    Set<TopicPartition> fresh = new HashSet<>(owned);
     fresh.removeAll(workers.keySet());
     if (fresh.isEmpty()) return;
-    Uuid topicId = brokers.describe(fresh.iterator().next().topic()).topicId();
+    Uuid topicId = brokers.describe(fresh.iterator().next().topic()).id();
     Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(fresh, CALL_TIME);
     for (TopicPartition id : fresh) {
       Optional<GroupNote> inherited = GroupNote.read(committed.get(id), topicId);
-      long offset =
-          inherited.map(GroupNote::offset).orElseGet(() -> consumer.position(id, CALL_TIME));
-      var partition = new OwnedPartition(brokers, group, id, topicId, inherited, offset, notices);
+      var partition = new OwnedPartition(brokers, group, id, topicId, inherited, notices);
       workers.put(
           id,
           new Worker(
@@ -175,6 +209,7 @@ public final class TopicReader {
    * A worker that outlasts this is like one in a paused process, which each user must allow for.
    */
   private void stop(Collection<TopicPartition> ids, boolean isStillOwner) {
+    ids.forEach(owned::remove);
     List<Worker> stopped =
         ids.stream().flatMap(id -> Stream.ofNullable(workers.remove(id))).toList();
     stopped.forEach(worker -> worker.partition.revoke());
@@ -199,6 +234,7 @@ public final class TopicReader {
     public void onPartitionsAssigned(Collection<TopicPartition> ids) {
       // For Kafka an empty list would mean all of them.
       if (ids.isEmpty()) return;
+      owned.addAll(ids);
       consumer.pause(ids);
       consumer.seekToBeginning(ids);
     }

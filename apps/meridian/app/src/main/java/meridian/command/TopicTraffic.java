@@ -1,11 +1,14 @@
 package meridian.command;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import blackboard.topics.Brokers;
+import blackboard.topics.Cursor;
 import blackboard.topics.GroupNote;
 import blackboard.topics.OwnedPartition;
 import blackboard.topics.RejectedTopic;
+import blackboard.topics.Source;
 import blackboard.topics.TopicOptions;
-import blackboard.topics.TopicReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.UUID;
@@ -21,8 +24,7 @@ import tools.jackson.databind.JsonNode;
  *
  * <p>Before each attempt the group stores a note of its date and of its last record, which only the
  * partition's owner can do. A successor that finds a note waits until that attempt can no longer
- * apply. It then sends at least the same records in one request, so no edge goes back to an older
- * row.
+ * apply. It then sends just the same records under the same idempotency key, so they apply once.
  */
 final class TopicTraffic {
   private static final Pattern NOTE = Pattern.compile("sending up to (\\d{1,18}) at (\\d{1,18})");
@@ -50,8 +52,11 @@ final class TopicTraffic {
           options,
           brokers -> {
             try (var rejected = new RejectedTopic(brokers, options)) {
-              TopicReader.follow(
-                  brokers, options.topic, group, partition -> work(partition, rejected));
+              Source.follow(
+                  brokers,
+                  options.topic,
+                  group,
+                  (source, partition) -> work(source, partition, rejected));
             }
           });
       return 0;
@@ -60,18 +65,17 @@ final class TopicTraffic {
     }
   }
 
-  private void work(OwnedPartition partition, RejectedTopic rejected) {
-    partition.claim(destination(partition));
-    long leastEnd = outwaitPredecessor(partition);
-    partition.start();
+  private void work(Source source, OwnedPartition partition, RejectedTopic rejected) {
+    var cursor =
+        Cursor.open(source, partition, destination(partition), Cursor.Compaction.MENTION, _ -> 0);
+    cursor.repeatUpTo(outwaitPredecessor(partition));
     int mostRecords = Integer.MAX_VALUE;
     while (true) {
       var request =
-          new TopicRequest(
-              partition.next(leastEnd).first(mostRecords), speeds, byWay, partition::say);
+          new TopicRequest(cursor.next().first(mostRecords), speeds, byWay, partition::say);
       try {
         if (!request.isEmpty()) {
-          request.note(send(partition, request));
+          request.note(send(partition, request, cursor.nameOf(request.batch)));
           // A service follows its space's name through a restore, and so hides that from its
           // callers.
           partition.requirePurpose(destination(partition));
@@ -84,7 +88,7 @@ final class TopicTraffic {
       }
       mostRecords = Integer.MAX_VALUE;
       rejected.add(partition, request.rejections());
-      partition.done(request.batch, "");
+      cursor.done(request.batch);
     }
   }
 
@@ -126,9 +130,10 @@ final class TopicTraffic {
     return Long.parseLong(note.group(1));
   }
 
-  private JsonNode send(OwnedPartition partition, TopicRequest request) {
-    String key = UUID.randomUUID().toString();
+  private JsonNode send(OwnedPartition partition, TopicRequest request, String name) {
     String body = request.body();
+    // Compaction or other flags can make a repeat differ, and a used key would then be refused.
+    String key = UUID.nameUUIDFromBytes((name + target + body).getBytes(UTF_8)).toString();
     while (true) {
       String trouble;
       connections.acquireUninterruptibly();

@@ -65,9 +65,12 @@ public final class Appender {
         .thenCompose(types -> space.settingOut(new Appender(space, source, types)::learnProgress));
   }
 
+  private CompletableFuture<List<SourceProgress>> askAll() {
+    return partitions.onAll(partition -> send(partition, 0, new long[0], List.of()));
+  }
+
   private CompletableFuture<Appender> learnProgress() {
-    return partitions
-        .onAll(partition -> send(partition, 0, new long[0], List.of()))
+    return askAll()
         .thenCompose(progress -> {
           savedBelow = progress.stream().mapToLong(SourceProgress::savedBelow).max().orElseThrow();
           Map<Integer, String> programs = new TreeMap<>();
@@ -124,6 +127,14 @@ public final class Appender {
   /** Throws {@link Refused} if this revision has no such type. */
   public void requireType(String name) {
     var _ = types.named(name);
+  }
+
+  /**
+   * Fails unless every partition still runs this revision. Only then is a record that its program
+   * has refused a bad one, and not one for a newer program.
+   */
+  public CompletableFuture<?> confirmRevision() {
+    return space.settingOut(this::askAll);
   }
 
   /** Begins the batch of all records from one position to just before another. */

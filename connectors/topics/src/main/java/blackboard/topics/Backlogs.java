@@ -1,0 +1,123 @@
+package blackboard.topics;
+
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The first records that a group has yet to deal with in each partition, and which may go now. */
+final class Backlogs {
+  /** The key of a record that has none, and so no order. */
+  static final long NO_KEY = 0;
+
+  /** A record, with a hash for its key. */
+  record Entry(int partition, long offset, long key, long timestamp) {}
+
+  /** Most keys that move go to an added partition, so within a millisecond the lower is first. */
+  private static final Comparator<Entry> BY_AGE =
+      Comparator.comparingLong(Entry::timestamp).thenComparingInt(Entry::partition);
+
+  /** A key that changes its partition more often in a second is not placed by its hash at all. */
+  private static final int MOST_MOVES_PER_SECOND = 10;
+
+  private static final class Backlog {
+    final ArrayDeque<Entry> entries = new ArrayDeque<>();
+    long lastTimestamp = Long.MIN_VALUE;
+    boolean isWhole;
+  }
+
+  private final List<Backlog> all;
+  private final Set<Long> scatteredKeys = new HashSet<>();
+  private final int mostEntriesEach;
+
+  Backlogs(int partitions, int mostEntriesEach) {
+    all = Stream.generate(Backlog::new).limit(partitions).toList();
+    this.mostEntriesEach = mostEntriesEach;
+  }
+
+  void add(Entry entry) {
+    Backlog backlog = all.get(entry.partition);
+    backlog.entries.add(entry);
+    backlog.lastTimestamp = entry.timestamp;
+  }
+
+  void dropBefore(int partition, long offset) {
+    var entries = all.get(partition).entries;
+    while (!entries.isEmpty() && entries.element().offset < offset) entries.remove();
+  }
+
+  /** Says whether a partition's entries reach to the end of its log. */
+  void setWhole(int partition, boolean isWhole) {
+    all.get(partition).isWhole = isWhole;
+  }
+
+  boolean wantsMore(int partition) {
+    Backlog backlog = all.get(partition);
+    return !backlog.isWhole && backlog.entries.size() < mostEntriesEach;
+  }
+
+  /** How many of a partition's next records overtake no older one of their key. */
+  int mayGo(List<Entry> next) {
+    int free = free(next);
+    return free == 0 && mustBreakCircle(next.getFirst()) ? 1 : free;
+  }
+
+  private int free(List<Entry> next) {
+    Backlog own = all.get(next.getFirst().partition);
+    long newest = next.stream().mapToLong(Entry::timestamp).max().orElseThrow();
+    long seenUntil = Long.MAX_VALUE;
+    Map<Long, Entry> oldestElsewhere = new HashMap<>();
+    var never = new Entry(Integer.MAX_VALUE, 0, NO_KEY, Long.MAX_VALUE);
+    next.forEach(it -> oldestElsewhere.put(it.key, never));
+    for (Backlog other : all) {
+      if (other == own) continue;
+      if (!other.isWhole) seenUntil = Math.min(seenUntil, other.lastTimestamp);
+      for (Entry entry : other.entries) {
+        if (entry.timestamp > newest) continue;
+        oldestElsewhere.computeIfPresent(
+            entry.key, (_, known) -> BY_AGE.compare(entry, known) < 0 ? entry : known);
+      }
+    }
+    int count = 0;
+    for (Entry it : next) {
+      if (it.key != NO_KEY) {
+        Entry rival = oldestElsewhere.getOrDefault(it.key, never);
+        if (it.timestamp > seenUntil) break;
+        if (BY_AGE.compare(rival, it) < 0 && !isScattered(rival)) break;
+      }
+      count++;
+    }
+    return count;
+  }
+
+  /** Such a key has no order to keep, and its partitions would take turns at every record. */
+  private boolean isScattered(Entry from) {
+    if (scatteredKeys.contains(from.key)) return true;
+    int[] places =
+        all.stream()
+            .flatMap(it -> it.entries.stream())
+            .filter(it -> it.key == from.key && Math.abs(it.timestamp - from.timestamp) < 1000)
+            .sorted(BY_AGE)
+            .mapToInt(Entry::partition)
+            .toArray();
+    long moves = IntStream.range(1, places.length).filter(i -> places[i] != places[i - 1]).count();
+    return moves > MOST_MOVES_PER_SECOND && scatteredKeys.add(from.key);
+  }
+
+  /** Timestamps that contradict the logs' order can make all wait. The oldest then goes. */
+  private boolean mustBreakCircle(Entry head) {
+    if (IntStream.range(0, all.size()).anyMatch(this::wantsMore)) return false;
+    List<Entry> others =
+        all.stream()
+            .flatMap(it -> Stream.ofNullable(it.entries.peek()))
+            .filter(it -> it.partition != head.partition)
+            .toList();
+    return others.stream().allMatch(it -> BY_AGE.compare(head, it) < 0)
+        && others.stream().allMatch(it -> free(List.of(it)) == 0);
+  }
+}

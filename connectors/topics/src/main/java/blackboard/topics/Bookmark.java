@@ -1,0 +1,48 @@
+package blackboard.topics;
+
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a group has read a partition, in which log and for what. Unlike the group's offset, it
+ * outlives a reset, a week's absence and the topic itself. It is stored as JSON, so its components
+ * must keep their names.
+ *
+ * @param done all records before this offset are dealt with
+ * @param offeredEnd those from there to this offset may have been saved
+ * @param witness the last thing that was read, if the log had one
+ * @param settledPartitions the topic's count of partitions when {@link KeyOrder} was last satisfied
+ * @param isBroken whether the log was found to have lost what was read
+ */
+record Bookmark(
+    Start start,
+    long done,
+    long offeredEnd,
+    @Nullable Witness witness,
+    int settledPartitions,
+    boolean isBroken) {
+  /** An old owner may write after its successor, so the last that was written need not be this. */
+  static final Comparator<Bookmark> BY_PROGRESS =
+      Comparator.<Bookmark>comparingInt(it -> it.start.resets)
+          .thenComparing(Bookmark::isBroken)
+          .thenComparingLong(Bookmark::done)
+          .thenComparingLong(it -> it.witness == null ? -1 : it.witness.offset);
+
+  /**
+   * What held when the group began, or when an operator last set its offset.
+   *
+   * @param log a name that changes whenever offsets get another meaning
+   * @param resets how often an operator has set the offset
+   * @param partitions those beyond this count were added later, so none of their records is old
+   * @param end the log's end, before which the group takes whatever is left
+   */
+  record Start(String purpose, String topicId, String log, int resets, int partitions, long end) {}
+
+  /**
+   * What a log held at one offset. While it still does, it has lost nothing before that.
+   *
+   * @param epoch that of the leader which wrote it
+   * @param hash none if it was no record, but a transaction's marker or a gap
+   */
+  record Witness(long offset, @Nullable Integer epoch, @Nullable Long hash) {}
+}

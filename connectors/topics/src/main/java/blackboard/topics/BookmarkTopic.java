@@ -1,0 +1,78 @@
+package blackboard.topics;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RetriableException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Keeps one group's {@link Bookmark}s in the topic {@code TOPIC.readers}. */
+final class BookmarkTopic implements AutoCloseable {
+  private final StateTopic topic;
+  private final String keyEnd;
+  private final KafkaProducer<byte[], byte[]> producer;
+  private Map<Integer, Bookmark> lastRead = Map.of();
+  private long lastReadNanos = System.nanoTime();
+
+  BookmarkTopic(Brokers brokers, String source, String group) {
+    topic = new StateTopic(brokers, source + ".readers", 1, source);
+    keyEnd = " for " + group;
+    producer = brokers.promptProducer();
+  }
+
+  /** Gives each partition's bookmark. Workers that ask together share a reading. */
+  Map<Integer, Bookmark> read() {
+    long askedNanos = System.nanoTime();
+    synchronized (this) {
+      if (lastReadNanos - askedNanos <= 0) {
+        long beganNanos = System.nanoTime();
+        lastRead = readAfresh();
+        lastReadNanos = beganNanos;
+      }
+      return lastRead;
+    }
+  }
+
+  private Map<Integer, Bookmark> readAfresh() {
+    var _ = topic.createIfMissing();
+    Map<Integer, Bookmark> all = new HashMap<>();
+    topic.read(
+        0,
+        (partition, rest, value) -> {
+          if (!rest.equals(keyEnd)) return;
+          all.merge(
+              partition, parse(value), (a, b) -> Bookmark.BY_PROGRESS.compare(a, b) > 0 ? a : b);
+        });
+    return all;
+  }
+
+  private Bookmark parse(String value) {
+    try {
+      return JsonMapper.shared().readValue(value, Bookmark.class);
+    } catch (JacksonException e) {
+      throw new KafkaException("the topic %s has a damaged record".formatted(topic.name()), e);
+    }
+  }
+
+  void write(int partition, Bookmark bookmark) {
+    byte[] key = (partition + keyEnd).getBytes(UTF_8);
+    byte[] value = JsonMapper.shared().writeValueAsBytes(bookmark);
+    try {
+      var _ = Brokers.await(producer.send(new ProducerRecord<>(topic.name(), 0, key, value)));
+    } catch (RetriableException e) {
+      var _ = topic.createIfMissing();
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    producer.close(Duration.ZERO);
+  }
+}

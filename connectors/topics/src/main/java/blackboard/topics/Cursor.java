@@ -1,0 +1,225 @@
+package blackboard.topics;
+
+import blackboard.topics.Bookmark.Start;
+import blackboard.topics.Bookmark.Witness;
+import blackboard.topics.RecordBatch.Gap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a worker its partition's batches. Each follows the last with no record between, in the same
+ * log and for the same purpose, and is in the {@link Bookmark} before the worker sees it. Otherwise
+ * this throws, at every start, until an operator sets the group's offset or names another group.
+ * journal/the-same-log.md has the reasons.
+ */
+public final class Cursor {
+  /** What to do about records that compaction deleted before they were read. */
+  public enum Compaction {
+    STOP,
+    /** For a destination in which a key's later record replaces its earlier ones anyway. */
+    MENTION
+  }
+
+  private static final long TURN_POLL_MILLIS = 20;
+
+  private final Source source;
+  private final OwnedPartition partition;
+  private final Compaction compaction;
+  private final Start start;
+  private long done;
+  private long repeatEnd;
+  private @Nullable Witness witness;
+  private int settledPartitions;
+  private boolean hasMentionedCompaction;
+
+  private Cursor(Source source, OwnedPartition partition, Compaction compaction, Bookmark at) {
+    this.source = source;
+    this.partition = partition;
+    this.compaction = compaction;
+    start = at.start();
+    done = at.done();
+    repeatEnd = at.offeredEnd();
+    witness = at.witness();
+    settledPartitions = at.settledPartitions();
+  }
+
+  /**
+   * Goes on where the group left off, or else at the oldest record.
+   *
+   * @param savedBelow is told the name of the log, within which an offset always means the same
+   *     record. It says how far the destination itself has had that log, or else 0.
+   */
+  public static Cursor open(
+      Source source,
+      OwnedPartition partition,
+      String purpose,
+      Compaction compaction,
+      ToLongFunction<String> savedBelow) {
+    partition.serve(purpose);
+    Map<Integer, Bookmark> bookmarks = partition.insist(source.bookmarks::read);
+    Optional<Bookmark> own = Optional.ofNullable(bookmarks.get(partition.id.partition()));
+    own.ifPresent(it -> partition.requireSame(it.start().purpose(), purpose));
+    var resumption =
+        new Resumption(
+            partition.id.partition(),
+            partition.inherited,
+            own,
+            Optional.ofNullable(bookmarks.get(0)));
+    var log =
+        new Resumption.Log(
+            partition.topicId.toString(),
+            partition.insist(partition::countInSameTopic),
+            offset(source, partition, OffsetSpec.earliest()),
+            offset(source, partition, OffsetSpec.latest()),
+            it -> holds(source, partition, it));
+    Bookmark at = resumption.decide(purpose, log, savedBelow).orElseThrow(partition::remade);
+    var cursor = new Cursor(source, partition, compaction, at);
+    if (at.isBroken()) throw cursor.lostEnd();
+    if (at.done() > log.oldest()) cursor.witnessEnd(new RecordBatch(0, at.done(), List.of()));
+    cursor.mark(at.offeredEnd(), false);
+    partition.startAt(at.done());
+    return cursor;
+  }
+
+  private static long offset(Source source, OwnedPartition partition, OffsetSpec which) {
+    return partition
+        .insist(() -> source.brokers.offsets(List.of(partition.id), which))
+        .getOrDefault(partition.id, 0L);
+  }
+
+  private static boolean holds(Source source, OwnedPartition partition, Witness witness) {
+    return partition.insist(() -> {
+      // The leader of a new topic may have a lower epoch, for which the probe would wait in vain.
+      var _ = partition.countInSameTopic();
+      return source.probe.stillHolds(partition.id, witness);
+    });
+  }
+
+  /**
+   * A name for a batch with some records. It is the same for any owner that repeats the batch, and
+   * another if an operator has it read again.
+   */
+  public String nameOf(RecordBatch batch) {
+    return "%s %d %d %d %d %s"
+        .formatted(
+            start.log(),
+            partition.id.partition(),
+            start.resets(),
+            batch.records().getFirst().offset(),
+            batch.records().getLast().offset(),
+            source.group);
+  }
+
+  /** Has the next batch end just where one did that an earlier owner may have saved. */
+  public void repeatUpTo(long end) {
+    if (end > done) repeatEnd = end;
+  }
+
+  /** Waits for the first records that are not {@link #done}, and gives about a megabyte at most. */
+  public RecordBatch next() {
+    RecordBatch batch = inTurn();
+    // Only a check after the fetch shows that the fetch was from the same log.
+    if (witness != null && !holds(source, partition, witness)) throw lostEnd();
+    checkGaps(batch.gaps());
+    witnessEnd(batch);
+    mark(batch.end(), false);
+    return batch;
+  }
+
+  /** Moves past a batch, or past its first records. */
+  public void done(RecordBatch batch) {
+    done = batch.end();
+    partition.done(batch);
+    mark(done, false);
+  }
+
+  private RecordBatch inTurn() {
+    while (true) {
+      RecordBatch batch = fetched();
+      int partitions = partition.insist(partition::countInSameTopic);
+      if (done < repeatEnd) return batch.upTo(repeatEnd);
+      if (partitions <= settledPartitions || batch.records().isEmpty()) return batch;
+      var verdict = partition.insist(() -> source.order.judge(batch.records(), partitions));
+      if (verdict.isSettled()) settledPartitions = partitions;
+      if (verdict.count() > 0) return batch.first(verdict.count());
+      partition.sleep(TURN_POLL_MILLIS);
+    }
+  }
+
+  private RecordBatch fetched() {
+    while (true) {
+      Optional<RecordBatch> batch = partition.awaitBatch(repeatEnd);
+      if (batch.isPresent()) return batch.get();
+      if (partition.isOutsideLog()) throw outsideLog();
+      // An old owner's late bookmark must not be the one that compaction keeps.
+      mark(repeatEnd, false);
+    }
+  }
+
+  private void checkGaps(List<Gap> gaps) {
+    List<Gap> fatal =
+        gaps.stream()
+            .filter(it -> compaction == Compaction.STOP && it.end() > start.end())
+            .toList();
+    Optional<Gap> lost = partition.insist(() -> source.probe.compacted(partition.id, fatal));
+    if (lost.isPresent()) {
+      throw new KafkaException(
+          "compaction has deleted unread records of %s, from offset %d. Give the topic a min.compaction.lag.ms that outlasts this reader's delays. To go on without them, %s"
+              .formatted(partition.id, lost.get().from(), partition.howToReset("--to-current")));
+    }
+    if (hasMentionedCompaction || fatal.size() == gaps.size()) return;
+    partition
+        .insist(() -> source.probe.compacted(partition.id, gaps))
+        .ifPresent(gap -> {
+          hasMentionedCompaction = true;
+          System.err.printf(
+              "%s: compaction has deleted unread records from offset %d, so some keys have only their later ones%n",
+              partition.id, gap.from());
+        });
+  }
+
+  private void witnessEnd(RecordBatch batch) {
+    long last = batch.end() - 1;
+    if (witness != null && witness.offset() >= last) return;
+    witness =
+        !batch.records().isEmpty() && batch.records().getLast().offset() == last
+            ? LogProbe.witnessOf(batch.records().getLast())
+            : partition.insist(() -> source.probe.witnessAt(partition.id, last)).orElse(witness);
+  }
+
+  private void mark(long offeredEnd, boolean isBroken) {
+    var bookmark = new Bookmark(start, done, offeredEnd, witness, settledPartitions, isBroken);
+    var _ =
+        partition.insist(() -> {
+          source.bookmarks.write(partition.id.partition(), bookmark);
+          return true;
+        });
+  }
+
+  private KafkaException outsideLog() {
+    var _ = partition.insist(partition::countInSameTopic);
+    long oldest = offset(source, partition, OffsetSpec.earliest());
+    if (done >= oldest) return lostEnd();
+    return new KafkaException(
+        "Kafka has deleted or lost the unread records of %s from offset %d to %d. To go on without them, %s"
+            .formatted(partition.id, done, oldest - 1, partition.howToReset("--to-earliest")));
+  }
+
+  /** The refusal is stored, since a log that has grown again may no longer show the loss. */
+  private KafkaException lostEnd() {
+    mark(done, true);
+    String where =
+        Optional.ofNullable(witness)
+            .flatMap(it -> partition.insist(() -> source.probe.divergence(partition.id, it)))
+            .map(String::valueOf)
+            .orElse("FIRST_NEW_OFFSET");
+    return new KafkaException(
+        "%s no longer has the records that were read up to offset %d: Kafka has lost the end of its log, or the topic was made again. New records may have their offsets. To read those, %s"
+            .formatted(partition.id, done, partition.howToReset("--to-offset " + where)));
+  }
+}

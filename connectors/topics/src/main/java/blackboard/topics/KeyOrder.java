@@ -1,0 +1,149 @@
+package blackboard.topics;
+
+import blackboard.topics.Backlogs.Entry;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Keeps a key's records in order although the topic has gained partitions, which moves keys even
+ * between the old ones. It reads ahead in all partitions, whoever owns them, and holds a record
+ * back while another partition has an older one of its key to come.
+ *
+ * <p>Kafka does not say when a topic grew, so this is needed until the group has read all that was
+ * written before the producers must have known the present count.
+ */
+final class KeyOrder implements AutoCloseable {
+  /** Twice the time after which Kafka's producers usually look at a topic again. */
+  private static final Duration PRODUCERS_LAG = Duration.ofMinutes(10);
+
+  private static final int MOST_ENTRIES = 400_000;
+  private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration READING_TIME = Duration.ofSeconds(1);
+
+  /**
+   * @param count how many of the records may go now
+   * @param isSettled whether no record can overtake another until the topic grows again
+   */
+  record Verdict(int count, boolean isSettled) {}
+
+  private final Brokers brokers;
+  private final String topic;
+  private final String group;
+  private final ReentrantLock lock = new ReentrantLock(true);
+  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Map<TopicPartition, Long> positions = new HashMap<>();
+  private List<TopicPartition> partitions = List.of();
+  private Backlogs backlogs = new Backlogs(0, 0);
+  private long countSeenNanos;
+  private Map<TopicPartition, Long> endsOfDoubt = Map.of();
+
+  KeyOrder(Brokers brokers, String topic, String group) {
+    this.brokers = brokers;
+    this.topic = topic;
+    this.group = group;
+    // It is for a partition's owner to report records that are gone.
+    consumer =
+        brokers.loneConsumer(Map.of("auto.offset.reset", "earliest", "max.poll.records", "500"));
+  }
+
+  /** Judges the next records of one partition, of which there must be some. */
+  Verdict judge(List<ConsumerRecord<byte[], byte[]>> next, int partitionCount) {
+    if (partitionCount == 1) return new Verdict(next.size(), true);
+    List<Entry> entries = next.stream().map(KeyOrder::entryOf).toList();
+    if (entries.stream().allMatch(it -> it.key() == Backlogs.NO_KEY)) {
+      return new Verdict(next.size(), false);
+    }
+    List<TopicPartition> all =
+        IntStream.range(0, partitionCount).mapToObj(it -> new TopicPartition(topic, it)).toList();
+    Map<TopicPartition, Long> ends = brokers.offsets(all, OffsetSpec.latest());
+    lock.lock();
+    try {
+      if (partitionCount < partitions.size()) return new Verdict(0, false);
+      if (partitionCount > partitions.size()) watch(all);
+      Map<TopicPartition, Long> done = new HashMap<>();
+      brokers.committed(group).forEach((id, it) -> done.put(id, it == null ? 0 : it.offset()));
+      if (isSettled(done, ends)) return new Verdict(next.size(), true);
+      readAhead(done, ends);
+      return new Verdict(backlogs.mayGo(entries), false);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void watch(List<TopicPartition> all) {
+    partitions = all;
+    consumer.assign(all);
+    positions.clear();
+    backlogs = new Backlogs(all.size(), Math.ceilDiv(MOST_ENTRIES, all.size()));
+    countSeenNanos = System.nanoTime();
+    endsOfDoubt = Map.of();
+  }
+
+  private boolean isSettled(Map<TopicPartition, Long> done, Map<TopicPartition, Long> ends) {
+    if (System.nanoTime() - countSeenNanos < PRODUCERS_LAG.toNanos()) return false;
+    if (endsOfDoubt.isEmpty()) endsOfDoubt = ends;
+    return endsOfDoubt.entrySet().stream()
+        .allMatch(it -> done.getOrDefault(it.getKey(), 0L) >= it.getValue());
+  }
+
+  private void readAhead(Map<TopicPartition, Long> done, Map<TopicPartition, Long> ends) {
+    for (TopicPartition id : partitions) {
+      long offset = done.getOrDefault(id, 0L);
+      backlogs.dropBefore(id.partition(), offset);
+      if (positions.getOrDefault(id, -1L) < offset) {
+        consumer.seek(id, offset);
+        positions.put(id, offset);
+      }
+    }
+    long startNanos = System.nanoTime();
+    while (wantsMore(ends) && System.nanoTime() - startNanos < READING_TIME.toNanos()) {
+      var records = consumer.poll(POLL);
+      records.forEach(it -> backlogs.add(entryOf(it)));
+      records.nextOffsets().forEach((id, next) -> positions.put(id, next.offset()));
+      // A position also moves when the records at it have expired.
+      if (records.isEmpty()) partitions.forEach(id -> positions.put(id, consumer.position(id)));
+    }
+  }
+
+  /** Lets the consumer fetch only from the partitions of which too little is known. */
+  private boolean wantsMore(Map<TopicPartition, Long> ends) {
+    ends.forEach(
+        (id, end) -> backlogs.setWhole(id.partition(), positions.getOrDefault(id, 0L) >= end));
+    var wanted = partitions.stream().filter(it -> backlogs.wantsMore(it.partition())).toList();
+    consumer.pause(partitions);
+    consumer.resume(wanted);
+    return !wanted.isEmpty();
+  }
+
+  private static Entry entryOf(ConsumerRecord<byte[], byte[]> record) {
+    long key = Backlogs.NO_KEY;
+    if (record.key() != null && record.key().length > 0) {
+      var crc = new CRC32C();
+      crc.update(record.key());
+      key = ((long) Arrays.hashCode(record.key()) << 33) | (crc.getValue() << 1) | 1;
+    }
+    return new Entry(record.partition(), record.offset(), key, record.timestamp());
+  }
+
+  @Override
+  public void close() {
+    // A worker that has outlasted its reader may still use the consumer.
+    if (!lock.tryLock()) return;
+    try {
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
+    } finally {
+      lock.unlock();
+    }
+  }
+}

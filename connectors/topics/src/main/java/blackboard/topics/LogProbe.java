@@ -1,0 +1,191 @@
+package blackboard.topics;
+
+import blackboard.topics.Bookmark.Witness;
+import blackboard.topics.RecordBatch.Gap;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/** Asks a partition's leader what its log holds at single offsets. Any thread may use it. */
+final class LogProbe implements AutoCloseable {
+  /** A broker then sends just one of the producers' batches, and hides no aborted one. */
+  private static final Map<String, String> ONE_BATCH =
+      Map.of(
+          "max.partition.fetch.bytes", "1",
+          "fetch.max.wait.ms", "0",
+          "isolation.level", "read_uncommitted",
+          "client.rack", "");
+
+  private static final int MOST_CONSUMERS = 8;
+  private static final Duration CALL_TIME = Duration.ofSeconds(10);
+
+  /** A batch's records from some offset on, and its end. */
+  private record Found(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata end) {
+    Optional<ConsumerRecord<byte[], byte[]>> at(long offset) {
+      return records.stream().findFirst().filter(it -> it.offset() == offset);
+    }
+  }
+
+  private final Brokers brokers;
+  private final Semaphore turns = new Semaphore(MOST_CONSUMERS, true);
+  private final Deque<KafkaConsumer<byte[], byte[]>> idle = new ConcurrentLinkedDeque<>();
+
+  LogProbe(Brokers brokers) {
+    this.brokers = brokers;
+  }
+
+  static Witness witnessOf(ConsumerRecord<byte[], byte[]> record) {
+    var hash = new CRC32C();
+    hash.update(ByteBuffer.allocate(Long.BYTES).putLong(0, record.timestamp()));
+    if (record.key() != null) hash.update(record.key());
+    if (record.value() != null) hash.update(record.value());
+    return new Witness(record.offset(), record.leaderEpoch().orElse(null), hash.getValue());
+  }
+
+  /** Empty if the offset lies outside the log. */
+  Optional<Witness> witnessAt(TopicPartition id, long offset) {
+    return ask(id, log -> offset < log.end() ? log.read(offset) : Optional.<Found>empty())
+        .map(found ->
+            found
+                .at(offset)
+                .map(LogProbe::witnessOf)
+                .orElseGet(() -> new Witness(offset, found.end.leaderEpoch().orElse(null), null)));
+  }
+
+  /**
+   * Whether the log is still the one that had a witness. If its record has expired or was compacted
+   * away, the leaders' epochs alone decide.
+   */
+  boolean stillHolds(TopicPartition id, Witness witness) {
+    return ask(
+        id,
+        log ->
+            log.divergence(witness).isEmpty()
+                && log.read(witness.offset())
+                    .flatMap(it -> it.at(witness.offset()))
+                    .map(it -> Objects.equals(witnessOf(it).hash(), witness.hash()))
+                    .orElse(true));
+  }
+
+  /** The first offset that was written anew since a witness was read, if Kafka knows it. */
+  Optional<Long> divergence(TopicPartition id, Witness witness) {
+    return ask(id, log -> log.divergence(witness)).filter(it -> it >= 0);
+  }
+
+  /** A gap that compaction has left, unlike those of transactions' markers and aborted records. */
+  Optional<Gap> compacted(TopicPartition id, List<Gap> gaps) {
+    if (gaps.isEmpty()) return Optional.empty();
+    Optional<Boolean> isCompacted = brokers.isCompacted(id.topic());
+    // A producer's last batch stays when it has been emptied, and may then look like a marker.
+    if (isCompacted.orElse(false) && !brokers.hasTransactions(id)) {
+      return Optional.of(gaps.getFirst());
+    }
+    // A topic may have been compacted for a while, which one gap shows as well as all.
+    List<Gap> suspects =
+        isCompacted.orElse(true)
+            ? gaps
+            : gaps.stream().max(Comparator.comparingLong(it -> it.end() - it.from())).stream()
+                .toList();
+    return ask(id, log -> suspects.stream().filter(log::lacksSome).findFirst());
+  }
+
+  private <T> T ask(TopicPartition id, Function<Log, T> question) {
+    turns.acquireUninterruptibly();
+    try {
+      var consumer =
+          Objects.requireNonNullElseGet(idle.pollFirst(), () -> brokers.loneConsumer(ONE_BATCH));
+      try {
+        if (!consumer.assignment().equals(Set.of(id))) consumer.assign(List.of(id));
+        T answer = question.apply(new Log(consumer, id));
+        idle.addFirst(consumer);
+        return answer;
+      } catch (RuntimeException e) {
+        consumer.close(CloseOptions.timeout(Duration.ZERO));
+        throw e;
+      }
+    } finally {
+      turns.release();
+    }
+  }
+
+  private record Log(KafkaConsumer<byte[], byte[]> consumer, TopicPartition id) {
+    /** It also drops what the consumer has fetched ahead, whose reply came before this one's. */
+    long end() {
+      long end = Objects.requireNonNull(consumer.endOffsets(List.of(id), CALL_TIME).get(id));
+      consumer.seek(id, Long.MAX_VALUE);
+      consumer.pause(List.of(id));
+      var _ = consumer.poll(Duration.ZERO);
+      consumer.resume(List.of(id));
+      return end;
+    }
+
+    /** Empty if the epochs agree, and -1 if they do not say where the logs part. */
+    Optional<Long> divergence(Witness witness) {
+      var after =
+          new OffsetAndMetadata(witness.offset() + 1, Optional.ofNullable(witness.epoch()), "");
+      // The consumer then asks no leader that is older than the witness.
+      consumer.seek(id, after);
+      long end = end();
+      try {
+        consumer.seek(id, after);
+        var _ = consumer.position(id, CALL_TIME);
+        return Optional.of(end).filter(_ -> end < after.offset());
+      } catch (LogTruncationException e) {
+        OffsetAndMetadata parting = e.divergentOffsets().get(id);
+        return Optional.of(parting == null ? -1 : parting.offset());
+      }
+    }
+
+    /** Empty if the offset has expired. */
+    Optional<Found> read(long offset) {
+      consumer.seek(id, offset);
+      try {
+        var records = consumer.poll(CALL_TIME);
+        OffsetAndMetadata end = records.nextOffsets().get(id);
+        if (end == null) throw new TimeoutException("cannot read " + id + " at offset " + offset);
+        return Optional.of(new Found(records.records(id), end));
+      } catch (OffsetOutOfRangeException _) {
+        return Optional.empty();
+      }
+    }
+
+    /** A marker is a batch of one offset, with no record that a consumer is shown. */
+    boolean lacksSome(Gap gap) {
+      long offset = gap.from();
+      while (offset < gap.end()) {
+        Found found = read(offset).orElse(null);
+        if (found == null) return false;
+        if (found.records.isEmpty() && found.end.offset() != ++offset) return true;
+        for (var record : found.records) {
+          if (offset < gap.end() && record.offset() != offset++) return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    for (var it = idle.poll(); it != null; it = idle.poll()) {
+      it.close(CloseOptions.timeout(Duration.ZERO));
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package blackboard.topics;
+
+import blackboard.topics.Bookmark.Start;
+import blackboard.topics.Bookmark.Witness;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/**
+ * Decides where a partition's new owner begins. Any of its three memories may be missing or behind:
+ * Kafka forgets a group's note, the readers of 0.5.0 keep no bookmark, and Meridian's space keeps
+ * no offsets.
+ *
+ * @param first the bookmark of partition 0, whose owner begins a group
+ */
+record Resumption(
+    int partition, Optional<GroupNote> note, Optional<Bookmark> own, Optional<Bookmark> first) {
+  /** The partition as it is now. */
+  record Log(String topicId, int partitions, long oldest, long end, Predicate<Witness> holds) {}
+
+  /** Empty if the topic was made again, and no operator has said where to go on. */
+  Optional<Bookmark> decide(String purpose, Log log, ToLongFunction<String> savedBelow) {
+    if (note.filter(GroupNote::isOperators).isPresent()) {
+      return Optional.of(afterReset(purpose, log, savedBelow));
+    }
+    if (own.isEmpty()) return Optional.of(withoutBookmark(purpose, log, savedBelow));
+    Bookmark last = own.get();
+    if (!last.start().topicId().equals(log.topicId)) return Optional.empty();
+    long done = Math.max(last.done(), savedBelow.applyAsLong(last.start().log()));
+    return Optional.of(
+        new Bookmark(
+            last.start(),
+            Math.max(done, notedOffset()),
+            last.offeredEnd(),
+            last.witness(),
+            last.settledPartitions(),
+            !isIntact(last, log)));
+  }
+
+  private Bookmark afterReset(String purpose, Log log, ToLongFunction<String> savedBelow) {
+    int resets = own.map(it -> it.start().resets() + 1).orElse(1);
+    Optional<Bookmark> inTopic = own.filter(it -> it.start().topicId().equals(log.topicId));
+    Optional<Bookmark> inLog = inTopic.filter(it -> isIntact(it, log));
+    String name =
+        inLog
+            .map(it -> it.start().log())
+            .orElse(inTopic.isEmpty() ? log.topicId : log.topicId + "/" + resets);
+    long done = Math.max(notedOffset(), savedBelow.applyAsLong(name));
+    var start = new Start(purpose, log.topicId, name, resets, log.partitions, log.end);
+    return new Bookmark(start, done, done, inLog.map(Bookmark::witness).orElse(null), 0, false);
+  }
+
+  private Bookmark withoutBookmark(String purpose, Log log, ToLongFunction<String> savedBelow) {
+    long done = Math.max(notedOffset(), savedBelow.applyAsLong(log.topicId));
+    boolean wasAdded = partition >= first.map(it -> it.start().partitions()).orElse(1);
+    boolean isNewGroup = note.isEmpty() && done == 0 && !wasAdded;
+    if (isNewGroup) {
+      var start = new Start(purpose, log.topicId, log.topicId, 0, log.partitions, log.end);
+      return new Bookmark(start, log.oldest, log.oldest, null, 0, false);
+    }
+    // An older group has begun every partition that it knew, so any other counts as added.
+    var start = new Start(purpose, log.topicId, log.topicId, 0, 1, 0);
+    return new Bookmark(start, done, done, null, 0, false);
+  }
+
+  private long notedOffset() {
+    return note.map(GroupNote::offset).orElse(0L);
+  }
+
+  private static boolean isIntact(Bookmark bookmark, Log log) {
+    Witness witness = bookmark.witness();
+    return !bookmark.isBroken() && (witness == null || log.holds.test(witness));
+  }
+}

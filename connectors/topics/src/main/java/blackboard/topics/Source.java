@@ -1,0 +1,32 @@
+package blackboard.topics;
+
+import java.util.function.BiConsumer;
+
+/** A topic whose records a group saves somewhere, with what its partitions' workers share. */
+public final class Source {
+  final Brokers brokers;
+  final String group;
+  final BookmarkTopic bookmarks;
+  final LogProbe probe;
+  final KeyOrder order;
+
+  private Source(
+      Brokers brokers, String group, BookmarkTopic bookmarks, LogProbe probe, KeyOrder order) {
+    this.brokers = brokers;
+    this.group = group;
+    this.bookmarks = bookmarks;
+    this.probe = probe;
+    this.order = order;
+  }
+
+  /** Like {@link TopicReader#follow}. Each worker reads through a {@link Cursor}. */
+  public static void follow(
+      Brokers brokers, String topic, String group, BiConsumer<Source, OwnedPartition> work) {
+    try (var bookmarks = new BookmarkTopic(brokers, topic, group);
+        var probe = new LogProbe(brokers);
+        var order = new KeyOrder(brokers, topic, group)) {
+      var source = new Source(brokers, group, bookmarks, probe, order);
+      TopicReader.follow(brokers, topic, group, partition -> work.accept(source, partition));
+    }
+  }
+}

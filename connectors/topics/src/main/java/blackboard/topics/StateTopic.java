@@ -1,0 +1,72 @@
+package blackboard.topics;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/**
+ * A compacted topic in which a connector keeps its progress. A group's offsets would not do, since
+ * Kafka forgets them after some days. Each key is a number and some words.
+ *
+ * @param served the connector's own topic, whose count of replicas this one gets
+ */
+public record StateTopic(Brokers brokers, String name, int partitions, String served) {
+  private static final Map<String, String> SETTINGS =
+      Map.of(
+          "cleanup.policy", "compact",
+          // Each start reads the newest segment whole, since that one is never compacted.
+          "segment.bytes", String.valueOf(16 << 20),
+          // Progress that a power cut took back would look like work that was never done.
+          "flush.messages", "1");
+
+  private static final Pattern KEY = Pattern.compile("(\\d{1,9})( .*)", Pattern.DOTALL);
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** Takes one record. */
+  public interface Reader {
+    void accept(int number, String restOfKey, String value);
+  }
+
+  public Brokers.Shape createIfMissing() {
+    var wanted =
+        new NewTopic(name, Optional.of(partitions), brokers.replicas(served)).configs(SETTINGS);
+    Brokers.Shape shape = brokers.createIfMissing(wanted);
+    if (!brokers.isCompacted(name).orElse(true)) {
+      throw new KafkaException(
+          "the topic %s must have cleanup.policy=compact, or Kafka would delete the progress in it. Set that, and flush.messages=1"
+              .formatted(name));
+    }
+    return shape;
+  }
+
+  /** Reads one partition to its end. */
+  public void read(int partition, Reader reader) {
+    var id = new TopicPartition(name, partition);
+    try (var consumer = brokers.loneConsumer(Map.of())) {
+      consumer.assign(List.of(id));
+      consumer.seekToBeginning(List.of(id));
+      long end = Objects.requireNonNull(consumer.endOffsets(List.of(id)).get(id));
+      while (consumer.position(id) < end) {
+        var records = consumer.poll(PATIENCE);
+        if (records.nextOffsets().isEmpty()) throw new TimeoutException("cannot read " + id);
+        for (var record : records) {
+          if (record.key() == null || record.value() == null) continue;
+          var key = KEY.matcher(new String(record.key(), UTF_8));
+          if (key.matches()) {
+            reader.accept(
+                Integer.parseInt(key.group(1)), key.group(2), new String(record.value(), UTF_8));
+          }
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package blackboard.topics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.topics.Backlogs.Entry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class BacklogsTest {
+  private static final int PARTITIONS = 5;
+  private static final int RECORDS = 300;
+
+  /** A topic that grows, whose two producers each hear of that in their own time. */
+  private static List<List<Entry>> grownTopic(Random random, IntToLongFunction clock) {
+    List<List<Entry>> logs =
+        Stream.<List<Entry>>generate(ArrayList::new).limit(PARTITIONS).toList();
+    int[] knownCounts = {2, 2};
+    for (int i = 0; i < RECORDS; i++) {
+      int key = 1 + random.nextInt(20);
+      int producer = random.nextInt(2);
+      if (random.nextInt(40) == 0 && knownCounts[producer] < PARTITIONS) knownCounts[producer]++;
+      int partition = key % knownCounts[producer];
+      List<Entry> log = logs.get(partition);
+      log.add(new Entry(partition, log.size(), key, clock.applyAsLong(i)));
+    }
+    return logs;
+  }
+
+  /** The order in which workers of any pace save the records. */
+  private static List<Entry> read(Random random, List<List<Entry>> logs) {
+    var backlogs = new Backlogs(PARTITIONS, 1 + random.nextInt(80));
+    int[] done = new int[PARTITIONS];
+    int[] seen = new int[PARTITIONS];
+    var saved = new ArrayList<Entry>();
+    for (int step = 0; saved.size() < RECORDS; step++) {
+      assertThat(step).as("all partitions wait for each other").isLessThan(100_000);
+      int p = random.nextInt(PARTITIONS);
+      List<Entry> log = logs.get(p);
+      if (random.nextBoolean()) {
+        backlogs.dropBefore(p, done[p]);
+        seen[p] = Math.max(seen[p], done[p]);
+        while (seen[p] < log.size() && backlogs.wantsMore(p)) backlogs.add(log.get(seen[p]++));
+        backlogs.setWhole(p, seen[p] == log.size());
+      } else if (done[p] < log.size()) {
+        var next = log.subList(done[p], Math.min(log.size(), done[p] + 1 + random.nextInt(50)));
+        int count = backlogs.mayGo(next);
+        saved.addAll(next.subList(0, count));
+        done[p] += count;
+      }
+    }
+    return saved;
+  }
+
+  @Test
+  void eachKeyKeepsItsOrderHoweverTheTopicHasGrown() {
+    for (int seed = 0; seed < 500; seed++) {
+      var random = new Random(seed);
+      Map<Long, List<Long>> timesByKey =
+          read(random, grownTopic(random, i -> 100L * i)).stream()
+              .collect(
+                  Collectors.groupingBy(
+                      Entry::key, Collectors.mapping(Entry::timestamp, Collectors.toList())));
+      assertThat(timesByKey.values())
+          .as("seed " + seed)
+          .allSatisfy(it -> assertThat(it).isSorted());
+    }
+  }
+
+  @Test
+  void timestampsThatContradictTheLogsStopNobody() {
+    for (int seed = 0; seed < 300; seed++) {
+      var random = new Random(seed);
+      int range = 1 + random.nextInt(100);
+      assertThat(read(random, grownTopic(random, _ -> random.nextInt(range))))
+          .hasSize(RECORDS)
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void aKeyThatIsDealtToThePartitionsInTurnHoldsUpNoBatch() {
+    var backlogs = new Backlogs(2, 100);
+    var dealt = IntStream.range(0, 100).mapToObj(i -> new Entry(i % 2, i / 2, 7, i)).toList();
+    dealt.forEach(backlogs::add);
+    backlogs.setWhole(1, true);
+    assertThat(backlogs.mayGo(dealt.stream().filter(it -> it.partition() == 0).toList()))
+        .isEqualTo(50);
+  }
+
+  @Test
+  void recordsWithoutKeysWaitForNothing() {
+    var backlogs = new Backlogs(2, 10);
+    backlogs.add(new Entry(0, 0, Backlogs.NO_KEY, 1));
+    assertThat(backlogs.mayGo(List.of(new Entry(1, 0, Backlogs.NO_KEY, 2)))).isOne();
+  }
+}

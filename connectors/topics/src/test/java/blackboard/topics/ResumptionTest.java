@@ -1,0 +1,149 @@
+package blackboard.topics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.topics.Bookmark.Witness;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
+
+class ResumptionTest {
+  private static final String PURPOSE = "orders";
+
+  /** One partition, whose records are all different, and what a group remembers of it. */
+  private static final class World {
+    final boolean spaceKeepsOffsets;
+    final List<Long> log = new ArrayList<>();
+    final List<Long> saved = new ArrayList<>();
+    final Map<String, Long> savedBelow = new HashMap<>();
+    Optional<GroupNote> note = Optional.empty();
+    Optional<Bookmark> bookmark = Optional.empty();
+    int topicId;
+    long nextRecord;
+
+    World(boolean spaceKeepsOffsets) {
+      this.spaceKeepsOffsets = spaceKeepsOffsets;
+    }
+
+    Witness witnessAt(long offset) {
+      return new Witness(offset, null, log.get((int) offset));
+    }
+
+    /** Returns false if the reader refuses to start. */
+    boolean readAll() {
+      var now =
+          new Resumption.Log(
+              "id" + topicId,
+              1,
+              0,
+              log.size(),
+              it -> it.offset() < log.size() && witnessAt(it.offset()).equals(it));
+      Optional<Bookmark> decided =
+          new Resumption(0, note, bookmark, bookmark)
+              .decide(PURPOSE, now, name -> savedBelow.getOrDefault(name, 0L));
+      if (decided.isEmpty()) return false;
+      bookmark = decided;
+      Bookmark at = decided.get();
+      if (at.isBroken()) return false;
+      long end = log.size();
+      saved.addAll(log.subList((int) at.done(), log.size()));
+      if (spaceKeepsOffsets) savedBelow.put(at.start().log(), end);
+      note = Optional.of(new GroupNote(end, PURPOSE, ""));
+      bookmark =
+          Optional.of(
+              new Bookmark(at.start(), end, end, end == 0 ? null : witnessAt(end - 1), 1, false));
+      return true;
+    }
+
+    void resetTo(long offset) {
+      note = Optional.of(new GroupNote(offset, "", ""));
+    }
+  }
+
+  @Test
+  void eachRecordIsSavedOnceOrEveryStartRefuses() {
+    int refusals = 0;
+    for (int seed = 0; seed < 2000; seed++) {
+      var random = new Random(seed);
+      var world = new World(seed % 2 == 0);
+      boolean isHarmed = false;
+      for (int step = 0; step < 60; step++) {
+        switch (random.nextInt(10)) {
+          case 0 -> {
+            world.log.subList(random.nextInt(world.log.size() + 1), world.log.size()).clear();
+            isHarmed = true;
+          }
+          case 1 -> {
+            world.log.clear();
+            world.topicId++;
+            world.note = Optional.empty();
+            isHarmed = true;
+          }
+          case 2 -> world.note = Optional.empty();
+          case 3, 4 -> {
+            if (!world.readAll()) {
+              refusals++;
+              assertThat(isHarmed).as("a refusal has a cause, with seed " + seed).isTrue();
+              for (int i = 0; i < 20; i++) world.log.add(world.nextRecord++);
+              assertThat(world.readAll()).as("a refusal lasts, with seed " + seed).isFalse();
+              world.resetTo(world.log.stream().takeWhile(world.saved::contains).count());
+              assertThat(world.readAll()).as("a reset ends it, with seed " + seed).isTrue();
+            } else if (world.spaceKeepsOffsets) {
+              world.resetTo(0);
+              assertThat(world.readAll()).isTrue();
+            }
+            isHarmed = false;
+            assertThat(world.saved).as("seed " + seed).doesNotHaveDuplicates();
+            assertThat(world.log).as("seed " + seed).isSubsetOf(world.saved);
+          }
+          default -> world.log.add(world.nextRecord++);
+        }
+      }
+    }
+    assertThat(refusals).isGreaterThan(1000);
+  }
+
+  private static Bookmark begin(
+      int partition, int partitions, Optional<GroupNote> note, Optional<Bookmark> first) {
+    var trimmed = new Resumption.Log("id", partitions, 50, 90, _ -> true);
+    return new Resumption(partition, note, Optional.empty(), first)
+        .decide(PURPOSE, trimmed, _ -> 0)
+        .orElseThrow();
+  }
+
+  @Test
+  void onlyThePartitionsThatAGroupBeganWithStartAtTheirOldestRecord() {
+    var first = Optional.of(begin(0, 2, Optional.empty(), Optional.empty()));
+    assertThat(first.get().done()).isEqualTo(50);
+    assertThat(begin(1, 3, Optional.empty(), first).done()).isEqualTo(50);
+    assertThat(begin(2, 3, Optional.empty(), first).done()).isZero();
+  }
+
+  @Test
+  void aGroupWithoutBookmarksGoesOnAtItsOffsets() {
+    var first = begin(0, 2, Optional.of(new GroupNote(70, PURPOSE, "")), Optional.empty());
+    assertThat(first.done()).isEqualTo(70);
+    assertThat(begin(1, 2, Optional.empty(), Optional.of(first)).done()).isZero();
+    assertThat(begin(1, 2, Optional.empty(), Optional.empty()).done()).isZero();
+  }
+
+  @Test
+  void aStoredBookmarkStillReads() {
+    String stored =
+        """
+        {"start":{"purpose":"p","topicId":"t","log":"t/1","resets":1,"partitions":2,"end":3},
+         "done":4,"offeredEnd":6,"witness":{"offset":5,"epoch":7,"hash":null},
+         "settledPartitions":8,"isBroken":true}
+        """;
+    var start = new Bookmark.Start("p", "t", "t/1", 1, 2, 3);
+    var bookmark = new Bookmark(start, 4, 6, new Witness(5, 7, null), 8, true);
+    var json = JsonMapper.shared();
+    assertThat(json.readValue(stored, Bookmark.class)).isEqualTo(bookmark);
+    assertThat(json.readTree(json.writeValueAsString(bookmark))).isEqualTo(json.readTree(stored));
+  }
+}

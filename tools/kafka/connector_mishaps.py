@@ -1,0 +1,141 @@
+"""What may change around a connector: its program, its space, its group and its own topics."""
+
+import json
+import signal
+
+from orders import Orders
+from rig import CLIENT_SETTINGS, Process, Rig, free_ports, require, run, until
+
+
+def deploy(rig: Rig) -> None:
+    orders = Orders(rig, "deploy")
+    reader = orders.connector()
+    orders.order(10)
+    orders.admin("watch-group", 10)
+    orders.deploy(", long tip")
+    orders.produce({"key": it, "number": it, "tip": 1} for it in range(10))
+    orders.admin("watch-group", 20)
+    require(orders.count() == 20 and not reader.said("set aside"), "good records were rejected")
+    reader.stop(signal.SIGTERM)
+
+
+def older_record(rig: Rig) -> None:
+    """Only a node can tell that such a record would lose a stored field."""
+    orders = Orders(rig, "older")
+    orders.deploy(", long tip")
+    orders.blackboard("write", "Van", '{"key":0,"load":{"kilos":1,"tip":1}}')
+    older = {"key": 0, "load": {"kilos": 2}}
+    vans = [{"key": it, "load": {"kilos": 1, "tip": 1}} for it in range(1, 100)]
+    orders.produce([*vans[:40], older, *vans[40:]])
+    reader = orders.connector("in", "Van")
+    orders.await_count(reader, 100, "Van")
+    rig.require_set_aside(orders.name, {json.dumps(older): "would lose"})
+    reader.stop(signal.SIGTERM)
+
+
+def deleted_rejects(rig: Rig) -> None:
+    orders = Orders(rig, "rejects")
+    reader = orders.connector()
+    for count in 1, 2:
+        rig.produce(orders.name, ["0\tbad"])
+        orders.order(1)
+        orders.await_count(reader, count)
+        rig.admin("delete", "rejects.rejected")
+        rig.admin("delete", "rejects.readers")
+    orders.admin("delete")
+    reader.require_refusal("was deleted")
+
+
+def restore(rig: Rig) -> None:
+    orders = Orders(rig, "restore")
+    rig.admin("create", "restore-out", 1)
+
+    def writer() -> Process:
+        return orders.connector("out", "Order", "--topic", "restore-out", "--group", "restore-out")
+
+    orders.order(10)
+    orders.read_until(10)
+    orders.blackboard("backup", orders.folder / "backup")
+    sending = writer()
+    until("all are sent", lambda: sending.require_alive() or orders.count() == 0)
+    sending.stop(signal.SIGTERM)
+    orders.blackboard("drop")
+    rig.blackboard("restore", orders.folder / "backup")
+    for group in "restore", "restore-out":
+        rig.admin("forget-group", group)
+    for process in orders.connector(), writer():
+        process.require_refusal("Use another --group")
+    orders.reset(0)
+    orders.connector().require_refusal("Use another --group")
+
+
+def rivals(rig: Rig) -> None:
+    """Two connections get their first partitions of one group together."""
+    orders = Orders(rig, "late", 0)
+    both = {kind: orders.connector("in", kind) for kind in ("Order", "Van")}
+    until("both wait", lambda: all(it.said("no topic") for it in both.values()))
+    orders.admin("create", 4)
+    until("one is refused", lambda: any(it.child.poll() for it in both.values()))
+    winner, loser = sorted(both, key=lambda it: both[it].child.poll() or 0)
+    both[loser].require_refusal("Use another --group")
+    until("the other has all", lambda: both[winner].said("late-0, late-1, late-2, late-3"))
+    both[winner].stop(signal.SIGTERM)
+    orders.connector("in", loser).require_refusal("Use another --group")
+
+
+def new_protocol(rig: Rig) -> None:
+    orders = Orders(rig, "protocol", 4)
+    copies = []
+    for count in range(10, 40, 10):
+        copies.append(orders.connector(settings="group.protocol=consumer"))
+        until("it has joined", lambda: copies[-1].said("Working on"))
+        orders.order(10)
+        orders.await_count(copies[0], count)
+    for copy in copies:
+        copy.stop(signal.SIGTERM)
+
+
+def no_connection(rig: Rig) -> None:
+    orders = Orders(rig, "unconnected")
+    nowhere = ["--kafka", f"127.0.0.1:{free_ports(1)[0]}"]
+    brief = "default.api.timeout.ms=2000\nrequest.timeout.ms=1000"
+    wrong = CLIENT_SETTINGS.replace('password="test"', 'password="other"')
+    for direction in "in", "out":
+        orders.connector(direction, "Order", *nowhere, settings=brief).require_refusal("Timed out")
+        orders.connector(direction, settings=wrong).require_refusal(
+            "blackboard: Authentication failed"
+        )
+
+
+def lost_progress(rig: Rig) -> None:
+    orders = Orders(rig, "sink")
+
+    def write() -> None:
+        orders.blackboard("write", "Order", '{"key":1,"number":1}')
+
+    def await_sent(count: int) -> None:
+        require(len(list(rig.dump("sink", count))) == count, "records were lost or doubled")
+        until("the bag is empty", lambda: orders.count() == 0)
+
+    write()
+    writer = orders.connector("out")
+    await_sent(1)
+    synced = run(*rig.topics("setting", "sink.progress", 0, "flush.messages"))
+    require(synced.strip() == "1", "a power cut could take the progress back")
+    rig.admin("grow", "sink.progress", 8)
+    writer.require_refusal("more partitions")
+    rig.admin("delete", "sink.progress")
+
+    write()
+    writer = orders.connector("out")
+    await_sent(2)
+    orders.admin("configure", 0, "max.message.bytes=70")
+    write()
+    writer.require_refusal("larger than")
+    orders.admin("configure", 0, "max.message.bytes=100000")
+    rig.admin("delete", "sink.progress")
+    orders.connector("out").require_refusal("--resend")
+    writer = orders.connector("out", "Order", "--resend")
+    await_sent(3)
+    rig.admin("delete", "sink.progress")
+    writer.require_refusal("was deleted")

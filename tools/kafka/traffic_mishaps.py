@@ -1,0 +1,75 @@
+"""What may befall `meridian traffic --kafka`. No row may be skipped, or undo a later one."""
+
+import signal
+import time
+
+from rig import Process, Rig, run, say, until
+from traffic import HTTP, Relay, Traffic
+
+
+def late_successor(rig: Rig) -> None:
+    """By then the cluster has forgotten the last request's idempotency key."""
+    traffic(rig, 20 * 60)
+
+
+def traffic(rig: Rig, takeover_seconds: int = 0) -> None:
+    roads = Traffic(rig)
+    relay = Relay(roads.url)
+    backup = rig.folder / "roads.backup"
+
+    def reader(*flags: str) -> Process:
+        url = f"http://127.0.0.1:{relay.server_port}"
+        command = [roads.meridian, "traffic", "--url", url, *rig.kafka, "--topic", "rows"]
+        return rig.spawn("mishap-traffic", *command, *flags)
+
+    def await_weights(weights: dict[int, int]) -> None:
+        until(f"the edges weigh {weights}", lambda: roads.observe() or roads.seen == weights)
+
+    rig.admin("create", "rows", 1)
+    rig.blackboard("backup", backup, "--space", "meridian")
+
+    say("traffic: a reader dies before it hears that its row is saved, and another writer follows")
+    follower = reader()
+    relay.after_next.append(follower.stop)
+    rig.produce("rows", ["1\t1,2,6"])
+    await_weights({1: 6})
+    until("it is dead", lambda: follower.child.poll() is not None)
+    HTTP.open(roads.url + "/v1/traffic", b"1,2,7").close()
+    await_weights({1: 7})
+    time.sleep(takeover_seconds)
+    rig.produce("rows", ["2\t2,3,6"])
+    follower = reader()
+    await_weights({1: 7, 2: 6})
+
+    say("traffic: the group's offsets expire")
+    follower.stop(signal.SIGTERM)
+    rig.admin("forget-group", "meridian-rows")
+    rig.produce("rows", ["2\t2,3,7"])
+    follower = reader()
+    await_weights({1: 7, 2: 7})
+
+    say("traffic: the map is released again")
+    run(roads.meridian, "load", "--cluster", rig.cluster, "--replace")
+    rig.produce("rows", ["2\t2,3,8"])
+    await_weights({1: 7, 2: 8})
+
+    say("traffic: an operator has the last row read again")
+    follower.stop(signal.SIGTERM)
+    HTTP.open(roads.url + "/v1/traffic", b"2,3,5").close()
+    until("that shows", lambda: roads.seen.clear() or roads.observe() or roads.seen.get(2) == 5)
+    rig.admin("reset-group", "meridian-rows", 3, "rows")
+    follower = reader()
+    await_weights({1: 7, 2: 8})
+
+    say("traffic: the space is restored from a backup that lacks those rows")
+    rig.admin("watch-group", "meridian-rows", 4)
+    rig.blackboard("drop", "--space", "meridian")
+    rig.blackboard("restore", backup)
+    follower.require_alive()
+    rig.produce("rows", ["3\t3,4,9"])
+    follower.require_refusal("Use another --group")
+    reader().require_refusal("Use another --group")
+    roads.seen = {}
+    follower = reader("--group", "anew")
+    await_weights({1: 6, 2: 8, 3: 9})
+    follower.stop(signal.SIGTERM)
