@@ -154,6 +154,10 @@ final class Shapes {
     return classesIn(type).stream().anyMatch(part -> part == Set.class || part == Map.class);
   }
 
+  static boolean holdsEnum(Type type) {
+    return classesIn(type).stream().anyMatch(Class::isEnum);
+  }
+
   /** Whether making a value runs a constructor of the program's. */
   static boolean holdsRecord(Type type) {
     return classesIn(type).stream().anyMatch(Class::isRecord);

@@ -58,6 +58,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   private final boolean sortedWhenStored;
   private final boolean keySeesOrder;
   private final boolean keyHoldsRecord;
+  private final boolean holdsEnum;
   private final List<Boolean> fieldsWithRecords;
   private final List<IndexDef> indexes = new ArrayList<>();
   private @Nullable ToLongFunction<Object> row;
@@ -96,6 +97,7 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
     this.storedFields = storedFields;
     this.nestedPlaces = storedFields.nestedPlaces();
     this.keyHoldsRecord = Shapes.holdsRecord(keying.type());
+    this.holdsEnum = Shapes.holdsEnum(recordClass);
     this.fieldsWithRecords =
         fields.stream().map(field -> Shapes.holdsRecord(field.getGenericType())).toList();
     this.sortedWhenStored = Shapes.holdsSetOrMap(recordClass);
@@ -270,6 +272,10 @@ public final class TupleType implements Bag<Object, Object>, Table<Object, Objec
   /** Whether making a value of a field runs a constructor of the program's. */
   public boolean holdsRecord(int field) {
     return fieldsWithRecords.get(field);
+  }
+
+  public boolean holdsEnum() {
+    return holdsEnum;
   }
 
   public boolean keyHoldsRecord() {

@@ -13,6 +13,7 @@ import blackboard.client.Match;
 import blackboard.client.Parked;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,33 @@ class TakesAcrossUpgradesTest {
     @Override
     public void define(Rules rules) {
       rules.bag(Job.class, rules.hashed(Long.class), Job::queue);
+    }
+  }
+
+  record Paying() implements Program {
+    enum Pay {
+      CARD
+    }
+
+    record Order(long customer, Pay pay) {}
+
+    @Override
+    public void define(Rules rules) {
+      rules.bag(Order.class, rules.hashed(Long.class), Order::customer);
+    }
+  }
+
+  record Vouchers() implements Program {
+    enum Pay {
+      CARD,
+      VOUCHER
+    }
+
+    record Order(long customer, Pay pay) {}
+
+    @Override
+    public void define(Rules rules) {
+      rules.bag(Order.class, rules.hashed(Long.class), Order::customer);
     }
   }
 
@@ -115,6 +143,26 @@ class TakesAcrossUpgradesTest {
         .isInstanceOf(Refused.class)
         .hasMessageContaining("note");
     assertThat(script.readAll(Wide.Job.class)).containsExactly(full);
+  }
+
+  @Test
+  void aKeyedCallWithAnOlderEnumPassesOverNewerConstants() {
+    AsyncSpace older = upgrade(new Paying());
+    AsyncSpace newer = upgrade(new Vouchers());
+    var card = new Vouchers.Order(1, Vouchers.Pay.CARD);
+    var voucher = new Vouchers.Order(1, Vouchers.Pay.VOUCHER);
+    script.await(newer.write(Collections.nCopies(50, voucher)));
+    script.await(newer.write(card, voucher, card, card));
+    var orders = Match.of(Paying.Order.class);
+
+    assertThat(script.await(older.once("lease").lease(orders, MINUTE, Duration.ZERO))).isPresent();
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(script.await(older.once("take").take(orders, 100, Duration.ZERO))).hasSize(2);
+    }
+    assertThat(Depot.failureOf(script, older.once("more").take(orders)))
+        .isInstanceOf(Refused.class);
+    assertThat(script.await(newer.take(Match.of(Vouchers.Order.class), 100, Duration.ZERO)))
+        .isEqualTo(Collections.nCopies(51, voucher));
   }
 
   @Test

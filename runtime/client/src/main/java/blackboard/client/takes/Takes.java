@@ -22,6 +22,7 @@ import blackboard.client.typing.ResolvedMatch;
 import blackboard.client.typing.Types;
 import blackboard.client.typing.Typing;
 import blackboard.program.AddedFields;
+import blackboard.program.Layout;
 import blackboard.program.TupleType;
 import blackboard.wire.space.Fit;
 import blackboard.wire.space.Found;
@@ -35,7 +36,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * A take or a lease from end to end: {@link Taking} gets the tuples, they are decoded, and {@link
@@ -262,7 +262,26 @@ public record Takes<T extends Record>(
 
     private CompletableFuture<Taking.Outcome> run(Taking.Order order, Optional<Replay> replay) {
       orderedMillis = space.open.partitions.millis();
-      return new Taking(space.open, order, replay, space.room, caller).run(this::update);
+      Optional<Screening> screening =
+          replay
+              .filter(_ -> mayLackConstants())
+              .map(_ -> new Screening(space.open, tuples -> decode(order, tuples)));
+      return new Taking(space.open, order, replay, space.room, caller)
+          .screenedBy(screening)
+          .run(this::update);
+    }
+
+    /**
+     * The client may not have heard of a deploy yet. But a tuple that keeps changing is never taken
+     * as it was seen, so there it must know.
+     */
+    private boolean mayLackConstants() {
+      if (typing.followsUpgrades(match)) return false;
+      Types.Binding binding = types.bind(match);
+      Layout.Type stored = types.schema.layout().types().get(binding.type().id());
+      return stored.kind() == Layout.Kind.BAG
+          ? binding.type().holdsEnum()
+          : !stored.startsWith(binding.stored().all());
     }
 
     private CompletableFuture<Taking.Order> update(Taking.Order order) {
@@ -443,11 +462,7 @@ public record Takes<T extends Record>(
 
     private CompletableFuture<List<Found>> fitting(Taking.Order order, List<Found> found) {
       return decode(order, found.stream().map(Found::bytes).toList())
-          .thenApply(decoded ->
-              IntStream.range(0, found.size())
-                  .filter(i -> !decoded.refused().contains(i))
-                  .mapToObj(found::get)
-                  .toList());
+          .thenApply(decoded -> Screening.fitting(found, decoded));
     }
   }
 

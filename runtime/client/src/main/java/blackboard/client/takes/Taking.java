@@ -191,6 +191,7 @@ final class Taking {
   private final long waitEndMillis;
   private Order order;
   private Function<Order, CompletableFuture<Order>> update = CompletableFuture::completedFuture;
+  private Optional<Screening> screening = Optional.empty();
   private int checkedRevision;
   private boolean needsRun;
 
@@ -226,6 +227,11 @@ final class Taking {
     this.needsRun = order.needsSnapshot();
     this.isUpToDate = replay.isEmpty();
     this.checkedRevision = order.revision();
+  }
+
+  Taking screenedBy(Optional<Screening> given) {
+    screening = given;
+    return this;
   }
 
   /** The function gives an order as the program that the partitions run would make it. */
@@ -401,19 +407,34 @@ final class Taking {
   }
 
   private void take(int partition, Runnable missed) {
+    if (screening.isEmpty()) {
+      take(partition, order.fit(), missed);
+      return;
+    }
+    Futures.then(
+        screening.get().of(partition, order),
+        result,
+        verdict -> {
+          if (!verdict.refused().isEmpty())
+            order = order.without(verdict.refused(), verdict.why(), 0);
+          take(partition, verdict.fit(order.fit().fields()), missed);
+        });
+  }
+
+  private void take(int partition, Fit fit, Runnable missed) {
     int mostBytes = room.offerForTake(nextBytes, order.mostBytes());
     if (mostBytes > 0) {
-      take(partition, mostBytes, missed);
+      take(partition, fit, mostBytes, missed);
     } else if (caller.isDone()) {
       result.complete(NOTHING);
     } else if (partitions.millis() < retryEndMillis) {
-      partitions.network.schedule(ROOM_MILLIS, () -> take(partition, missed));
+      partitions.network.schedule(ROOM_MILLIS, () -> take(partition, fit, missed));
     } else {
       result.completeExceptionally(ReplyRoom.noRoom());
     }
   }
 
-  private void take(int partition, int mostBytes, Runnable missed) {
+  private void take(int partition, Fit fit, int mostBytes, Runnable missed) {
     long patienceMillis = Partitions.patience(patience());
     long endMillis = partitions.millis() + patienceMillis;
     Function<RequestId, Request.Change> take =
@@ -423,7 +444,7 @@ final class Taking {
           var taker =
               new Request.Taker(
                   chooser,
-                  order.fit(),
+                  fit,
                   mostBytes,
                   room.isBounded(),
                   replay.isEmpty(),
