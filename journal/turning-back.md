@@ -42,5 +42,5 @@ These are the windows of a two-phase commit.
 
 - If partition 0 loses its majority during a drain or a hold, tasks wait for it. Writes go on.
 - If the control group loses its majority between the seal and the deploy's entry, or a saved program then fails to load, the hold stays until the group is back or the program is replaced.
-- A program that the space has run, and that no node can load any longer, can be replaced only where no stored tuple needs judging, or by a client that cannot load it either.
+- A program that the space has run, and that no node can load any longer, [is judged without a hold](bugs/unloadable-program-rekeys-unjudged.md). Its successor cannot change a merge or add tiers.
 - Data of 0.3.0 that was stopped in the middle of an upgrade has no stored spec, and starts no task until that upgrade ends.

@@ -341,6 +341,21 @@ class UnfinishedUpgradesTest {
     assertFires(2, all());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSuccessorOfAProgramThatNoLongerLoadsIsJudged(boolean clientLoadsIt) {
+    start(3, false);
+    script.cluster.nodes().forEach(node -> node.cannotLoad = new Adding(false, 1)::equals);
+    restart(_ -> true);
+    Client client =
+        clientLoadsIt ? script.clients.operator() : clientThatLoadsAsNodesDo(new AtomicInteger());
+
+    assertThatThrownBy(() -> script.await(deploying(client, 9)))
+        .hasMessageContaining("would get another row");
+    script.await(deploying(client, 2).thenCompose(client::awaitRevision));
+    assertFires(2, all());
+  }
+
   private Client clientThatLoadsAsNodesDo(AtomicInteger failures) {
     SimProcess process = new SimClients("http", script.world, script.cluster).process;
     return new Client(

@@ -265,11 +265,25 @@ public final class Upgrade {
           if (running.isPresent() && !running.get().program().equals(old.program())) {
             return goBackTo(running.get());
           }
-          // No partition can be held or read, yet the program must be replaced.
-          boolean mayGoUnjudged =
-              loadsNowhere && present == null && doubted(true).isEmpty() && !change.gainsTiers();
-          return mayGoUnjudged ? commit(old) : judgeAll();
+          boolean standsStill =
+              loadsNowhere && running.isEmpty() && doubted(true).isEmpty() && !change.gainsTiers();
+          return standsStill ? judgeStopped() : judgeAll();
         });
+  }
+
+  /** No partition can be held, but none changes either until a node loads the program after all. */
+  private CompletableFuture<SpaceSpec> judgeStopped() {
+    return tryOnNodes()
+        .thenCompose(_ ->
+            client.onLoop(() ->
+                Export.ofHeld(
+                    client.open(old),
+                    Request.ExportHeld.WITHOUT_PROGRAM,
+                    NO_VERSION,
+                    doubted,
+                    this::judge)))
+        .thenCompose(_ -> RevisionWait.loadFailures(client, old))
+        .thenCompose(failed -> failed.contains(false) ? judgeAll() : commit(old));
   }
 
   private CompletableFuture<SpaceSpec> goBackTo(SpaceSpec running) {

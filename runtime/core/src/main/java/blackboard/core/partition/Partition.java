@@ -310,8 +310,7 @@ public final class Partition implements Machine {
       if (leader == null) {
         throw Objects.requireNonNull(term).revival.refusal();
       } else if (request instanceof Request.ExportHeld export) {
-        var program = surroundings.program().orElseThrow(Refusal::noProgram);
-        Reply page = Exports.page(committed.store(), snapshots, program, export);
+        Reply page = Exports.page(committed.store(), snapshots, surroundings.program(), export);
         caller.answer(Outgoing.REPLIES.encode(page));
       } else if (request instanceof Request.Follow follow) {
         subscriptions.call(caller, follow);

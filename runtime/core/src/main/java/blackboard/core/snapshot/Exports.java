@@ -81,20 +81,22 @@ public final class Exports {
   public static Reply page(
       Store committed,
       Snapshots snapshots,
-      Surroundings.Loaded program,
+      Optional<Surroundings.Loaded> program,
       Request.ExportHeld request) {
     int revision = Meta.of(committed, 0).phase().revision();
+    boolean isStopped =
+        request.revision() == Request.ExportHeld.WITHOUT_PROGRAM && program.isEmpty();
     if (revision < request.revision() || Regrouped.isUnderWay(committed)) {
       throw new Refusal(Reply.Why.NOT_YET, "the partition is still draining for the deploy");
     }
-    if (revision > request.revision()) {
+    if (revision > request.revision() && !isStopped) {
       throw Refusal.invalid("the space changed while the deploy checked it; deploy again");
     }
     if (Handovers.any(committed)) {
       throw new Refusal(Reply.Why.NOT_YET, "a taker may yet give tuples back");
     }
     Snapshot since = snapshots.find(request.since());
-    Store older = since == null ? null : since.state(program);
+    Store older = since == null ? null : program.map(since::state).orElse(null);
     return heldPage(committed, older, request);
   }
 

@@ -289,7 +289,13 @@ public sealed interface Request {
    * state. What version {@code since} had too may be left out.
    */
   record ExportHeld(int revision, long since, List<Integer> types, Optional<Content.Cursor> after)
-      implements Request {}
+      implements Request {
+    /**
+     * In place of a revision, if the partition stands still for want of its program. 0.5.0 refuses
+     * it.
+     */
+    public static final int WITHOUT_PROGRAM = -1;
+  }
 
   /** To the leader. Gets {@link Reply.Stats}. */
   record GetStats() implements Request {}
