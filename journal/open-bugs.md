@@ -12,7 +12,6 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | `full-run-refuses-takes` | [The outputs belong to a run that has not ended](bugs/known-H3.md). |
 | `overflow-breaks-class` | [Mended in part](bugs/overflow-breaks-class.md). A probe of the stack works, but is too slow. |
 | `page-expires-in-restart` | [A fix was undone](bugs/page-expires-in-restart.md), since it filled disks. |
-| `deep-pipeline-hides-hang-up` | It has a file of its name in [bugs](bugs). No fix was tried. |
 | `mass-release-stalls-partition` | It came with the fix of a worse bug, and has a file of its name in [bugs](bugs). |
 
 ## Without one

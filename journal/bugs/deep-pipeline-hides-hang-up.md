@@ -1,11 +1,8 @@
-# Waits behind 256 pipelined requests outlive their callers (open)
+# Requests behind a deep pipeline outlived their callers
 
-**Found** by an outside test of the clients, by a model.
-
-**It shows** when a client pipelines 300 long polls on a connection, and exits. The connection and its memory stay until the polls end.
-
-**Cause.** `Conversation.pushBack` stops reading at 256 requests, so the end of the stream is not seen.
-
-**Not tried.** Reading on would need a bound of its own, and a deeper pipeline would hide behind that one.
-
-**Test.** `tools/known-issues/deep-pipeline-hides-hang-up.py`, which is expected to fail.
+- **Found by** an outside test of the clients, by a model.
+- **How it showed.** A client pipelined 300 long polls and exited, and its connection and memory stayed until the polls ended. A later test showed worse: 300 writes behind one poll undid a write that was made 10 s after the hang-up, and 20,000 waiting takes consumed a tuple for nobody.
+- **Cause.** `Conversation` stopped reading at 256 requests, so the end of the stream was not seen.
+- **Fix.** Once a request has waited for 0.2 s, the server reads on. What has no room is refused and skipped, so no pipeline is deep enough to hide behind that bound, which was the fear that first left this open. See [Callers that have left](../callers-that-have-left.md).
+- **Cost.** A client that is thousands of requests ahead when one of them is slow gets 429, and must send the rest again.
+- **Test.** `CallersThatLeaveTest`, case `DEEP_PIPELINE`, and two cases of `PresenceTest` fail without the fix.

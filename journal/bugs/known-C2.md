@@ -28,4 +28,4 @@ and held 1,400 closed connections.
 
 **Cost.** With 96 MB, the 386th lookup that waits for rows gets 429; with 6 GB, about the 24,000th. Half as many requests may wait for a run.
 
-**Test.** `AdmissionTest.searchesThatWaitForRowsAreBoundedHoweverTheyCameByTheirRun`, and `PausesTest.aWorkerThatStaysSlowAfterAPauseIsNotSentTheSameErrandAgain`.
+**Test.** `AdmissionTest.searchesThatWaitForRowsAreBoundedHoweverTheyCameByTheirRun`. The errands after a pause have [since gone](../callers-that-have-left.md), with their test.

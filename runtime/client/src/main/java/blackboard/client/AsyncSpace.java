@@ -18,6 +18,7 @@ import blackboard.client.takes.Settling;
 import blackboard.client.takes.Takes;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.GivenUp;
+import blackboard.client.transport.InDoubt;
 import blackboard.client.transport.Partitions;
 import blackboard.client.typing.ProgramCopy;
 import blackboard.client.typing.ResolvedMatch;
@@ -51,12 +52,11 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The verbs of a space, without blocking. {@link Space} documents each of them, and {@link Client}
  * says on which threads the futures complete. Cancelling the future of a take, a read, a poll or an
- * await makes it stop waiting. A write or a removal that is cancelled is not sent again.
+ * await makes it stop waiting. A change that is cancelled is not sent again.
  */
 public final class AsyncSpace {
   /** The most tuples on one page, or in one take. */
@@ -164,7 +164,13 @@ public final class AsyncSpace {
     return new AsyncSpace(open, typing, timeoutMillis, idempotencyKey, room, check, isGivenUp);
   }
 
-  /** For a server: no copy of a write or a removal is sent once its own caller has given up. */
+  /** As {@link #until(BooleanSupplier)}, and copies wait while the server cannot tell. */
+  @Internal
+  public AsyncSpace until(BooleanSupplier hasGivenUp, BooleanSupplier isInDoubt) {
+    return until(InDoubt.or(isInDoubt, hasGivenUp));
+  }
+
+  /** For a server: no copy of a change is sent once its own caller has given up. */
   @Internal
   public AsyncSpace until(BooleanSupplier hasGivenUp) {
     return new AsyncSpace(
@@ -189,15 +195,7 @@ public final class AsyncSpace {
 
   /** A caller gives up on a change by cancelling its future, or by completing it. */
   private <T> CompletableFuture<T> cancellable(Function<AsyncSpace, CompletableFuture<T>> change) {
-    var result = new AtomicReference<@Nullable CompletableFuture<T>>();
-    BooleanSupplier hasEnded =
-        () -> {
-          CompletableFuture<T> known = result.get();
-          return known != null && known.isDone();
-        };
-    CompletableFuture<T> callers = change.apply(until(hasEnded)).copy();
-    result.set(callers);
-    return callers;
+    return Futures.cancellable(isCancelled -> change.apply(until(isCancelled)));
   }
 
   /** Starts a change on the network's thread. */
@@ -540,11 +538,12 @@ public final class AsyncSpace {
   }
 
   public CompletableFuture<Void> complete(String lease, List<? extends Record> outputs) {
-    return complete(List.of(new Completion(lease, outputs))).thenAccept(Settling::refuseIfAny);
+    return cancellable(it ->
+        it.complete(List.of(new Completion(lease, outputs))).thenAccept(Settling::refuseIfAny));
   }
 
   public CompletableFuture<List<String>> complete(List<Completion> completions) {
-    return complete(completions, Optional.empty(), Request.Write.UNFENCED);
+    return cancellable(it -> it.complete(completions, Optional.empty(), Request.Write.UNFENCED));
   }
 
   @Internal
@@ -556,7 +555,7 @@ public final class AsyncSpace {
             all.stream().map(it -> new Completion(it.lease(), Types.copies(it.outputs()))).toList(),
         (types, all) -> {
           Settling settling = Settling.ofCompletions(partitions, types, all);
-          return settingOut(() -> settling.complete(readBy, timeoutMillis))
+          return settingOut(() -> settling.complete(readBy, this))
               .thenCompose(lapsed ->
                   new RepeatedCompletion(this, text).stillLapsed(lapsed, settling, types));
         });
@@ -565,20 +564,24 @@ public final class AsyncSpace {
   /** Completes the leases of a text, by which a repeat is known after a deploy. */
   @Internal
   public CompletableFuture<List<String>> completeFrom(CompletionSource text) {
-    return new RepeatedCompletion(this, Optional.of(text)).complete();
+    return cancellable(it -> new RepeatedCompletion(it, Optional.of(text)).complete());
   }
 
   /** The same for one lease, which is refused as {@code EXPIRED} if it has run out. */
   @Internal
   public CompletableFuture<Void> completeOneFrom(CompletionSource text) {
-    return completeFrom(text).thenAccept(Settling::refuseIfAny);
+    return cancellable(it -> it.completeFrom(text).thenAccept(Settling::refuseIfAny));
   }
 
   public CompletableFuture<Void> renew(String lease, Duration more) {
-    return renew(List.of(lease), more).thenAccept(Settling::refuseIfAny);
+    return cancellable(it -> it.renewAll(List.of(lease), more).thenAccept(Settling::refuseIfAny));
   }
 
   public CompletableFuture<List<String>> renew(List<String> leases, Duration more) {
+    return cancellable(it -> it.renewAll(leases, more));
+  }
+
+  private CompletableFuture<List<String>> renewAll(List<String> leases, Duration more) {
     return Futures.guarded(() -> {
       Settling settling = Settling.ofLeases(partitions, leases);
       long millis = leaseMillis(more);
@@ -589,7 +592,7 @@ public final class AsyncSpace {
             leases.forEach(content::add);
             return content.add(millis);
           },
-          replay -> settling.renew(millis, replay, timeoutMillis));
+          replay -> settling.renew(millis, replay, this));
     });
   }
 
@@ -708,12 +711,14 @@ public final class AsyncSpace {
 
   /** Retries or discards one parked task, or all. Gives how many there were. */
   public CompletableFuture<Long> unpark(Optional<String> task, boolean discard) {
-    return typesForChange().thenCompose(types -> new Inspection(this).unpark(types, task, discard));
+    return cancellable(it ->
+        typesForChange().thenCompose(types -> new Inspection(it).unpark(types, task, discard)));
   }
 
   /** As {@link Space#discardAnyway}. Gives 1 if the task was still parked, and else 0. */
   public CompletableFuture<Long> discardAnyway(String task) {
-    return typesForChange().thenCompose(types -> new Inspection(this).discardAnyway(types, task));
+    return cancellable(
+        it -> typesForChange().thenCompose(types -> new Inspection(it).discardAnyway(types, task)));
   }
 
   private CompletableFuture<Types> typesForChange() {

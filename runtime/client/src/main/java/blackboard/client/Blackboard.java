@@ -12,6 +12,7 @@ import blackboard.client.deploy.Upgrade;
 import blackboard.client.idempotency.IdempotentCall;
 import blackboard.client.idempotency.Replay;
 import blackboard.client.transport.Futures;
+import blackboard.client.transport.InDoubt;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
 import blackboard.net.Fatal;
@@ -39,6 +40,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -61,15 +64,18 @@ public final class Blackboard implements AutoCloseable {
   private static final int QUERY_THREADS = 16;
 
   private final NioNetwork network;
-  private final ExecutorService background =
-      pool("blackboard-client-work", Runtime.getRuntime().availableProcessors());
-  private final ExecutorService queries = pool("blackboard-query", QUERY_THREADS);
+  private final ExecutorService background;
+  private final ExecutorService queries;
   private final Client client;
   private final Optional<Credentials> credentials;
+  private final BooleanSupplier isGivenUp;
 
   private Blackboard(
       List<String> seeds, Optional<Credentials> credentials, Client.Settings settings) {
     this.credentials = credentials;
+    isGivenUp = () -> false;
+    background = pool("blackboard-client-work", Runtime.getRuntime().availableProcessors());
+    queries = pool("blackboard-query", QUERY_THREADS);
     network = NioNetwork.start("blackboard-client", credentials, this::failed);
     client =
         new Client(
@@ -79,6 +85,15 @@ public final class Blackboard implements AutoCloseable {
             background,
             Programs::load,
             settings);
+  }
+
+  private Blackboard(Blackboard shared, BooleanSupplier isGivenUp) {
+    this.isGivenUp = isGivenUp;
+    credentials = shared.credentials;
+    background = shared.background;
+    queries = shared.queries;
+    network = shared.network;
+    client = shared.client;
   }
 
   /**
@@ -168,6 +183,23 @@ public final class Blackboard implements AutoCloseable {
     return Futures.await(client.currentMap());
   }
 
+  /** For a server: the same connection, which changes spaces as {@link AsyncSpace#until} says. */
+  @Internal
+  public Blackboard until(BooleanSupplier hasGivenUp, BooleanSupplier isInDoubt) {
+    return new Blackboard(this, InDoubt.or(isInDoubt, hasGivenUp));
+  }
+
+  /** Waits for a change, which is told when its caller has been interrupted or has given up. */
+  private <T> T whileWanted(Function<BooleanSupplier, CompletableFuture<T>> change) {
+    return client.awaitChange(
+        Futures.cancellable(isCancelled ->
+            change.apply(() -> isCancelled.getAsBoolean() || isGivenUp.getAsBoolean())));
+  }
+
+  private ControlReply change(LongFunction<ControlRequest.Change> withToken) {
+    return whileWanted(isOver -> client.change(withToken, isOver));
+  }
+
   /** Deploys a program that is on the class path. */
   public SpaceInfo deploy(String name, Class<? extends Program> program, Deployment options) {
     return deploy(name, ProgramJar.of(program), options);
@@ -224,9 +256,7 @@ public final class Blackboard implements AutoCloseable {
   /** Refused if the space has had another revision since it was seen. */
   @Internal
   public void replicateIfUnchanged(SpaceInfo seen, int replicas) {
-    Futures.await(
-        client.change(
-            token -> new ControlRequest.Replicate(token, seen.id(), replicas, seen.revision())));
+    change(token -> new ControlRequest.Replicate(token, seen.id(), replicas, seen.revision()));
   }
 
   private SpaceInfo upgradeAndReplicate(SpaceSpec old, byte[] jar, OptionalInt wanted) {
@@ -237,8 +267,7 @@ public final class Blackboard implements AutoCloseable {
     if (objection.isPresent()) throw new Refused(Reason.INVALID, objection.get());
     SpaceInfo upgraded = upgrade(old, jar);
     try {
-      Futures.await(
-          client.change(token -> new ControlRequest.Replicate(token, old.id(), replicas)));
+      change(token -> new ControlRequest.Replicate(token, old.id(), replicas));
     } catch (Refused refused) {
       throw new Unknown(
           refused.reason(),
@@ -253,8 +282,9 @@ public final class Blackboard implements AutoCloseable {
 
   private SpaceInfo upgrade(SpaceSpec old, byte[] jar, Schema next, Upgrade.Terms terms) {
     return SpaceInfo.of(
-        Futures.await(
-            Upgrade.to(client, old, jar, next, terms).thenCompose(client::awaitRevision)));
+        whileWanted(isOver ->
+            Upgrade.to(client, old, jar, next, terms.until(isOver))
+                .thenCompose(client::awaitRevision)));
   }
 
   private Schema check(byte[] jar, @Nullable Layout previous) {
@@ -273,7 +303,7 @@ public final class Blackboard implements AutoCloseable {
   }
 
   private SpaceInfo revise(LongFunction<ControlRequest.Change> change) {
-    var deployed = (ControlReply.Deployed) client.awaitChange(client.change(change));
+    var deployed = (ControlReply.Deployed) change(change);
     return SpaceInfo.of(Futures.await(client.awaitRevision(deployed.spec())));
   }
 
@@ -401,17 +431,17 @@ public final class Blackboard implements AutoCloseable {
    * until it is dropped again.
    */
   public void drop(String name) {
-    client.awaitChange(Dropping.of(client, name, false));
+    whileWanted(isOver -> Dropping.of(client, name, false, isOver));
   }
 
   /** As {@link #drop}, but refused if the space has had another revision since it was seen. */
   public void dropIfUnchanged(SpaceInfo seen) {
-    client.awaitChange(Dropping.ifUnchanged(client, seen));
+    whileWanted(isOver -> Dropping.ifUnchanged(client, seen, isOver));
   }
 
   /** As {@link #drop}, on the caller's word that the nodes which do not answer are stopped. */
   public void forceDrop(String name) {
-    client.awaitChange(Dropping.of(client, name, true));
+    whileWanted(isOver -> Dropping.of(client, name, true, isOver));
   }
 
   /** For a process that is about to end: the first step of {@link #close}, which takes may need. */
@@ -423,17 +453,27 @@ public final class Blackboard implements AutoCloseable {
   /**
    * Calls that have not ended fail as {@link BlackboardException.Unknown}. It waits up to 5 s for
    * tuples that were taken, and reached nobody, to go back, and usually for half a second at most
-   * until no write that is on its way can apply.
+   * until no change that is on its way can apply. If that takes over 5 s, the calls fail only after
+   * this has returned.
    */
   @Override
   public void close() {
     if (!network.onLoopThread()) {
       stopTaking();
-      Futures.joinBriefly(client.onLoop(client::stopSending));
+      CompletableFuture<Boolean> stopped = client.onLoop(client::stopSending);
+      Futures.joinBriefly(stopped);
+      if (!stopped.isDone()) {
+        var _ = stopped.whenCompleteAsync((_, _) -> release(), Thread::startVirtualThread);
+        return;
+      }
     } else if (!client.stopTaking().isDone() || !client.stopSending().isDone()) {
       Thread.ofPlatform().name("blackboard-close").daemon(false).start(this::close);
       return;
     }
+    release();
+  }
+
+  private void release() {
     client.close();
     network.close();
     background.shutdown();

@@ -43,6 +43,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
@@ -305,14 +306,17 @@ public final class Client implements AutoCloseable {
   }
 
   public CompletableFuture<ControlReply> control(ControlRequest request, Duration timeout) {
-    return control(() -> request, timeout.toMillis());
+    return control(() -> request, timeout.toMillis(), () -> false);
   }
 
   private CompletableFuture<ControlReply> control(
-      Supplier<ControlRequest> request, long timeoutMillis) {
+      Supplier<ControlRequest> request, long timeoutMillis, BooleanSupplier isGivenUp) {
     var result = new CompletableFuture<ControlReply>();
     Futures.pipe(
-        onLoop(() -> controlCalls.send(request.get(), timeoutMillis, result::isDone)), result);
+        onLoop(() ->
+            controlCalls.send(
+                request.get(), timeoutMillis, () -> result.isDone() || isGivenUp.getAsBoolean())),
+        result);
     return result;
   }
 
@@ -344,7 +348,13 @@ public final class Client implements AutoCloseable {
 
   /** Makes a change of the control group's under a fresh token. */
   public CompletableFuture<ControlReply> change(LongFunction<ControlRequest.Change> withToken) {
-    return control(() -> withToken.apply(random.nextLong()), settings.timeoutMillis());
+    return change(withToken, () -> false);
+  }
+
+  /** The same for a step of a longer call, whose caller may give up. */
+  public CompletableFuture<ControlReply> change(
+      LongFunction<ControlRequest.Change> withToken, BooleanSupplier isGivenUp) {
+    return control(() -> withToken.apply(random.nextLong()), settings.timeoutMillis(), isGivenUp);
   }
 
   /** Waits until every partition runs a revision or a later one. */
@@ -373,20 +383,30 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Sends nothing more, and completes once no write that was sent can apply. Only then is the
+   * Sends nothing more, and completes once no change that was sent can apply. Only then is the
    * outcome that {@link #close} reports final. On the network's thread.
    */
   public CompletableFuture<Boolean> stopSending() {
     router.close();
-    return router.copiesEnded();
+    return router.heldCopiesEnded();
   }
 
   /** Waits for a change. If that is interrupted, it goes on waiting while a copy may yet apply. */
   <T> T awaitChange(CompletableFuture<T> change) {
+    return awaitChange(change, router::copiesEnded);
+  }
+
+  /** The same for a completion, renewal, retry or discard, which may be waiting at its leader. */
+  <T> T awaitHeldChange(CompletableFuture<T> change) {
+    return awaitChange(change, router::heldCopiesEnded);
+  }
+
+  private <T> T awaitChange(
+      CompletableFuture<T> change, Supplier<CompletableFuture<Boolean>> copiesEnded) {
     try {
       return Futures.await(change);
     } finally {
-      if (change.isCancelled()) Futures.joinBriefly(onLoop(router::copiesEnded));
+      if (change.isCancelled()) onLoop(copiesEnded).exceptionally(_ -> false).join();
     }
   }
 

@@ -194,7 +194,7 @@ public final class Space {
    * were settled. The same call is safe to repeat, and gives the same result.
    */
   public List<String> complete(List<Completion> completions) {
-    return Futures.await(async.complete(completions));
+    return awaitHeld(async.complete(completions));
   }
 
   /**
@@ -202,29 +202,33 @@ public final class Space {
    * refused as {@code EXPIRED} if the lease has run out.
    */
   public void complete(String lease, List<? extends Record> outputs) {
-    Futures.await(async.complete(lease, outputs));
+    awaitHeld(async.complete(lease, outputs));
   }
 
   /** As {@link AsyncSpace#completeFrom}. */
   @Internal
   public List<String> completeFrom(CompletionSource text) {
-    return Futures.await(async.completeFrom(text));
+    return awaitHeld(async.completeFrom(text));
   }
 
   /** As {@link AsyncSpace#completeOneFrom}. */
   @Internal
   public void completeOneFrom(CompletionSource text) {
-    Futures.await(async.completeOneFrom(text));
+    awaitHeld(async.completeOneFrom(text));
   }
 
   /** Makes a lease run out this long from now. Zero returns the tuple at once. */
   public void renew(String lease, Duration more) {
-    Futures.await(async.renew(lease, more));
+    awaitHeld(async.renew(lease, more));
   }
 
   /** Renews many leases, and returns those that had run out or were settled. */
   public List<String> renew(List<String> leases, Duration more) {
-    return Futures.await(async.renew(leases, more));
+    return awaitHeld(async.renew(leases, more));
+  }
+
+  private <T> T awaitHeld(CompletableFuture<T> change) {
+    return async.open.client.awaitHeldChange(change);
   }
 
   /** Starts to record each match that arrives from now on, and returns the first cursor. */
@@ -281,26 +285,26 @@ public final class Space {
 
   /** Tries a parked task again, and returns whether it was still parked. */
   public boolean retry(String task) {
-    return Futures.await(async.unpark(Optional.of(task), false)) > 0;
+    return awaitHeld(async.unpark(Optional.of(task), false)) > 0;
   }
 
   /** Tries every parked task again, and returns how many there were. */
   public long retryAll() {
-    return Futures.await(async.unpark(Optional.empty(), false));
+    return awaitHeld(async.unpark(Optional.empty(), false));
   }
 
   /** Removes a parked task's trigger, and returns whether it was still parked. */
   public boolean discard(String task) {
-    return Futures.await(async.unpark(Optional.of(task), true)) > 0;
+    return awaitHeld(async.unpark(Optional.of(task), true)) > 0;
   }
 
   /** The same even if its bag is declared {@code neverDiscard}, for a tool that mends the state. */
   public boolean discardAnyway(String task) {
-    return Futures.await(async.discardAnyway(task)) > 0;
+    return awaitHeld(async.discardAnyway(task)) > 0;
   }
 
   public long discardAll() {
-    return Futures.await(async.unpark(Optional.empty(), true));
+    return awaitHeld(async.unpark(Optional.empty(), true));
   }
 
   /** Each partition's figures. */

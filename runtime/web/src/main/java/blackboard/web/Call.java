@@ -19,7 +19,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
@@ -33,19 +32,11 @@ public final class Call {
   /** No longer than a node goes on trying a change for its caller. */
   private static final Duration MAX_PAUSE = Duration.ofSeconds(8);
 
-  /** A connection's thread that takes longer to look leaves it open whether the client waits. */
-  private static final long LOOK_MILLIS = 200;
-
-  /** A client that hangs up sooner than this has sent its request without meaning to wait. */
-  private static final long NO_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
   /**
    * The connection that a request came on, and the request's charge.
    *
    * @param grant null if it has no token, which only some routes allow
-   * @param arrivedNanos when its last byte was read
-   * @param abandoned gives the time at which its client hung up
-   * @param pausedNanos for how long the process may have stood still since the request arrived
+   * @param abandoned completes if its client hangs up before its reply is written
    * @param lastWord if it is set, it is asked whether the reply's end may be sent
    * @param catchUp on the connection's thread, finds a hang-up that a write would not show
    */
@@ -54,16 +45,20 @@ public final class Call {
       @Nullable Grant grant,
       Channel channel,
       Executor thread,
-      long arrivedNanos,
-      CompletableFuture<Long> abandoned,
+      Presence presence,
+      Presence.Arrival arrival,
+      CompletableFuture<Boolean> abandoned,
       CompletableFuture<Boolean> sent,
       AtomicReference<@Nullable Supplier<CompletableFuture<Boolean>>> lastWord,
       Capacity capacity,
       Charge charge,
-      LongSupplier pausedNanos,
       Runnable catchUp) {
+    boolean isInDoubt() {
+      return presence.isInDoubt(arrival);
+    }
+
     void requireTimely() {
-      if (pausedNanos.getAsLong() > MAX_PAUSE.toNanos()) {
+      if (presence.pausedNanos(arrival) > MAX_PAUSE.toNanos()) {
         throw HttpError.unavailable("this server was paused while the request waited; retry");
       }
     }
@@ -74,9 +69,6 @@ public final class Call {
   private final Map<String, String> pathValues;
   private final byte[] body;
   private final Caller caller;
-
-  /** What {@link Caller#pausedNanos} gave when the client was last known to be waiting. */
-  private volatile long pausedAtLookNanos;
 
   Call(
       HttpRequest request,
@@ -89,7 +81,6 @@ public final class Call {
     this.pathValues = pathValues;
     this.body = body;
     this.caller = caller;
-    pausedAtLookNanos = caller.pausedNanos().getAsLong();
   }
 
   /** The scheme and host by which the client reached this server, or nothing if it named none. */
@@ -214,29 +205,20 @@ public final class Call {
   }
 
   /**
-   * Whether the client has waited for the reply and then hung up. It may have gone on elsewhere, so
-   * its change must not be sent any more. Any thread may ask, and after a pause may have to wait.
+   * Whether the client has hung up, and may have waited for the reply first. It may have gone on
+   * elsewhere, so its change must not be sent any more. Any thread may ask.
    */
   public boolean isGivenUp() {
-    long pausedNanos = caller.pausedNanos().getAsLong();
-    if (pausedNanos > pausedAtLookNanos && !caller.abandoned().isDone()) {
-      if (!isSeenToWait()) return true;
-      pausedAtLookNanos = pausedNanos;
-    }
-    return caller.abandoned().getNow(caller.arrivedNanos()) - caller.arrivedNanos() > NO_WAIT_NANOS;
+    return caller.presence().hasGivenUp(caller.arrival());
   }
 
   /**
-   * After a pause any thread may be the first to wake, while a hang-up still lies unread. The
-   * connection's own thread cannot look, since it may be in the middle of a read.
+   * Whether a hang-up may lie unread, as after a pause or while the connection's thread is busy.
+   * The change must wait until that is known. Any thread may ask, and does so before {@link
+   * #isGivenUp}.
    */
-  private boolean isSeenToWait() {
-    Channel channel = caller.channel();
-    return !channel.eventLoop().inEventLoop()
-        && CompletableFuture.supplyAsync(
-                () -> Sockets.readNow(channel) && channel.isActive(), caller.thread())
-            .completeOnTimeout(false, LOOK_MILLIS, TimeUnit.MILLISECONDS)
-            .join();
+  public boolean isInDoubt() {
+    return caller.isInDoubt();
   }
 
   public byte[] body() {

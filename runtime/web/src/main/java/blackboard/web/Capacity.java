@@ -52,8 +52,9 @@ public final class Capacity {
     return isFull.test(connections.get());
   }
 
-  boolean hasRoomToPipeline() {
-    return pipelinedBytes.get() < memory.limitBytes() / 16;
+  /** Deep pipelines leave some of the room to the others. */
+  boolean hasRoomToPipeline(boolean isDeep) {
+    return pipelinedBytes.get() < memory.limitBytes() / (isDeep ? 20 : 16);
   }
 
   void refused(HttpError error) {

@@ -9,10 +9,10 @@ import io.netty.channel.EventLoop;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.util.Comparator;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
@@ -34,25 +34,13 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     private volatile long idleSinceNanos = System.nanoTime();
     private boolean used;
 
-    private final Pauses pauses;
-
-    /** The total of the pauses when its socket was last known to hold nothing. */
-    private volatile long emptyAtNanos;
+    final Presence presence;
 
     /** Whether its thread has yet to get to that errand. A slow one must not be sent more. */
-    private final AtomicBoolean catchingUp = new AtomicBoolean();
-
     private final AtomicBoolean shedding = new AtomicBoolean();
 
-    Guest(Pauses pauses, long emptyAtNanos) {
-      this.pauses = pauses;
-      this.emptyAtNanos = emptyAtNanos;
-    }
-
-    /** Tells for how long the process has stood still since what is now read may have arrived. */
-    LongSupplier pausedFromNow() {
-      long from = emptyAtNanos;
-      return () -> pauses.totalNanos() - from;
+    Guest(Presence presence) {
+      this.presence = presence;
     }
 
     void busy() {
@@ -82,43 +70,38 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   private final Set<Channel> open = ConcurrentHashMap.newKeySet();
   private boolean paused;
 
+  private final Function<EventLoop, Rounds> roundsOf;
+  private final LongSupplier clock;
   private final Pauses pauses;
+  private final Inbox queue;
 
-  /** The total of the pauses when no connection was last known to wait in the queue. */
-  private long emptyAtNanos;
-
-  private long accepted;
-
-  /** Whether some connection may not have been read since the last pause. */
-  private boolean behind;
-
-  ConnectionLimit(Capacity capacity, LongSupplier clock) {
+  ConnectionLimit(
+      Channel listener,
+      Capacity capacity,
+      Function<EventLoop, Rounds> roundsOf,
+      LongSupplier clock) {
     this.capacity = capacity;
+    this.roundsOf = roundsOf;
+    this.clock = clock;
     pauses = new Pauses(clock);
+    queue = new Inbox(listener, roundsOf, clock, clock.getAsLong());
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    queue.joinThread();
     context.fireChannelActive();
     beat(context.channel());
   }
 
-  /** After a pause, takes in all that has waited, so that what comes later counts as new. */
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    queue.leaveThread();
+    context.fireChannelInactive();
+  }
+
   private void beat(Channel listener) {
-    long total = pauses.beat();
-    behind |= emptyAtNanos < total;
-    while (emptyAtNanos < total) {
-      long before = accepted;
-      if (!Sockets.readNow(listener)) break;
-      if (accepted == before && !paused) emptyAtNanos = total;
-    }
-    if (behind) {
-      List<Channel> unread =
-          open.stream().filter(it -> it.attr(GUEST).get().emptyAtNanos < total).toList();
-      unread.forEach(channel ->
-          send(channel, channel.attr(GUEST).get().catchingUp, () -> catchUp(channel, total)));
-      behind = !unread.isEmpty();
-    }
+    pauses.beat();
     if (listener.isOpen() || !open.isEmpty()) {
       var _ = listener.eventLoop().schedule(() -> beat(listener), Pauses.BEAT_MILLIS, MILLISECONDS);
     }
@@ -134,18 +117,14 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** A connection that is moving between threads, or is pushed back, is tried at the next beat. */
-  private static void catchUp(Channel channel, long total) {
-    if (channel.isRegistered() && channel.eventLoop().inEventLoop() && Sockets.readNow(channel)) {
-      channel.attr(GUEST).get().emptyAtNanos = total;
-    }
-  }
-
   @Override
   public void channelRead(ChannelHandlerContext context, Object connection) {
     Channel channel = (Channel) connection;
-    accepted++;
-    channel.attr(GUEST).set(new Guest(pauses, emptyAtNanos));
+    // Its request, and its hang-up too, may have waited in the queue with it.
+    var inbox = new Inbox(channel, roundsOf, clock, queue.touch());
+    var presence = new Presence(inbox, pauses, clock);
+    channel.attr(GUEST).set(new Guest(presence));
+    channel.pipeline().addFirst(presence);
     open.add(channel);
     capacity.connections.incrementAndGet();
     context.fireChannelRead(channel);
@@ -170,7 +149,7 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
   private void pause(ChannelHandlerContext context, String reason) {
     if (paused) return;
     paused = true;
-    context.channel().config().setAutoRead(false);
+    queue.listen(false);
     makeRoom(context);
     capacity.paused(reason);
   }
@@ -191,7 +170,7 @@ final class ConnectionLimit extends ChannelInboundHandlerAdapter {
       makeRoom(context);
     } else {
       paused = false;
-      context.channel().config().setAutoRead(true);
+      queue.listen(true);
     }
   }
 

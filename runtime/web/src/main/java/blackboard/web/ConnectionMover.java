@@ -35,11 +35,12 @@ final class ConnectionMover extends ChannelInboundHandlerAdapter {
 
   /** Reads nothing until it has moved, and then runs an action there, unless it has been closed. */
   static void move(Channel channel, EventLoop thread, Runnable action) {
-    channel.config().setAutoRead(false);
+    Presence presence = channel.attr(ConnectionLimit.GUEST).get().presence;
+    presence.listen(false);
     ChannelFutureListener resume =
         moved -> {
           if (!moved.isSuccess() || !channel.isActive()) return;
-          channel.config().setAutoRead(true);
+          presence.listen(true);
           action.run();
         };
     var _ =

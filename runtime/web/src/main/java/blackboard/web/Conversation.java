@@ -1,6 +1,6 @@
 package blackboard.web;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import blackboard.wire.memory.Charge;
@@ -30,11 +30,9 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +42,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Conversation extends ChannelInboundHandlerAdapter {
   private static final int MAX_PIPELINED = 256;
-  private static final int EXCHANGE_BYTES = 1000;
-  private static final int HEADER_BYTES = 120;
   private static final byte[] EMPTY = {};
   private static final int LINGER_SECONDS = 30;
   private static final int IDLE_SECONDS = 600;
@@ -56,49 +52,11 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   /** A move to another thread costs a few requests, which a short connection would not repay. */
   private static final int REQUESTS_BEFORE_MOVING = 16;
 
-  /** A smaller reply fits the socket's buffer, or else stops the connection from being read. */
-  private static final int CHARGED_BYTES = 16 << 10;
-
-  private static final Response NO_MEMORY =
-      HttpError.unavailable("the server ran out of memory; retry soon").response();
-
-  private static final class Exchange {
-    final HttpRequest request;
-    final CompletableFuture<Response> reply;
-    final Call.Caller caller;
-    final boolean keepAlive;
-    boolean settled;
-
-    /** What it counts among the requests that wait behind others. */
-    int pipelinedBytes;
-
-    Exchange(
-        HttpRequest request,
-        CompletableFuture<Response> reply,
-        Call.Caller caller,
-        boolean keepAlive) {
-      this.request = request;
-      this.reply = reply;
-      this.caller = caller;
-      this.keepAlive = keepAlive;
-    }
-
-    /** Completes once the request has had its effect, which a last word may be part of. */
-    CompletableFuture<?> effect() {
-      return reply.thenCompose(
-          _ -> caller.lastWord().get() == null ? completedFuture(true) : caller.sent());
-    }
-
-    /** Routes turns failures into replies, unless even that fails, for want of memory. */
-    Response response() {
-      return reply.isCompletedExceptionally() ? NO_MEMORY : reply.join();
-    }
-  }
-
   private final Routes routes;
   private final Guard guard;
   private final Capacity capacity;
   private final ConnectionLimit.Guest guest;
+  private final Presence presence;
   private final Supplier<EventLoop> seat;
   private final boolean secure;
   private final int maxBodyBytes;
@@ -106,13 +64,13 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   /** How many more bytes of bodies all connections together may hold. */
   private final AtomicLong room;
 
-  private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
+  /** The requests that have started, and behind them those that wait for their turn. */
+  private final ArrayDeque<Exchange> started = new ArrayDeque<>();
+
+  private final ArrayDeque<Exchange> waiting = new ArrayDeque<>(1);
 
   /** The request whose body is arriving; null while the rest of a refused one is skipped. */
   private @Nullable HttpRequest request;
-
-  /** For how long the process may have stood still since the latest request arrived. */
-  private LongSupplier pausedNanos = () -> 0;
 
   private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
 
@@ -133,8 +91,11 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private long requests;
   private long messages;
   private long repliedNanos = System.nanoTime();
-  private boolean catchingUp;
   private boolean moving;
+  private boolean looksAgain;
+
+  /** Whether it reads until the next reply, however many requests wait, to find a hang-up. */
+  private boolean readsOn;
 
   /** The one whose reply is under way, if its end may be held back, so that none can follow. */
   private @Nullable Exchange ending;
@@ -149,6 +110,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     this.seat = seat;
     this.capacity = capacity;
     this.guest = guest;
+    this.presence = guest.presence;
     this.routes = routes;
     this.guard = new Guard(options.security());
     this.maxBodyBytes = options.maxBodyBytes();
@@ -183,21 +145,19 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private void begin(ChannelHandlerContext context, HttpRequest head) {
     guest.busy();
-    pausedNanos = guest.pausedFromNow();
     requests++;
     HttpError fault = HttpRules.fault(head);
     if (fault != null) {
       refuse(context, head, fault, false);
       return;
     }
-    if (!exchanges.isEmpty() && !capacity.hasRoomToPipeline()) {
-      // To stop reading would hide a hang-up from the takes that wait. Nothing after this one runs.
+    if (depth() > 0 && !capacity.hasRoomToPipeline(depth() >= MAX_PIPELINED)) {
+      // To stop reading would hide a hang-up from those that wait. Nothing after this one runs.
       refuse(context, head, HttpError.busy("too many requests are pipelined; retry soon"), false);
       return;
     }
     HttpRules.splitWholeUrl(head);
-    HttpError refusal =
-        guard.refusal(head, routes, context.channel(), exchanges.isEmpty() && unsent == 0);
+    HttpError refusal = guard.refusal(head, routes, context.channel(), depth() == 0 && unsent == 0);
     if (refusal == null && HttpUtil.getContentLength(head, 0L) > maxBodyBytes) refusal = tooLarge();
     boolean asksFirst = HttpUtil.is100ContinueExpected(head);
     if (refusal != null) {
@@ -211,8 +171,9 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   /** It is a reply like any other, so it waits for those before it. */
   private void sayContinue(ChannelHandlerContext context) {
-    if (owesContinue && exchanges.isEmpty() && ending == null) {
+    if (owesContinue && depth() == 0 && ending == null) {
       owesContinue = false;
+      context.pipeline().get(IdleStateHandler.class).resetReadTimeout();
       var _ =
           context.writeAndFlush(
               new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -239,15 +200,14 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     if (!(content instanceof LastHttpContent)) return;
     byte[] whole = takeBody();
     Call.Caller caller = caller(context);
-    CompletableFuture<Response> reply =
-        exchanges.isEmpty() && ending == null && !mayHaveHungUp(head, caller)
-            ? answer(head, whole, caller)
-            : inTurn(head, whole, caller);
-    int held = whole.length;
-    if (held > 0) {
-      var _ = reply.thenRun(() -> room.addAndGet(held));
-    }
-    enqueue(context, new Exchange(head, reply, caller, HttpUtil.isKeepAlive(head)));
+    enqueue(
+        context,
+        new Exchange(
+            head,
+            whole.length,
+            caller,
+            HttpUtil.isKeepAlive(head),
+            () -> answer(head, whole, caller)));
   }
 
   private CompletableFuture<Response> answer(HttpRequest head, byte[] whole, Call.Caller caller) {
@@ -265,13 +225,13 @@ final class Conversation extends ChannelInboundHandlerAdapter {
         guard.grant(),
         context.channel(),
         context.executor(),
-        System.nanoTime(),
+        presence,
+        presence.arrival(),
         new CompletableFuture<>(),
         new CompletableFuture<>(),
         new AtomicReference<>(),
         capacity,
         capacity.memory.open(Use.REPLIES),
-        pausedNanos,
         () -> catchUp(context));
   }
 
@@ -282,52 +242,17 @@ final class Conversation extends ChannelInboundHandlerAdapter {
    */
   private void catchUp(ChannelHandlerContext context) {
     if (System.nanoTime() - repliedNanos > SILENCE_NANOS) {
-      catchingUp = true;
+      readsOn = true;
       pushBack(context);
       for (int i = 0; i < MAX_CATCH_UP_READS; i++) {
         long before = messages;
         if (!Sockets.readNow(context.channel()) || messages == before) break;
       }
-      catchingUp = false;
+      readsOn = false;
       pushBack(context);
     } else {
       var _ = Sockets.readNow(context.channel());
     }
-  }
-
-  private CompletableFuture<Response> inTurn(HttpRequest head, byte[] whole, Call.Caller caller) {
-    var earlier = new ArrayList<CompletableFuture<?>>();
-    if (ending != null) earlier.add(ending.effect());
-    for (Exchange other : exchanges.reversed()) {
-      if (onlyReads(head) && onlyReads(other.request)) continue;
-      CompletableFuture<?> effect = other.effect();
-      if (effect.isDone()) continue;
-      earlier.add(effect);
-      // That one waits for all before it.
-      if (!onlyReads(other.request)) break;
-    }
-    CompletableFuture<Void> turn =
-        CompletableFuture.allOf(earlier.toArray(CompletableFuture<?>[]::new));
-    if (mayHaveHungUp(head, caller)) {
-      turn = turn.thenRunAsync(() -> Sockets.readNow(caller.channel()), caller.thread());
-    } else if (earlier.isEmpty()) {
-      return answer(head, whole, caller);
-    }
-    return turn.thenComposeAsync(
-        _ ->
-            !caller.channel().isActive()
-                ? HttpError.badRequest("the client has hung up").response().now()
-                : answer(head, whole, caller),
-        caller.thread());
-  }
-
-  /** After a pause, the end of the stream may lie unread right behind a change. */
-  private static boolean mayHaveHungUp(HttpRequest head, Call.Caller caller) {
-    return !onlyReads(head) && caller.pausedNanos().getAsLong() > 0;
-  }
-
-  private static boolean onlyReads(HttpRequest head) {
-    return head.method().equals(HttpMethod.GET) || head.method().equals(HttpMethod.HEAD);
   }
 
   private byte[] takeBody() {
@@ -347,78 +272,99 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       ChannelHandlerContext context, HttpRequest head, HttpError error, boolean canSkipBody) {
     room.addAndGet(takeBody().length);
     boolean keepAlive = canSkipBody && HttpUtil.isKeepAlive(head);
-    enqueue(
-        context, new Exchange(head, error.response(capacity).now(), caller(context), keepAlive));
+    Response reply = error.response(capacity);
+    enqueue(context, new Exchange(head, 0, caller(context), keepAlive, reply::now));
+  }
+
+  /** How many requests have been read, and have no reply yet. */
+  private int depth() {
+    return started.size() + waiting.size();
   }
 
   private void enqueue(ChannelHandlerContext context, Exchange exchange) {
-    if (!exchanges.isEmpty()) {
-      exchange.pipelinedBytes = weigh(exchange.request);
+    if (depth() > 0) {
+      // One deep pipeline's bodies must not take the room of all others.
+      exchange.pipelinedBytes =
+          exchange.headBytes() + (depth() < MAX_PIPELINED ? 0 : exchange.bodyBytes);
       capacity.pipelinedBytes.addAndGet(exchange.pipelinedBytes);
     }
-    exchanges.add(exchange);
+    waiting.add(exchange);
     closing |= !exchange.keepAlive;
-    if (exchange.reply.isDone()) {
-      settle(exchange);
-    } else {
-      awaited++;
-      var _ =
-          exchange.reply.whenCompleteAsync(
-              (_, _) -> {
-                awaited--;
-                // Other connections' work may have come between a delivery's last look and this.
-                if (exchange.caller.sent().getNumberOfDependents() > 0) {
-                  var _ = Sockets.readNow(context.channel());
-                }
-                settle(exchange);
-                writeReady(context);
-                flush(context);
-              },
-              context.executor());
-    }
-    writeReady(context);
+    advance(context);
   }
 
-  private Exchange dequeue() {
-    Exchange first = exchanges.removeFirst();
+  private Exchange dequeue(ArrayDeque<Exchange> from) {
+    Exchange first = from.removeFirst();
     if (first.pipelinedBytes > 0) capacity.pipelinedBytes.addAndGet(-first.pipelinedBytes);
     return first;
   }
 
-  private static int weigh(HttpRequest head) {
-    int bytes = EXCHANGE_BYTES + head.uri().length();
-    for (var headers = head.headers().iteratorCharSequence(); headers.hasNext(); ) {
-      var header = headers.next();
-      bytes += HEADER_BYTES + header.getKey().length() + header.getValue().length();
-    }
-    return bytes;
-  }
-
-  /** Charges for a reply that is built, in place of all that building it took. */
-  private static void settle(Exchange exchange) {
-    if (exchange.settled) return;
-    exchange.settled = true;
-    if (exchange.response().rest() != null && !exchange.caller.abandoned().isDone()) return;
-    int bytes = exchange.caller.abandoned().isDone() ? 0 : exchange.response().body().length;
-    exchange.caller.charge().set(bytes < CHARGED_BYTES ? 0 : bytes);
-  }
-
-  private void writeReady(ChannelHandlerContext context) {
-    while (ending == null && !exchanges.isEmpty() && exchanges.getFirst().reply.isDone()) {
-      write(context, dequeue());
+  /** Writes the replies that are ready, and starts the requests whose turn has come. */
+  private void advance(ChannelHandlerContext context) {
+    writeReady(context);
+    while (isNextDue(context.channel())
+        && (waiting.getFirst().onlyReads() || !waiting.getFirst().caller.isInDoubt())) {
+      start(context, waiting.removeFirst());
+      writeReady(context);
     }
     noteIfIdle();
     sayContinue(context);
     pushBack(context);
   }
 
+  private boolean isNextDue(Channel channel) {
+    if (waiting.isEmpty() || !channel.isActive() || !channel.isWritable()) return false;
+    Exchange previous = started.isEmpty() ? ending : started.getLast();
+    return previous == null
+        || (previous.onlyReads()
+            && waiting.getFirst().onlyReads()
+            && started.size() < MAX_PIPELINED);
+  }
+
+  private void start(ChannelHandlerContext context, Exchange exchange) {
+    started.add(exchange);
+    CompletableFuture<Response> reply = exchange.start();
+    if (exchange.bodyBytes > 0) {
+      var _ = reply.whenComplete((_, _) -> room.addAndGet(exchange.bodyBytes));
+    }
+    if (reply.isDone()) {
+      exchange.settle();
+      return;
+    }
+    awaited++;
+    var _ =
+        reply.whenCompleteAsync(
+            (_, _) -> {
+              // Other connections' work may have come between a delivery's last look and this.
+              if (exchange.caller.sent().getNumberOfDependents() > 0) {
+                var _ = Sockets.readNow(context.channel());
+              }
+              awaited--;
+              exchange.settle();
+              writeReady(context);
+              // The next handler must not come between them either.
+              if (!waiting.isEmpty()) context.flush();
+              advance(context);
+              flush(context);
+            },
+            context.executor());
+  }
+
+  private void writeReady(ChannelHandlerContext context) {
+    while (ending == null && !started.isEmpty() && started.getFirst().isAnswered()) {
+      write(context, dequeue(started));
+    }
+  }
+
   private void noteIfIdle() {
-    if (exchanges.isEmpty() && request == null && unsent == 0) guest.idle();
+    if (depth() == 0 && request == null && unsent == 0) guest.idle();
   }
 
   private void write(ChannelHandlerContext context, Exchange exchange) {
     repliedNanos = System.nanoTime();
-    settle(exchange);
+    presence.replied();
+    readsOn = false;
+    exchange.settle();
     Response reply = routes.origins().label(exchange.request, exchange.response());
     Response.Rest rest = reply.rest();
     boolean keepAlive =
@@ -467,16 +413,19 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private void goOnAfterEnding(ChannelHandlerContext context) {
     ending = null;
-    if (!exchanges.isEmpty() || owesContinue) {
-      awaited++;
-      context
-          .executor()
-          .execute(() -> {
-            awaited--;
-            writeReady(context);
-            flush(context);
-          });
-    }
+    if (depth() > 0 || owesContinue) advanceSoon(context);
+  }
+
+  /** For events that come in the middle of a write. */
+  private void advanceSoon(ChannelHandlerContext context) {
+    awaited++;
+    context
+        .executor()
+        .execute(() -> {
+          awaited--;
+          advance(context);
+          flush(context);
+        });
   }
 
   /**
@@ -503,12 +452,34 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     var _ = channel.closeFuture().addListener(_ -> limit.cancel(false));
   }
 
+  /**
+   * Stops reading a client that sends faster than it is served. That hides its hang-up, so reading
+   * goes on once a request depends on a client that has not been seen for a while.
+   */
   private void pushBack(ChannelHandlerContext context) {
-    boolean read =
-        catchingUp || (exchanges.size() < MAX_PIPELINED && context.channel().isWritable());
-    if (context.channel().config().isAutoRead() != read) {
-      context.channel().config().setAutoRead(read);
+    boolean hasRoom = depth() < MAX_PIPELINED && context.channel().isWritable();
+    boolean awaitsClient = isNextDue(context.channel());
+    if (awaitsClient || (!hasRoom && !readsOn && isAnyRunning())) {
+      readsOn |= awaitsClient || presence.needsLook();
+      lookAgain(context);
     }
+    presence.listen(hasRoom || readsOn);
+  }
+
+  private boolean isAnyRunning() {
+    return !started.stream().allMatch(Exchange::isAnswered);
+  }
+
+  private void lookAgain(ChannelHandlerContext context) {
+    if (looksAgain) return;
+    looksAgain = true;
+    Runnable look =
+        () -> {
+          looksAgain = false;
+          advance(context);
+          flush(context);
+        };
+    var _ = context.executor().schedule(look, Rounds.TICK_NANOS, NANOSECONDS);
   }
 
   @Override
@@ -536,19 +507,24 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   /** Whether nothing of this connection is left for its thread to do. */
   private boolean isAtRest(Channel channel) {
-    return exchanges.isEmpty()
+    return depth() == 0
         && request == null
         && awaited == 0
         && unsent == 0
         && !closing
         && !moving
+        && !looksAgain
         && channel.isActive()
         && channel.bytesBeforeUnwritable() > channel.config().getWriteBufferHighWaterMark();
   }
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    pushBack(context);
+    if (context.channel().isWritable() && !waiting.isEmpty()) {
+      advanceSoon(context);
+    } else {
+      pushBack(context);
+    }
   }
 
   @Override
@@ -560,11 +536,11 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       if (unsent > 0 && !idle.isFirst()) {
         var _ = context.close();
       }
-    } else if (!exchanges.isEmpty()) {
+    } else if (depth() > 0) {
       return;
     } else if (idle.state() == IdleState.ALL_IDLE) {
       var _ = context.close();
-    } else if (request != null && body.size() > 0) {
+    } else if (request != null) {
       // A few clients that died in mid-body would hold the room of all others.
       refuse(context, request, new HttpError(408, "timeout", "the body stopped arriving"), false);
       context.flush();
@@ -574,11 +550,8 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     room.addAndGet(takeBody().length);
-    while (!exchanges.isEmpty()) {
-      Exchange exchange = dequeue();
-      exchange.caller.abandoned().complete(System.nanoTime());
-      if (exchange.settled) exchange.caller.charge().close();
-    }
+    while (!waiting.isEmpty()) room.addAndGet(dequeue(waiting).bodyBytes);
+    while (!started.isEmpty()) dequeue(started).abandon();
   }
 
   /** Handlers' failures become replies, so this is a broken connection or a failed handshake. */

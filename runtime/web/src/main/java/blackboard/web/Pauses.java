@@ -1,11 +1,11 @@
 package blackboard.web;
 
+import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
 
 /**
- * Adds up the time for which this process has stood still, as under SIGSTOP or in a frozen
- * container. HTTP does not say when a request was sent, and its caller may have given up since, and
- * gone on elsewhere. So each socket keeps the total from when it was last known to be empty.
+ * The times for which this process has stood still, as under SIGSTOP or in a frozen container. A
+ * caller that gave up meanwhile may have sent no hang-up, if its machine died or it has a proxy.
  */
 final class Pauses {
   /** Someone must call {@link #beat} this often. */
@@ -13,31 +13,40 @@ final class Pauses {
 
   private static final long LEAST_NANOS = 1_000_000_000;
 
-  private record Beat(long nanos, long totalNanos) {}
+  /** So many add up to more than any change may wait. */
+  private static final int MOST_KEPT = 16;
+
+  private record Pause(long beatNanos, long lengthNanos) {
+    /** Other threads may have run a little after the beat before it, and before the one after. */
+    long nanosAfter(long nanos) {
+      return lengthNanos >= LEAST_NANOS && nanos - beatNanos < lengthNanos / 2 ? lengthNanos : 0;
+    }
+  }
 
   private final LongSupplier clock;
-  private volatile Beat last;
+  private final ArrayDeque<Pause> latest = new ArrayDeque<>();
+  private long beatNanos;
 
   Pauses(LongSupplier clock) {
     this.clock = clock;
-    last = new Beat(clock.getAsLong(), 0);
+    beatNanos = clock.getAsLong();
   }
 
-  /** Gives the total. */
-  long beat() {
-    long now = clock.getAsLong();
-    last = new Beat(now, totalAt(now));
-    return last.totalNanos;
+  synchronized void beat() {
+    Pause gap = sinceBeat();
+    if (gap.lengthNanos >= LEAST_NANOS) latest.add(gap);
+    if (latest.size() > MOST_KEPT) latest.remove();
+    beatNanos += gap.lengthNanos;
   }
 
   /** It includes a pause that has only just ended, since any thread may be the first to wake. */
-  long totalNanos() {
-    return totalAt(clock.getAsLong());
+  synchronized long nanosSince(long nanos) {
+    long total = sinceBeat().nanosAfter(nanos);
+    for (Pause pause : latest) total += pause.nanosAfter(nanos);
+    return total;
   }
 
-  private long totalAt(long now) {
-    Beat before = last;
-    long gap = now - before.nanos;
-    return before.totalNanos + (gap < LEAST_NANOS ? 0 : gap);
+  private Pause sinceBeat() {
+    return new Pause(beatNanos, clock.getAsLong() - beatNanos);
   }
 }

@@ -13,7 +13,7 @@ import io.netty.util.concurrent.FastThreadLocal;
 final class ReadBuffers extends AdaptiveRecvByteBufAllocator {
   private static final int SMALL_BYTES = 2 << 10;
   private static final int LARGEST_BYTES = 64 << 10;
-  private static final int READS_AT_ONCE = 16;
+  static final int READS_AT_ONCE = 16;
 
   private static final FastThreadLocal<ByteBuf> SMALL =
       new FastThreadLocal<>() {

@@ -8,7 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.DefaultSelectStrategyFactory;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SelectStrategyFactory;
@@ -20,11 +20,16 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.spi.SelectorProvider;
+import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -85,6 +90,7 @@ public final class WebServer implements AutoCloseable {
   public static final class Threads implements AutoCloseable {
     private final Capacity capacity;
     private final LongSupplier clock;
+    private final Map<EventExecutor, Rounds> rounds = new HashMap<>();
     private final EventLoopGroup workers;
 
     /**
@@ -106,8 +112,7 @@ public final class WebServer implements AutoCloseable {
       List<BatchingSelect> selects =
           Stream.generate(BatchingSelect::new).limit(workerCount).toList();
       workers = group(workerCount, "http", selects.iterator()::next);
-      greeters =
-          group(Math.max(1, workerCount / 2), "http-accept", DefaultSelectStrategyFactory.INSTANCE);
+      greeters = group(Math.max(1, workerCount / 2), "http-accept", () -> Rounds::lookThenSleep);
       crew = new ThreadAssignment(workers, selects, greeters.next());
     }
 
@@ -126,8 +131,22 @@ public final class WebServer implements AutoCloseable {
                 loop.run();
                 if (!closed) Fatal.failed(ended);
               });
-      return new MultiThreadIoEventLoopGroup(
-          count, watched, NioIoHandler.newFactory(SelectorProvider.provider(), selects));
+      List<Rounds> each =
+          Stream.generate(() -> new Rounds(selects.newSelectStrategy(), clock))
+              .limit(count)
+              .toList();
+      var group =
+          new MultiThreadIoEventLoopGroup(
+              count,
+              watched,
+              NioIoHandler.newFactory(SelectorProvider.provider(), each.iterator()::next));
+      Iterator<Rounds> inOrder = each.iterator();
+      group.forEach(thread -> rounds.put(thread, inOrder.next()));
+      return group;
+    }
+
+    private Rounds roundsOf(EventLoop thread) {
+      return Objects.requireNonNull(rounds.get(thread));
     }
 
     @Override
@@ -190,7 +209,7 @@ public final class WebServer implements AutoCloseable {
                 ChannelOption.RECVBUF_ALLOCATOR,
                 new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1))
             .childOption(ChannelOption.RECVBUF_ALLOCATOR, new ReadBuffers())
-            .handler(new ConnectionLimit(threads.capacity, threads.clock))
+            .handler(limit(threads))
             .childHandler(pipeline(options, routes, threads))
             .bind(address)
             .awaitUninterruptibly();
@@ -201,6 +220,18 @@ public final class WebServer implements AutoCloseable {
           bound.cause());
     }
     return bound.channel();
+  }
+
+  private static ChannelInitializer<Channel> limit(Threads threads) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel listener) {
+        listener
+            .pipeline()
+            .addLast(
+                new ConnectionLimit(listener, threads.capacity, threads::roundsOf, threads.clock));
+      }
+    };
   }
 
   private static ChannelInitializer<SocketChannel> pipeline(

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.wire.access.Need;
-import io.netty.util.concurrent.SingleThreadEventExecutor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -13,19 +12,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A pause is a jump of the clock while the server's only worker is held. */
 @Timeout(60)
 class PausesTest {
   private final AtomicLong nanos = new AtomicLong();
-  private final Semaphore clockReadings = new Semaphore(0);
   private final WebServer.Threads threads = new WebServer.Threads(1, Capacity.alone(), this::clock);
   private final CompletableFuture<Call> held = new CompletableFuture<>();
   private final CompletableFuture<Void> resumed = new CompletableFuture<>();
@@ -71,8 +69,7 @@ class PausesTest {
   }
 
   private long clock() {
-    clockReadings.release();
-    return nanos.get();
+    return System.nanoTime() + nanos.get();
   }
 
   private Socket send(String line) throws IOException {
@@ -115,6 +112,9 @@ class PausesTest {
       gone.shutdownOutput();
       nanos.addAndGet(Duration.ofSeconds(3).toNanos());
 
+      assertThat(call.isInDoubt()).isTrue();
+      resumed.complete(null);
+      while (call.isInDoubt()) Thread.onSpinWait();
       assertThat(call.isGivenUp()).isTrue();
     }
   }
@@ -125,8 +125,8 @@ class PausesTest {
       Call call = held.join();
       nanos.addAndGet(Duration.ofSeconds(3).toNanos());
 
-      // A look that takes too long counts against the client, so a busy machine may need several.
-      assertThat(Stream.generate(call::isGivenUp).limit(100)).contains(false);
+      while (call.isInDoubt()) Thread.onSpinWait();
+      assertThat(call.isGivenUp()).isFalse();
     }
   }
 
@@ -152,30 +152,15 @@ class PausesTest {
     assertThat(applied).containsExactly("new");
   }
 
-  @Test
-  void aWorkerThatStaysSlowAfterAPauseIsNotSentTheSameErrandAgain() throws Exception {
-    try (var _ = send("POST /hold")) {
-      var worker = (SingleThreadEventExecutor) held.join().executor();
-      nanos.addAndGet(Duration.ofSeconds(3).toNanos());
-      int errands = 0;
-      for (int round = 0; round < 2; round++) {
-        errands = worker.pendingTasks();
-        clockReadings.drainPermits();
-        clockReadings.acquire(3);
-      }
-
-      assertThat(errands).isPositive().isEqualTo(worker.pendingTasks());
-    }
-  }
-
-  @Test
-  void afterAShortPauseOnlyThoseWhoStillWaitAreServed() throws IOException {
+  @ParameterizedTest
+  @ValueSource(longs = {300, 900, 3000})
+  void afterAShortPauseOnlyThoseWhoStillWaitAreServed(long millis) throws IOException {
     try (var begun = send("POST /hold")) {
       held.join();
       try (var gone = send("POST /write/gone");
           var waiting = send("POST /write/waiting")) {
         gone.shutdownOutput();
-        resumeAfter(Duration.ofSeconds(3));
+        resumeAfter(Duration.ofMillis(millis));
 
         assertThat(List.of(status(begun), status(waiting))).containsOnly("200");
         gone.getInputStream().readAllBytes();

@@ -39,6 +39,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class WebServerTest {
@@ -288,8 +290,11 @@ class WebServerTest {
         .startsWith("HTTP/1.1 413");
   }
 
-  @Test
-  void aBodyThatStopsArrivingGivesItsRoomBack() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "xxx"})
+  void aBodyThatStopsArrivingGivesItsRoomBack(String part) throws IOException {
+    var rounds = new Rounds(Rounds::lookThenSleep, () -> 0);
+    var inbox = new Inbox(new EmbeddedChannel(), _ -> rounds, () -> 0, 0);
     var room = new AtomicLong(MAX_BODY);
     var options = new WebServer.Options("127.0.0.1", 0, 1, MAX_BODY, Optional.empty());
     var channel =
@@ -300,11 +305,11 @@ class WebServerTest {
                 options,
                 room,
                 Capacity.alone(),
-                new ConnectionLimit.Guest(new Pauses(() -> 0), 0),
+                new ConnectionLimit.Guest(new Presence(inbox, new Pauses(() -> 0), () -> 0)),
                 new EmbeddedChannel()::eventLoop));
-    String cut = request("POST /write", "xxx?").replace("?", "");
+    String cut = request("POST /write", part + "?").replace("?", "");
     channel.writeInbound(Unpooled.copiedBuffer(cut, UTF_8));
-    assertThat(room).hasValue(MAX_BODY - 3);
+    assertThat(room).hasValue(MAX_BODY - part.length());
     channel.pipeline().fireUserEventTriggered(IdleStateEvent.READER_IDLE_STATE_EVENT);
     assertThat(channel.<FullHttpResponse>readOutbound().status().code()).isEqualTo(408);
     assertThat(room).hasValue(MAX_BODY);

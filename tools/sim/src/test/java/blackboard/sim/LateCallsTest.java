@@ -221,6 +221,25 @@ class LateCallsTest {
     assertThat(script.readAll(Row.class)).containsExactly(new Row(1, 3));
   }
 
+  @Test
+  void aClientThatClosesWaitsWhileADiscardMayYetApply() {
+    start(false);
+    script.await(script.space.write(new Poison(1)));
+    script.runFor(SECONDS);
+    String task = script.await(quitters.parked(1)).tasks().getFirst().id();
+    var deliver = new CompletableFuture<Runnable>();
+    // The link is cut just as the first copy is made.
+    var _ =
+        quitters
+            .until(() -> !deliver.isDone() && !deliver.complete(holdUpQuitter()))
+            .discardAnyway(task);
+    script.await(deliver);
+    script.await(quitter.operator().stopSending());
+    deliver.join().run();
+
+    assertThat(script.await(script.space.parked(1)).total()).isOne();
+  }
+
   /** The taker dies at each moment of its call in turn. One job is there for it to aim at. */
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})

@@ -372,7 +372,9 @@ final class SpaceLink implements AutoCloseable {
         };
     Writer.Saver timely =
         (space, tuples) ->
-            saver.save(space.checking(call::requireTimely).until(call::isGivenUp), tuples);
+            saver.save(
+                space.checking(call::requireTimely).until(call::isGivenUp, call::isInDoubt),
+                tuples);
     Open now = opened();
     var writer = new Writer(now, call.idempotencyKey(), translator, runner, timely);
     return large

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * One drop of a space. Partitions serve without the control group, so the drop ends, and frees the
@@ -34,10 +35,11 @@ public final class Dropping {
   private final long deadlineNanos;
   private final Set<Integer> rid = ConcurrentHashMap.newKeySet();
 
-  /** If the caller cancels this before the space is retired, the space stays. */
-  private final CompletableFuture<ClusterMap> result = new CompletableFuture<>();
+  /** If the caller gives up before the space is retired, the space stays. */
+  private final BooleanSupplier isGivenUp;
 
-  private Dropping(Client client, String name) {
+  private Dropping(Client client, String name, BooleanSupplier isGivenUp) {
+    this.isGivenUp = isGivenUp;
     this.client = client;
     this.name = name;
     deadlineNanos = client.network.nanos() + client.settings.timeoutMillis() * 1_000_000;
@@ -49,23 +51,25 @@ public final class Dropping {
    * @param force the caller's word that the nodes which do not answer are not serving anyone
    */
   public static CompletableFuture<ClusterMap> of(Client client, String name, boolean force) {
-    var dropping = new Dropping(client, name);
-    Futures.pipe(
-        client
-            .currentMap()
-            .thenCompose(dropping::retire)
-            .thenCompose(map -> dropping.finish(map, force)),
-        dropping.result);
-    return dropping.result;
+    return of(client, name, force, () -> false);
+  }
+
+  public static CompletableFuture<ClusterMap> of(
+      Client client, String name, boolean force, BooleanSupplier isGivenUp) {
+    var dropping = new Dropping(client, name, isGivenUp);
+    return client
+        .currentMap()
+        .thenCompose(dropping::retire)
+        .thenCompose(map -> dropping.finish(map, force));
   }
 
   /** Drops just the space that the caller has seen, unless that has had another revision since. */
-  public static CompletableFuture<ClusterMap> ifUnchanged(Client client, SpaceInfo seen) {
-    var dropping = new Dropping(client, seen.name());
-    Futures.pipe(
-        dropping.retire(seen.id(), seen.revision()).thenCompose(map -> dropping.finish(map, false)),
-        dropping.result);
-    return dropping.result;
+  public static CompletableFuture<ClusterMap> ifUnchanged(
+      Client client, SpaceInfo seen, BooleanSupplier isGivenUp) {
+    var dropping = new Dropping(client, seen.name(), isGivenUp);
+    return dropping
+        .retire(seen.id(), seen.revision())
+        .thenCompose(map -> dropping.finish(map, false));
   }
 
   private CompletableFuture<ClusterMap> retire(ClusterMap map) {
@@ -75,10 +79,8 @@ public final class Dropping {
   }
 
   private CompletableFuture<ClusterMap> retire(int space, int lastRevision) {
-    if (result.isDone()) return result;
-    return Futures.until(
-            result,
-            client.change(token -> new ControlRequest.RetireSpace(token, space, lastRevision)))
+    return client
+        .change(token -> new ControlRequest.RetireSpace(token, space, lastRevision), isGivenUp)
         .thenCompose(_ -> client.currentMap());
   }
 

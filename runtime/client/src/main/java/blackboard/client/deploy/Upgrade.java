@@ -35,6 +35,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,10 +58,19 @@ public final class Upgrade {
    *
    * @param token one under which the control group remembers the change
    * @param mayHideTuples whether the program may leave out a type that has tuples
+   * @param isGivenUp once it says so, the program stays as it is, and only a hold is still ended
    */
-  public record Terms(OptionalLong token, boolean mayHideTuples) {
+  public record Terms(OptionalLong token, boolean mayHideTuples, BooleanSupplier isGivenUp) {
     /** Whoever deploys a program has chosen its types. */
     public static final Terms OF_DEPLOY = new Terms(OptionalLong.empty(), true);
+
+    public Terms(OptionalLong token, boolean mayHideTuples) {
+      this(token, mayHideTuples, () -> false);
+    }
+
+    public Terms until(BooleanSupplier hasGivenUp) {
+      return new Terms(token, mayHideTuples, hasGivenUp);
+    }
   }
 
   private static final long NO_VERSION = -1;
@@ -294,7 +304,13 @@ public final class Upgrade {
             client
                 .define(old, earlier)
                 .thenCompose(schema ->
-                    new Upgrade(client, old, earlier, schema, present, Terms.OF_DEPLOY)
+                    new Upgrade(
+                            client,
+                            old,
+                            earlier,
+                            schema,
+                            present,
+                            Terms.OF_DEPLOY.until(terms.isGivenUp()))
                         .commit(old)))
         .thenCompose(back -> {
           hasGoneBack = true;
@@ -399,7 +415,9 @@ public final class Upgrade {
 
   private CompletableFuture<SpaceSpec> hold(boolean held) {
     return client
-        .change(token -> ControlRequest.PauseRule.hold(token, old.id(), held))
+        .change(
+            token -> ControlRequest.PauseRule.hold(token, old.id(), held),
+            () -> held && terms.isGivenUp().getAsBoolean())
         .thenApply(reply -> {
           SpaceSpec spec = ((ControlReply.Deployed) reply).spec();
           overtaken |= !held && spec.revision() != revision + 1;
@@ -411,9 +429,11 @@ public final class Upgrade {
   private CompletableFuture<SpaceSpec> commit(SpaceSpec from) {
     byte[] layout = next.layout().encode();
     return client
-        .change(token ->
-            new ControlRequest.UpgradeSpace(
-                terms.token.orElse(token), from.id(), from.revision(), jar, layout))
+        .change(
+            token ->
+                new ControlRequest.UpgradeSpace(
+                    terms.token.orElse(token), from.id(), from.revision(), jar, layout),
+            terms.isGivenUp())
         .thenApply(reply -> ((ControlReply.Deployed) reply).spec());
   }
 

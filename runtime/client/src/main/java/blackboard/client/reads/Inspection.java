@@ -41,12 +41,14 @@ public final class Inspection {
    */
   public static final String NEVER_DISCARD = "blackboard.neverDiscard";
 
+  private final AsyncSpace space;
   private final OpenSpace open;
   private final Partitions partitions;
   private final long timeoutMillis;
   private final ReplyRoom room;
 
   public Inspection(AsyncSpace space) {
+    this.space = space;
     this.open = space.open;
     this.partitions = space.open.partitions;
     this.timeoutMillis = space.timeoutMillis;
@@ -305,7 +307,8 @@ public final class Inspection {
         partitions
             .change(
                 all.partition,
-                id -> new Request.Unpark(id, all.type, all.position, all.discard, rest),
+                space.whileWanted(
+                    id -> new Request.Unpark(id, all.type, all.position, all.discard, rest)),
                 Reply.Unparked.class,
                 timeoutMillis)
             .thenAccept(page -> {

@@ -2,6 +2,7 @@ package blackboard.client.takes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -179,21 +180,23 @@ public final class Settling {
    *
    * @param revision as for {@link Writes#beginBy}, or none
    */
-  public CompletableFuture<List<String>> complete(int revision, long timeoutMillis) {
+  public CompletableFuture<List<String>> complete(int revision, AsyncSpace caller) {
     int last = hasOutputs() ? revision : Request.Write.UNFENCED;
-    return completeUpTo(last, timeoutMillis)
+    return completeUpTo(last, caller)
         .exceptionallyCompose(failure ->
             Futures.cause(failure) instanceof Unknown partly
                     && partly.reason() == Reason.INVALID
                     && partitions.hasPassed(last)
-                ? completeUpTo(Request.Write.UNFENCED, timeoutMillis)
+                ? completeUpTo(Request.Write.UNFENCED, caller)
                 : CompletableFuture.failedFuture(failure));
   }
 
-  private CompletableFuture<List<String>> completeUpTo(int lastRevision, long timeoutMillis) {
+  private CompletableFuture<List<String>> completeUpTo(int lastRevision, AsyncSpace caller) {
     return lapsed(piece ->
         byContent(
-            piece, id -> new Request.Complete(id, piece.completions, lastRevision), timeoutMillis));
+            piece,
+            caller.whileWanted(id -> new Request.Complete(id, piece.completions, lastRevision)),
+            caller.timeoutMillis));
   }
 
   /** What {@link #complete} gave, if it has been made whole. On the loop thread. */
@@ -241,10 +244,12 @@ public final class Settling {
 
   /** On the loop thread. */
   public CompletableFuture<List<String>> renew(
-      long millis, Optional<Replay> replay, long timeoutMillis) {
+      long millis, Optional<Replay> replay, AsyncSpace caller) {
+    long timeoutMillis = caller.timeoutMillis;
     return lapsed(piece -> {
       List<Lease> leases = piece.completions.stream().map(Request.Completion::lease).toList();
-      Function<RequestId, Request.Change> renew = id -> new Request.Renew(id, leases, millis);
+      Function<RequestId, Request.Change> renew =
+          caller.whileWanted(id -> new Request.Renew(id, leases, millis));
       long sequence = pieces.indexOf(piece) + 1L;
       return replay.isPresent()
           ? replay.get().change(sequence, piece.partition, renew, Reply.class, timeoutMillis)

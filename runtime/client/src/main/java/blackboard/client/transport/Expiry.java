@@ -38,6 +38,7 @@ final class Expiry {
 
   private long bytes;
   private boolean isBrief;
+  private boolean mayBeHeld;
   private boolean isRenewing;
   private long renewalMillis = Long.MAX_VALUE;
 
@@ -91,6 +92,16 @@ final class Expiry {
       }
     }
     return end;
+  }
+
+  /** The end of a copy that may wait at its leader, and that nothing can call back. */
+  Moment heldEnd() {
+    mayBeHeld = true;
+    return endAfter(Timings.COPY_MILLIS);
+  }
+
+  boolean mayBeHeld() {
+    return mayBeHeld;
   }
 
   /** The end of a copy that is sent now, and may apply for so long if the call lasts. */

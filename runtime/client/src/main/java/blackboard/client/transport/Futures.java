@@ -12,9 +12,12 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The few ways in which the client joins futures. */
 public final class Futures {
@@ -73,6 +76,20 @@ public final class Futures {
       CompletableFuture<?> result, CompletableFuture<T> wait) {
     var _ = result.whenComplete((_, _) -> wait.cancel(false));
     return wait;
+  }
+
+  /** Starts a change, and tells it when its caller has cancelled the future, or completed it. */
+  public static <T> CompletableFuture<T> cancellable(
+      Function<BooleanSupplier, CompletableFuture<T>> change) {
+    var result = new AtomicReference<@Nullable CompletableFuture<T>>();
+    BooleanSupplier hasEnded =
+        () -> {
+          CompletableFuture<T> known = result.get();
+          return known != null && known.isDone();
+        };
+    CompletableFuture<T> callers = change.apply(hasEnded).copy();
+    result.set(callers);
+    return callers;
   }
 
   /** All values in order, or the first failure as soon as there is one. */

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** A client's changes that have not ended. On the loop thread. */
 final class OpenChanges {
@@ -14,6 +15,9 @@ final class OpenChanges {
     void renewIfDue();
 
     long bytes();
+
+    /** Tells whether those of its copies so far that a leader may hold are answered or over. */
+    BooleanSupplier heldCopiesEnded();
   }
 
   /** One timer serves all, since a timer for each would outlive nearly every change. */
@@ -78,6 +82,22 @@ final class OpenChanges {
     CompletableFuture<Boolean> ended = none.copy();
     network.schedule(millis, () -> ended.complete(true));
     return ended;
+  }
+
+  /** The same for the copies that a leader may hold as well. */
+  CompletableFuture<Boolean> heldCopiesEnded() {
+    var ended = new CompletableFuture<Boolean>();
+    completeOnceAll(open.stream().map(Change::heldCopiesEnded).toList(), ended);
+    return copiesEnded().thenCompose(_ -> ended);
+  }
+
+  private void completeOnceAll(List<BooleanSupplier> awaited, CompletableFuture<Boolean> ended) {
+    List<BooleanSupplier> left = awaited.stream().filter(it -> !it.getAsBoolean()).toList();
+    if (left.isEmpty()) {
+      ended.complete(true);
+    } else {
+      network.schedule(TICK_MILLIS, () -> completeOnceAll(left, ended));
+    }
   }
 
   private long millisInDoubt() {

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -90,6 +91,8 @@ public final class Router {
       Function<R, Optional<Setback>> judge,
       Optional<Copies<R>> copies,
       long waitMillis) {}
+
+  private static final long DOUBT_MILLIS = 10;
 
   private final Network network;
   private final NodeConnections links;
@@ -170,6 +173,11 @@ public final class Router {
   /** Completes once no write, removal or operator's change that has been sent so far can apply. */
   public CompletableFuture<Boolean> copiesEnded() {
     return openChanges.copiesEnded();
+  }
+
+  /** The same, and no completion, renewal, retry or discard either, which a leader may hold. */
+  public CompletableFuture<Boolean> heldCopiesEnded() {
+    return openChanges.heldCopiesEnded();
   }
 
   /** Sends nothing from now on. */
@@ -287,13 +295,7 @@ public final class Router {
 
             @Override
             public boolean review() {
-              if (closed || isFailing || result.isDone() || pursuit.tries() != triesSoFar) {
-                return false;
-              }
-              if (network.nanos() - deadlineNanos >= 0) {
-                attempt();
-                return false;
-              }
+              if (!maySend(triesSoFar)) return false;
               if (!links.isLively(address)) awaitSuccessor(node);
               return true;
             }
@@ -306,6 +308,9 @@ public final class Router {
         body = errand.body().apply((now - startNanos) / 1_000_000);
       } catch (GivenUp _) {
         fail(Reason.UNAVAILABLE, GivenUp.MESSAGE);
+        return;
+      } catch (InDoubt _) {
+        sendLater(node, address);
         return;
       }
       boolean toLeader = errand.target() instanceof Leader;
@@ -343,6 +348,35 @@ public final class Router {
                 heard(node, new NodeConnections.Lost(true, NodeConnections.SILENT));
             }
           });
+    }
+
+    private void sendLater(int node, String address) {
+      int triesSoFar = pursuit.tries();
+      asked = 0;
+      lastLoss = InDoubt.MESSAGE;
+      network.schedule(
+          DOUBT_MILLIS,
+          () -> {
+            if (maySend(triesSoFar)) send(node, address, network.nanos());
+          });
+    }
+
+    /** For a copy that was put off. If the call's time is up, this ends it. */
+    private boolean maySend(int triesSoFar) {
+      if (closed || isFailing || result.isDone() || pursuit.tries() != triesSoFar) return false;
+      if (network.nanos() - deadlineNanos < 0) return true;
+      attempt();
+      return false;
+    }
+
+    @Override
+    public BooleanSupplier heldCopiesEnded() {
+      Copy sent = latest;
+      return () ->
+          expiry == null
+              || !expiry.mayBeHeld()
+              || result.isDone()
+              || ((asked == 0 || !sent.equals(latest)) && expiry.millisInDoubt() == 0);
     }
 
     @Override

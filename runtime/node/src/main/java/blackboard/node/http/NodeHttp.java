@@ -246,7 +246,7 @@ public final class NodeHttp implements AutoCloseable {
                                 open.space()
                                     .charging(room)
                                     .checking(call::requireTimely)
-                                    .until(call::isGivenUp),
+                                    .until(call::isGivenUp, call::isInDoubt),
                                 open.json(),
                                 workers))));
   }

@@ -23,7 +23,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -131,25 +130,15 @@ record SpaceAdmin(
     }
   }
 
-  /** Interrupts a change whose caller has given up, so that it cannot undo a later one. */
+  /** Stops a change whose caller has given up, so that it cannot undo a later one. */
   private CompletableFuture<Response> whileWanted(
       Call call, Function<Blackboard, Response> change) {
-    var reply = new CompletableFuture<Response>();
-    var task =
-        new FutureTask<>(() -> {
-          try {
-            call.requireTimely();
-            return reply.complete(asCaller(call, change));
-          } catch (RuntimeException | Error failure) {
-            return reply.completeExceptionally(failure);
-          }
-        });
-    call.onAbandoned(() -> {
-      if (call.isGivenUp() && task.cancel(true)) {
-        reply.completeExceptionally(HttpError.badRequest("the client has hung up"));
-      }
-    });
-    mayBlock.execute(task);
-    return reply;
+    return CompletableFuture.supplyAsync(
+        () -> {
+          call.requireTimely();
+          if (call.isGivenUp()) throw HttpError.badRequest("the client has hung up");
+          return asCaller(call, as -> change.apply(as.until(call::isGivenUp, call::isInDoubt)));
+        },
+        mayBlock);
   }
 }

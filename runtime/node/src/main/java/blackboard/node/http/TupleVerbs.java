@@ -2,6 +2,7 @@ package blackboard.node.http;
 
 import static blackboard.node.data.Documents.object;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import blackboard.client.Leased;
 import blackboard.client.Match;
@@ -198,9 +199,11 @@ final class TupleVerbs {
 
   static CompletableFuture<Response> unpark(SpaceCall to, boolean discard) {
     Optional<String> task = Optional.of(to.call().path("task")).filter(id -> !id.equals("all"));
-    return to.space()
-        .unpark(task, discard)
-        .thenApply(count -> to.reply(object(discard ? "discarded" : "retried", count)));
+    CompletableFuture<Long> unparked = to.space().unpark(task, discard);
+    // Each page of tasks has a timeout of its own, which only a caller that waits may use.
+    Executor atTimeout = CompletableFuture.delayedExecutor(to.space().timeoutMillis, MILLISECONDS);
+    to.call().onAbandoned(() -> atTimeout.execute(() -> unparked.cancel(false)));
+    return unparked.thenApply(count -> to.reply(object(discard ? "discarded" : "retried", count)));
   }
 
   private static CompletableFuture<Response> done(SpaceCall to, CompletableFuture<?> change) {
