@@ -47,7 +47,5 @@ That is kept for a copy that has missed a move, where status used to advise stop
 
 - Old copies on a majority of disks look like a reboot of all machines.
 - A node of 0.4.0 neither sets nor reads the mark, so a group with one may behave as in 0.4.0.
-- A new partition confirms writes before the map shows that it has a leader. If two of its disks are emptied in between, it does not wait. That is usually under a second, but lasts as long as the control group is down.
-- An empty folder that got an old map, and restarts before it gets a newer one, does not mark the groups that only the newer one gives it.
-  Nor does a damaged one mark the replicas that it has wholly lost, if it restarts before it has opened them.
+- Two more gaps were closed later: [a new partition](bugs/new-partition-without-control.md), and [a restart before the lost replicas were marked](a-verdict-that-lasts.md).
 - A node that crashes in its first join can still be taken for emptied. If one of only two voters is emptied then, the group waits though nothing is lost. None of 2,500 such storms met it.

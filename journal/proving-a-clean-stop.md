@@ -71,5 +71,5 @@ The first three counts may each include one false alarm: the test at first deman
 
 - A crash leaves no token. A crash beside a dead partner still waits for that partner or an operator, unless the space has [five replicas](five-replicas-by-default.md).
 - A keeper that reboots forgets its tokens, even after a clean stop of its own. So a cluster that is shut down whole needs every voter, or the operator's word.
-- Damage to the last writes before a power cut can pass for a torn tail. The operator's word then covers it unknowingly.
+- Damage to the last writes before a power cut could pass for a torn tail, which the operator's word then covered unknowingly. That was [mended later](bugs/damage-passes-for-torn-tail.md).
 - The guess that systemd is shutting down has not been tried under a real systemd.

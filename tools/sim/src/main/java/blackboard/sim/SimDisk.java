@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimDisk {
   private static final long ROOMY_BYTES = 1L << 40;
+  private static final int SECTOR_BYTES = 512;
 
   private static final class Bytes {
     byte[] array = new byte[0];
@@ -110,13 +111,18 @@ final class SimDisk {
     int length = write.bytes.length;
     if (!dice.chance(kept) || length == 0) {
       coverage.count("disk: unsynced write lost");
-    } else if (dice.nextBoolean()) {
+    } else if (dice.nextBoolean() || isWithinOneSavedSector(write, file)) {
       file.write(write.position, write.bytes, 0, length);
     } else {
       int from = dice.nextBoolean() ? 0 : dice.nextInt(length);
       file.write(write.position + from, write.bytes, from, dice.nextInt(length - from + 1));
       coverage.count("disk: unsynced write torn");
     }
+  }
+
+  /** A disk writes a sector whole. Only a file of one sector may count on that. */
+  private static boolean isWithinOneSavedSector(Write write, Bytes file) {
+    return file.size <= SECTOR_BYTES && write.position + write.bytes.length <= file.size;
   }
 
   void loseWitness() {

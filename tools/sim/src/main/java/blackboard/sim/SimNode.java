@@ -2,6 +2,7 @@ package blackboard.sim;
 
 import blackboard.api.Program;
 import blackboard.core.Node;
+import blackboard.core.agent.Lineage;
 import blackboard.core.agent.NodeConfig;
 import blackboard.core.agent.NodeEvents;
 import blackboard.core.agent.NodeParts;
@@ -248,7 +249,8 @@ final class SimNode {
             self.thread(() -> diskSlowdown * weather.syncNanos()),
             background,
             dice,
-            sizes.storage());
+            sizes.storage(),
+            Lineage::note);
     storage.doubt().ifPresent(why -> world.note(this + " doubts its disk: " + why));
     world
         .coverage()

@@ -10,6 +10,7 @@ import blackboard.core.health.LossAcceptance;
 import blackboard.core.health.Removal;
 import blackboard.core.limits.Eras;
 import blackboard.core.limits.Tuning;
+import blackboard.core.log.Recovery;
 import blackboard.sim.TreeSum.Note;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
@@ -98,19 +99,80 @@ class EmptiedDisksTest {
     assertThat(eras(script)).containsOnly(0L);
   }
 
+  /** Nobody can tell that they did not elect a leader and commit, unseen by the control group. */
   @Test
-  void foundersThatNeverOpenedTheirReplicasStartANewSpace() {
+  void aNewGroupWaitsIfMostOfItsFoundersReturnEmpty() {
     Script script = new Script(5, 1, new TreeSum(false));
     List<SimNode> absent = script.cluster.nodes().subList(3, 5);
     script.runFor(3 * SECONDS);
     absent.forEach(SimNode::cutPower);
-    script.await(script.clients.create("later", new TreeSum(false), 10, false));
-    assertThat(script.health().groups())
-        .anyMatch(it -> absent.stream().allMatch(node -> it.placement().holds(node.id())));
+    List<Group> theirs = createSpaceOn(absent, script);
 
     absent.forEach(node -> restartOn(EMPTY, script, node.id()));
+    script.runFor(30 * SECONDS);
+    assertThat(script.health().leaderless()).containsAll(theirs);
+    recover(script);
+  }
+
+  @Test
+  void foundersThatCrashedAsTheyJoinedStartANewSpace() {
+    Script script = new Script(3, 1, new TreeSum(false));
+    List<SimNode> absent = List.of(script.cluster.add(), script.cluster.add());
+    while (absent.stream().anyMatch(SimNode::isRunning)) {
+      script.runFor(MILLIS / 100);
+      absent.stream()
+          .filter(node -> node.isRunning() && node.disk.copy().containsKey("blob-map"))
+          .forEach(SimNode::cutPower);
+    }
+    assertThat(absent).allMatch(node -> folderOf(node).identity().isEmpty());
+    createSpaceOn(absent, script);
+
+    absent.forEach(SimNode::start);
     script.rest();
     assertThat(eras(script)).containsOnly(0L);
+  }
+
+  /**
+   * The later space is lost without a trace, and only a map that the node has yet to get has it.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLossIsRememberedUntilAMapShowsWhatWasLost(boolean losesPower) {
+    Script script = unaudited(3);
+    SimNode damaged = script.cluster.node(2);
+    Map<String, byte[]> earlier = damaged.disk.copy();
+    script.await(script.clients.create("later", new TreeSum(false), 1, false));
+    writeBehindTheThird(script);
+    script.cluster.node(1).kill();
+    restartOn(new SimDisk.Folder(earlier, damaged.disk.folder().witness()), script, 2);
+    script.runFor(5 * SECONDS);
+    if (losesPower) {
+      damaged.cutPower();
+    } else {
+      damaged.kill();
+    }
+
+    restartOn(EMPTY, script, 1);
+    script.cluster.nodes().forEach(SimNode::start);
+    assertAllWait(script);
+    assertGoesOnFromTheThird(script);
+  }
+
+  private static Recovery folderOf(SimNode node) {
+    return new Recovery(node.disk.mount(() -> {}, () -> {}));
+  }
+
+  /** Gives the new groups that are placed on all of these nodes. */
+  private static List<Group> createSpaceOn(List<SimNode> nodes, Script script) {
+    SpaceSpec later = script.await(script.clients.create("later", new TreeSum(false), 10, false));
+    List<Group> theirs =
+        script.health().groups().stream()
+            .filter(it -> nodes.stream().allMatch(node -> it.placement().holds(node.id())))
+            .map(Health.GroupHealth::group)
+            .filter(it -> it.space() == later.id())
+            .toList();
+    assertThat(theirs).isNotEmpty();
+    return theirs;
   }
 
   @Test

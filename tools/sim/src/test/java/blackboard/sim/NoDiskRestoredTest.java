@@ -1,8 +1,10 @@
 package blackboard.sim;
 
+import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.client.Match;
 import blackboard.core.health.Removal;
 import blackboard.core.limits.Eras;
 import blackboard.sim.TreeSum.Note;
@@ -30,11 +32,7 @@ class NoDiskRestoredTest {
     }
     assertThat(Removal.plan(script.health(), GONE).risky()).hasSize(5);
 
-    Removal removal = planTrusting(script);
-    assertThat(removal.risky()).isEmpty();
-    var word = removal.word(script.health(), GONE);
-    removal.survivors().forEach(node -> ask(script, node, word));
-
+    removeWithoutRisk(script);
     assertThat(script.readAll(Note.class)).hasSize(4);
     assertThat(script.cluster.node(1).status().orElseThrow().replicas())
         .allMatch(it -> Eras.of(it.term()) == 0);
@@ -58,6 +56,44 @@ class NoDiskRestoredTest {
       rebootSurvivors(script);
       assertThat(planTrusting(script).risky()).hasSize(5);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void theWordCoversASpaceThatASurvivorHadNotHeardOf(int powerCuts) {
+    Script script = new Script(3, 4, new TreeSum(false));
+    script.runFor(SECONDS);
+    script.cluster.node(1).cutPower();
+    script.await(script.clients.create("later", new TreeSum(false), 3, false));
+    var space = script.await(script.clients.operator().space("later"));
+    script.await(space.write(new Note(7, new long[1])));
+    script.cluster.node(3).destroy();
+    for (int i = 0; i < powerCuts; i++) {
+      rebootSurvivors(script);
+    }
+
+    removeWithoutRisk(script);
+    assertThat(script.await(space.readAll(Match.of(Note.class)))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30, 1000})
+  void theWordCoversASurvivorWhoseFirstStartWasCutShort(int millis) {
+    Script script = writeWithoutFirst(FormatLevel.V5);
+    script.cluster.node(2).cutPower();
+    script.cluster.node(1).start();
+    script.runFor(millis * MILLIS);
+    rebootSurvivors(script);
+
+    removeWithoutRisk(script);
+    assertThat(script.readAll(Note.class)).hasSize(4);
+  }
+
+  private static void removeWithoutRisk(Script script) {
+    Removal removal = planTrusting(script);
+    assertThat(removal.risky()).isEmpty();
+    var word = removal.word(script.health(), GONE);
+    removal.survivors().forEach(node -> ask(script, node, word));
   }
 
   private static Script writeWithoutFirst(FormatLevel level) {

@@ -125,7 +125,7 @@ public final class Agent implements Owner {
     }
     draining = map().member(self).map(Member::draining).orElse(false);
     jars.want(saved);
-    replicas.match(saved);
+    match(saved);
     meter.saved(saved);
     feed.start();
     // Its folder must know of a boot id before the map does, or it would seem to be another's.
@@ -253,8 +253,17 @@ public final class Agent implements Owner {
         });
   }
 
-  private void act(ClusterMap map) {
+  /** A replica that the folder lacks is either lost or new, and must know which before it opens. */
+  private void match(ClusterMap map) {
+    if (map.version() > 0) {
+      LostReplicas.mark(parts.storage(), self, map, List.of(parts.storage().bootId()));
+      lineage.begin(self, map);
+    }
     replicas.match(map);
+  }
+
+  private void act(ClusterMap map) {
+    match(map);
     meter.saved(map);
     jars.keepOnly(map, map());
     if (!concerns(map).equals(concerns(map()))) {
@@ -289,7 +298,7 @@ public final class Agent implements Owner {
   @Override
   public void startAfresh(Group group) {
     replicas.drop(group);
-    replicas.match(saved);
+    match(saved);
   }
 
   private void stop(Standing standing) {

@@ -54,6 +54,9 @@ public final class Enrolment {
   /** The map that it judges others by while it asks whether it is still a member. */
   private @Nullable ClusterMap duringRollCall;
 
+  /** The boot ids under which this folder has asked to join, having held nothing. */
+  private List<Long> boots;
+
   private int attempts;
   private int refusals;
   private String lastWait = "";
@@ -70,6 +73,7 @@ public final class Enrolment {
     this.parts = parts;
     this.then = then;
     storage = parts.storage();
+    boots = List.of(storage.bootId());
     firstSeed = parts.random().nextInt(1 + config.join().size());
     addSeeds(config.join());
     creation =
@@ -235,6 +239,7 @@ public final class Enrolment {
               "the data folder belongs to no cluster; start with --join ADDRESS to join one, or with"
                   + " --create for the first start of a new one");
     } else {
+      boots = SavedIncarnation.noteApplicant(storage);
       askSeed();
     }
   }
@@ -300,7 +305,8 @@ public final class Enrolment {
               && answers == creation.answers()
               && !isCreating) {
             creation.noteCluster();
-            consider(seed, map);
+            // The folder must know of a boot id before the map does.
+            storage.sync(() -> consider(seed, map));
           } else {
             retry("waiting for an answer from " + String.join(", ", seeds) + creation.advice());
           }
@@ -424,7 +430,8 @@ public final class Enrolment {
           Incarnation admitted = admitted(id, map);
           self = admitted;
           new SavedIncarnation(admitted, false).write(storage);
-          LostReplicas.mark(storage, id, map);
+          storage.setMayLackReplicas(true);
+          LostReplicas.mark(storage, id, map, boots);
           storage.setIdentity(new Identity(map.cluster(), id));
           storage.sync(() -> then.accept(admitted, map));
         });

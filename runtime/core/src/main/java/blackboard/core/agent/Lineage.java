@@ -4,25 +4,33 @@ import blackboard.core.host.Host;
 import blackboard.core.log.FolderNote;
 import blackboard.core.log.GroupLog;
 import blackboard.core.log.Storage;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Since;
+import blackboard.wire.control.ClusterMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Knows which of a node's unsure replicas are <i>intact</i>: they were sure once, and have lost
- * nothing since unless the whole folder is an old copy. A token or an operator can rule that out.
+ * Knows which of a node's unsure replicas are <i>intact</i>: they have lost nothing since they were
+ * sure or new, unless the whole folder is an old copy. A token or an operator can rule that out.
  * Neither may vouch for a replica that was damaged or emptied, however many restarts ago that was.
  */
 public final class Lineage {
-  /** A replica that is unsure under one boot id, and was sure under the other. */
+  /**
+   * A replica that is unsure under one boot id, and was sure under the other, or {@link
+   * #NEVER_SURE}.
+   */
   @Since(5)
   record Descent(Group group, long bootId, long sureBootId) {}
 
   @Since(5)
   record Descents(List<Descent> all) {}
+
+  private static final long NEVER_SURE = 0;
 
   private static final FolderNote<Descents> NOTE = new FolderNote<>(-4, Codec.of(Descents.class));
 
@@ -39,6 +47,17 @@ public final class Lineage {
     }
   }
 
+  /**
+   * Notes what the boot ids of a folder that is being opened descend from. Were they saved without
+   * that, a start that is cut short would leave nothing intact.
+   */
+  public static void note(Storage storage) {
+    if (NOTE.read(storage).isPresent()
+        || SavedMap.read(storage).filter(it -> it.level().isAtLeast(FormatLevel.V5)).isPresent()) {
+      new Lineage(storage).save();
+    }
+  }
+
   private void descend(GroupLog log, GroupLog.Boot before) {
     Descent known = descents.get(log.group());
     if (before.sure()) {
@@ -46,6 +65,27 @@ public final class Lineage {
     } else if (known != null && known.bootId() == before.id()) {
       descents.put(log.group(), new Descent(log.group(), log.bootId(), known.sureBootId()));
     }
+  }
+
+  /**
+   * Makes intact the replicas that a map gives the node for the first time, since they have nothing
+   * to lose. {@link LostReplicas} must have seen the map.
+   */
+  void begin(int node, ClusterMap map) {
+    List<Descent> begun = new ArrayList<>();
+    map.forEachGroup((group, at) -> {
+      if (at.holds(node) && isNew(storage.group(group))) {
+        begun.add(new Descent(group, storage.group(group).bootId(), NEVER_SURE));
+      }
+    });
+    begun.forEach(it -> descents.put(it.group(), it));
+    if (!begun.isEmpty() && map.level().isAtLeast(FormatLevel.V5)) {
+      save();
+    }
+  }
+
+  private static boolean isNew(GroupLog log) {
+    return log.state().length == 0 && log.lastIndex() == 0 && !log.isAmnesic();
   }
 
   /** Makes a replica unsure and intact. It must be closed. */

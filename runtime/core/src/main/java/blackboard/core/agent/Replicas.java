@@ -124,11 +124,6 @@ final class Replicas {
       noteSolitude();
       return;
     }
-    // The first map after the loss may have been old. One that names the folder as it is now is
-    // not.
-    if (parts.storage().mayLackReplicas() && !namesThisFolder(matched == null ? map : matched)) {
-      LostReplicas.mark(parts.storage(), self, map);
-    }
     map.forEachGroup((group, placement) -> {
       Replica replica = open.get(group);
       boolean mayBeHere = strays.contains(group) && LostMoves.mayHaveMoved(placement, map);
@@ -148,21 +143,6 @@ final class Replicas {
     reviewMoves();
   }
 
-  /** A node that crashes as it first joins may be named a founder while its folder is empty. */
-  private void noteUnformed(ClusterMap map) {
-    open.forEach((group, replica) -> {
-      if (replica.placement.forming() && namesThisFolder(map)) {
-        host.losses(group).ifPresent(Losses::noteUnformed);
-      }
-    });
-  }
-
-  private boolean namesThisFolder(ClusterMap map) {
-    return map.member(self)
-        .filter(it -> it.profile().boot() == parts.storage().bootId())
-        .isPresent();
-  }
-
   /** A node that a lost move took the group from must not help an old replica to revive it. */
   private void fenceLostMove(Group group, Placement placement, ClusterMap map) {
     if (matched != null && Eras.precedes(placement.epoch(), map.term())) {
@@ -176,9 +156,7 @@ final class Replicas {
 
   /** The map says where a group should be long before its newcomers hold anything. */
   private void noteSolitude() {
-    boolean alone = isPlacedAlone || host.holdsAGroupAlone();
-    parts.storage().keepMarkExact(alone);
-    SavedMap.markLone(parts.storage(), alone);
+    SavedMap.markLone(parts.storage(), isPlacedAlone || host.holdsAGroupAlone());
   }
 
   private void readJar(String program, Consumer<Optional<byte[]>> then) {
@@ -376,7 +354,6 @@ final class Replicas {
     oldStates.enforce();
     if (matched != null) {
       deleteSpareJars();
-      noteUnformed(matched);
     }
     if ((++beats > MOST_BEATS_REPLAYING || !isReplaying()) && host.isFitToLead()) {
       askForLeads();

@@ -25,6 +25,7 @@ record SavedIncarnation(Incarnation self, boolean ended) {
   private static final Group DRAINED = new Group(-3, 0);
 
   private static final int BOOTS_KEPT = 8;
+  private static final int NO_NODE = 0;
 
   /** A folder of 0.2.0 has only the id. */
   static SavedIncarnation read(Storage storage, int node) {
@@ -43,6 +44,22 @@ record SavedIncarnation(Incarnation self, boolean ended) {
 
   void write(Storage storage) {
     storage.group(PLACE).saveState(Codec.of(SavedIncarnation.class).encode(this));
+  }
+
+  /**
+   * Notes the boot id under which a folder asks to join, and gives the latest under which it has. A
+   * crash may keep it from hearing that it was admitted, and it must then know itself in the map.
+   */
+  static List<Long> noteApplicant(Storage storage) {
+    if (storage.identity().isPresent() || storage.group(PLACE).isAmnesic()) {
+      return List.of(storage.bootId());
+    }
+    SavedIncarnation saved = read(storage, NO_NODE);
+    // A stay that has begun lists the boot id of the folder that it replaces, too.
+    SavedIncarnation own = saved.self.node() == NO_NODE ? saved : decode(new byte[0], NO_NODE);
+    Incarnation applicant = own.restarted("", storage.bootId(), Optional.empty());
+    new SavedIncarnation(applicant, false).write(storage);
+    return applicant.boots();
   }
 
   static void markDrained(Storage storage) {

@@ -64,7 +64,7 @@ public final class SavedMap {
    */
   public static boolean showsLoneNode(Recovery folder, boolean hasSeeds) {
     int self = folder.identity().map(Identity::node).orElse(0);
-    return folder.readBlob(LONE).isPresent()
+    return folder.blobNames().contains(LONE)
         || read(folder)
             .map(map -> map.members().size() == 1 || placesAlone(map, self))
             .orElse(self != 0 && !hasSeeds);

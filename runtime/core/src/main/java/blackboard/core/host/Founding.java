@@ -14,7 +14,7 @@ import java.util.List;
  */
 final class Founding {
   /** Not a group: its saved state is the highest space that a replica has been dropped from. */
-  private static final Group DROPPED = new Group(-1, 0);
+  private static final Group DROPPED = Storage.FIRST_NOTE;
 
   private static final Codec<Integer> SPACE = Codec.of(Integer.class);
 

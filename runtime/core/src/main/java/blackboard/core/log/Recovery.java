@@ -21,11 +21,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Whatever has happened to the files, each group comes back as a prefix of a log that it once
  * had. The folder is trusted only if nothing that a group needs is missing, and the log reaches the
- * witness. Nothing past the witness was acknowledged, so a torn tail there does no harm. Where
- * there is no witness, the {@link SyncedMark} tells such a tail from damage.
+ * witness. Nothing past the witness or the {@link SyncedMark} was acknowledged, so a torn tail
+ * there does no harm. A log that stops short of either, or that neither vouches for, has lost its
+ * end.
+ *
+ * <p>A start may be cut short at any step, and the next must come to the same verdict. So nothing
+ * that shows a loss is erased before the mark shows it too.
  */
 public final class Recovery {
   private static final int READ_AHEAD_BYTES = 64 << 10;
+  private static final String NO_LOG = "the data folder holds no log";
 
   /** One group as the log left it. */
   static final class Found {
@@ -56,6 +61,9 @@ public final class Recovery {
   /** What the {@link SyncedMark} says, or 0. */
   private long syncedPosition;
 
+  private boolean hasLostItsEnd;
+  private OptionalLong owedMark = OptionalLong.empty();
+
   /** Why the log last had a gap between two segments, as the end of a sentence. */
   private String gap = "";
 
@@ -76,11 +84,35 @@ public final class Recovery {
         names.contains(SyncedMark.NAME) ? SyncedMark.read(disk) : Optional.empty();
     syncedPosition = synced.orElse(0L);
     if (syncedPosition > endPosition) {
-      damage.add(describeGapBefore(Segment.numberAt(syncedPosition)));
-    } else if (synced.isEmpty() && !witnessed && goesOnAfterItsEnd()) {
-      // This may be a torn tail, but nothing shows that it is one.
-      damage.add(describeGapBefore(Segment.numberAt(endPosition)));
+      loseEnd(describeGapBefore(Segment.numberAt(syncedPosition)));
+    } else if (witness.isPresent() && !witnessed) {
+      loseEnd(
+          segments.isEmpty()
+              ? NO_LOG
+              : "the log ends before the last write that this node acknowledged");
+    } else if (synced.isEmpty() && !witnessed) {
+      checkUnmarkedEnd();
     }
+  }
+
+  private void checkUnmarkedEnd() {
+    if (goesOnAfterItsEnd()) {
+      loseEnd(describeGapBefore(Segment.numberAt(endPosition)));
+    } else if (!predatesTheMark()) {
+      loseEnd(
+          "the file '%s' is %s, so nothing shows that the log is whole"
+              .formatted(SyncedMark.NAME, names.contains(SyncedMark.NAME) ? "damaged" : "missing"));
+    }
+  }
+
+  /** Releases before 0.3.0 kept no mark, and no note but the first. */
+  private boolean predatesTheMark() {
+    return groups.headMap(Storage.FIRST_NOTE).isEmpty();
+  }
+
+  private void loseEnd(String why) {
+    hasLostItsEnd = true;
+    damage.add(why);
   }
 
   private boolean goesOnAfterItsEnd() {
@@ -103,7 +135,7 @@ public final class Recovery {
 
   /** What the folder is known to have lost, as against what it merely may have. */
   public Optional<String> loss() {
-    return damage.isEmpty() && witness.isEmpty() ? Optional.empty() : doubt();
+    return damage.isEmpty() ? Optional.empty() : doubt();
   }
 
   /** Whether the loss touches a group. The lost end of the log may have been any group's. */
@@ -112,7 +144,7 @@ public final class Recovery {
   }
 
   boolean hasLostItsEnd() {
-    return syncedPosition > endPosition || (witness.isPresent() && !witnessed);
+    return hasLostItsEnd;
   }
 
   /** As {@link Storage#readBlob}. */
@@ -152,19 +184,35 @@ public final class Recovery {
   /** Makes what was found the state to go on from. */
   void accept() {
     var rewriter = new Rewriter(disk, names);
+    if (hasLostItsEnd) {
+      // First, since writing the log again cuts off whatever follows the damage.
+      mark(rewriter, Math.max(syncedPosition, endPosition + 1));
+    }
     saveLog(rewriter);
     for (String blob : Blobs.namesAmong(names)) {
       rewriter.rewriteSmall(Blobs.fileName(blob), Blobs.salt(blob));
     }
-    if (!damage.isEmpty()) {
-      // It may be ahead of the log that now goes on.
-      disk.delete(SyncedMark.NAME);
-    } else if (names.contains(SyncedMark.NAME)) {
-      rewriter.rewriteSmall(SyncedMark.NAME, SyncedMark.SALT);
+    // The groups may acknowledge any entry found here, so the mark and the witness must cover all.
+    if (!hasLostItsEnd) {
+      mark(rewriter, endPosition);
     }
     rewriter.finish();
-    // The groups may acknowledge any entry found here, so the witness must cover them all.
-    disk.writeWitness(doubt().isEmpty() ? end.toWitness() : Frames.NO_BYTES);
+    if (doubt().isEmpty()) {
+      disk.writeWitness(end.toWitness());
+    } else if (owedMark.isEmpty()) {
+      disk.writeWitness(Frames.NO_BYTES);
+    }
+  }
+
+  private void mark(Rewriter rewriter, long position) {
+    if (!rewriter.mark(position)) {
+      owedMark = OptionalLong.of(position);
+    }
+  }
+
+  /** What the mark must say before the log goes on, if there was no room to set it. */
+  OptionalLong owedMark() {
+    return owedMark;
   }
 
   /**
@@ -194,12 +242,9 @@ public final class Recovery {
       return Optional.of(damage.getFirst() + more);
     } else if (witnessed) {
       return Optional.empty();
-    } else if (segments.isEmpty()) {
-      return Optional.of("the data folder holds no log");
-    } else if (witness.isEmpty()) {
-      return Optional.of("the machine has restarted, or the data folder is a copy");
     }
-    return Optional.of("the log ends before the last write that this node acknowledged");
+    return Optional.of(
+        segments.isEmpty() ? NO_LOG : "the machine has restarted, or the data folder is a copy");
   }
 
   /** The segments in order, with the length of each one's good part. */
@@ -219,9 +264,9 @@ public final class Recovery {
     return bootId;
   }
 
-  /** The highest number that any segment file bears, good or not. */
+  /** The highest number that any segment has borne, be its file good, damaged or gone. */
   long lastNumber() {
-    return lastNumber;
+    return Math.max(lastNumber, Segment.numberAt(syncedPosition));
   }
 
   Mark end() {

@@ -57,12 +57,35 @@ final class Rewriter {
 
   /** Writes a file of one frame again, unless it is damaged and so counts as absent. */
   void rewriteSmall(String name, long salt) {
+    // If there is no room, the cluster can give it again.
+    Blobs.readFile(disk, name, salt).ifPresent(payload -> replaceSmall(name, salt, payload));
+  }
+
+  /** Sets the {@link SyncedMark}, and returns false if there is no room for that. */
+  boolean mark(long position) {
+    disk.syncNames();
+    return replaceSmall(SyncedMark.NAME, SyncedMark.SALT, SyncedMark.encode(position));
+  }
+
+  private boolean replaceSmall(String name, long salt, byte[] payload) {
     try {
-      Blobs.readFile(disk, name, salt)
-          .map(payload -> Frames.PROLOGUE_BYTES + Frames.HEAD_BYTES + payload.length)
-          .ifPresent(endOffset -> rewrite(name, salt, endOffset));
+      Blobs.writeFile(disk, Blobs.UNFINISHED, salt, payload);
+      disk.rename(Blobs.UNFINISHED, name);
+      disk.syncNames();
+      return true;
     } catch (Disk.FullException _) {
-      // Some file systems need room even to overwrite. The cluster can give these files again.
+      disk.delete(Blobs.UNFINISHED);
+      return disk.list().contains(name) && overwriteSmall(name, salt, payload);
+    }
+  }
+
+  private boolean overwriteSmall(String name, long salt, byte[] payload) {
+    try {
+      Blobs.overwriteFile(disk, name, salt, payload);
+      return true;
+    } catch (Disk.FullException _) {
+      // Some file systems need room even to overwrite.
+      return false;
     }
   }
 

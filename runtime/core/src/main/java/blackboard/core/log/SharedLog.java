@@ -63,7 +63,7 @@ final class SharedLog {
     this.random = random;
     this.segmentBytes = segmentBytes;
     this.opening = opening;
-    this.syncer = new Syncer(disk, segmentBytes);
+    this.syncer = new Syncer(disk, segmentBytes, recovered.owedMark());
     recovered.segments().forEach(this::addClosed);
     this.head = new Segment(recovered.lastNumber() + 1, random.nextLong());
     this.durablePosition = head.position(0);
@@ -86,10 +86,15 @@ final class SharedLog {
     return add(entry.encode(), body);
   }
 
-  /** Appends a record. An opening just before it may already state the same. */
+  /**
+   * Appends a record. An opening just before it may already state the same. Before the log has
+   * begun there is nothing to do, since the first opening will.
+   */
   void append(LogRecord record) {
-    rollIfFull();
-    add(RECORD_PREFIX, LogRecord.CODEC.encode(record));
+    if (headOffset > 0) {
+      rollIfFull();
+      add(RECORD_PREFIX, LogRecord.CODEC.encode(record));
+    }
   }
 
   void sync(Runnable then) {
@@ -99,10 +104,6 @@ final class SharedLog {
 
   boolean isDurable(long position) {
     return position < durablePosition;
-  }
-
-  void keepMarkExact(boolean exact) {
-    syncer.keepMarkExact(exact);
   }
 
   long unsyncedBytes() {

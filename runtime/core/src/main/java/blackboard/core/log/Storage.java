@@ -37,6 +37,12 @@ public final class Storage implements AutoCloseable {
     }
   }
 
+  /**
+   * The place of a note that every release has kept. Its boot id shows amnesia for as long as the
+   * folder {@link #mayLackReplicas}.
+   */
+  public static final Group FIRST_NOTE = new Group(-1, 0);
+
   private static final long FREE_SPACE_PERIOD_NANOS = 100_000_000;
   private static final long CHECKPOINT_RETRY_NANOS = 1_000_000_000;
 
@@ -57,7 +63,6 @@ public final class Storage implements AutoCloseable {
   private final SharedLog log;
   private final Optional<String> doubt;
   private final long bootId;
-  private final boolean mayLackReplicas;
   private final TreeMap<Group, GroupLog> groups = new TreeMap<>();
   private Optional<Identity> identity;
 
@@ -86,7 +91,6 @@ public final class Storage implements AutoCloseable {
     this.room = new DiskRoom(disk, chores, options);
     this.doubt = recovered.doubt();
     this.bootId = doubt.isEmpty() ? recovered.bootId() : newBootId(false);
-    this.mayLackReplicas = recovered.identity().isEmpty() || recovered.hasLostItsEnd();
     this.identity = recovered.identity();
     this.nextFreeSpaceNanos = loop.nanos();
     this.nextCheckpointNanos = loop.nanos();
@@ -108,21 +112,26 @@ public final class Storage implements AutoCloseable {
       Executor background,
       RandomGenerator random,
       Options options) {
-    return open(new Recovery(disk), loop, syncer, background, random, options);
+    return open(new Recovery(disk), loop, syncer, background, random, options, _ -> {});
   }
 
-  /** Goes on from a folder that has just been read, giving up whatever it has lost. */
+  /**
+   * Goes on from a folder that has just been read, giving up whatever it has lost.
+   *
+   * @param annotate may write {@link FolderNote}s, which are saved in one frame with the verdict
+   */
   public static Storage open(
       Recovery recovered,
       Network loop,
       Executor syncer,
       Executor background,
       RandomGenerator random,
-      Options options) {
+      Options options,
+      Consumer<Storage> annotate) {
     recovered.accept();
     Disk disk = recovered.disk();
     Storage storage = new Storage(disk, loop, syncer, background, random, options, recovered);
-    storage.resume(recovered);
+    storage.resume(recovered, annotate);
     return storage;
   }
 
@@ -141,11 +150,15 @@ public final class Storage implements AutoCloseable {
   }
 
   /**
-   * Whether replicas may be gone without a trace. When this process opened the folder, it belonged
-   * to no node, or its log had lost its end.
+   * Whether replicas may be gone without a trace. A log that loses its end sets this, and it
+   * outlasts restarts.
    */
   public boolean mayLackReplicas() {
-    return mayLackReplicas;
+    return identity.isEmpty() || group(FIRST_NOTE).isAmnesic();
+  }
+
+  public void setMayLackReplicas(boolean mayLack) {
+    group(FIRST_NOTE).startUnsure(mayLack);
   }
 
   public Optional<Identity> identity() {
@@ -194,14 +207,6 @@ public final class Storage implements AutoCloseable {
     room.charge(Math.max(0, log.sizeBytes() - chargedBytes));
     chargedBytes = log.sizeBytes();
     log.sync(then);
-  }
-
-  /**
-   * Whether to sync the {@link SyncedMark} before anything counts as durable. That doubles the
-   * syncs, so it is for a node that no peer could repair.
-   */
-  public void keepMarkExact(boolean exact) {
-    log.keepMarkExact(exact);
   }
 
   public long unsyncedBytes() {
@@ -374,7 +379,7 @@ public final class Storage implements AutoCloseable {
     log.sync(() -> chores.run(() -> disk.delete(CheckpointReader.name(group, checkpoint.id()))));
   }
 
-  private void resume(Recovery recovered) {
+  private void resume(Recovery recovered, Consumer<Storage> annotate) {
     for (Recovery.Found found : recovered.groups()) {
       LogRecord.Replica replica = found.replica;
       if (doubt.isPresent()) {
@@ -397,6 +402,10 @@ public final class Storage implements AutoCloseable {
       }
       groups.put(replica.group(), group);
     }
+    if (identity.isPresent() && recovered.hasLostItsEnd()) {
+      setMayLackReplicas(true);
+    }
+    annotate.accept(this);
     // This opening makes every replica unsure in one frame, before any witness is written.
     log.begin(recovered.end());
     // Half-written checkpoints may be what fills the disk, so this cannot wait for a sync.

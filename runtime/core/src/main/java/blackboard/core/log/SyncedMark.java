@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  * taken for a write torn by a power cut. Good frames after a bad one would not tell, since a disk
  * may keep any of its unsynced writes.
  *
- * <p>It is written after each sync of the log, so it is never ahead. A node with peers leaves its
- * sync to the kernel, since they repair whatever it has lost.
+ * <p>It is written after each sync of the log, so it is never ahead. It is synced before anything
+ * is acknowledged, so it covers all of that. It lies within one sector, which a power cut leaves
+ * either old or new.
  */
 final class SyncedMark {
   static final String NAME = "synced";
@@ -19,10 +20,7 @@ final class SyncedMark {
   private final Disk disk;
   private final ByteBuffer scratch = ByteBuffer.allocate(64);
   private Disk.@Nullable File file;
-  private boolean durable;
-
-  /** Whether each write is synced. Any thread may set it. */
-  volatile boolean exact;
+  private boolean named;
 
   SyncedMark(Disk disk) {
     this.disk = disk;
@@ -35,28 +33,22 @@ final class SyncedMark {
         .map(bytes -> ByteBuffer.wrap(bytes).getLong());
   }
 
-  void write(long position) {
-    write(position, exact);
+  static byte[] encode(long position) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(position).array();
   }
 
-  void write(long position, boolean sync) {
-    try {
-      if (file == null) {
-        file = disk.open(NAME);
-      }
-      var frames = new FrameWriter(file, SALT, 0, scratch);
-      frames.add(Frames.NO_BYTES, ByteBuffer.allocate(Long.BYTES).putLong(position).array());
-      frames.flush();
-      if (!durable) {
-        // Without the file, a start must take any torn tail with good frames in it for damage.
-        file.sync();
-        disk.syncNames();
-        durable = true;
-      } else if (sync) {
-        file.sync();
-      }
-    } catch (Disk.FullException _) {
-      // It stays behind until there is room.
+  void write(long position) {
+    if (file == null) {
+      file = disk.open(NAME);
+    }
+    var frames = new FrameWriter(file, SALT, 0, scratch);
+    frames.add(Frames.NO_BYTES, encode(position));
+    frames.flush();
+    file.sync();
+    if (!named) {
+      // The start may have had no room to create it.
+      disk.syncNames();
+      named = true;
     }
   }
 

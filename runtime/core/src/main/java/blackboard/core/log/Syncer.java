@@ -3,6 +3,7 @@ package blackboard.core.log;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -40,6 +41,7 @@ final class Syncer {
   private final Queue<Batch> queue = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainDue = new AtomicBoolean();
 
+  private OptionalLong owedMark;
   private @Nullable Segment segment;
   private Disk.@Nullable File file;
   private long fileBytes;
@@ -51,7 +53,8 @@ final class Syncer {
   private volatile boolean probeDue;
   private final AtomicLong syncCount = new AtomicLong();
 
-  Syncer(Disk disk, int segmentBytes) {
+  Syncer(Disk disk, int segmentBytes, OptionalLong owedMark) {
+    this.owedMark = owedMark;
     this.disk = disk;
     this.mark = new SyncedMark(disk);
     this.segmentBytes = segmentBytes;
@@ -91,10 +94,6 @@ final class Syncer {
     return probeDue;
   }
 
-  void keepMarkExact(boolean exact) {
-    mark.exact = exact;
-  }
-
   /** Writes and syncs what is queued, and gives the position up to which the log is durable. */
   synchronized long drain() {
     drainDue.set(false);
@@ -104,11 +103,11 @@ final class Syncer {
     // Whatever is thrown leaves this set: after a failed sync, a second one could wrongly succeed.
     stopped = true;
     writeQueued();
-    sync();
-    if (probeDue && durablePosition != 0 && !outOfRoom) {
-      mark.write(durablePosition, true);
-      syncCount.incrementAndGet();
-      probeDue = false;
+    try {
+      sync();
+      probe();
+    } catch (Disk.FullException _) {
+      outOfRoom = true;
     }
     stopped = false;
     return durablePosition;
@@ -119,6 +118,12 @@ final class Syncer {
     mark.close();
     if (file != null) {
       file.close();
+    }
+  }
+
+  private void probe() {
+    if (probeDue && durablePosition != 0 && !outOfRoom) {
+      markDurable(durablePosition);
     }
   }
 
@@ -160,6 +165,8 @@ final class Syncer {
   }
 
   private Disk.File begin(Batch first) {
+    owedMark.ifPresent(mark::write);
+    owedMark = OptionalLong.empty();
     sync();
     if (first.recycled != null) {
       disk.rename(first.recycled, first.segment.name());
@@ -190,8 +197,12 @@ final class Syncer {
       named = true;
     }
     disk.writeWitness(new Mark(segment.salt(), writtenOffset).toWitness());
-    durablePosition = segment.position(writtenOffset);
-    mark.write(durablePosition);
+    markDurable(segment.position(writtenOffset));
+  }
+
+  private void markDurable(long position) {
+    mark.write(position);
+    durablePosition = position;
     syncCount.incrementAndGet();
     probeDue = false;
   }

@@ -57,13 +57,6 @@ public final class Losses {
     }
   }
 
-  /** Takes the control group's word that this group has had no leader, and so nothing to lose. */
-  public void noteUnformed() {
-    if (raft.isAmnesic() && raft.leader() == 0) {
-      log.endAmnesia();
-    }
-  }
-
   /**
    * Makes sure that every later leader knows that commits may have been lost; see {@link Eras}.
    * Only then does this replica stop waiting for them.

@@ -62,7 +62,6 @@ class FailedSyncTest {
 
   private static Rig afterFailedSync(int goodSyncs) {
     Rig rig = new Rig(goodSyncs);
-    rig.storage.keepMarkExact(true);
     assertThat(failSync(rig, goodSyncs, () -> work(rig))).isTrue();
     return rig;
   }

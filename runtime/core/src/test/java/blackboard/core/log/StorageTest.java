@@ -36,7 +36,7 @@ class StorageTest {
     assertThat(rig.storage.unsyncedBytes()).isPositive();
     rig.settle();
     assertThat(order).containsExactly(0, 1, 2, 3, 4, 5, 6, 7, 8, 9);
-    assertThat(disk.syncs - before).isEqualTo(1);
+    assertThat(disk.syncs - before).as("one of the log, and one of its mark").isEqualTo(2);
     assertThat(rig.storage.unsyncedBytes()).isZero();
   }
 

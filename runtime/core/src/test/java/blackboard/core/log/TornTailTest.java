@@ -91,15 +91,14 @@ class TornTailTest {
   }
 
   @Test
-  void onALoneNodeDamageToTheLastWriteShowsEvenAfterAPowerCut() {
+  void damageToTheLastWriteShowsEvenAfterAPowerCut() {
     for (int seed = 0; seed < 20; seed++) {
-      Rig lone = written(seed);
-      lone.storage.keepMarkExact(true);
-      lone.storage.group(GROUP).append(new Entry(1, 0, new byte[100]));
-      lone.settle();
-      lone.disk.cutPower(lone.random);
-      Map<String, byte[]> files = new TreeMap<>(lone.disk.copy());
-      files.get(newest)[(int) new Recovery(lone.disk).end().offset() - 1] ^= 1;
+      Rig cut = written(seed);
+      cut.storage.group(GROUP).append(new Entry(1, 0, new byte[100]));
+      cut.settle();
+      cut.disk.cutPower(cut.random);
+      Map<String, byte[]> files = new TreeMap<>(cut.disk.copy());
+      files.get(newest)[(int) new Recovery(cut.disk).end().offset() - 1] ^= 1;
       assertThat(lossAfterReboot(files)).as("seed %d", seed).contains(newest);
     }
   }

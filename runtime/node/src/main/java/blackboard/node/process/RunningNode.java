@@ -1,6 +1,7 @@
 package blackboard.node.process;
 
 import blackboard.core.Node;
+import blackboard.core.agent.Lineage;
 import blackboard.core.agent.NodeConfig;
 import blackboard.core.agent.NodeEvents;
 import blackboard.core.agent.NodeParts;
@@ -268,7 +269,8 @@ public final class RunningNode implements AutoCloseable {
     RandomGenerator random = new SplittableRandom(freshSeed());
     boolean large = heapBytes >= LARGE_HEAP_BYTES && disk.freeBytes() >= LARGE_DISK_BYTES;
     Storage.Options sizes = large ? Storage.Options.large() : Storage.Options.small();
-    Storage opened = Storage.open(recover(), network, syncer, checkpointer, random, sizes);
+    Storage opened =
+        Storage.open(recover(), network, syncer, checkpointer, random, sizes, Lineage::note);
     storage = opened;
     reportRecovery(opened);
     // Only now, so that callers are refused and go elsewhere while a long log is being read.
