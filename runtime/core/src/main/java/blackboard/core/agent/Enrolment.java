@@ -109,6 +109,10 @@ public final class Enrolment {
       if (config.create() && !config.join().isEmpty()) {
         parts.events().log("a node with --join starts no new cluster, so --create has no effect");
       }
+      if (config.join().isEmpty()) {
+        // A member that needed no seeds may have lost the log that said who it is.
+        saved.ifPresent(this::addSeeds);
+      }
       join();
     }
   }
@@ -220,9 +224,13 @@ public final class Enrolment {
 
   private void joinAnew(ClusterMap last) {
     dropReplicas();
-    addSeeds(last.members().stream().map(Member::address).toList());
+    addSeeds(last);
     parts.events().departed(Objects.requireNonNull(self).node());
     join();
+  }
+
+  private void addSeeds(ClusterMap map) {
+    addSeeds(map.members().stream().map(Member::address).toList());
   }
 
   private void addSeeds(List<String> addresses) {

@@ -8,8 +8,9 @@ import blackboard.core.raft.Saved;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.Incarnation;
+import blackboard.wire.control.Member;
 import blackboard.wire.control.Placement;
-import blackboard.wire.control.Standing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -32,9 +33,24 @@ public final class SavedMap {
     return folder.readBlob(NAME).map(SavedMap::decode);
   }
 
-  /** What the cluster's present map makes of such a folder. */
-  public static Standing standingOf(Recovery folder, int node, ClusterMap map) {
-    return SavedIncarnation.read(folder, node).self().standingIn(map);
+  /** The cluster that a folder belongs to, and its node's stay there. */
+  public record Owner(long cluster, Incarnation stay) {}
+
+  /** Whose such a folder is. If its log does not say, its map may have a member at the address. */
+  public static Optional<Owner> ownerOf(Recovery folder, String address) {
+    return folder
+        .identity()
+        .map(it -> new Owner(it.cluster(), SavedIncarnation.read(folder, it.node()).self()))
+        .or(() -> read(folder).flatMap(map -> ownerAt(address, map)));
+  }
+
+  private static Optional<Owner> ownerAt(String address, ClusterMap map) {
+    return map.members().stream()
+        .filter(member -> member.address().equals(address))
+        .map(Member::id)
+        .map(id -> new Incarnation(id, map.roll().since(id), address, List.of(), map.version()))
+        .map(stay -> new Owner(map.cluster(), stay))
+        .findFirst();
   }
 
   private static ClusterMap decode(byte[] bytes) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shows a folder as if each file ended where the disk fails to read it. It changes nothing, unless
@@ -73,38 +74,61 @@ public final class PartlyReadableDisk implements Disk {
 
   @Override
   public File open(String name) {
-    File file = disk.open(name);
-    return new File() {
-      @Override
-      public long size() {
-        return file.size();
-      }
+    return new ReadablePart(name);
+  }
 
-      @Override
-      public void read(long position, ByteBuffer into) {
-        try {
+  /** A file that cannot even be opened has no bytes. */
+  private final class ReadablePart implements File {
+    private final String name;
+    private @Nullable File file;
+    private long size;
+
+    ReadablePart(String name) {
+      this.name = name;
+      try {
+        file = disk.open(name);
+        size = file.size();
+      } catch (UncheckedIOException failure) {
+        note(failure);
+      }
+    }
+
+    private void note(UncheckedIOException failure) {
+      failures.put(name, String.valueOf(Objects.requireNonNull(failure.getCause()).getMessage()));
+    }
+
+    @Override
+    public long size() {
+      return size;
+    }
+
+    @Override
+    public void read(long position, ByteBuffer into) {
+      try {
+        if (file != null) {
           file.read(position, into);
-        } catch (UncheckedIOException failure) {
-          failures.put(
-              name, String.valueOf(Objects.requireNonNull(failure.getCause()).getMessage()));
         }
+      } catch (UncheckedIOException failure) {
+        note(failure);
       }
+    }
 
-      @Override
-      public void write(long position, ByteBuffer from) {
-        throw readOnly();
-      }
+    @Override
+    public void write(long position, ByteBuffer from) {
+      throw readOnly();
+    }
 
-      @Override
-      public void sync() {
-        throw readOnly();
-      }
+    @Override
+    public void sync() {
+      throw readOnly();
+    }
 
-      @Override
-      public void close() {
+    @Override
+    public void close() {
+      if (file != null) {
         file.close();
       }
-    };
+    }
   }
 
   @Override

@@ -308,8 +308,9 @@ public final class RunningNode implements AutoCloseable {
 
   /** With peers, a damaged folder is repaired. With none, going on would hide the loss. */
   private Recovery recover() {
-    Recovery found = UnreadableFiles.recover(disk, this::askOthers, REREAD_PAUSE, log);
     Address own = settings.advertise().orElse(settings.listen());
+    Recovery found =
+        UnreadableFiles.recover(disk, own.toString(), this::askOthers, REREAD_PAUSE, log);
     boolean hasSeeds = !settings.join().stream().allMatch(own::equals);
     Optional<String> loss = SavedMap.noteFinalLoss(found, hasSeeds);
     if (loss.isPresent() && !settings.acceptLoss()) {

@@ -3,7 +3,6 @@ package blackboard.node.process;
 import blackboard.core.agent.SavedMap;
 import blackboard.core.health.Health;
 import blackboard.core.log.Disk;
-import blackboard.core.log.Identity;
 import blackboard.core.log.PartlyReadableDisk;
 import blackboard.core.log.Recovery;
 import blackboard.wire.control.ClusterMap;
@@ -33,7 +32,8 @@ final class UnreadableFiles {
   private UnreadableFiles() {}
 
   /** Blocks until the folder can be read, pausing so long between two tries. */
-  static Recovery recover(Disk disk, Inquiry others, Duration pause, Consumer<String> log) {
+  static Recovery recover(
+      Disk disk, String address, Inquiry others, Duration pause, Consumer<String> log) {
     for (int tries = 1; ; tries++) {
       UncheckedIOException failure;
       try {
@@ -50,7 +50,7 @@ final class UnreadableFiles {
       Optional<String> objection =
           tries < LEAST_TRIES || partly.failures().isEmpty()
               ? Optional.of("the error may pass")
-              : objection(readable, others);
+              : objection(readable, address, others);
       if (objection.isEmpty() && tries < MOST_TRIES) {
         log.accept(
             "%s; the other nodes will repair that, and what was there is kept as %s"
@@ -73,27 +73,28 @@ final class UnreadableFiles {
   }
 
   /** Why the unreadable files might hold the only copy of something, if they might. */
-  private static Optional<String> objection(Recovery folder, Inquiry others) {
-    Identity identity = folder.identity().orElse(null);
-    if (identity == null) {
+  private static Optional<String> objection(Recovery folder, String address, Inquiry others) {
+    SavedMap.Owner owner = SavedMap.ownerOf(folder, address).orElse(null);
+    if (owner == null) {
       return Optional.of("the rest does not say which node it belongs to");
     }
     List<String> addresses =
         SavedMap.read(folder).map(ClusterMap::members).orElse(List.of()).stream()
             .map(Member::address)
             .toList();
-    Health health = others.ask(identity.cluster(), addresses).orElse(null);
+    Health health = others.ask(owner.cluster(), addresses).orElse(null);
     if (health == null) {
       return Optional.of("no other node answers");
     }
     ClusterMap map = health.map();
-    if (SavedMap.standingOf(folder, identity.node(), map) != Standing.MEMBER
-        || map.member(identity.node()).isEmpty()
-        || map.roll().isRemoved(identity.node())) {
+    int node = owner.stay().node();
+    if (owner.stay().standingIn(map) != Standing.MEMBER
+        || map.member(node).isEmpty()
+        || map.roll().isRemoved(node)) {
       return Optional.of("it is no member's, and may hold what the cluster has lost");
     }
     return health.groups().stream()
-        .filter(group -> !group.survives(List.of(identity.node())))
+        .filter(group -> !group.survives(List.of(node)))
         .findFirst()
         .map(group -> map.describe(group.group()) + " has no current majority without it");
   }

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * One of three real processes is killed, has its folder damaged, and must notice and be repaired.
@@ -116,6 +118,22 @@ class DamageTest {
   void unreadableCheckpointsAreKeptAndRepaired() throws IOException {
     assertThat(restartAfter(toCheckpoints(UnreadableFilesTest::spoil)))
         .contains("cannot read", "kept as unreadable-checkpoint-", UNSURE);
+    for (Path kept : files(cluster.data(victim), "unreadable-")) {
+      Files.delete(kept);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, Integer.MAX_VALUE})
+  void segmentsThatCannotBeOpenedAreKeptAndRepaired(int newestCount) throws IOException {
+    String said =
+        restartAfter(data -> {
+          for (Path segment : files(data, "log-").reversed().stream().limit(newestCount).toList()) {
+            Files.delete(segment);
+            Files.createDirectory(segment);
+          }
+        });
+    assertThat(said).contains("cannot open", "kept as unreadable-log-");
     for (Path kept : files(cluster.data(victim), "unreadable-")) {
       Files.delete(kept);
     }

@@ -72,7 +72,7 @@ class UnreadableFilesTest {
 
   private static Recovery recover(Path data, Optional<Health> others) throws IOException {
     try (FolderDisk disk = FolderDisk.lock(data)) {
-      return UnreadableFiles.recover(disk, (_, _) -> others, Duration.ZERO, _ -> {});
+      return UnreadableFiles.recover(disk, "moved:7000", (_, _) -> others, Duration.ZERO, _ -> {});
     }
   }
 }
