@@ -290,6 +290,11 @@ final class SimDisk {
     }
 
     @Override
+    public byte[] readReplacedWitness() {
+      return new byte[0];
+    }
+
+    @Override
     public byte[] readWitness() {
       return witness.clone();
     }

@@ -158,6 +158,40 @@ class EmptiedDisksTest {
     assertGoesOnFromTheThird(script);
   }
 
+  @Test
+  void oldCopiesCountLikeEmptyDisksIfTheSurvivorHasSeenLaterFolders() {
+    Script script = putBackOldCopies(true);
+    assertAllWait(script);
+    assertGoesOnFromTheThird(script);
+  }
+
+  /** This shows a known issue: the disks are just as a power cut might have left them. */
+  @Test
+  void oldCopiesThatNothingShowsToBeOldStillLoseWrites() {
+    Script script = putBackOldCopies(false);
+    script.runFor(30 * SECONDS);
+    assertThat(keys(script)).isEqualTo(range(0, 10));
+  }
+
+  private static Script putBackOldCopies(boolean areFromBeforeAReboot) {
+    Script script = unaudited(3);
+    List<SimDisk.Folder> copies = new ArrayList<>();
+    script.runFor(10 * SECONDS);
+    for (SimNode node : script.cluster.nodes().subList(0, 2)) {
+      copies.add(new SimDisk.Folder(node.disk.copy(), new byte[0]));
+      if (areFromBeforeAReboot) {
+        node.cutPower();
+        node.start();
+        script.runFor(10 * SECONDS);
+      }
+    }
+    writeBehindTheThird(script);
+    restartOn(copies.get(0), script, 1);
+    restartOn(copies.get(1), script, 2);
+    script.cluster.node(3).start();
+    return script;
+  }
+
   private static Recovery folderOf(SimNode node) {
     return new Recovery(node.disk.mount(() -> {}, () -> {}));
   }

@@ -94,6 +94,32 @@ class OldFoldersTest {
     assertThat(script.readAll(Note.class)).hasSize(20);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void suchACopyLeadsNothingThoughItsNetworkIsLateAndItIsToldOfNobody(int secondsMore) {
+    Script script = new Script(1, 2, new TreeSum(false));
+    SimNode first = script.cluster.node(1);
+    Map<String, byte[]> copy = first.disk.copy();
+    growTo(script, 3);
+    script.await(script.space.write(script.onePerPartition()));
+
+    Runnable mend = script.isolate(first);
+    first.cutPower();
+    first.disk.restore(copy);
+    script.runFor((20 + secondsMore) * SECONDS);
+    first.lacksJoin = true;
+    first.whenItGivesUp = _ -> {};
+    first.start();
+    script.world.timeline().after(2 * SECONDS, mend);
+    for (int step = 0; step < 500; step++) {
+      script.runFor(20 * MILLIS);
+      first
+          .status()
+          .ifPresent(it -> assertThat(it.replicas()).noneMatch(each -> each.sure() && each.voters().size() == 1));
+    }
+    assertThat(script.readAll(Note.class)).hasSize(2);
+  }
+
   /** Nothing can keep it from leading while it is out of reach and has been told of nobody. */
   @ParameterizedTest
   @ValueSource(ints = {0, 60})
@@ -169,7 +195,7 @@ class OldFoldersTest {
     for (int i = 0; i <= changesOfItsMap; i++) {
       first.kill();
       first.start();
-      script.runFor(i == 0 ? 5 * SECONDS : 300 * MILLIS);
+      script.runFor(i == 0 ? 9 * SECONDS : 300 * MILLIS);
     }
     return mend;
   }

@@ -2,6 +2,7 @@ package blackboard.core.agent;
 
 import blackboard.core.host.GroupStatus;
 import blackboard.core.host.Host;
+import blackboard.core.limits.HostTimings;
 import blackboard.core.raft.Losses;
 import blackboard.wire.Envelope;
 import blackboard.wire.Group;
@@ -30,8 +31,11 @@ import java.util.TreeSet;
  * group, so it also fetches a map as new as theirs, and hears the holders which that names.
  */
 final class LoneVoters {
-  /** Running peers dial a node that they have lost at least once a second. */
-  private static final int LISTENING_MILLIS = 1300;
+  /**
+   * A peer dials a node that it has lost every second. But it waits over 3 s for a dial that gets
+   * no answer, as from a machine that is off, and a TLS handshake must fit too.
+   */
+  private static final int LISTENING_MILLIS = HostTimings.CLOSING_MILLIS + 2000;
 
   private final int self;
   private final long cluster;

@@ -91,6 +91,10 @@ public final class SavedMap {
    * groups go on in their next era.
    */
   public static Optional<String> noteFinalLoss(Recovery folder, boolean hasSeeds) {
+    if (folder.isMerelyOld() && hasSeeds) {
+      // It may be from before the cluster grew. It leads nothing until its seeds have answered.
+      return Optional.empty();
+    }
     Optional<String> loss = folder.loss().filter(_ -> showsLoneNode(folder, hasSeeds));
     loss.ifPresent(_ -> folder.changeStates(Saved::inNextEra));
     return loss;

@@ -30,6 +30,16 @@ record StoredLog(Storage storage, GroupLog log) implements Log {
   }
 
   @Override
+  public boolean isAnotherFolders(long namedBootId) {
+    return log.isAnotherFolders(namedBootId);
+  }
+
+  @Override
+  public void beginAmnesia() {
+    log.startUnsure(true);
+  }
+
+  @Override
   public void endAmnesia() {
     log.startUnsure(false);
   }

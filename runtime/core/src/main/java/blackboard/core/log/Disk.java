@@ -33,6 +33,9 @@ public interface Disk {
   /** The last witness written, or no bytes if there is none. */
   byte[] readWitness();
 
+  /** The last witness of another folder whose place this one has taken, or no bytes. */
+  byte[] readReplacedWitness();
+
   /**
    * Atomically replaces a few bytes that are kept in memory outside the folder. They outlive the
    * process but not a reboot, and are not copied, restored or wiped with the folder.

@@ -3,8 +3,10 @@ package blackboard.core.log;
 import blackboard.core.machine.Image;
 import blackboard.wire.Group;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -40,7 +42,12 @@ public final class GroupLog {
   /** About the size that a new checkpoint would have, if that has been said. */
   long stateBytes = Long.MAX_VALUE;
 
-  Optional<Boot> beforeReboot = Optional.empty();
+  private Optional<Boot> beforeReboot = Optional.empty();
+
+  /**
+   * Its boot ids since it was sure. It is empty if some are unknown, or a loss is known already.
+   */
+  private final Set<Long> ownBootIds = new HashSet<>();
 
   private boolean removed;
 
@@ -54,6 +61,9 @@ public final class GroupLog {
     this.entries = entries;
     this.readAhead = new ReadAhead(storage, entries);
     this.firstCachedIndex = entries.last() + 1;
+    if (sure) {
+      ownBootIds.add(bootId);
+    }
   }
 
   public Group group() {
@@ -73,6 +83,7 @@ public final class GroupLog {
   public void markSure() {
     boolean wasAmnesic = isAmnesic();
     sure = true;
+    ownBootIds.add(bootId);
     save();
     if (wasAmnesic) {
       // An idle log is not synced, and a power cut must not bring the amnesia back.
@@ -85,7 +96,14 @@ public final class GroupLog {
     return BootIds.showsAmnesia(bootId, sure);
   }
 
-  /** For when the group shows that another folder has acted as this replica. */
+  /**
+   * Whether a boot id, which a log no older than this one names, is known to be another folder's.
+   */
+  public boolean isAnotherFolders(long namedBootId) {
+    return namedBootId != 0 && !ownBootIds.isEmpty() && !ownBootIds.contains(namedBootId);
+  }
+
+  /** Takes a new boot id, under which it is not sure. */
   public void doubt() {
     startUnsure(isAmnesic());
   }
@@ -94,11 +112,17 @@ public final class GroupLog {
   public void startUnsure(boolean amnesic) {
     bootId = storage.newBootId(amnesic);
     sure = false;
+    if (amnesic) {
+      ownBootIds.clear();
+    } else if (!ownBootIds.isEmpty()) {
+      ownBootIds.add(bootId);
+    }
     save();
   }
 
   /** Makes it sure under an earlier boot id, given that no other folder has used that since. */
   public void reinstate(long sureBootId) {
+    ownBootIds.add(bootId);
     bootId = sureBootId;
     markSure();
   }
@@ -106,6 +130,13 @@ public final class GroupLog {
   /** What it was, if this start has made it unsure only for want of a witness. */
   public Optional<Boot> beforeReboot() {
     return beforeReboot;
+  }
+
+  void noteReboot(Boot before) {
+    beforeReboot = Optional.of(before);
+    if (before.sure()) {
+      ownBootIds.addAll(List.of(before.id(), bootId));
+    }
   }
 
   /** What {@link #saveState} was last given; no bytes at first. */

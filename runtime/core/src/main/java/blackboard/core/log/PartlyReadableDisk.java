@@ -137,6 +137,11 @@ public final class PartlyReadableDisk implements Disk {
   }
 
   @Override
+  public byte[] readReplacedWitness() {
+    return disk.readReplacedWitness();
+  }
+
+  @Override
   public byte[] readWitness() {
     return disk.readWitness();
   }

@@ -52,7 +52,7 @@ public final class Recovery {
   private long bootId;
   private long lastNumber;
   private Mark end = Mark.START;
-  private Optional<Mark> witness;
+  private Optional<Witness> witness;
   private boolean witnessed;
 
   /** The position after the last good frame. */
@@ -62,6 +62,7 @@ public final class Recovery {
   private long syncedPosition;
 
   private boolean hasLostItsEnd;
+  private final boolean isOldCopy;
   private OptionalLong owedMark = OptionalLong.empty();
 
   /** Why the log last had a gap between two segments, as the end of a sentence. */
@@ -71,12 +72,19 @@ public final class Recovery {
   public Recovery(Disk disk) {
     this.disk = disk;
     this.names = disk.list();
-    this.witness = Mark.ofWitness(disk.readWitness());
+    this.witness = Witness.decode(disk.readWitness());
     for (String name : names) {
       Segment.numberIn(name).ifPresent(number -> scan(name, number));
     }
     checkEnd();
     groups.values().forEach(this::checkWhole);
+    isOldCopy =
+        Witness.decode(disk.readReplacedWitness())
+            .filter(it -> it.bootId() == bootId && it.position() > endPosition)
+            .isPresent();
+    if (isOldCopy) {
+      loseEnd("it is a copy that lacks what this node has written since");
+    }
   }
 
   private void checkEnd() {
@@ -138,6 +146,11 @@ public final class Recovery {
     return damage.isEmpty() ? Optional.empty() : doubt();
   }
 
+  /** Whether it is an undamaged, earlier copy of the folder whose place it has taken. */
+  public boolean isMerelyOld() {
+    return isOldCopy && damage.size() == 1;
+  }
+
   /** Whether the loss touches a group. The lost end of the log may have been any group's. */
   boolean hasLostEntries(Found group) {
     return group.isCutBack || hasLostItsEnd();
@@ -184,7 +197,9 @@ public final class Recovery {
   /** Makes what was found the state to go on from. */
   void accept() {
     var rewriter = new Rewriter(disk, names);
-    if (hasLostItsEnd) {
+    // An old copy must not come to look damaged. The witness that shows its age stays instead.
+    boolean marksLoss = hasLostItsEnd && !isMerelyOld();
+    if (marksLoss) {
       // First, since writing the log again cuts off whatever follows the damage.
       mark(rewriter, Math.max(syncedPosition, endPosition + 1));
     }
@@ -193,13 +208,13 @@ public final class Recovery {
       rewriter.rewriteSmall(Blobs.fileName(blob), Blobs.salt(blob));
     }
     // The groups may acknowledge any entry found here, so the mark and the witness must cover all.
-    if (!hasLostItsEnd) {
+    if (!marksLoss) {
       mark(rewriter, endPosition);
     }
     rewriter.finish();
     if (doubt().isEmpty()) {
-      disk.writeWitness(end.toWitness());
-    } else if (owedMark.isEmpty()) {
+      disk.writeWitness(new Witness(end, bootId, endPosition).encode());
+    } else if (owedMark.isEmpty() && !isOldCopy) {
       disk.writeWitness(Frames.NO_BYTES);
     }
   }
@@ -217,11 +232,13 @@ public final class Recovery {
 
   /**
    * Only the newest segment can hold what a failed sync has left. Each other one was synced before
-   * the next began, and each checkpoint before the log named it.
+   * the next began, and each checkpoint before the log named it. But releases before 0.5.0 built on
+   * such bytes, which last until the machine restarts, as their witness does.
    */
   private void saveLog(Rewriter rewriter) {
+    boolean doubtsAll = witness.filter(Witness::isFromEarlierRelease).isPresent();
     segments.forEach((segment, length) -> {
-      if (segment.position(length) == endPosition && endPosition > syncedPosition) {
+      if (doubtsAll || (segment.position(length) == endPosition && endPosition > syncedPosition)) {
         rewriter.rewrite(segment.name(), segment.salt(), length);
       } else {
         rewriter.sync(segment.name(), segment.salt(), length);
@@ -311,8 +328,7 @@ public final class Recovery {
       segments.put(segment, offset);
       end = new Mark(segment.salt(), offset);
       endPosition = segment.position(offset);
-      witnessed |=
-          witness.filter(w -> w.salt() == end.salt() && w.offset() <= end.offset()).isPresent();
+      witnessed |= witness.filter(it -> it.isReachedBy(end)).isPresent();
     }
   }
 

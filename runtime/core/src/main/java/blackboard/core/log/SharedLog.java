@@ -55,6 +55,7 @@ final class SharedLog {
       Executor syncThread,
       RandomGenerator random,
       int segmentBytes,
+      long bootId,
       Recovery recovered,
       BiFunction<Long, Mark, LogRecord.Opening> opening) {
     this.disk = disk;
@@ -63,7 +64,7 @@ final class SharedLog {
     this.random = random;
     this.segmentBytes = segmentBytes;
     this.opening = opening;
-    this.syncer = new Syncer(disk, segmentBytes, recovered.owedMark());
+    this.syncer = new Syncer(disk, segmentBytes, bootId, recovered.owedMark());
     recovered.segments().forEach(this::addClosed);
     this.head = new Segment(recovered.lastNumber() + 1, random.nextLong());
     this.durablePosition = head.position(0);

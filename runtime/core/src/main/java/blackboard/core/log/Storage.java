@@ -95,7 +95,8 @@ public final class Storage implements AutoCloseable {
     this.nextFreeSpaceNanos = loop.nanos();
     this.nextCheckpointNanos = loop.nanos();
     this.log =
-        new SharedLog(disk, loop, syncer, random, options.segmentBytes(), recovered, this::opening);
+        new SharedLog(
+            disk, loop, syncer, random, options.segmentBytes(), bootId, recovered, this::opening);
   }
 
   /**
@@ -397,8 +398,7 @@ public final class Storage implements AutoCloseable {
       }
       var group = new GroupLog(this, replica, found.entries);
       if (doubt.isPresent() && recovered.loss().isEmpty()) {
-        group.beforeReboot =
-            Optional.of(new GroupLog.Boot(found.replica.bootId(), found.replica.sure()));
+        group.noteReboot(new GroupLog.Boot(found.replica.bootId(), found.replica.sure()));
       }
       groups.put(replica.group(), group);
     }

@@ -37,6 +37,7 @@ final class Syncer {
   private final Disk disk;
   private final SyncedMark mark;
   private final int segmentBytes;
+  private final long bootId;
   private final ByteBuffer scratch;
   private final Queue<Batch> queue = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean drainDue = new AtomicBoolean();
@@ -53,7 +54,8 @@ final class Syncer {
   private volatile boolean probeDue;
   private final AtomicLong syncCount = new AtomicLong();
 
-  Syncer(Disk disk, int segmentBytes, OptionalLong owedMark) {
+  Syncer(Disk disk, int segmentBytes, long bootId, OptionalLong owedMark) {
+    this.bootId = bootId;
     this.owedMark = owedMark;
     this.disk = disk;
     this.mark = new SyncedMark(disk);
@@ -196,8 +198,10 @@ final class Syncer {
       disk.syncNames();
       named = true;
     }
-    disk.writeWitness(new Mark(segment.salt(), writtenOffset).toWitness());
-    markDurable(segment.position(writtenOffset));
+    long position = segment.position(writtenOffset);
+    disk.writeWitness(
+        new Witness(new Mark(segment.salt(), writtenOffset), bootId, position).encode());
+    markDurable(position);
   }
 
   private void markDurable(long position) {

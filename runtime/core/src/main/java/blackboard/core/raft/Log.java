@@ -14,6 +14,14 @@ public interface Log {
   /** Takes a new boot id, under which it is not sure. */
   void doubt();
 
+  /**
+   * Whether a boot id, which a log no older than this one names, is known to be another folder's.
+   */
+  boolean isAnotherFolders(long namedBootId);
+
+  /** Takes a new boot id that shows {@link Amnesia}. */
+  void beginAmnesia();
+
   /** Takes a new boot id that shows no {@link Amnesia}, under which it is not sure. */
   void endAmnesia();
 

@@ -511,11 +511,14 @@ public final class Raft {
   }
 
   /**
-   * Starts again as unsure if a log that is no older than this one names another boot id. This
-   * folder then lacks whatever another has acknowledged in its place.
+   * Starts again as unsure if a log that is no older than this one names another boot id. If that
+   * is another folder's, this one lacks whatever was acknowledged in its place.
    */
   void doubtUnlessNamed(long namedBootId) {
-    if (log.sure() && Seat.isSupplanted(log.bootId(), namedBootId)) {
+    if (log.isAnotherFolders(namedBootId)) {
+      log.beginAmnesia();
+      resign();
+    } else if (log.sure() && Seat.isSupplanted(log.bootId(), namedBootId)) {
       log.doubt();
       resign();
     }

@@ -101,6 +101,16 @@ class FailedSyncTest {
   }
 
   @Test
+  void aHoleThatAnEarlierReleaseHasBuiltOnIsFilled() {
+    Rig rig = new Rig(1);
+    work(rig);
+    Arrays.fill(rig.disk.files.get("log-00000001").synced, 3000, 4000, (byte) 0);
+    int markBytes = 20;
+    rig.disk.witness = Arrays.copyOf(rig.disk.witness, markBytes);
+    checkThatTheNextStartLasts(rig, "a hole in a segment that is not the newest");
+  }
+
+  @Test
   void aDiskWithNoRoomForACopyIsRewrittenInPlace() {
     Rig rig = new Rig(1);
     work(rig);

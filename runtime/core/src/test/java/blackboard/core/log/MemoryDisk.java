@@ -156,6 +156,11 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
+  public byte[] readReplacedWitness() {
+    return new byte[0];
+  }
+
+  @Override
   public byte[] readWitness() {
     return witness;
   }

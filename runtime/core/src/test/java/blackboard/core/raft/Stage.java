@@ -202,6 +202,17 @@ final class Stage {
     }
 
     @Override
+    public boolean isAnotherFolders(long namedBootId) {
+      return sure && Seat.isSupplanted(bootId, namedBootId);
+    }
+
+    @Override
+    public void beginAmnesia() {
+      doubt();
+      bootId = BootIds.markAmnesia(bootId);
+    }
+
+    @Override
     public void endAmnesia() {
       doubt();
     }

@@ -170,6 +170,11 @@ public final class FolderDisk implements Disk, AutoCloseable {
   }
 
   @Override
+  public byte[] readReplacedWitness() {
+    return witness.map(WitnessFile::readReplaced).orElse(new byte[0]);
+  }
+
+  @Override
   public byte[] readWitness() {
     return witness.map(WitnessFile::read).orElse(new byte[0]);
   }

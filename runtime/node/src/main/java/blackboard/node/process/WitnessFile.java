@@ -17,10 +17,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.nio.file.attribute.UserPrincipal;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.LongPredicate;
 
 /**
  * A data folder's witness, in Linux's shared memory. The file is named after the folder's path, and
@@ -33,7 +33,8 @@ final class WitnessFile implements AutoCloseable {
   /** One small write within one page, which a kill cannot cut in two. */
   private static final int BYTES = 64;
 
-  private static final int HEAD_BYTES = Long.BYTES + 1;
+  /** 0.5.0 reads only a witness of this length, so the rest follows with a length of its own. */
+  private static final int FIRST_PART_BYTES = 20;
 
   private final Path path;
   private final FileChannel channel;
@@ -90,21 +91,40 @@ final class WitnessFile implements AutoCloseable {
   }
 
   byte[] read() {
+    return read(key -> key == folderKey);
+  }
+
+  /** What an earlier folder at this path has left. */
+  byte[] readReplaced() {
+    return read(key -> key != folderKey);
+  }
+
+  private byte[] read(LongPredicate isWanted) {
     ByteBuffer bytes = ByteBuffer.allocate(BYTES);
     try {
-      if (channel.read(bytes, 0) < BYTES || bytes.getLong(0) != folderKey) {
+      if (channel.read(bytes, 0) < BYTES || !isWanted.test(bytes.flip().getLong())) {
         return new byte[0];
       }
     } catch (IOException e) {
       throw new UncheckedIOException(new IOException("cannot read the witness: " + e, e));
     }
-    int length = Byte.toUnsignedInt(bytes.get(Long.BYTES));
-    return Arrays.copyOfRange(bytes.array(), HEAD_BYTES, HEAD_BYTES + length);
+    byte[] first = readPart(bytes);
+    byte[] rest = readPart(bytes);
+    return ByteBuffer.allocate(first.length + rest.length).put(first).put(rest).array();
+  }
+
+  private static byte[] readPart(ByteBuffer bytes) {
+    byte[] part = new byte[Byte.toUnsignedInt(bytes.get())];
+    bytes.get(part);
+    return part;
   }
 
   void write(byte[] witness) {
     ByteBuffer bytes = ByteBuffer.allocate(BYTES);
-    bytes.putLong(folderKey).put((byte) witness.length).put(witness).clear();
+    int first = Math.min(witness.length, FIRST_PART_BYTES);
+    int rest = witness.length - first;
+    bytes.putLong(folderKey).put((byte) first).put(witness, 0, first);
+    bytes.put((byte) rest).put(witness, first, rest).clear();
     try {
       if (channel.write(bytes, 0) != BYTES) {
         throw new IOException("the write was cut short");

@@ -139,8 +139,9 @@ class DamageTest {
     }
   }
 
-  @Test
-  void anOldCopyOfTheFolder() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anOldCopyOfTheFolder(boolean isInPlace) throws IOException {
     Map<Path, byte[]> old = new HashMap<>();
     restartAfter(data -> {
       for (Path file : files(data, "")) {
@@ -149,9 +150,9 @@ class DamageTest {
     });
     String said =
         restartAfter(data -> {
-          // The lock file stays, so only the witness's position can give this away.
+          // If the lock file stays, only the witness's position can give this away.
           for (Path file : files(data, "")) {
-            if (!file.endsWith("lock")) {
+            if (!isInPlace || !file.endsWith("lock")) {
               Files.delete(file);
             }
           }
@@ -159,7 +160,9 @@ class DamageTest {
             Files.write(file.getKey(), file.getValue());
           }
         });
-    assertThat(said).contains(UNSURE);
+    assertThat(said)
+        .contains(UNSURE)
+        .containsAnyOf(isInPlace ? "the log ends before" : "it is a copy", "there is no /dev/shm");
   }
 
   @Test
