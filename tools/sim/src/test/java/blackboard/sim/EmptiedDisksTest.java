@@ -118,6 +118,7 @@ class EmptiedDisksTest {
   void foundersThatCrashedAsTheyJoinedStartANewSpace() {
     Script script = new Script(3, 1, new TreeSum(false));
     List<SimNode> absent = List.of(script.cluster.add(), script.cluster.add());
+    absent.forEach(node -> node.notInJoin = absent);
     while (absent.stream().anyMatch(SimNode::isRunning)) {
       script.runFor(MILLIS / 100);
       absent.stream()

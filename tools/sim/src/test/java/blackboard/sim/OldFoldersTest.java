@@ -115,7 +115,9 @@ class OldFoldersTest {
       script.runFor(20 * MILLIS);
       first
           .status()
-          .ifPresent(it -> assertThat(it.replicas()).noneMatch(each -> each.sure() && each.voters().size() == 1));
+          .ifPresent(it ->
+              assertThat(it.replicas())
+                  .noneMatch(each -> each.sure() && each.voters().size() == 1));
     }
     assertThat(script.readAll(Note.class)).hasSize(2);
   }
