@@ -194,6 +194,7 @@ final class Syncer {
       return;
     }
     file.sync();
+    syncCount.incrementAndGet();
     if (!named) {
       disk.syncNames();
       named = true;
