@@ -38,10 +38,7 @@ public final class PartlyReadableDisk implements Disk {
 
   private String setAside(String name) {
     // A part of a checkpoint is of no use, and may be large.
-    boolean keepsStart = !CheckpointReader.isName(name);
-    if (keepsStart) {
-      copyStart(name);
-    }
+    boolean keepsStart = !CheckpointReader.isName(name) && copyStart(name);
     String aside = ASIDE_PREFIX + name;
     while (disk.list().contains(aside)) {
       aside += "-again";
@@ -54,7 +51,8 @@ public final class PartlyReadableDisk implements Disk {
     return aside;
   }
 
-  private void copyStart(String name) {
+  /** Returns whether any of the file could be read. */
+  private boolean copyStart(String name) {
     disk.delete(Blobs.UNFINISHED);
     try (File source = open(name);
         File copy = disk.open(Blobs.UNFINISHED)) {
@@ -64,6 +62,7 @@ public final class PartlyReadableDisk implements Disk {
         copy.write(copy.size(), buffer.flip());
       } while (buffer.limit() == BUFFER_BYTES);
       copy.sync();
+      return copy.size() > 0;
     }
   }
 
