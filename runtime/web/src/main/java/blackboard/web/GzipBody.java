@@ -27,6 +27,28 @@ final class GzipBody {
 
   private static final int STEP_BYTES = 64 << 10;
 
+  /** The JDK's reader calls itself after each member, so many empty ones overflow its stack. */
+  private static final class Members extends GZIPInputStream {
+    private boolean isReading;
+
+    Members(byte[] packed) throws IOException {
+      super(new ByteArrayInputStream(packed), STEP_BYTES);
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      if (isReading || length == 0) return 0;
+      isReading = true;
+      try {
+        int count = 0;
+        while (count == 0) count = super.read(into, offset, length);
+        return count;
+      } finally {
+        isReading = false;
+      }
+    }
+  }
+
   private final int maxBytes;
   private final AtomicLong room;
   private long heldBytes;
@@ -59,7 +81,7 @@ final class GzipBody {
   private byte[] unpack(byte[] packed) {
     if (packed.length == 0) throw damaged();
     var plain = new ByteArrayOutputStream();
-    try (var in = new GZIPInputStream(new ByteArrayInputStream(withEnd(packed)), STEP_BYTES)) {
+    try (var in = new Members(withEnd(packed))) {
       for (byte[] step = in.readNBytes(STEP_BYTES);
           step.length > 0;
           step = in.readNBytes(STEP_BYTES)) {

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -49,6 +50,20 @@ class GzipBodyTest {
     assertThat(post(packed(longest))).isEqualTo(200);
     assertThat(post(packed(longest, "x"))).isEqualTo(413);
     assertThat(bodies).containsExactly("one two", longest);
+  }
+
+  @Test
+  void anyNumberOfEmptyMembersIsPassedOver() throws Exception {
+    var body = new ByteArrayOutputStream();
+    byte[] empty = packed("");
+    for (int i = 0; i < 100_000; i++) body.writeBytes(empty);
+    body.writeBytes(packed("last"));
+    var reply =
+        new GzipBody(MAX_BODY, new AtomicLong(MAX_BODY))
+            .answer(
+                body.toByteArray(), Runnable::run, plain -> Response.of("text/plain", plain).now());
+
+    assertThat(reply.get().body()).asString(UTF_8).isEqualTo("last");
   }
 
   @Test
