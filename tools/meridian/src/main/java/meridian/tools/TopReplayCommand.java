@@ -87,7 +87,7 @@ public final class TopReplayCommand implements Callable<Integer> {
 
   private int onCluster(Top top, List<Recording.Run> runs, PrintWriter out) {
     try (Blackboard nodes = cluster.connect()) {
-      MeridianSpace.requireFinalized(nodes);
+      MeridianSpace.requireFinalized(nodes, "a replay");
       if (nodes.find(cluster.space).isPresent()) {
         throw new BadInputException(
             "the space " + cluster.space + " exists; name a new one with --space");

@@ -5,12 +5,15 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.Writer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -28,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeftoverReport implements Leftovers, AutoCloseable {
   private static final String HEADER = "from,to,weight\n";
+
+  /** Posting such a file warns that its rows will not end, so only one that needs this has it. */
+  private static final String HEADER_WITH_ENDS = "from,to,weight,ends_at\n";
+
   private static final int CLOSURES_SHOWN = 1000;
   private static final int WEIGHTS_SHOWN = 20;
   private static final int MEMBERS_SHOWN = 20;
@@ -40,6 +47,7 @@ final class LeftoverReport implements Leftovers, AutoCloseable {
 
   private final @Nullable Writer rows;
   private boolean placed;
+  private boolean hasEnds;
   private long closures;
   private long weights;
   private long savedRows = -1;
@@ -63,7 +71,9 @@ final class LeftoverReport implements Leftovers, AutoCloseable {
         beside.toFile().deleteOnExit();
       }
       writer = Files.newBufferedWriter(beside != null ? beside : target);
-      writer.write(HEADER);
+      if (beside == null) {
+        writer.write(HEADER_WITH_ENDS);
+      }
     } catch (IOException e) {
       if (named) {
         throw InputFiles.unreadable(target.toString(), e);
@@ -75,18 +85,20 @@ final class LeftoverReport implements Leftovers, AutoCloseable {
   }
 
   @Override
-  public void traffic(TrafficRow row) {
-    note(row, "the new map lacks the edge");
-  }
-
-  @Override
-  public void failed(TrafficRow row) {
-    note(row, "its task had failed");
-  }
-
-  private void note(TrafficRow row, String reason) {
+  public void traffic(Left left) {
+    TrafficRow row = left.row();
+    String reason =
+        switch (left.reason()) {
+          case EDGE_GONE -> "the new map lacks the edge";
+          case LENGTH_CHANGED -> "the edge has another length";
+          case TASK_FAILED -> "its task had failed";
+        };
     var text = new StringBuilder();
     TrafficCsv.append(text, row);
+    if (left.endMillis() != 0) {
+      hasEnds = true;
+      text.insert(text.length() - 1, "," + Instant.ofEpochMilli(left.endMillis()));
+    }
     boolean shown = row.weight() < 0 ? ++closures <= CLOSURES_SHOWN : ++weights <= WEIGHTS_SHOWN;
     if (shown || rows == null) {
       System.out.print("Not carried over, as " + reason + ": " + text);
@@ -103,15 +115,22 @@ final class LeftoverReport implements Leftovers, AutoCloseable {
   @Override
   public void members(String origin, List<Long> vertices, boolean removed) {
     System.out.printf(
-        "The origin %s %s %,d vertices that the new map lacks: %s%s%n",
-        origin,
-        removed ? "is removed, having only" : "loses",
-        vertices.size(),
-        vertices.stream()
-            .limit(MEMBERS_SHOWN)
-            .map(String::valueOf)
-            .collect(Collectors.joining(", ")),
-        vertices.size() > MEMBERS_SHOWN ? ", ..." : "");
+        "The origin %s %s %,d vertices that the new map lacks: %s%n",
+        origin, removed ? "is removed, having only" : "loses", vertices.size(), shown(vertices));
+  }
+
+  @Override
+  public void failedOrigin(String origin, List<Long> vertices) {
+    System.out.printf(
+        "The origin %s was not %s, as its task had failed%n",
+        origin, vertices.isEmpty() ? "removed" : "set to " + shown(vertices));
+  }
+
+  private static String shown(List<Long> vertices) {
+    return vertices.stream()
+        .limit(MEMBERS_SHOWN)
+        .map(String::valueOf)
+        .collect(Collectors.joining(", ", "", vertices.size() > MEMBERS_SHOWN ? ", ..." : ""));
   }
 
   @Override
@@ -140,7 +159,9 @@ final class LeftoverReport implements Leftovers, AutoCloseable {
   private void publish(Path whole) throws IOException {
     Path copy = file.resolveSibling(file.getFileName() + "." + UUID.randomUUID());
     try (var out = FileChannel.open(copy, CREATE_NEW, WRITE)) {
-      Files.copy(whole, Channels.newOutputStream(out));
+      OutputStream bytes = Channels.newOutputStream(out);
+      bytes.write((hasEnds ? HEADER_WITH_ENDS : HEADER).getBytes(StandardCharsets.UTF_8));
+      Files.copy(whole, bytes);
       out.force(true);
       if (!placed && Files.exists(file) && Files.size(file) > HEADER.length()) {
         System.out.println("The earlier " + file + " is now " + Files.move(file, spareName()));

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import meridian.graph.BadInputException;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
+import meridian.rules.Gates;
 import meridian.rules.Meridian;
 import meridian.rules.MeridianInPlace;
 import meridian.rules.MeridianInPlaceWithDoors;
@@ -38,6 +39,9 @@ public final class MeridianSpace {
 
   /** Where most partitions are idle, doors only add a stage (journal/doors.md). */
   private static final int MOST_PARTITIONS_FOR_DOORS = 384;
+
+  /** This release's rules are deployed only at this level. */
+  public static final FormatLevel LEVEL_OF_RULES = FormatLevel.V6;
 
   private static final int MOST_DEPLOYS = 5;
 
@@ -95,12 +99,25 @@ public final class MeridianSpace {
     }
   }
 
-  /** A node of 0.4.0 could not load this release's rules, and its services would misread them. */
-  public static void requireFinalized(Blackboard cluster) {
-    if (!cluster.client().currentMap().join().level().isAtLeast(FormatLevel.V5)) {
+  /**
+   * Until then the cluster may go back to an earlier release, so it gets none of this one's rules.
+   */
+  public static boolean isFinalized(Blackboard cluster) {
+    return cluster.client().currentMap().join().level().isAtLeast(LEVEL_OF_RULES);
+  }
+
+  /** Refuses what needs this release's rules, which is given as the subject of a sentence. */
+  public static void requireFinalized(Blackboard cluster, String action) {
+    if (!isFinalized(cluster)) {
       throw new BadInputException(
-          "this would deploy rules that 0.4.0 cannot run, and the cluster can still go back to that; run 'blackboard cluster finalize' first, or do it with the meridian of 0.4.0");
+          action
+              + " needs this release's rules, and the cluster can still go back to an earlier release; run 'blackboard cluster finalize' first");
     }
+  }
+
+  /** Whether a space has the rules of 0.5.0 or later, on which this loader can release a map. */
+  public static boolean hasGates(SpaceInfo spec) {
+    return Layout.decode(spec.layout()).type(Gates.Gate.class.getSimpleName()).isPresent();
   }
 
   /**
@@ -152,7 +169,7 @@ public final class MeridianSpace {
    */
   public static void deploy(
       Blackboard cluster, SpaceInfo spec, Function<SpaceInfo, Program> choice) {
-    requireFinalized(cluster);
+    requireFinalized(cluster, "the space " + spec.name());
     change(
         cluster,
         () -> now(cluster, spec),

@@ -55,6 +55,11 @@ final class Currency {
     }
   }
 
+  /** Ends once the mirror has every run that has finished by now. */
+  CompletableFuture<?> caughtUp() {
+    return catchUp.get();
+  }
+
   /** Runs some work once the mirror can be trusted, which is nearly always at once. */
   <T> CompletableFuture<T> whenTrusted(Supplier<CompletableFuture<T>> work) {
     return isOlder(confirmedNanos, TRUSTED)

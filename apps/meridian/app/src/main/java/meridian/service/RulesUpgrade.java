@@ -3,7 +3,6 @@ package meridian.service;
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
 import blackboard.client.SpaceInfo;
-import blackboard.wire.FormatLevel;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +34,7 @@ final class RulesUpgrade {
   /** One thread calls this again and again. It never waits. */
   void consider(SpaceInfo spec) {
     if (!attempt.isDone()
-        || !cluster.client().level().isAtLeast(FormatLevel.V5)
+        || !cluster.client().level().isAtLeast(MeridianSpace.LEVEL_OF_RULES)
         || Arrays.equals(complete, spec.layout())) {
       return;
     }

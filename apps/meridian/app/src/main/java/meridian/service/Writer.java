@@ -1,6 +1,7 @@
 package meridian.service;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import blackboard.client.AsyncSpace;
 import blackboard.client.MirrorView;
@@ -15,13 +16,16 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import meridian.graph.BadInputException;
 import meridian.index.DataLoss;
 import meridian.index.MeridianSpace;
+import meridian.index.MissingRowException;
 import meridian.index.NotFoundException;
+import meridian.index.NotLoadedException;
 import meridian.index.RoadIndex;
 import meridian.index.traffic.IndexGrowth;
 import meridian.index.traffic.TrafficBatch;
@@ -130,9 +134,43 @@ final class Writer {
   }
 
   private CompletableFuture<Outcome> writeAfter(long map) {
+    return prepareOnLatest(map).thenCompose(attempt -> send(attempt, map));
+  }
+
+  /** A refusal has no run to say that its map was still served, and a later one may take it. */
+  private CompletableFuture<Attempt> prepareOnLatest(long after) {
+    var judge = new CompletableFuture<Long>();
     return runner
-        .run(open.mirror().latest(), view -> prepare(view, map))
-        .thenCompose(attempt -> send(attempt, map));
+        .run(
+            open.mirror().latest(),
+            view -> {
+              judge.complete(servedMap(view));
+              return prepare(view, after);
+            })
+        .exceptionallyCompose(failure ->
+            judge.isDone() && isRefusal(failure)
+                ? servedMapNow()
+                    .thenCompose(map ->
+                        map.equals(judge.join()) ? failedFuture(failure) : prepareOnLatest(after))
+                : failedFuture(failure));
+  }
+
+  private CompletableFuture<Long> servedMapNow() {
+    return open.currency()
+        .caughtUp()
+        .thenComposeAsync(
+            _ -> open.mirror().latest().compute(Writer::servedMap), Thread::startVirtualThread);
+  }
+
+  private static long servedMap(MirrorView view) {
+    return RoadIndex.of(view).catalog().map();
+  }
+
+  private static boolean isRefusal(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof BadInputException
+        || cause instanceof NotFoundException
+        || cause instanceof HttpError;
   }
 
   private Attempt prepare(MirrorView view, long after) {
@@ -180,7 +218,12 @@ final class Writer {
   private @Nullable TrafficBatch ifTaken(MirrorView view, long map) {
     try {
       return translator.translate(RoadIndex.ofSpare(view, map), this::isLeft);
-    } catch (BadInputException | NotFoundException | HttpError _) {
+    } catch (BadInputException
+        | NotFoundException
+        | HttpError
+        | MissingRowException
+        | NotLoadedException _) {
+      // A map that has lost the rows which the request needs cannot have taken it since.
       return null;
     }
   }

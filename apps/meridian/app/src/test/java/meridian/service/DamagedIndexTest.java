@@ -204,6 +204,7 @@ class DamagedIndexTest {
 
   @Test
   void aMapThatHasLostACellIsBuiltAgainOnlyFromItsFile() throws Exception {
+    rig.ok("POST /v1/origins", "depot,1, depot," + LENGTH + ",");
     Space space = rig.space();
     for (Places places : space.readAll(Match.of(Places.class))) {
       if (Arrays.stream(places.ids()).anyMatch(id -> id == LENGTH)) {
@@ -217,6 +218,9 @@ class DamagedIndexTest {
     load(() -> {});
     rig.serve(_ -> {});
     assertThat(time(1, LENGTH)).isEqualTo(7 + 10 * (LENGTH - 2));
+    assertThat(rig.ok("GET /v1/origins", "").toString()).contains("[1," + LENGTH + "]");
+    rig.ok("POST /v1/traffic", (LENGTH - 1) + "," + LENGTH + ",3", "Idempotency-Key", "new");
+    assertThat(time(LENGTH - 1, LENGTH)).isEqualTo(3);
   }
 
   private void load(Runnable beforeSwitch) {

@@ -1,6 +1,7 @@
 package meridian.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.client.Backup;
 import blackboard.client.Match;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.graph.Graph;
@@ -57,6 +59,38 @@ class FeedsFixtureTest {
       rig.ok("DELETE /v1/incidents/works", "");
       assertThat(rig.changes()).hasSize(3).doesNotContain(ROAD_WORKS);
     }
+  }
+
+  @Test
+  void untilTheUpgradeIsFinalizedMapsAreReleasedOnItsRules() throws Exception {
+    Path zip = Path.of(getClass().getResource("/" + FIXTURE).toURI());
+    try (FileSystem fixture = FileSystems.newFileSystem(zip);
+        var rig = new FeedRig(Embedded.start(folder.resolve("node"), 5))) {
+      Restore.from(
+          fixture.getPath("backup"), rig.node.client(), Optional.empty(), OptionalInt.empty());
+      String rules = rig.space().spec().program();
+      var upgraded = new CompletableFuture<String>();
+      rig.serve(line ->
+          Optional.of(line).filter(it -> it.contains("now runs")).ifPresent(upgraded::complete));
+      passAllDeadlines(rig);
+
+      assertThatThrownBy(() -> rig.loader(12, _ -> {}).load(oneWay(3), List.of(), true))
+          .hasMessageContainingAll("lengths", "cluster finalize");
+      rig.loader(12, _ -> {}).load(oneWay(2), List.of(), true);
+      assertThat(rig.changes()).containsExactly(LASTING_SPEED);
+      rig.loader(12, _ -> {}).load(town(), List.of(), true);
+      assertThat(rig.changes()).containsExactlyInAnyOrder(LASTING_SPEED, ROAD_WORKS);
+      assertThat(rig.space().spec().program()).isEqualTo(rules);
+
+      rig.node.finalizeUpgrade();
+      upgraded.join();
+      assertThat(rig.space().spec().program()).isNotEqualTo(rules);
+    }
+  }
+
+  private Graph oneWay(int east) {
+    var map = new MapText().node(1, 1, 0, "").node(2, east, 0, "");
+    return map.way(10, "highway=primary,oneway=yes", 1, 2).read(folder);
   }
 
   @Test

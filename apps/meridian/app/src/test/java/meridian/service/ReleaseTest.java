@@ -28,6 +28,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -167,13 +168,15 @@ class ReleaseTest {
   private Leftovers leftovers() {
     return new Leftovers() {
       @Override
-      public void traffic(TrafficRow row) {
-        leftOver.add(row.from() + "," + row.to() + "," + row.weight());
+      public void traffic(Left left) {
+        TrafficRow row = left.row();
+        String prefix = left.reason() == Reason.TASK_FAILED ? "failed " : "";
+        leftOver.add(prefix + row.from() + "," + row.to() + "," + row.weight());
       }
 
       @Override
-      public void failed(TrafficRow row) {
-        leftOver.add("failed " + row.from() + "," + row.to() + "," + row.weight());
+      public void failedOrigin(String origin, List<Long> vertices) {
+        leftOver.add("failed " + origin + vertices);
       }
 
       @Override
@@ -472,7 +475,6 @@ class ReleaseTest {
   @Test
   void aWriteThatIsOvertakenByAReleaseGoesToTheNewMapOnce() {
     try (Mirror mirror = space.mirror(1 << 24, RoadIndex.TABLES)) {
-      var backlog = new Backlog(System::nanoTime, Duration.ofSeconds(3));
       var rows = List.of(new TrafficRow(1, 2, 5), new TrafficRow(1400, 1401, 6));
       var overtaken = new AtomicBoolean();
       Writer.Saver slow =
@@ -487,14 +489,7 @@ class ReleaseTest {
                   .thenCompose(_ -> to.write(tuples));
       Writer.Outcome outcome =
           new Writer(
-                  new SpaceLink.Open(
-                      space,
-                      mirror,
-                      backlog,
-                      new GrowthBudget(new NodeRooms(node.client().client(), space.spec())),
-                      MeridianSpace.hasDoors(space.spec()),
-                      Cursors.of(node.client().client(), space.spec()),
-                      Currency.of(space, mirror)),
+                  open(mirror),
                   Optional.empty(),
                   (index, wanted) -> index.rows(wanted).weights(rows, false),
                   MirrorView::compute,
@@ -505,6 +500,44 @@ class ReleaseTest {
       assertThat(outcome.rejections()).singleElement().hasFieldOrPropertyWithValue("row", 2);
     }
     assertThat(get("/v1/traffic").path("rows")).hasToString("[[1,2,5]]");
+  }
+
+  @Test
+  void aRequestThatAReplacedMapRefusesIsJudgedByTheServedOne() {
+    try (Mirror mirror = space.mirror(1 << 24, RoadIndex.TABLES)) {
+      var overtaken = new AtomicBoolean();
+      Writer.Runner lagging =
+          new Writer.Runner() {
+            @Override
+            public <T> CompletableFuture<T> run(MirrorView view, Function<MirrorView, T> body) {
+              return view.compute(body)
+                  .whenCompleteAsync(
+                      (_, _) -> {
+                        if (!overtaken.getAndSet(true)) {
+                          load(road(LENGTH + 1, 10, 0));
+                        }
+                      },
+                      Thread::startVirtualThread);
+            }
+          };
+      long[] ends = {LENGTH, LENGTH + 1};
+      Writer.Translator incident = (index, wanted) -> index.rows(wanted).incident(1, "a", ends, 0);
+      new Writer(open(mirror), Optional.empty(), incident, lagging, AsyncSpace::write)
+          .write()
+          .join();
+    }
+    assertThat(get("/v1/traffic").path("rows")).hasToString("[[1500,1501,\"closed\"]]");
+  }
+
+  private SpaceLink.Open open(Mirror mirror) {
+    return new SpaceLink.Open(
+        space,
+        mirror,
+        new Backlog(System::nanoTime, Duration.ofSeconds(3)),
+        new GrowthBudget(new NodeRooms(node.client().client(), space.spec())),
+        MeridianSpace.hasDoors(space.spec()),
+        Cursors.of(node.client().client(), space.spec()),
+        Currency.of(space, mirror));
   }
 
   @ParameterizedTest

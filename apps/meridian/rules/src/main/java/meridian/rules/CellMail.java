@@ -9,17 +9,16 @@ record CellMail(
     Bag<Long, Change> changes,
     Bag<Long, Expiry> expiries,
     Bag<Long, Incident.Carried> carried,
-    Bag<Long, Relay> relays) {
+    Bag<Long, Relay> relays,
+    Bag<Long, Gates.Receipt> receipts) {
   Consumer<Record> through(Out out) {
     return tuple -> {
-      if (tuple instanceof Change change) {
-        out.emit(changes, change);
-      } else if (tuple instanceof Expiry expiry) {
-        out.emit(expiries, expiry);
-      } else if (tuple instanceof Relay relay) {
-        out.emit(relays, relay);
-      } else {
-        out.emit(carried, (Incident.Carried) tuple);
+      switch (tuple) {
+        case Change change -> out.emit(changes, change);
+        case Expiry expiry -> out.emit(expiries, expiry);
+        case Relay relay -> out.emit(relays, relay);
+        case Gates.Receipt receipt -> out.emit(receipts, receipt);
+        default -> out.emit(carried, (Incident.Carried) tuple);
       }
     };
   }

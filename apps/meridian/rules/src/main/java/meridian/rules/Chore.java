@@ -11,7 +11,7 @@ public record Chore(long cell, Duty duty) {
   /** Stop sending traffic to this map. */
   public record LetGo(long map) implements Duty {}
 
-  /** Take no more traffic, and keep only the edges and their weights. */
+  /** Take no more traffic, and keep only the edges, their weights and their annotations. */
   public record Retire() implements Duty {}
 
   /** Delete the cell. */

@@ -54,6 +54,9 @@ public sealed interface Edit {
     /** A last weight, of no row, which says that the rows have passed their {@link Gates gate}. */
     private static final int ADMITTED = -15;
 
+    /** Fails the task of a cell that the map in {@code from} has replaced. */
+    static final int STRANDED = -16;
+
     static Traffic of(int instruction, long operand) {
       return new Traffic(new long[] {operand}, new long[1], new int[] {instruction});
     }

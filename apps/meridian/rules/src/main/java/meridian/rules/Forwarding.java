@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Edges' states on their way from a cell to the next map, as the rows that make them so whatever
  * they were. All of an edge's rows take one channel, so they stay in order. Unless the graph is the
- * same, the cell that gets them drops those that name no edge of its own.
+ * same, the cell that gets them drops those that name no edge of its own. It keeps all blocks,
+ * since traffic may yet add their edges.
  */
 final class Forwarding {
   interface States {
@@ -71,9 +72,12 @@ final class Forwarding {
   }
 
   void block(long incident, long from, long to) {
-    blocks
-        .add(new Row(incident, 0, Edit.Traffic.INCIDENT), new Ends(from, to), Edit.Traffic.BLOCK)
-        .ifPresent(cell -> carried.add(new Incident.Carried(incident, successors.map(), cell)));
+    long cell =
+        blocks
+            .add(
+                new Row(incident, 0, Edit.Traffic.INCIDENT), new Ends(from, to), Edit.Traffic.BLOCK)
+            .orElse(Incident.Carried.NOWHERE);
+    carried.add(new Incident.Carried(incident, successors.map(), cell));
   }
 
   void unblock(long incident, long from, long to) {
@@ -89,7 +93,8 @@ final class Forwarding {
       EdgeState edge = states.of(ends.from(), ends.to());
       Row stamp = stampOf(ends);
       boolean weighed = edge.hasLiveWeight() && edge.live() >= 0;
-      live.add(stamp, ends, weighed ? edge.live() : Edit.Traffic.RESET);
+      boolean keepsWeight = weighed && !successors.outdatesWeight(edge);
+      live.add(stamp, ends, keepsWeight ? edge.live() : Edit.Traffic.RESET);
       if (edge.hasLiveWeight() && !weighed) {
         stopped.add(stamp, ends, edge.isShut() ? Edit.Traffic.SHUT : Edit.Traffic.CLOSED);
       }
@@ -167,13 +172,17 @@ final class Forwarding {
         continue;
       }
       Row first = rows.removeLast();
+      List<Row> spanned = new ArrayList<>();
       for (long tail = first.from(); tail <= sent.from()[i]; tail++) {
         for (long head = first.to(); head <= sent.to()[i]; head++) {
-          if (shape.loaded(tail, head) >= 0) {
-            rows.add(new Row(tail, head, first.weight()));
-          }
+          spanned.add(new Row(tail, head, first.weight()));
         }
       }
+      List<Row> loaded =
+          spanned.stream().filter(it -> shape.loaded(it.from(), it.to()) >= 0).toList();
+      boolean isOfIncident =
+          first.weight() == Edit.Traffic.BLOCK || first.weight() == Edit.Traffic.UNBLOCK;
+      rows.addAll(loaded.isEmpty() && isOfIncident ? spanned : loaded);
     }
     return traffic(rows);
   }

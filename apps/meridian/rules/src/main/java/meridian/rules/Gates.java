@@ -21,6 +21,11 @@ import java.util.function.Consumer;
  *
  * <p>What is bound for an earlier tier waits at the gate for a joint run. Nobody reads the next map
  * yet, so runs may overlap until the switch.
+ *
+ * <p>A switch's run leaves a cell no work but what has failed. So if a replaced cell has any other
+ * than new writes, it has been retried, and the writes behind it may have been acknowledged. They
+ * are <i>stranded</i>: too late for the new map, where they could undo newer ones. They are parked
+ * again, until a loader lists them as leftovers.
  */
 public final class Gates {
   /**
@@ -42,6 +47,13 @@ public final class Gates {
 
   /** A relay that waits for a joint run. A gate numbers them from 0, in order. */
   public record Held(long key, long number, Relay relay) {}
+
+  /**
+   * Says that a cell has worked since it was handed over to a map.
+   *
+   * @param written the writes that its task consumed, which a closed gate sends back
+   */
+  public record Receipt(long cell, long map, List<Change> written) {}
 
   /** Raises a gate's maps. Zeros only make it send what it holds. */
   public record GateNews(long key, long servedMap, long abandonedMap) {
@@ -79,6 +91,31 @@ public final class Gates {
         .with(gates.slot())
         .with(held.rows())
         .fire(this::hear);
+    rules.rule("check receipt", mail.receipts()).with(gates.slot()).fire(this::check);
+  }
+
+  /** Drops the writes that come too late for a retired cell, unless they are stranded. */
+  static void dismiss(List<Change> changes) {
+    if (!changes.stream().allMatch(Gates::isNew)) {
+      throw stranded();
+    }
+  }
+
+  static IllegalStateException stranded() {
+    return new IllegalStateException(
+        "the map was replaced while this task was parked, so no retry can apply it; 'meridian load --replace' lists its rows as leftovers");
+  }
+
+  private static boolean isNew(Change change) {
+    return change.isWritten() && !change.isAdmitted();
+  }
+
+  private void check(Receipt receipt, Slot<Gate> gate, Out out) {
+    if (gate.exists() && receipt.map() <= gate.get().servedMap()) {
+      Edit mark = Edit.Traffic.of(Edit.Traffic.STRANDED, receipt.map()).admitted();
+      out.emit(mail.changes(), new Change(receipt.cell(), mark));
+      receipt.written().forEach(change -> out.emit(mail.changes(), change));
+    }
   }
 
   /**
@@ -93,7 +130,7 @@ public final class Gates {
     List<Change> ready = new ArrayList<>();
     List<Change> arrived = new ArrayList<>();
     for (Change change : changes) {
-      (change.isWritten() && !change.isAdmitted() ? arrived : ready).add(change);
+      (isNew(change) ? arrived : ready).add(change);
     }
     if (map == 0) {
       // Those that have been to the gate came first.
@@ -101,6 +138,10 @@ public final class Gates {
     } else if (!arrived.isEmpty()) {
       List<Change> marked = arrived.stream().map(Change::admitted).toList();
       out.accept(new Relay(arrived.getFirst().cell(), map, marked, List.of()));
+    }
+    if (map != 0 && !ready.isEmpty()) {
+      List<Change> written = changes.stream().filter(Change::isWritten).toList();
+      out.accept(new Receipt(ready.getFirst().cell(), map, written));
     }
     return ready;
   }

@@ -16,5 +16,8 @@ public record Incident(
   public record Deadline(long id, long endMillis) {}
 
   /** Says that a cell of the next map has been sent a block of an incident. */
-  public record Carried(long id, long map, long cell) {}
+  public record Carried(long id, long map, long cell) {
+    /** In place of the cell: the sender knows no names there for the block's edge. */
+    static final long NOWHERE = -1;
+  }
 }

@@ -9,6 +9,7 @@ import blackboard.api.Slot;
 import blackboard.api.Table;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -17,6 +18,9 @@ import java.util.stream.LongStream;
 /**
  * The rules that begin and end incidents. They speak only to the served map's cells, which pass
  * each block on to the next map as they do traffic.
+ *
+ * <p>The next map may have edges that those cells cannot name, so a switch also applies each
+ * incident's {@link NextBlocks}. It is put off while an incident needs them and has none.
  */
 final class IncidentRules {
   private final Table<Long, Catalog> catalogs;
@@ -25,8 +29,16 @@ final class IncidentRules {
   private final Bag<Long, IncidentReport> reports;
   private final Bag<Long, IncidentReport.Restated> restatements;
   private final Bag<Long, Incident.Deadline> deadlines;
+  private final Table<Long, NextBlocks> nextBlocks;
+  private final Releasing releasing;
 
-  IncidentRules(Rules rules, Keys<Long> numbers, Table<Long, Catalog> catalogs, CellMail mail) {
+  IncidentRules(
+      Rules rules,
+      Keys<Long> numbers,
+      Table<Long, Catalog> catalogs,
+      CellMail mail,
+      Releasing releasing) {
+    this.releasing = releasing;
     this.catalogs = catalogs;
     this.mail = mail;
     incidents = rules.table(Incident.class, numbers, _ -> Catalog.KEY, Incident::id);
@@ -36,6 +48,7 @@ final class IncidentRules {
             .bag(Incident.Deadline.class, numbers, _ -> Catalog.KEY)
             .merge(Incident.Deadline::id, (_, later) -> later);
     restatements = rules.bag(IncidentReport.Restated.class, numbers, _ -> Catalog.KEY);
+    nextBlocks = rules.table(NextBlocks.class, numbers, _ -> Catalog.KEY, NextBlocks::number);
   }
 
   void define(Rules rules) {
@@ -63,11 +76,53 @@ final class IncidentRules {
         .with(mail.carried().gather())
         .with(incidents.rows())
         .with(catalogs.slot())
-        .fire((_, news, all, served, _) ->
+        .with(nextBlocks.rows())
+        .fire((_, news, all, served, made, out) ->
             news.stream()
                 .collect(Collectors.groupingBy(Incident.Carried::id))
                 .forEach((id, some) ->
-                    all.find(id).ifPresent(it -> all.put(follow(it, some, served.get())))));
+                    all.find(id)
+                        .ifPresent(it -> {
+                          all.put(follow(it, some, served.get()));
+                          if (needsLoader(it, some, made)) {
+                            out.emit(releasing.steps, new Steer(new Steer.Redefined()));
+                          }
+                        })));
+    rules
+        .rule("apply next blocks", releasing.dueBlocks)
+        .with(nextBlocks.rows())
+        .with(catalogs.slot())
+        .fire(this::useUpFirst);
+  }
+
+  private static boolean needsLoader(
+      Incident it, List<Incident.Carried> news, Rows<NextBlocks> made) {
+    long map =
+        news.stream()
+            .filter(one -> one.cell() == Incident.Carried.NOWHERE)
+            .mapToLong(Incident.Carried::map)
+            .reduce(0, Math::max);
+    return map > 0
+        && made.find(NextBlocks.numberOf(it.id(), it.ends()))
+            .filter(row -> row.map() == map)
+            .isEmpty();
+  }
+
+  /** Each row has a task of its own, since one may hold a hundred thousand edges. */
+  private void useUpFirst(
+      NextBlocks.BlocksDue due, Rows<NextBlocks> made, Slot<Catalog> served, Out out) {
+    Iterator<NextBlocks> rest = made.range(due.number(), Long.MAX_VALUE).iterator();
+    if (!rest.hasNext()) {
+      return;
+    }
+    NextBlocks row = rest.next();
+    if (row.map() <= due.map()) {
+      made.remove(row.number());
+    }
+    if (row.map() == due.map() && row.map() == served.get().map()) {
+      out.emit(restatements, row.blocks());
+    }
+    out.emit(releasing.dueBlocks, new NextBlocks.BlocksDue(due.map(), row.number() + 1));
   }
 
   private void replace(IncidentReport report, Rows<Incident> all, Slot<Catalog> served, Out out) {
@@ -124,6 +179,7 @@ final class IncidentRules {
         LongStream.concat(
                 LongStream.of(it.cells()).filter(cell -> map == it.nextMap() || served.has(cell)),
                 news.stream().mapToLong(Incident.Carried::cell))
+            .filter(cell -> cell != Incident.Carried.NOWHERE)
             .distinct()
             .toArray();
     return new Incident(it.id(), it.name(), it.ends(), it.endMillis(), cells, map);

@@ -110,7 +110,8 @@ public final class Meridian implements Program {
                 .merge(Expiry::earlier)
                 .neverDiscard("some speeds would never end without it. Retry it"),
             rules.bag(Incident.Carried.class, numbers, _ -> Catalog.KEY),
-            rules.bag(Relay.class, cells, relay -> Names.gateKey(relay.cell())).inOrder());
+            rules.bag(Relay.class, cells, relay -> Names.gateKey(relay.cell())).inOrder(),
+            rules.bag(Gates.Receipt.class, cells, receipt -> Names.gateKey(receipt.cell())));
 
     var index =
         new Releasing.Index(
@@ -170,14 +171,14 @@ public final class Meridian implements Program {
         });
 
     releasing.define(rules);
-    new IncidentRules(rules, numbers, catalogs, mail).define(rules);
+    new IncidentRules(rules, numbers, catalogs, mail, releasing).define(rules);
     rules.table(FeedTime.class, numbers, _ -> Catalog.KEY, FeedTime::kind);
     rules.table(BuildStart.class, numbers, _ -> Catalog.KEY, BuildStart::map);
     rules.table(Outpost.class, numbers, _ -> Outpost.KEY, Outpost::id);
     rules.table(GrowthClaim.class, numbers, _ -> GrowthClaim.KEY, GrowthClaim::id);
-    // The rules of 0.4.0 would misread closure tables, shifts, stamps and packed rows. They know
-    // of no gates either, so a replaced map's cells would forward traffic again.
-    rules.dataVersion(1);
+    // The rules of 0.5.0 would drop a replaced map's stranded changes, and take their mark for a
+    // row.
+    rules.dataVersion(2);
     return new Parts(releasing.building, changes);
   }
 

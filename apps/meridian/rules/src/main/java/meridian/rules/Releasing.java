@@ -102,6 +102,7 @@ public final class Releasing {
 
   final Bag<Long, Steer> steps;
   final Table<Long, Building> building;
+  final Bag<Long, NextBlocks.BlocksDue> dueBlocks;
   private final Index index;
   private final Table<Long, Releases> releases;
   private final Table<Long, Roster> rosters;
@@ -148,6 +149,7 @@ public final class Releasing {
     flushes = rules.bag(Flush.class, numbers, _ -> Catalog.KEY);
     dueFlushes = rules.bag(Flush.FlushDue.class, numbers, _ -> Catalog.KEY);
     dueSwitches = rules.bag(Flush.SwitchDue.class, numbers, _ -> Catalog.KEY);
+    dueBlocks = rules.bag(NextBlocks.BlocksDue.class, numbers, _ -> Catalog.KEY);
     gates = new Gates(rules, placing, index.mail());
     var dismantlings =
         rules.bag(Dismantler.Dismantling.class, placing.maps(), Dismantler.Dismantling::map);
@@ -410,6 +412,7 @@ public final class Releasing {
     out.emit(index.recounts(), new AddedEdges.Recount(true, 0));
     served.set(order.built().at(Catalog.KEY));
     gates.close(order.built().map(), out);
+    out.emit(dueBlocks, new NextBlocks.BlocksDue(order.built().map(), 0));
     out.emit(timers, new Later(new Steer.Forget(old)));
     out.emit(steps, new Steer(new Steer.Dealt(order.inTiers())));
   }
@@ -422,6 +425,9 @@ public final class Releasing {
         if (sweep.giver() != Sweep.NO_GIVER) {
           out.emit(sweeps, Sweep.of(sweep.giver(), new Chore.LetGo(sweep.map())));
         }
+      } else if (sweep.duty() instanceof Chore.Delete) {
+        // It takes the sweep's place, so it needs no room.
+        out.emit(dueBlocks, new NextBlocks.BlocksDue(sweep.map(), 0));
       }
       return;
     }
@@ -480,7 +486,6 @@ public final class Releasing {
       slot.set(weights.handedTo(Optional.empty()));
     } else if (chore.duty() instanceof Chore.Retire) {
       slot.set(weights.inRetirement());
-      notes.remove();
       removeAll(cliques);
     }
   }

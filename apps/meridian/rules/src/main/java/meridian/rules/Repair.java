@@ -54,8 +54,11 @@ final class Repair {
       return 0;
     }
     Weights outline = weights.inPlace().outline();
-    List<Change> admitted =
-        outline.retired() ? List.of() : Gates.admit(changes, outline.nextMap(), out);
+    if (outline.retired()) {
+      Gates.dismiss(changes);
+      return 0;
+    }
+    List<Change> admitted = Gates.admit(changes, outline.nextMap(), out);
     if (admitted.isEmpty()) {
       return 0;
     }
@@ -160,13 +163,18 @@ final class Repair {
         case Edit.Traffic.EXPIRE -> expire(from, onward);
         case Edit.Traffic.INCIDENT -> incident = from;
         case Edit.Traffic.BLOCK -> {
-          if (takes(change, from, to, shape.loaded(from, to))) {
+          if (from != to) {
             block(incident, from, to, onward);
           }
         }
         case Edit.Traffic.UNBLOCK -> unblock(incident, annotator.block(from, to), onward);
         case Edit.Traffic.UNBLOCK_ALL ->
             annotator.blocks().forEach(block -> unblock(from, block, onward));
+        case Edit.Traffic.STRANDED -> {
+          if (from == weights.outline().nextMap()) {
+            throw Gates.stranded();
+          }
+        }
         default -> {
           applyRow(change, stamp, from, to, weight);
           if (onward != null) {

@@ -1,13 +1,15 @@
 package meridian.rules;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
  * The names that the ends of a cell's edges have in the next map.
  *
  * @param vertices their names here, ascending
- * @param firsts for each, the first of the vertices that stand for it there, which share a cell
+ * @param firsts for each, the first of the vertices that stand for it there, which share a cell.
+ *     Since a released type may gain no field, the {@linkplain #withResized resized} edges follow
  * @param counts how many follow one another from there; empty if the next map is this one's graph
  *     read back, where it is always one
  */
@@ -24,5 +26,42 @@ public record Successors(long map, long[] vertices, long[] firsts, int[] counts)
         ? new long[0]
         : LongStream.range(firsts[index], firsts[index] + (isSameGraph() ? 1 : counts[index]))
             .toArray();
+  }
+
+  /**
+   * The same, but saying that some edges have another length in the next map.
+   *
+   * @param ends the two names here of each
+   */
+  public Successors withResized(long[] ends) {
+    LongStream edges =
+        IntStream.range(0, ends.length / 2).mapToLong(i -> code(ends[2 * i], ends[2 * i + 1]));
+    long[] both = LongStream.concat(LongStream.of(firsts), edges.sorted()).toArray();
+    return new Successors(map, vertices, both, counts);
+  }
+
+  /**
+   * Whether an edge's live weight must stay behind. A cell keeps a speed as a time, which on
+   * another length would be another speed.
+   */
+  public boolean outdatesWeight(EdgeState edge) {
+    return edge.loaded() >= 0
+        && edge.live() >= 0
+        && edge.hasLiveWeight()
+        && Arrays.binarySearch(firsts, vertices.length, firsts.length, code(edge.from(), edge.to()))
+            >= 0;
+  }
+
+  /** It is the same for all edges of a map's segment, and negative if an end is unknown. */
+  private long code(long from, long to) {
+    return (long) nodeIndex(from) << Integer.SIZE | nodeIndex(to);
+  }
+
+  private int nodeIndex(long vertex) {
+    int index = Arrays.binarySearch(vertices, vertex);
+    while (index > 0 && firsts[index - 1] == firsts[index]) {
+      index--;
+    }
+    return index;
   }
 }

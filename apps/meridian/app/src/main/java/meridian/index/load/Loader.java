@@ -109,7 +109,9 @@ public final class Loader {
     this.name = space;
     this.deployment = deployment;
     this.progress = progress;
-    MeridianSpace.requireFinalized(cluster);
+    if (cluster.find(space).filter(MeridianSpace::hasGates).isEmpty()) {
+      MeridianSpace.requireFinalized(cluster, "this load");
+    }
     // A release that keeps the rules is only writes to the nodes, so they would not refuse it.
     cluster.requireRole(Need.ADMIN, space);
   }
@@ -161,6 +163,7 @@ public final class Loader {
             job.graph(), new Pace(progress, "surveying the graph", job.graph().vertexCount()));
     Optional<Space> loaded = loadedSpace(job.replace());
     if (loaded.isEmpty()) {
+      MeridianSpace.requireFinalized(cluster, "a first load");
       long[] fingerprint = fingerprint(overview, job);
       Space space = spaceFor(fingerprint, job, rules(job, sizes)).within(PATIENCE);
       var plan = new Assembly.Plan(overview, sizes, MeridianSpace.table(space.spec()), job.share());

@@ -14,7 +14,10 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import meridian.rules.IdPage;
+import meridian.rules.IncidentReport;
+import meridian.rules.NextBlocks;
 import meridian.rules.WayPage;
 
 /** Writes tuples from many threads, in batches, and holds the threads back if the cluster lags. */
@@ -24,6 +27,8 @@ public final class Upload {
 
   /** A page of ids or ways is as large as this many of a cell's tuples. */
   private static final int PAGE_WEIGHT = 8;
+
+  private static final int INCIDENT_ENDS_PER_WEIGHT = 256;
 
   private static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
@@ -57,6 +62,10 @@ public final class Upload {
   }
 
   public void all(List<? extends Record> tuples) {
+    all(tuples.stream());
+  }
+
+  public void all(Stream<? extends Record> tuples) {
     var lot = new Lot();
     tuples.forEach(lot::add);
     lot.finish();
@@ -79,6 +88,16 @@ public final class Upload {
     room.release(batchesInFlight);
   }
 
+  private static int weightOf(Record tuple) {
+    return switch (tuple) {
+      case IdPage _, WayPage _ -> PAGE_WEIGHT;
+      case IncidentReport.Restated incident ->
+          1 + incident.ends().length / INCIDENT_ENDS_PER_WEIGHT;
+      case NextBlocks next -> weightOf(next.blocks());
+      default -> 1;
+    };
+  }
+
   private final class Lot {
     private final Queue<CompletableFuture<?>> sent = new ConcurrentLinkedQueue<>();
     private List<Record> batch = new ArrayList<>();
@@ -88,7 +107,7 @@ public final class Upload {
       List<Record> full;
       synchronized (this) {
         batch.add(tuple);
-        weight += tuple instanceof IdPage || tuple instanceof WayPage ? PAGE_WEIGHT : 1;
+        weight += weightOf(tuple);
         full = weight < BATCH_TUPLES ? List.of() : takeBatch();
       }
       sent(full);

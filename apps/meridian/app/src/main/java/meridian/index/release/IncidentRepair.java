@@ -3,16 +3,13 @@ package meridian.index.release;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.Space;
-import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import meridian.graph.BadInputException;
-import meridian.index.MissingRowException;
-import meridian.index.RoadIndex;
+import meridian.index.load.Upload;
 import meridian.rules.Annotations;
 import meridian.rules.Catalog;
 import meridian.rules.Incident;
@@ -25,6 +22,7 @@ import meridian.rules.IncidentReport;
 record IncidentRepair(Space space, Mirror mirror, Catalog map) {
   private static final long[] NO_EDGES = {};
 
+  /** The mirror must have seen the map. */
   void run() {
     Map<Long, Set<Long>> holders = cellsByIncident();
     Map<Long, long[]> listed = edgesByIncident();
@@ -32,12 +30,14 @@ record IncidentRepair(Space space, Mirror mirror, Catalog map) {
     due.addAll(listed.keySet());
     while (!due.isEmpty()) {
       Map<Long, long[]> before = listed;
-      space.write(
-          due.stream()
-              .map(id ->
-                  restated(
-                      id, before.getOrDefault(id, NO_EDGES), holders.getOrDefault(id, Set.of())))
-              .toList());
+      new Upload(space.async()::write, 1)
+          .all(
+              due.stream()
+                  .map(id ->
+                      restated(
+                          id,
+                          before.getOrDefault(id, NO_EDGES),
+                          holders.getOrDefault(id, Set.of()))));
       // The rules pass over an incident that a feed has changed meanwhile.
       Map<Long, long[]> after = edgesByIncident();
       due.removeIf(id -> Arrays.equals(before.get(id), after.get(id)));
@@ -64,31 +64,9 @@ record IncidentRepair(Space space, Mirror mirror, Catalog map) {
   }
 
   private IncidentReport.Restated restated(long id, long[] ends, Set<Long> holders) {
-    IncidentReport report =
-        Release.read(
-            mirror,
-            view -> {
-              RoadIndex index = RoadIndex.of(view);
-              return report(index, id, knownEdges(index, ends));
-            });
     return new IncidentReport.Restated(
-        report, ends, holders.stream().mapToLong(Long::longValue).toArray());
-  }
-
-  /** An incident may be older than the map, and the loss may have taken an edge's cell. */
-  private static long[] knownEdges(RoadIndex index, long[] ends) {
-    var known = new LongArrayList();
-    for (int i = 0; i < ends.length; i += 2) {
-      try {
-        known.add(report(index, 0, Arrays.copyOfRange(ends, i, i + 2)).incident().ends());
-      } catch (BadInputException | MissingRowException _) {
-        // The map has no such edge to close.
-      }
-    }
-    return known.toArray();
-  }
-
-  private static IncidentReport report(RoadIndex index, long id, long[] ends) {
-    return (IncidentReport) index.rows(_ -> true).incident(id, "", ends, 0).tuples().getFirst();
+        new IncidentBlocks(mirror, map).of(id, ends),
+        ends,
+        holders.stream().mapToLong(Long::longValue).toArray());
   }
 }

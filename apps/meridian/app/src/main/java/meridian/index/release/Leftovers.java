@@ -5,11 +5,21 @@ import meridian.graph.TrafficRow;
 
 /** Hears of what a release could not carry over to the new map. */
 public interface Leftovers {
-  /** A closure or a live weight of an edge that the new map lacks. */
-  void traffic(TrafficRow row);
+  /** Why a row was left over. */
+  enum Reason {
+    EDGE_GONE,
+    LENGTH_CHANGED,
+    TASK_FAILED
+  }
 
-  /** A row that the old map never applied, because its task failed. */
-  void failed(TrafficRow row);
+  /**
+   * A closure or a live weight that the new map does not have.
+   *
+   * @param endMillis when it would have ended by itself, from the epoch; or 0
+   */
+  record Left(TrafficRow row, Reason reason, long endMillis) {}
+
+  void traffic(Left left);
 
   /**
    * An origin's members that the new map lacks.
@@ -18,6 +28,9 @@ public interface Leftovers {
    */
   void members(String origin, List<Long> vertices, boolean removed);
 
+  /** A change of an origin whose task had failed. One without vertices was a removal. */
+  void failedOrigin(String origin, List<Long> vertices);
+
   /** Returns once what it has heard is safe, for the space then forgets it. */
   default void save() {}
 
@@ -25,12 +38,12 @@ public interface Leftovers {
   Leftovers IGNORED =
       new Leftovers() {
         @Override
-        public void traffic(TrafficRow row) {}
-
-        @Override
-        public void failed(TrafficRow row) {}
+        public void traffic(Left left) {}
 
         @Override
         public void members(String origin, List<Long> vertices, boolean removed) {}
+
+        @Override
+        public void failedOrigin(String origin, List<Long> vertices) {}
       };
 }

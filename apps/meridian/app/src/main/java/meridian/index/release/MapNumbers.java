@@ -29,8 +29,8 @@ record MapNumbers(Releases releases, long skipped) {
     return new MapNumbers(releases, Math.max(0, run - lastBegun) / RUNS_PER_SKIPPED_MAP);
   }
 
-  long map() {
-    return releases.lastMap() + 1 + skipped;
+  long map(long least) {
+    return Math.max(releases.lastMap() + 1, least) + skipped;
   }
 
   /**

@@ -122,6 +122,11 @@ public final class Release {
 
   private int rosterParts;
   private boolean lacksIncidents;
+  private boolean isSwitchInDoubt;
+
+  /** If not, the space has those of 0.5.0, since the upgrade is not finalized. */
+  private boolean hasNewRules;
+
   private long ownedNanos = System.nanoTime();
 
   private Release(
@@ -154,10 +159,9 @@ public final class Release {
         throw new SourceReplaced();
       }
       var numbers = MapNumbers.at(before.run(), before.releases(), space.spec().firstVersion());
-      long wanted = Math.max(numbers.map(), settings.leastMap());
+      long wanted = numbers.map(settings.leastMap());
       int end = numbers.firstCell(plan.cellCount(), keptMaps(before)) + plan.cellCount();
-      // An earlier release's rules would misread the new map, or could not store it.
-      settings.deployRules();
+      hasNewRules = settings.deployRules();
       read(mirror, DataLoss::missingStart).forEach(space::write);
       if (settings.mayOverlap(space, before.served())) {
         space.write(new Overlap(Catalog.KEY, loader));
@@ -188,7 +192,7 @@ public final class Release {
       Loader.Job job,
       long turn,
       Consumer<String> progress) {
-    try (Mirror mirror = space.mirror(CACHE_BYTES, RoadIndex.TABLES)) {
+    try (Mirror mirror = space.mirror(CACHE_BYTES, LeftTraffic.TABLES)) {
       new Release(cluster, space, mirror, settings, plan, job, turn, progress).run(job.leftovers());
     }
   }
@@ -217,6 +221,10 @@ public final class Release {
         new IncidentRepair(space, mirror, old).run();
       }
       VertexMatching succession = match();
+      if (!hasNewRules && succession.resizesAnyEdge()) {
+        throw new BadInputException(
+            "this map changes the lengths of some edges, and the rules of 0.5.0 would change their speeds with them; run 'blackboard cluster finalize' first");
+      }
       origins = new OriginCarrier(space, old.map(), succession, job.origins());
       var next = new Register(job.graph(), origins.wanted(Leftovers.IGNORED), map, job.columns());
       StoredMap whole = job.graph().map();
@@ -228,16 +236,20 @@ public final class Release {
       Catalog catalog = upload(next);
       awaitServices();
       carryOver(succession, next);
-      switchTo(catalog, next, origins, hasLostData);
+      switchTo(catalog, next, succession, origins, hasLostData);
     } catch (RuntimeException e) {
-      abandon(e);
-      throw e;
+      if (abandon(e) || !isSwitchInDoubt) {
+        throw e;
+      }
+      throw new BadInputException(
+          "the switch had been ordered, so it has happened or may still happen; run the load again to be sure of it. The load failed: "
+              + e.getMessage());
     } finally {
       beats.shutdownNow();
     }
     try {
-      // An old cell that had failed, or was lost, has passed no incident on.
-      if (lacksIncidents) {
+      // An old cell that had failed, or was lost, may have passed on a block but not its end.
+      if (lacksIncidents || !hasNewRules) {
         new IncidentRepair(space, mirror, state().served()).run();
         space.write(start);
       }
@@ -418,7 +430,17 @@ public final class Release {
   }
 
   private void switchTo(
-      Catalog catalog, Register next, OriginCarrier origins, boolean hasLostData) {
+      Catalog catalog,
+      Register next,
+      VertexMatching succession,
+      OriginCarrier origins,
+      boolean hasLostData) {
+    // The rules can tell a stranded task from a late write only if it failed after the hand-over.
+    space.retryAll();
+    var incidents = new IncidentCarrier(space, new IncidentBlocks(mirror, catalog), permit);
+    if (hasNewRules) {
+      incidents.catchUp(releases(space).originChanges());
+    }
     origins.catchUp(next, permit);
     space.write(new Steer(new Steer.Notice(map)));
     progress.accept("switching");
@@ -429,9 +451,15 @@ public final class Release {
                 () -> stateAfter(space.write(Steer.NOTHING).version()),
                 () -> origins.catchUp(next, permit),
                 originChanges -> {
+                  announceOrder();
+                  if (hasNewRules) {
+                    incidents.catchUp(originChanges);
+                  }
                   List<Parked.Task> failed = space.parked(Settlement.MOST_PARKED).tasks();
                   refuseIfFailed(failed, catalog);
-                  if (hasLostData || !failed.isEmpty()) {
+                  if (hasLostData
+                      || !failed.isEmpty()
+                      || !(hasNewRules || incidents.isNeedless(succession))) {
                     lacksIncidents = true;
                     space.write(new BuildStart(map, start.run(), true));
                   }
@@ -441,7 +469,15 @@ public final class Release {
     refuseAfterLoss(state);
     long run =
         state.releases().retirement(old.map()).map(Releases.Retired::lastRun).orElse(state.run());
+    isSwitchInDoubt = false;
     progress.accept("the new map is served from run " + run);
+  }
+
+  private void announceOrder() {
+    if (!isSwitchInDoubt) {
+      isSwitchInDoubt = true;
+      progress.accept("ordering the switch, which may still happen if this load stops");
+    }
   }
 
   /** Throws unless this load is still the one that builds. */
@@ -563,21 +599,28 @@ public final class Release {
     };
   }
 
-  /** A loader that has been overtaken leaves this to the later one. */
-  private void abandon(RuntimeException cause) {
+  /**
+   * A loader that has been overtaken leaves this to the later one. Returns false if the map is
+   * served, or may yet be.
+   */
+  private boolean abandon(RuntimeException cause) {
     try {
       Space brief = space.within(Duration.ofSeconds(10));
       var parting = new Permit(cluster, brief, this::requireLast);
       if (releases(brief).lastMap() != map) {
-        return;
+        return true;
       }
       parting.save(List.of(new Steer(new Steer.Abandon(map))));
-      if (brief.freshVersion().parked() > 0 && state().served().map() == old.map()) {
+      long parked = brief.freshVersion().parked();
+      State state = state();
+      if (parked > 0 && state.served().map() == old.map()) {
         discardOwnFailures();
       }
+      return !state.hasServed(map);
     } catch (BlackboardException | BadInputException e) {
       // The rules notice the silence and do the same.
       cause.addSuppressed(e);
+      return false;
     }
   }
 }

@@ -43,6 +43,9 @@ public final class Settings {
       throw new BadInputException(
           "the space " + spec.name() + " has tiers, and keeps them; leave out --no-tiers");
     }
+    if (addsTiers) {
+      MeridianSpace.requireFinalized(cluster, "a move to tiers");
+    }
     if (addsTiers && spec.partitions() > 1 << Names.PLACE_BITS) {
       throw new BadInputException(
           "a space of more than %d partitions cannot move to tiers"
@@ -102,8 +105,13 @@ public final class Settings {
     return new ReleaseRoom(cluster.client(), spec, replicas);
   }
 
-  void deployRules() {
+  /** Returns false if the space must keep the rules of 0.5.0 for now. */
+  boolean deployRules() {
+    if (!MeridianSpace.isFinalized(cluster) && MeridianSpace.hasGates(spec)) {
+      return false;
+    }
     MeridianSpace.deploy(cluster, spec, MeridianSpace::rules);
+    return true;
   }
 
   /**

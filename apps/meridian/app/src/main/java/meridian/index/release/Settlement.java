@@ -5,34 +5,21 @@ import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
 import blackboard.client.Parked;
 import blackboard.client.Space;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import meridian.graph.TrafficRow;
-import meridian.index.MissingRowException;
 import meridian.index.RoadIndex;
 import meridian.index.Standings;
-import meridian.index.Tables;
 import meridian.rules.BuildStart;
 import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Define;
-import meridian.rules.EdgeState;
-import meridian.rules.Edit;
 import meridian.rules.Erase;
-import meridian.rules.Names;
 import meridian.rules.Roster;
-import meridian.rules.Shape;
 import meridian.rules.Standing;
-import meridian.rules.Successors;
 import meridian.rules.Unreported;
-import meridian.rules.Weights;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What follows a switch: reports what the retired map could not hand over, and only then lets go of
@@ -119,88 +106,11 @@ final class Settlement {
     // These cells' edges no longer change, and a fresh look at each batch would undo the runs'
     // pace.
     for (long[] some : CellBatches.of(cells, CELLS_AT_ONCE)) {
-      Release.read(CompletableFuture.completedFuture(mirror.latest()), view -> leftIn(some, view))
+      Release.read(
+              CompletableFuture.completedFuture(mirror.latest()),
+              view -> new LeftTraffic(view).inCells(some))
           .forEach(leftovers::traffic);
     }
-  }
-
-  /** The rows that would give the edges left behind their state again. */
-  private static List<TrafficRow> leftIn(long[] cells, MirrorView view) {
-    Tables tables = new Tables.Mirrored(view);
-    tables.prefetchCells(cells);
-    Release.State state = Release.State.in(view);
-    List<TrafficRow> rows = new ArrayList<>();
-    for (long cell : cells) {
-      rows.addAll(unlessLost(() -> leftIn(cell, state, tables)));
-    }
-    return rows;
-  }
-
-  private static List<TrafficRow> leftIn(long cell, Release.State state, Tables tables) {
-    Weights weights = tables.weights(cell);
-    List<EdgeState> edges = EdgeState.touched(tables.shape(cell), weights);
-    // After a loss of data, a cell may have gone to no map, or to one that the space has forgotten.
-    Successors next = weights.successors().filter(one -> state.hasServed(one.map())).orElse(null);
-    if (next != null) {
-      tables.prefetch(Shape.class, receivers(edges, next));
-    }
-    List<TrafficRow> rows = new ArrayList<>();
-    for (EdgeState edge : edges) {
-      rows.addAll(unlessLost(() -> leftOf(edge, next, tables)));
-    }
-    return rows;
-  }
-
-  private static List<TrafficRow> leftOf(EdgeState edge, @Nullable Successors next, Tables tables) {
-    if (!tables.standsForSegment(edge.from(), edge.to())
-        || (next != null && isCarried(edge, next, tables))) {
-      return List.of();
-    }
-    long from = tables.id(edge.from());
-    long to = tables.id(edge.to());
-    List<TrafficRow> rows = new ArrayList<>();
-    if (edge.hasLiveWeight() && edge.live() >= 0) {
-      rows.add(new TrafficRow(from, to, edge.live()));
-    }
-    if (edge.weight() < 0) {
-      rows.add(new TrafficRow(from, to, TrafficRow.CLOSED));
-    }
-    return rows;
-  }
-
-  /** A map that has lost some rows must still be settled, or no later release could begin. */
-  private static List<TrafficRow> unlessLost(Supplier<List<TrafficRow>> rows) {
-    try {
-      return rows.get();
-    } catch (MissingRowException _) {
-      return List.of();
-    }
-  }
-
-  /** The keys of the next map's cells that were sent these edges. A node's copies share one. */
-  private static long[] receivers(List<EdgeState> edges, Successors next) {
-    return edges.stream()
-        .flatMapToLong(edge ->
-            LongStream.of(next.of(edge.from()))
-                .limit(1)
-                .flatMap(tail ->
-                    LongStream.of(next.of(edge.to()))
-                        .limit(1)
-                        .map(head -> Names.entry(tail, head))))
-        .map(Names::key)
-        .distinct()
-        .toArray();
-  }
-
-  private static boolean isCarried(EdgeState edge, Successors next, Tables tables) {
-    for (long tail : next.of(edge.from())) {
-      for (long head : next.of(edge.to())) {
-        if (next.isSameGraph() || tables.shape(Names.entry(tail, head)).loaded(tail, head) >= 0) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   private void discardFailures() {
@@ -208,8 +118,9 @@ final class Settlement {
     for (List<Parked.Task> tasks = failures(); !tasks.isEmpty(); tasks = failures()) {
       for (Parked.Task task : tasks) {
         if (task.trigger() instanceof Change change && old.has(change.cell())) {
-          read(view -> unlessLost(() -> rowsOf(change, new Tables.Mirrored(view))))
-              .forEach(leftovers::failed);
+          read(view -> new LeftTraffic(view).inFailed(change)).forEach(leftovers::traffic);
+        } else if (task.trigger() instanceof Define(Standing origin, _)) {
+          leftovers.failedOrigin(origin.name(), LongStream.of(origin.ids()).boxed().toList());
         }
       }
       leftovers.save();
@@ -228,7 +139,7 @@ final class Settlement {
 
   /** The state is read after the tasks, so it knows of every later map that one may belong to. */
   private List<Parked.Task> failures() {
-    List<Parked.Task> tasks = space.parked(MOST_PARKED).tasks();
+    List<Parked.Task> tasks = parkedTasks();
     Release.State state = Release.state(mirror);
     boolean last =
         state.releases().next().isEmpty()
@@ -246,18 +157,16 @@ final class Settlement {
         .toList();
   }
 
-  private static List<TrafficRow> rowsOf(Change change, Tables tables) {
-    if (!(change.edit() instanceof Edit.Traffic sent)) {
-      return List.of();
+  /**
+   * A task that an operator is retrying is not listed, but it is parked again when its run ends.
+   */
+  private List<Parked.Task> parkedTasks() {
+    while (true) {
+      Parked parked = space.parked(MOST_PARKED);
+      if (!parked.tasks().isEmpty() || space.freshVersion().parked() == 0) {
+        return parked.tasks();
+      }
     }
-    Edit.Traffic rows = sent.unpacked();
-    long[] from = rows.from();
-    long[] to = rows.to();
-    int[] weights = rows.weights();
-    return IntStream.range(0, weights.length)
-        .filter(i -> Edit.Traffic.isPlain(weights[i]) && tables.standsForSegment(from[i], to[i]))
-        .mapToObj(i -> new TrafficRow(tables.id(from[i]), tables.id(to[i]), weights[i]))
-        .toList();
   }
 
   private <T> T read(Function<MirrorView, T> reader) {

@@ -28,6 +28,12 @@ final class VertexMatching {
   /** Surveys move a node by metres; an id that turns up much further off names something else. */
   private static final double FARTHEST_MOVE_METRES = 500;
 
+  /** This much of a change in length makes half a km/h at 100, which feeds round away. */
+  private static final double SAME_LENGTH_SHARE = 0.005;
+
+  /** In place of a count: the old map has this id in another place. */
+  private static final int ELSEWHERE = -1;
+
   private final GraphParts graph;
 
   /** For each vertex of the new graph, its name in the old map, and how many vertices it had. */
@@ -40,13 +46,19 @@ final class VertexMatching {
 
   private final Column latitudes;
 
+  /** The same in the old map, for those that are kept. Without coordinates it has not moved. */
+  private final Column oldLongitudes;
+
+  private final Column oldLatitudes;
+
   /**
    * The vertices of the new graph at the ends of the edges that an old cell may hold.
    *
    * @param first where its own begin among the natives
    * @param far those in other cells
+   * @param resized the two old names of each of those edges that has another length now
    */
-  private record Ends(int first, int count, IntArrayList far) {}
+  private record Ends(int first, int count, IntArrayList far, LongArrayList resized) {}
 
   private final Map<Long, Ends> endsByCell = new HashMap<>();
 
@@ -63,12 +75,14 @@ final class VertexMatching {
     natives = columns.ints(count);
     longitudes = columns.ints(count);
     latitudes = columns.ints(count);
+    oldLongitudes = columns.ints(count);
+    oldLatitudes = columns.ints(count);
     blocks().forEach(this::notePlaces);
     oldCells.forEach(places -> {
       match(places);
       pace.advance(places.ids().length);
     });
-    blocks().forEach(this::noteFarEnds);
+    blocks().forEach(this::noteEdges);
   }
 
   private Stream<Block> blocks() {
@@ -83,10 +97,15 @@ final class VertexMatching {
     }
   }
 
-  private void noteFarEnds(Block block) {
+  private void noteEdges(Block block) {
     for (int i = 0; i < block.size(); i++) {
       for (int edge = block.firstEdge()[i]; edge < block.firstEdge()[i + 1]; edge++) {
-        noteFarEnd(block.first() + i, block.heads()[edge]);
+        int tail = block.first() + i;
+        int head = block.heads()[edge];
+        if (isKept(tail) && isKept(head)) {
+          noteFarEnd(tail, head);
+          noteLength(tail, head);
+        }
       }
     }
   }
@@ -98,22 +117,31 @@ final class VertexMatching {
       if (!Copy.isCopy(places.ids()[i])) {
         vertex = graph.vertexOf(places.ids()[i]);
         if (vertex >= 0 && hasMoved(vertex, places, i)) {
+          oldCounts.setInt(vertex, ELSEWHERE);
           vertex = -1;
         } else if (vertex >= 0) {
           oldNames.setLong(vertex, Names.vertex(places.cell(), i));
           oldCounts.setInt(vertex, 1);
           natives.putInt(nativeCount++, vertex);
+          boolean located = areLocated(places);
+          oldLongitudes.setInt(vertex, located ? places.longitudes()[i] : longitudes.intAt(vertex));
+          oldLatitudes.setInt(vertex, located ? places.latitudes()[i] : latitudes.intAt(vertex));
         }
       } else if (vertex >= 0) {
         oldCounts.setInt(vertex, oldCounts.intAt(vertex) + 1);
       }
     }
-    endsByCell.put(places.cell(), new Ends(first, nativeCount - first, new IntArrayList()));
+    endsByCell.put(
+        places.cell(),
+        new Ends(first, nativeCount - first, new IntArrayList(), new LongArrayList(0)));
+  }
+
+  private boolean areLocated(Places old) {
+    return graph.hasCoordinates() && old.longitudes().length > 0;
   }
 
   private boolean hasMoved(int vertex, Places places, int index) {
-    return graph.hasCoordinates()
-        && places.longitudes().length > 0
+    return areLocated(places)
         && Earth.metres(
                 longitudes.intAt(vertex),
                 latitudes.intAt(vertex),
@@ -125,13 +153,37 @@ final class VertexMatching {
   private void noteFarEnd(int tail, int head) {
     long from = oldNames.longAt(tail);
     long to = oldNames.longAt(head);
-    if (isKept(tail) && isKept(head) && Names.home(from) != Names.home(to)) {
+    if (Names.home(from) != Names.home(to)) {
       long cell = Names.entry(from, to);
       IntArrayList ends = ends(cell).far();
       synchronized (ends) {
         ends.add(cell == Names.home(from) ? head : tail);
       }
     }
+  }
+
+  private void noteLength(int tail, int head) {
+    if (isInPlace(tail) && isInPlace(head)) {
+      return;
+    }
+    double before = metres(oldLongitudes, oldLatitudes, tail, head);
+    if (Math.abs(metres(longitudes, latitudes, tail, head) - before) > SAME_LENGTH_SHARE * before) {
+      long from = oldNames.longAt(tail);
+      long to = oldNames.longAt(head);
+      LongArrayList resized = ends(Names.entry(from, to)).resized();
+      synchronized (resized) {
+        resized.add(from, to);
+      }
+    }
+  }
+
+  private boolean isInPlace(int vertex) {
+    return longitudes.intAt(vertex) == oldLongitudes.intAt(vertex)
+        && latitudes.intAt(vertex) == oldLatitudes.intAt(vertex);
+  }
+
+  private static double metres(Column east, Column north, int tail, int head) {
+    return Earth.metres(east.intAt(tail), north.intAt(tail), east.intAt(head), north.intAt(head));
   }
 
   private boolean isKept(int vertex) {
@@ -147,8 +199,14 @@ final class VertexMatching {
     return endsByCell.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
   }
 
+  /** For an id of the served map, whose cell a loss of data may have taken. */
   boolean keepsVertex(long id) {
-    return isKept(graph.vertexOf(id));
+    int vertex = graph.vertexOf(id);
+    return vertex >= 0 && oldCounts.intAt(vertex) != ELSEWHERE;
+  }
+
+  boolean resizesAnyEdge() {
+    return endsByCell.values().stream().anyMatch(ends -> !ends.resized().isEmpty());
   }
 
   /** What an old cell needs to pass its traffic on to the next map. */
@@ -170,9 +228,10 @@ final class VertexMatching {
           }
         });
     return new Successors(
-        next.map(),
-        vertices.toArray(),
-        firsts.toArray(),
-        sameGraph ? new int[0] : counts.toArray());
+            next.map(),
+            vertices.toArray(),
+            firsts.toArray(),
+            sameGraph ? new int[0] : counts.toArray())
+        .withResized(ends.resized().toArray());
   }
 }

@@ -245,7 +245,6 @@ public final class TrafficRows {
   public TrafficBatch incident(long id, String name, long[] ends, long endMillis) {
     @Nullable Verdict[] verdicts =
         judge(ends.length / 2, i -> ends[2 * i], i -> ends[2 * i + 1], false);
-    Map<Long, List<Segment>> byCell = new TreeMap<>();
     List<String> warnings = new ArrayList<>();
     for (int i = 0; i < verdicts.length; i++) {
       long from = ends[2 * i];
@@ -262,19 +261,41 @@ public final class TrafficRows {
             "no edge from %d to %d was loaded, so the incident closes it only if traffic adds it"
                 .formatted(from, to));
       }
-      byCell
-          .computeIfAbsent(verdict.segment().cell(), _ -> new ArrayList<>())
-          .add(verdict.segment());
+    }
+    IncidentReport report = report(id, name, ends, endMillis, verdicts);
+    return TrafficBatch.ofTuples(1, wanted, _ -> report).warnedOf(warnings);
+  }
+
+  /**
+   * The blocks of an incident that may be older than the map: one for each pair of its vertices
+   * that the map has, since traffic may add an edge that is missing.
+   */
+  public IncidentReport blocksOfListed(long id, long[] ends) {
+    return report(
+        id,
+        "",
+        TrafficBatch.NO_ENDS,
+        0,
+        judge(ends.length / 2, i -> ends[2 * i], i -> ends[2 * i + 1], false));
+  }
+
+  private IncidentReport report(
+      long id, String name, long[] ends, long endMillis, @Nullable Verdict[] verdicts) {
+    Map<Long, List<Segment>> byCell = new TreeMap<>();
+    for (Verdict verdict : verdicts) {
+      if (verdict != null) {
+        byCell
+            .computeIfAbsent(verdict.segment().cell(), _ -> new ArrayList<>())
+            .add(verdict.segment());
+      }
     }
     long[] cells = byCell.keySet().stream().mapToLong(cell -> cell).toArray();
-    var report =
-        new IncidentReport(
-            nodes.catalog().map(),
-            new Incident(id, name, ends, endMillis, cells, 0),
-            byCell.entrySet().stream()
-                .map(it -> new Change(it.getKey(), blocks(id, it.getValue())))
-                .toList());
-    return TrafficBatch.ofTuples(1, wanted, _ -> report).warnedOf(warnings);
+    return new IncidentReport(
+        nodes.catalog().map(),
+        new Incident(id, name, ends, endMillis, cells, 0),
+        byCell.entrySet().stream()
+            .map(it -> new Change(it.getKey(), blocks(id, it.getValue())))
+            .toList());
   }
 
   private static Edit.Traffic blocks(long incident, List<Segment> segments) {

@@ -29,8 +29,8 @@ class MapNumbersTest {
       var numbers = MapNumbers.at(run, releases, firstRun);
       int first = numbers.firstCell(cells, List.of(served));
       return new Saved(
-          new Releases(0, numbers.map(), first + cells, Optional.empty(), List.of(), 0, run),
-          catalog(numbers.map(), first, cells));
+          new Releases(0, numbers.map(0), first + cells, Optional.empty(), List.of(), 0, run),
+          catalog(numbers.map(0), first, cells));
     }
 
     boolean sharesCellsWith(Saved other) {
@@ -75,6 +75,13 @@ class MapNumbersTest {
     Saved restored = first.release(3_000_000_000_900L, 3_000_000_000_000L, CELLS);
     assertThat(List.of(first.served.map(), restored.served.map())).containsExactly(1L, 2L);
     assertThat(restored.served.firstCell()).isEqualTo(2 * CELLS);
+  }
+
+  @Test
+  void aLostMoveToDoorsLeavesItsNumberUnusedToo() {
+    long least = Catalog.FIRST_MAP_BEHIND_NEW_DOORS;
+    assertThat(MapNumbers.at(SkippedVersions.after(5000, 0, 1), Releases.NONE, 0).map(least))
+        .isGreaterThan(MapNumbers.at(5000, Releases.NONE, 0).map(least));
   }
 
   @Test

@@ -1,0 +1,68 @@
+package meridian.index.release;
+
+import blackboard.client.Match;
+import blackboard.client.Space;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import meridian.graph.BadInputException;
+import meridian.index.MissingRowException;
+import meridian.index.RoadIndex;
+import meridian.index.load.Permit;
+import meridian.index.load.Upload;
+import meridian.rules.Incident;
+import meridian.rules.IncidentReport;
+import meridian.rules.NextBlocks;
+
+/** Gives each listed incident its {@link NextBlocks}. */
+final class IncidentCarrier {
+  private final Space space;
+  private final IncidentBlocks blocks;
+  private final Upload upload;
+  private final Set<Long> written = new HashSet<>();
+  private long caughtUpAt = -1;
+
+  IncidentCarrier(Space space, IncidentBlocks blocks, Permit permit) {
+    this.space = space;
+    this.blocks = blocks;
+    upload = new Upload(permit::write, 1);
+  }
+
+  /** Whether the served cells can pass on all blocks of the listed incidents without this help. */
+  boolean isNeedless(VertexMatching succession) {
+    return space
+        .scan(Match.of(Incident.class))
+        .map(Incident::ends)
+        .allMatch(ends -> LongStream.of(ends).allMatch(succession::keepsVertex) && areLoaded(ends));
+  }
+
+  private boolean areLoaded(long[] ends) {
+    try {
+      return Release.read(
+          CompletableFuture.completedFuture(blocks.mirror().latest()),
+          view -> RoadIndex.of(view).rows(_ -> true).incident(0, "", ends, 0).warnings().isEmpty());
+    } catch (BadInputException | MissingRowException _) {
+      return false;
+    }
+  }
+
+  /**
+   * Feeds need not rest, since the rules put the switch off for a later incident that needs this.
+   *
+   * @param originChanges a count that was read before this call; such an incident raises it
+   */
+  void catchUp(long originChanges) {
+    if (originChanges == caughtUpAt) {
+      return;
+    }
+    caughtUpAt = originChanges;
+    upload.all(
+        space
+            .scan(Match.of(Incident.class))
+            .filter(it -> written.add(NextBlocks.numberOf(it.id(), it.ends())))
+            .map(it ->
+                new IncidentReport.Restated(blocks.of(it.id(), it.ends()), it.ends(), new long[0]))
+            .map(NextBlocks::new));
+  }
+}

@@ -1,0 +1,227 @@
+package meridian.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import blackboard.client.Match;
+import blackboard.client.Space;
+import blackboard.node.Embedded;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import meridian.graph.EdgeList;
+import meridian.graph.Graph;
+import meridian.graph.TrafficRow;
+import meridian.index.RoadIndex;
+import meridian.index.release.Leftovers.Left;
+import meridian.index.release.Leftovers.Reason;
+import meridian.index.release.Release;
+import meridian.rules.Catalog;
+import meridian.rules.Change;
+import meridian.rules.Clique;
+import meridian.rules.Define;
+import meridian.rules.Delivery;
+import meridian.rules.Edit;
+import meridian.rules.Names;
+import meridian.rules.Standing;
+import meridian.rules.Steer;
+import meridian.rules.Switch;
+import meridian.rules.Unreported;
+import meridian.rules.Weights;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a release could not carry over is reported whole, whatever is retried or retired first. */
+@Timeout(300)
+class FailuresAtASwitchTest {
+  private static final int LENGTH = 600;
+  private static final String SERVED = "the new map is served";
+
+  /** Stands for the death of a loader, which cleans nothing up. */
+  private static final class Killed extends Error {}
+
+  private final FeedRig rig = new FeedRig(Embedded.start());
+  private final HeardLeftovers heard = new HeardLeftovers();
+  private int partitions;
+  private Space space;
+
+  @AfterEach
+  void stop() {
+    rig.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, switching, false, false",
+    "3, carrying traffic, true, true",
+    "16, switching, true, false",
+    "16, carrying traffic, false, true"
+  })
+  void aRetryAfterTheSwitchLosesNoRow(int count, String step, boolean retired, boolean singly)
+      throws Exception {
+    serve(count);
+    long cell = firstCell();
+    Match<Clique> cliques = Match.of(Clique.class).at(Names.key(cell));
+    List<Clique> taken = space.readAll(cliques);
+    Runnable fail =
+        () -> {
+          taken.forEach(row -> space.remove(cliques, row.of()));
+          rig.ok("POST /v1/traffic", "1,2,5");
+          assertThat(space.freshVersion().parked()).isPositive();
+          rig.ok("POST /v1/traffic", "2,1,closed");
+        };
+    List<Record> mended = new ArrayList<>(taken);
+    // A large map's cell would keep this row for minutes after the switch.
+    Runnable keepWeights = retired ? () -> {} : () -> mended.add(weights(cell));
+    assertThatThrownBy(
+            () -> release(LENGTH, Map.of(step, fail, "ordering", keepWeights, SERVED, this::die)))
+        .isInstanceOf(Killed.class);
+    retire(cell);
+    space.write(mended);
+
+    for (int i = 0; i < 3 && space.freshVersion().parked() > 0; i++) {
+      if (singly) {
+        space.retry(space.parked(1).tasks().getFirst().id());
+      } else {
+        space.retryAll();
+      }
+    }
+
+    assertThat(rig.send("GET /v1/route?from=2&to=1", "").statusCode()).isEqualTo(503);
+    assertThat(space.parked(10).tasks()).anyMatch(it -> it.error().contains("load --replace"));
+    release(LENGTH, Map.of());
+    assertThat(heard.traffic)
+        .containsExactly(
+            new Left(new TrafficRow(1, 2, 5), Reason.TASK_FAILED, 0),
+            new Left(new TrafficRow(2, 1, TrafficRow.CLOSED), Reason.TASK_FAILED, 0));
+    rig.ok("GET /v1/route?from=2&to=1", "");
+  }
+
+  /** This asserts an open bug. Once it is fixed, the road is closed or lookups are refused. */
+  @Test
+  void aRetryAtADoorAfterTheSwitchStillLosesRows() throws Exception {
+    serve(16);
+    long cell = firstCell();
+    assertThatThrownBy(() -> release(LENGTH, Map.of("ordering", this::die)))
+        .isInstanceOf(Killed.class);
+    var malformed = new Change(Names.NO_CELL, new Edit.Lift(0, 0));
+    space.write(new Delivery(Delivery.doorOf(cell), List.of(malformed)));
+    rig.ok("POST /v1/traffic", "1,2,closed");
+    orderSwitch();
+
+    space.discard(space.parked(1).tasks().getFirst().id());
+    space.retryAll();
+
+    assertThat(rig.ok("GET /v1/route?from=1&to=2", "").path("time").asInt()).isEqualTo(10);
+  }
+
+  @Test
+  void aFailedChangeOfAnOriginIsReported() throws Exception {
+    serve(3);
+    rig.ok("POST /v1/origins", "depot,1,");
+    Standing depot = space.readAll(Match.of(Standing.class)).getFirst();
+    // A task may emit only a million tuples, and each of these is in a cell of its own.
+    long[] members =
+        LongStream.rangeClosed(0, 1_000_000).map(cell -> Names.vertex(cell, 0)).toArray();
+    space.write(new Define(new Standing(depot.source(), "depot", new long[] {2}, members, -1), 0));
+    assertThat(space.freshVersion().parked()).isOne();
+
+    release(LENGTH, Map.of());
+
+    assertThat(heard.origins).containsExactly("depot is not [2]");
+  }
+
+  @Test
+  void aLoadThatFailsAfterItsOrderDoesNotPassForUndone() throws Exception {
+    serve(16);
+    Runnable fail =
+        () -> {
+          orderSwitch();
+          throw new IllegalStateException("no room");
+        };
+    assertThatThrownBy(() -> release(LENGTH, Map.of("ordering", fail)))
+        .hasMessageContainingAll("had been ordered", "no room");
+  }
+
+  @Test
+  void leftoversSayWhenTheyWouldHaveEnded() throws Exception {
+    serve(3);
+    long start = System.currentTimeMillis();
+    rig.ok("POST /v1/speeds?ttl=3600", "501,502,36 502,503,0 505,506,0");
+    rig.ok("PUT /v1/incidents/a", "{\"edges\":[[503,504],[504,505],[505,506]],\"ttl\":7200}");
+    rig.ok("POST /v1/traffic", "504,505,closed");
+    long cell = firstCell();
+
+    release(500, Map.of(SERVED, () -> retire(cell)));
+
+    assertThat(heard.traffic)
+        .extracting(
+            it -> it.row().from(),
+            it -> it.endMillis() == 0 ? null : Duration.ofMillis(it.endMillis() - start).toHours())
+        .containsExactlyInAnyOrder(
+            tuple(501L, 1L), tuple(502L, 1L), tuple(503L, 2L), tuple(504L, null), tuple(505L, 2L));
+  }
+
+  private void serve(int count) throws Exception {
+    partitions = count;
+    release(LENGTH, Map.of());
+    space = rig.space();
+    rig.serve(_ -> {});
+  }
+
+  /** As a loader does once the notice has run out. */
+  private void orderSwitch() {
+    Catalog next =
+        space.readAll(Match.of(Catalog.class)).stream()
+            .filter(it -> it.map() > 0)
+            .findAny()
+            .orElseThrow();
+    space.write(new Switch(next, 0, true));
+    while (space.count(Match.of(Unreported.class)) == 0) {
+      space.write(Steer.NOTHING);
+    }
+  }
+
+  private void die() {
+    throw new Killed();
+  }
+
+  private long firstCell() {
+    try (var mirror = space.mirror(1 << 20, RoadIndex.TABLES)) {
+      return Release.read(mirror, view -> RoadIndex.of(view).segment(1, 2).cell());
+    }
+  }
+
+  private Weights weights(long cell) {
+    return space.read(Match.of(Weights.class).at(Names.key(cell))).orElseThrow();
+  }
+
+  private void retire(long cell) {
+    while (!weights(cell).retired()) {
+      rig.node.advance(Duration.ofMillis(200));
+    }
+  }
+
+  /** Of a straight road, with an action at some steps. */
+  private void release(int length, Map<String, Runnable> actions) {
+    var edges = new EdgeList(2 * length);
+    IntStream.range(1, length).forEach(v -> edges.addBothWays(v - 1, v, 10));
+    int[] east = IntStream.range(0, length).map(v -> 1000 * v).toArray();
+    Graph road =
+        edges.toGraph(length).withCoordinates(new Graph.Coordinates(east, new int[length]));
+    rig.loader(
+            partitions,
+            now ->
+                actions.keySet().stream()
+                    .filter(now::startsWith)
+                    .forEach(step -> actions.get(step).run()))
+        .load(road, List.of(), true, heard);
+  }
+}
