@@ -22,7 +22,14 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -71,6 +78,12 @@ public class Topics {
           var topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
           admin.incrementalAlterConfigs(Map.of(topic, changes.toList())).all().get();
         }
+        case "make-read-only" -> {
+          var topic = new ResourcePattern(ResourceType.TOPIC, name, PatternType.LITERAL);
+          var read =
+              new AccessControlEntry("User:test", "*", AclOperation.READ, AclPermissionType.ALLOW);
+          admin.createAcls(List.of(new AclBinding(topic, read))).all().get();
+        }
         case "setting" -> {
           var topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
           var found = admin.describeConfigs(List.of(topic)).all().get().get(topic);
@@ -114,7 +127,7 @@ public class Topics {
   /** Sends standard input, through any outage. */
   private static void produce(Map<String, Object> settings, String topic) {
     settings.putAll(Map.of("delivery.timeout.ms", 86_400_000, "max.block.ms", 86_400_000));
-    settings.put("batch.size", 131_072);
+    settings.putAll(Map.of("batch.size", 131_072, "max.request.size", 8 << 20));
     try (var out = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
       new BufferedReader(new InputStreamReader(System.in, UTF_8))
           .lines()

@@ -1,10 +1,12 @@
 """What may change around a connector: its program, its space, its group and its own topics."""
 
+import base64
 import json
+import random
 import signal
 
 from orders import Orders
-from rig import CLIENT_SETTINGS, Process, Rig, free_ports, require, run, until
+from rig import CLIENT_SETTINGS, OAUTH_LOGIN, Process, Rig, free_ports, require, run, until
 
 
 def deploy(rig: Rig) -> None:
@@ -44,6 +46,45 @@ def deleted_rejects(rig: Rig) -> None:
         rig.admin("delete", "rejects.readers")
     orders.admin("delete")
     reader.require_refusal("was deleted")
+
+
+def large_reject(rig: Rig) -> None:
+    orders = Orders(rig, "large")
+    orders.admin("configure", 0, "max.message.bytes=5000000")
+    junk = base64.b64encode(random.randbytes(1_500_000)).decode()
+    rig.produce(orders.name, [f"0\t{junk}"])
+    reader = orders.connector()
+    orders.admin("watch-group", 1)
+    require(next(iter(rig.dump("large.rejected", 1)))[:2] == ["0", junk], "the copy is not whole")
+    rig.admin("configure", "large.rejected", 0, "max.message.bytes=100000")
+    rig.produce(orders.name, [f"0\t{junk}"])
+    reader.require_refusal("max.message.bytes")
+
+
+def set_in_key(rig: Rig) -> None:
+    orders = Orders(rig, "trips")
+    orders.blackboard("write", "Trip", '[{"from":1,"to":2},{"from":2,"to":1}]')
+    writer = orders.connector("out", "Trip")
+    require(len({it[0] for it in rig.dump("trips", 2)}) == 1, "one key has two texts")
+    writer.stop(signal.SIGTERM)
+
+
+def forbidden_topic(rig: Rig) -> None:
+    orders = Orders(rig, "forbidden")
+    orders.admin("make-read-only")
+    orders.blackboard("write", "Order", '{"key":1,"number":1}')
+    orders.connector("out").require_refusal("Not authorized")
+    orders.blackboard("take", "Order")
+
+
+def oauth(rig: Rig) -> None:
+    orders = Orders(rig, "oauth")
+    orders.order(1)
+    reader = orders.connector(
+        settings=f"sasl.mechanism=OAUTHBEARER\nsasl.jaas.config={OAUTH_LOGIN}"
+    )
+    orders.await_count(reader, 1)
+    reader.stop(signal.SIGTERM)
 
 
 def restore(rig: Rig) -> None:

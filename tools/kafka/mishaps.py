@@ -27,6 +27,10 @@ SIDE_BY_SIDE: list[Case] = [
     connector_mishaps.rivals,
     connector_mishaps.new_protocol,
     connector_mishaps.no_connection,
+    connector_mishaps.large_reject,
+    connector_mishaps.set_in_key,
+    connector_mishaps.forbidden_topic,
+    connector_mishaps.oauth,
 ]
 # These stop the broker.
 ALONE: list[Case] = [log_mishaps.lost_end]

@@ -14,11 +14,15 @@ public class Orders implements Program {
   record Order(long key, long number%(more)s) {}
   record Load(long kilos%(more)s) {}
   record Van(long key, Load load) {}
+  record Pair(java.util.Set<Long> ends) {}
+  record Trip(long from, long to) {}
 
   public void define(Rules rules) {
     var keys = rules.hashed(Long.class);
     rules.bag(Order.class, keys, Order::key);
     rules.table(Van.class, keys, Van::key);
+    var pairs = rules.hashed(Pair.class);
+    rules.bag(Trip.class, pairs, it -> new Pair(java.util.Set.of(it.from(), it.to())));
   }
 }
 """

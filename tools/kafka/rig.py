@@ -16,6 +16,10 @@ PATIENCE_SECONDS = 180
 
 # The product's clients use this listener, so that every run shows --kafka-config at work.
 LOGIN = 'org.apache.kafka.common.security.plain.PlainLoginModule required username="test"'
+OAUTH_LOGIN = (
+    "org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule required"
+    ' unsecuredLoginStringClaim_sub="test";'
+)
 CLIENT_SETTINGS = f"""
 security.protocol=SASL_PLAINTEXT
 sasl.mechanism=PLAIN
@@ -148,8 +152,12 @@ class Rig:
             controller.listener.names=CONTROLLER
             listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,\\
               SASL_PLAINTEXT:SASL_PLAINTEXT
-            sasl.enabled.mechanisms=PLAIN
+            sasl.enabled.mechanisms=PLAIN,OAUTHBEARER
+            listener.name.sasl_plaintext.oauthbearer.sasl.jaas.config={OAUTH_LOGIN}
             listener.name.sasl_plaintext.plain.sasl.jaas.config={LOGIN} user_test="test";
+            authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+            allow.everyone.if.no.acl.found=true
+            super.users=User:ANONYMOUS
             log.dirs={self.folder}/broker
             auto.create.topics.enable=false
             offsets.topic.replication.factor=1

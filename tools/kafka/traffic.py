@@ -3,6 +3,7 @@
 import json
 import signal
 import threading
+import time
 import urllib.error
 import urllib.request
 from collections.abc import Callable
@@ -25,6 +26,7 @@ class Relay(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Forwarding)
         self.service = service
         self.before_next: list[Callable[[], None]] = []
+        self.seconds_per_byte = 0.0
         self.after_next: list[Callable[[], None]] = []
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -38,6 +40,7 @@ class Forwarding(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
         body = self.rfile.read(int(self.headers["Content-Length"]))
         require(len(body) == int(self.headers["Content-Length"]), "the reader was killed")
+        time.sleep(len(body) * self.server.seconds_per_byte)
         while self.server.before_next:
             self.server.before_next.pop()()
         self.forward(body, {"Idempotency-Key": self.headers["Idempotency-Key"]})

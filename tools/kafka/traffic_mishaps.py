@@ -73,3 +73,10 @@ def traffic(rig: Rig, takeover_seconds: int = 0) -> None:
     follower = reader("--group", "anew")
     await_weights({1: 6, 2: 8, 3: 9})
     follower.stop(signal.SIGTERM)
+
+    say("traffic: a backlog takes longer to send than a request may")
+    relay.seconds_per_byte = 0.011
+    rig.produce("rows", ["3\t3,4,10"] * 150)
+    follower = reader("--group", "anew")
+    await_weights({1: 6, 2: 8, 3: 10})
+    follower.stop(signal.SIGTERM)

@@ -5,6 +5,7 @@ import blackboard.topics.Brokers;
 import blackboard.topics.OwnedPartition;
 import blackboard.topics.TopicReader;
 import java.time.Duration;
+import java.util.Map;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigException;
@@ -25,6 +26,15 @@ final class BagToTopic {
   private static final int OPEN_TUPLES = 500_000;
 
   private static final int OPEN_BYTES = 32 << 20;
+
+  /** A batch cannot shrink, and under a quota it may need longer than Kafka's usual minute. */
+  private static final Map<String, String> PATIENT =
+      Map.of(
+          "transaction.timeout.ms", "600000",
+          "delivery.timeout.ms", "600000",
+          "max.block.ms", "600000");
+
+  private static final Duration LONG_ATTEMPT = Duration.ofSeconds(50);
 
   private final Connection connection;
   private final Brokers brokers;
@@ -60,22 +70,29 @@ final class BagToTopic {
           return true;
         });
     lane.claim(connection.identity());
+    boolean mayHaveTimedOut = false;
     while (true) {
+      long startNanos = System.nanoTime();
       try {
-        sendWithNewProducer(lane);
+        sendWithNewProducer(lane, mayHaveTimedOut ? PATIENT : Map.of());
         return;
       } catch (KafkaException e) {
         if (Brokers.causes(e).anyMatch(BagToTopic::needsOperator)) throw e;
+        mayHaveTimedOut = System.nanoTime() - startNanos > LONG_ATTEMPT.toNanos();
         lane.retryAfter(Brokers.explain(e));
       }
     }
   }
 
-  private void sendWithNewProducer(OwnedPartition lane) {
-    var producer = brokers.transactionalProducer(connection.group() + "." + lane.id.partition());
+  private void sendWithNewProducer(OwnedPartition lane, Map<String, String> timeouts) {
+    var producer =
+        brokers.producer(
+            timeouts, Map.of("transactional.id", connection.group() + "." + lane.id.partition()));
     try {
-      // Nothing is leased while the topic is missing.
+      // Nothing is leased while the topic is missing or forbidden, since only this group could free
+      // it.
       var _ = producer.partitionsFor(connection.topic());
+      brokers.requireWritable(connection.topic());
       producer.initTransactions();
       new LaneSender(connection, lane, producer, progress, drainer, mayResend).run();
     } finally {

@@ -23,7 +23,7 @@ final class BookmarkTopic implements AutoCloseable {
   BookmarkTopic(Brokers brokers, String source, String group) {
     topic = new StateTopic(brokers, source + ".readers", 1, source);
     keyEnd = " for " + group;
-    producer = brokers.promptProducer();
+    producer = brokers.producer(Map.of(), Map.of("linger.ms", "0"));
   }
 
   /** Gives each partition's bookmark. Workers that ask together share a reading. */

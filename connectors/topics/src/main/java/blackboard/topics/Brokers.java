@@ -11,12 +11,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -26,9 +28,11 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -121,18 +125,12 @@ public final class Brokers implements AutoCloseable {
     return new KafkaConsumer<>(all, new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
-  public KafkaProducer<byte[], byte[]> transactionalProducer(String id) {
-    return producer("transactional.id", id);
-  }
-
-  /** A producer for callers that wait for each record. */
-  KafkaProducer<byte[], byte[]> promptProducer() {
-    return producer("linger.ms", "0");
-  }
-
-  private KafkaProducer<byte[], byte[]> producer(String setting, String value) {
-    Map<String, Object> all = settings(USUAL_FOR_PRODUCERS, FIXED_FOR_PRODUCERS);
-    all.put(setting, value);
+  /** A producer with some settings that the user may change, and some that are fixed. */
+  public KafkaProducer<byte[], byte[]> producer(
+      Map<String, String> usual, Map<String, String> fixed) {
+    Map<String, Object> all = settings(usual, FIXED_FOR_PRODUCERS);
+    USUAL_FOR_PRODUCERS.forEach(all::putIfAbsent);
+    all.putAll(fixed);
     return new KafkaProducer<>(all, new ByteArraySerializer(), new ByteArraySerializer());
   }
 
@@ -149,13 +147,26 @@ public final class Brokers implements AutoCloseable {
   }
 
   private TopicDescription description(String topic) {
+    return description(topic, new DescribeTopicsOptions());
+  }
+
+  private TopicDescription description(String topic, DescribeTopicsOptions options) {
     return Objects.requireNonNull(
-        await(admin().describeTopics(List.of(topic)).allTopicNames()).get(topic));
+        await(admin().describeTopics(List.of(topic), options).allTopicNames()).get(topic));
   }
 
   public Shape describe(String topic) {
     TopicDescription found = description(topic);
     return new Shape(found.topicId(), found.partitions().size());
+  }
+
+  /** Throws if the brokers list this user's rights to a topic, and writing is not among them. */
+  public void requireWritable(String topic) {
+    var options = new DescribeTopicsOptions().includeAuthorizedOperations(true);
+    Set<AclOperation> rights = description(topic, options).authorizedOperations();
+    if (rights != null && !rights.isEmpty() && !rights.contains(AclOperation.WRITE)) {
+      throw new TopicAuthorizationException(Set.of(topic));
+    }
   }
 
   /** A topic's count of replicas, if it exists and has several. */
@@ -188,14 +199,18 @@ public final class Brokers implements AutoCloseable {
         .collect(Collectors.toMap(Map.Entry::getKey, it -> it.getValue().offset()));
   }
 
-  /** Empty if this user may not know, or the topic is too new for the broker that was asked. */
   Optional<Boolean> isCompacted(String topic) {
+    return setting(topic, "cleanup.policy").map(it -> it.contains("compact"));
+  }
+
+  /** Empty if this user may not know, or the topic is too new for the broker that was asked. */
+  Optional<String> setting(String topic, String name) {
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
     try {
       return Optional.ofNullable(
               await(admin().describeConfigs(List.of(resource)).all()).get(resource))
-          .map(it -> it.get("cleanup.policy"))
-          .map(it -> it.value().contains("compact"));
+          .map(it -> it.get(name))
+          .map(it -> it.value());
     } catch (AuthorizationException | UnknownTopicOrPartitionException _) {
       return Optional.empty();
     }

@@ -120,6 +120,11 @@ public final class Cursor {
     if (end > done) repeatEnd = end;
   }
 
+  /** Whether an earlier owner may have saved the present batch. */
+  public boolean isRepeating() {
+    return done < repeatEnd;
+  }
+
   /** Waits for the first records that are not {@link #done}, and gives about a megabyte at most. */
   public RecordBatch next() {
     RecordBatch batch = inTurn();

@@ -11,6 +11,7 @@ import blackboard.topics.Source;
 import blackboard.topics.TopicOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
@@ -69,24 +70,40 @@ final class TopicTraffic {
     var cursor =
         Cursor.open(source, partition, destination(partition), Cursor.Compaction.MENTION, _ -> 0);
     cursor.repeatUpTo(outwaitPredecessor(partition));
+    var clock =
+        new CheckedClock(
+            System::currentTimeMillis,
+            () -> System.nanoTime() / 1_000_000,
+            () -> status(partition).path("clock_ms").longValueOpt(),
+            partition::retryAfter);
     int mostRecords = Integer.MAX_VALUE;
     while (true) {
-      var request =
-          new TopicRequest(cursor.next().first(mostRecords), speeds, byWay, partition::say);
+      var offered = cursor.next().first(mostRecords);
+      // The rows' own times are judged by this clock.
+      var _ = clock.awaitRightMillis();
+      var request = new TopicRequest(offered, speeds, byWay, partition::say);
+      int half = request.batch.records().size() / 2;
       try {
         if (!request.isEmpty()) {
-          request.note(send(partition, request, cursor.nameOf(request.batch)));
+          Optional<JsonNode> reply = send(partition, cursor, clock, request);
+          if (reply.isEmpty()) {
+            mostRecords = half;
+            continue;
+          }
+          request.note(reply.get());
           // A service follows its space's name through a restore, and so hides that from its
           // callers.
           partition.requirePurpose(destination(partition));
         }
       } catch (ServiceClient.TooLargeException e) {
         // Only the service knows how many segments some ways have.
-        mostRecords = request.batch.records().size() / 2;
-        if (mostRecords > 0) continue;
+        if (half > 0) {
+          mostRecords = half;
+          continue;
+        }
         request.reject(0, e.reason());
       }
-      mostRecords = Integer.MAX_VALUE;
+      mostRecords = Math.clamp(mostRecords + 1L + mostRecords / 8, 1, Integer.MAX_VALUE);
       rejected.add(partition, request.rejections());
       cursor.done(request.batch);
     }
@@ -97,19 +114,22 @@ final class TopicTraffic {
    * saved rows may be gone: with a drop, a restore or an accepted loss.
    */
   private String destination(OwnedPartition partition) {
+    JsonNode status = status(partition);
+    if (!status.has("space_id")) {
+      throw new BadInputException("upgrade the service at " + client.url() + " to follow a topic");
+    }
+    int losses = status.path("accepted_losses").asInt();
+    return "the traffic of space %d in cluster %s%s"
+        .formatted(
+            status.path("space_id").asInt(),
+            status.path("cluster").asString(),
+            losses == 0 ? "" : ", after accepted loss " + losses);
+  }
+
+  private JsonNode status(OwnedPartition partition) {
     while (true) {
       try {
-        JsonNode status = client.get("/v1/status");
-        if (!status.has("space_id")) {
-          throw new BadInputException(
-              "upgrade the service at " + client.url() + " to follow a topic");
-        }
-        int losses = status.path("accepted_losses").asInt();
-        return "the traffic of space %d in cluster %s%s"
-            .formatted(
-                status.path("space_id").asInt(),
-                status.path("cluster").asString(),
-                losses == 0 ? "" : ", after accepted loss " + losses);
+        return client.get("/v1/status");
       } catch (ServiceClient.UnavailableException e) {
         partition.retryAfter(e.reason());
       }
@@ -130,7 +150,11 @@ final class TopicTraffic {
     return Long.parseLong(note.group(1));
   }
 
-  private JsonNode send(OwnedPartition partition, TopicRequest request, String name) {
+  /** Empty if the request takes too long to arrive, and has surely not applied, so may be split. */
+  private Optional<JsonNode> send(
+      OwnedPartition partition, Cursor cursor, CheckedClock clock, TopicRequest request) {
+    boolean maySplit = !cursor.isRepeating() && request.batch.records().size() > 1;
+    String name = cursor.nameOf(request.batch);
     String body = request.body();
     // Compaction or other flags can make a repeat differ, and a used key would then be refused.
     String key = UUID.nameUUIDFromBytes((name + target + body).getBytes(UTF_8)).toString();
@@ -138,9 +162,9 @@ final class TopicTraffic {
       String trouble;
       connections.acquireUninterruptibly();
       try {
-        long now = System.currentTimeMillis();
+        long now = clock.awaitRightMillis();
         partition.announce("sending up to %d at %d".formatted(request.batch.end(), now));
-        return client.postOnce(target + now, key, body);
+        return Optional.of(client.postOnce(target + now, key, body));
       } catch (ServiceClient.TooLargeException e) {
         if (e.fitsInParts()) throw e;
         trouble = e.reason();
@@ -149,6 +173,8 @@ final class TopicTraffic {
       } finally {
         connections.release();
       }
+      maySplit &= SentAt.cameTooLate(trouble);
+      if (maySplit) return Optional.empty();
       partition.retryAfter(trouble);
     }
   }

@@ -21,7 +21,7 @@ public final class SentAt {
   /** What it has sent can apply for so much longer. */
   private static final Duration CALL_TIME = Duration.ofSeconds(10);
 
-  private static final long MOST_AHEAD_MILLIS = 5000;
+  public static final long MOST_AHEAD_MILLIS = 5000;
 
   /**
    * A service accepts a request that is dated this much later than another only when that one can
@@ -30,6 +30,11 @@ public final class SentAt {
   public static final long APART_MILLIS = SENDING_MILLIS + CALL_TIME.toMillis() + MOST_AHEAD_MILLIS;
 
   private SentAt() {}
+
+  /** Whether a service's message says that a request was refused whole, for being too old. */
+  public static boolean cameTooLate(String message) {
+    return message.matches(PARAMETER + " is \\d+ s behind .*");
+  }
 
   /** The same saver, held to the request's date if it has one. */
   static Writer.Saver bound(Call call, Writer.Saver saver) {

@@ -198,8 +198,11 @@ public final class TupleJson {
   public byte[] keyOf(TupleType type, Record tuple) {
     Object key = programCode(type.name(), () -> type.rawKeyOf(tuple));
     Scalar scalar = Scalar.of(type.keyClass());
-    if (!(key instanceof Long) && (scalar == null || !scalar.isText()))
-      return write(new Answer(key));
+    if (!(key instanceof Long) && (scalar == null || !scalar.isText())) {
+      // Equal keys must have one text, in whatever order a function has filled their sets and maps.
+      Codec<Object> codec = Codec.ofType(type.keyClass());
+      return write(new Answer(programCode(type.name(), () -> codec.decode(codec.encode(key)))));
+    }
     return (key instanceof Enum<?> constant ? constant.name() : key.toString()).getBytes(UTF_8);
   }
 
