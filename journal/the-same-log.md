@@ -17,6 +17,8 @@ The group's commits stay as they were, since only they fence an old owner. `Resu
 
 The topic is synced at each record. Otherwise the power cut that shortens a log would take its bookmark back too.
 
+My first version took a new topic's id from Kafka's reply, which withholds it from a user who may not read the topic's settings. With just the documented rights, each first start failed. `--mishaps least_rights` now runs with those.
+
 ## How to know the log
 
 A bookmark has a witness: the offset, leader's epoch and hash of the last thing that was read. It is stored before the batch is saved, since the space's marks may then be that far.

@@ -78,11 +78,13 @@ public class Topics {
           var topic = new ConfigResource(ConfigResource.Type.TOPIC, name);
           admin.incrementalAlterConfigs(Map.of(topic, changes.toList())).all().get();
         }
-        case "make-read-only" -> {
+        case "allow-only" -> {
           var topic = new ResourcePattern(ResourceType.TOPIC, name, PatternType.LITERAL);
-          var read =
-              new AccessControlEntry("User:test", "*", AclOperation.READ, AclPermissionType.ALLOW);
-          admin.createAcls(List.of(new AclBinding(topic, read))).all().get();
+          var rights =
+              words.stream()
+                  .map(AclOperation::fromString)
+                  .map(it -> new AccessControlEntry("User:test", "*", it, AclPermissionType.ALLOW));
+          admin.createAcls(rights.map(it -> new AclBinding(topic, it)).toList()).all().get();
         }
         case "setting" -> {
           var topic = new ConfigResource(ConfigResource.Type.TOPIC, name);

@@ -71,10 +71,32 @@ def set_in_key(rig: Rig) -> None:
 
 def forbidden_topic(rig: Rig) -> None:
     orders = Orders(rig, "forbidden")
-    orders.admin("make-read-only")
+    orders.admin("allow-only", 0, "read")
     orders.blackboard("write", "Order", '{"key":1,"number":1}')
     orders.connector("out").require_refusal("Not authorized")
     orders.blackboard("take", "Order")
+
+
+def least_rights(rig: Rig) -> None:
+    """The rights to topics that docs/kafka.md lists suffice, at the first start."""
+    orders = Orders(rig, "least", 2)
+    rig.admin("create", "least-out", 1)
+    for topic, rights in {
+        "least": "read",
+        "least.readers": "create read write",
+        "least.rejected": "create write",
+        "least-out": "write",
+        "least-out.progress": "create read write",
+    }.items():
+        rig.admin("allow-only", topic, 0, *rights.split())
+    reader = orders.connector()
+    rig.produce("least", ["1\tbad", "abort\tbad", '1\t{"key":1,"number":1}'], "transact")
+    orders.order(10)
+    orders.await_count(reader, 11)
+    writer = orders.connector("out", "Order", "--topic", "least-out", "--group", "least-out")
+    until("all are sent", lambda: writer.require_alive() or orders.count() == 0)
+    for process in reader, writer:
+        process.stop(signal.SIGTERM)
 
 
 def oauth(rig: Rig) -> None:

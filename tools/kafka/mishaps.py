@@ -30,6 +30,7 @@ SIDE_BY_SIDE: list[Case] = [
     connector_mishaps.large_reject,
     connector_mishaps.set_in_key,
     connector_mishaps.forbidden_topic,
+    connector_mishaps.least_rights,
     connector_mishaps.oauth,
 ]
 # These stop the broker.

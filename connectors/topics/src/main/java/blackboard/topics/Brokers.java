@@ -230,8 +230,8 @@ public final class Brokers implements AutoCloseable {
       try {
         Optional<Shape> found = find(topic.name());
         if (found.isPresent()) return found.get();
-        Uuid id = await(admin().createTopics(List.of(topic)).topicId(topic.name()));
-        return new Shape(id, topic.numPartitions());
+        // The reply gives the id only to a user who may read the settings too.
+        await(admin().createTopics(List.of(topic)).all());
       } catch (AuthorizationException e) {
         throw new KafkaException(
             "this needs the topic %s; docs/kafka.md lists the rights".formatted(topic.name()), e);
