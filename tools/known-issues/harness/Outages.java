@@ -1,0 +1,222 @@
+import blackboard.client.*;
+import java.io.*;
+import java.nio.file.*;
+import java.util.*;
+import java.util.concurrent.*;
+import java.util.stream.*;
+
+/** Cases in which a client dies or a partition stops. The property "case" chooses one. */
+public class Outages extends Lab {
+  record Job(long lane, long id) {}
+
+  record Account(long id, int euros) {}
+
+  record Convert(long id) {}
+
+  record Sample(long sensor, long minute, long[] bins) {}
+
+  static final int LANES = 16;
+
+  static String deploy(String records, String body) throws Exception {
+    Files.writeString(
+        Path.of("P.java"),
+        "import blackboard.api.*; public class P implements Program { %s public void define(Rules r) { var ids = r.hashed(Long.class); %s } }"
+            .formatted(records, body));
+    String said =
+        cli(
+            "deploy",
+            "--space",
+            "s",
+            "--partitions",
+            "" + (body.contains("ranged") ? LANES : 1),
+            "P.java");
+    say(said.strip());
+    return said;
+  }
+
+  static Space jobs(int nodes) throws Exception {
+    Blackboard cluster = cluster(nodes);
+    deploy("record Job(long lane, long id) {}", "r.bag(Job.class, r.ranged(16), Job::lane);");
+    healthy();
+    return cluster.space("s");
+  }
+
+  /**
+   * The lanes whose partitions still take a write. Some must, and unless this is the control, some
+   * must not.
+   */
+  static List<Long> liveLanes(Space space) {
+    var tries =
+        LongStream.range(0, LANES)
+            .mapToObj(
+                lane ->
+                    space
+                        .within(seconds(6))
+                        .async()
+                        .write(new Job(lane, -1))
+                        .handle((_, e) -> e == null ? lane : -1))
+            .toList();
+    var live = tries.stream().map(CompletableFuture::join).filter(it -> it >= 0).toList();
+    say("live partitions: " + live);
+    if (live.isEmpty() || (!CONTROL && live.size() == LANES))
+      throw new IllegalStateException("no partial outage");
+    return live;
+  }
+
+  public static class Taker {
+    public static void main(String[] args) throws Exception {
+      Space space = Blackboard.connect(args[0]).space("s");
+      for (int i = 0; i < 30; i++) space.take(Match.of(Job.class).where(Job::lane, 0L));
+      say("ready");
+      System.in.read();
+      var taken = space.async().take(Match.of(Job.class).where(Job::lane, 0L));
+      say("sent");
+      say("got " + taken.join());
+    }
+  }
+
+  static boolean deadTaker() throws Exception {
+    Space space = jobs(1);
+    for (int round = 0; round < 3; round++) {
+      Process taker = spawn(jvm("128m", Taker.class, everyone));
+      BufferedReader lines = taker.inputReader();
+      if (!"ready".equals(lines.readLine())) throw new IllegalStateException("no taker");
+      space.write(new Job(0, round));
+      signal("STOP", nodes.get(0));
+      if (!CONTROL) {
+        taker.getOutputStream().close();
+        lines.readLine();
+      }
+      Thread.sleep(60);
+      signal("STOP", taker);
+      signal("CONT", nodes.get(0));
+      Thread.sleep(500);
+      taker.toHandle().destroyForcibly();
+      if (lines.readLine() != null) throw new IllegalStateException("the take returned");
+      if (space.take(Match.of(Job.class), seconds(15)).isEmpty()) {
+        say("the take never returned, and the job is gone");
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static boolean keyUsedTwice() throws Exception {
+    Space space = jobs(5);
+    LongStream.range(0, 320)
+        .mapToObj(i -> space.once("key" + i).async().write(new Job(i % LANES, i)))
+        .toList()
+        .forEach(CompletableFuture::join);
+    if (!CONTROL) {
+      kill(3);
+      kill(4);
+    }
+    long lane = liveLanes(space).getFirst();
+    long accepted =
+        LongStream.range(0, 320)
+            .mapToObj(
+                i ->
+                    space
+                        .once("key" + i)
+                        .within(seconds(15))
+                        .async()
+                        .write(new Job(lane, 1000 + i))
+                        .handle((_, e) -> e == null))
+            .toList()
+            .stream()
+            .filter(CompletableFuture::join)
+            .count();
+    say(accepted + " of 320 different writes under a used key were accepted");
+    return accepted > 0;
+  }
+
+  static boolean takeAtLostPartition() throws Exception {
+    Space space = jobs(5);
+    space.write(LongStream.range(0, 160_000).mapToObj(i -> new Job(i % LANES, i)).toList());
+    var failures = new ConcurrentLinkedQueue<String>();
+    long end = System.nanoTime() + 4_000_000_000L;
+    var takers =
+        IntStream.range(0, 48)
+            .mapToObj(
+                _ ->
+                    Thread.ofPlatform()
+                        .start(
+                            () -> {
+                              for (int i = 0; i < 1000 && System.nanoTime() < end; i++) {
+                                long began = System.nanoTime();
+                                try {
+                                  space
+                                      .within(seconds(5))
+                                      .take(Match.of(Job.class), seconds(15))
+                                      .orElseThrow();
+                                } catch (BlackboardException | NoSuchElementException e) {
+                                  failures.add(
+                                      "after "
+                                          + (System.nanoTime() - began) / 1_000_000
+                                          + " ms: "
+                                          + e);
+                                }
+                              }
+                            }))
+            .toList();
+    Thread.sleep(1500);
+    if (!CONTROL) {
+      nodes.get(3).destroyForcibly();
+      kill(4);
+    }
+    for (Thread taker : takers) taker.join();
+    space
+        .take(Match.of(Job.class).where(Job::lane, liveLanes(space).getFirst()))
+        .filter(it -> it.id() >= 0)
+        .orElseThrow();
+    say(
+        failures.size()
+            + " of 48 takers got nothing, while live partitions had jobs; "
+            + failures.peek());
+    return !failures.isEmpty();
+  }
+
+  static boolean newMerge() throws Exception {
+    heap = "256m";
+    Blackboard cluster = cluster(1);
+    String records =
+        "record Sample(long sensor, long minute, long[] bins) {} record Job(long lane, long id) {}";
+    String bags = "r.bag(Job.class, ids, Job::lane); r.bag(Sample.class, ids, Sample::sensor)";
+    deploy(records, bags + ";");
+    Space space = cluster.space("s");
+    space.write(new Job(0, 0));
+    // The trial keeps only a key's first rows. The later minutes have two samples, which merge into
+    // a histogram.
+    space.write(
+        LongStream.range(0, 30_000)
+            .mapToObj(i -> new Sample(1, i < 20_000 ? i : 10_000 + i / 2, new long[1]))
+            .toList());
+    deploy(
+        records,
+        bags
+            + ".merge(Sample::minute, (a, b) -> new Sample(a.sensor(), a.minute(), new long[%d]));"
+                .formatted(CONTROL ? 1 : 8192));
+    try {
+      say("took " + space.take(Match.of(Job.class).where(Job::lane, 0L)).orElseThrow());
+      return false;
+    } catch (BlackboardException e) {
+      say(e + "\n" + cli("cluster", "status") + cli("rollback", "--space", "s"));
+      return true;
+    }
+  }
+
+  public static void main(String[] args) {
+    judge(
+        300,
+        Map.<String, Callable<Boolean>>of(
+                "deadTaker",
+                Outages::deadTaker,
+                "keyUsedTwice",
+                Outages::keyUsedTwice,
+                "takeAtLostPartition",
+                Outages::takeAtLostPartition,
+                "newMerge",
+                Outages::newMerge)
+            .get(System.getProperty("case")));
+  }
+}

@@ -1,0 +1,515 @@
+# flake8: noqa: E501,E741
+"""Starts nodes, a service and a broker on small heaps, and tells whether a load ended them."""
+
+import concurrent.futures
+import glob
+import http.client
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import traceback
+
+
+BIN = os.path.abspath(sys.argv[1])
+PORT = int(os.environ.get("PORT", 23400))
+CONTROL = os.environ.get("CONTROL") == "1"
+WORK = tempfile.mkdtemp()
+os.chdir(WORK)
+PROCS = []
+NODES = {}
+T0 = time.time()
+
+
+def env(name, default):
+    return type(default)(os.environ.get(name, default))
+
+
+def say(*words):
+    print("%5.1f" % (time.time() - T0), *words, flush=True)
+
+
+def end(code, *words):
+    say(*words)
+    for p in PROCS:
+        if p.poll() is None:
+            p.kill()
+    for p in PROCS:
+        p.wait()
+    if os.environ.get("KEEP"):
+        say("kept", WORK)
+    else:
+        shutil.rmtree(WORK, ignore_errors=True)
+    os._exit(code)
+
+
+sys.excepthook = lambda *e: (traceback.print_exception(*e), end(2, "the harness failed"))
+for s in (signal.SIGTERM, signal.SIGINT):
+    signal.signal(s, lambda *_: end(2, "interrupted"))
+
+
+def spawn(args, log, heap, more=""):
+    p = subprocess.Popen(
+        args,
+        stdout=open(log, "a"),
+        stderr=subprocess.STDOUT,
+        stdin=subprocess.DEVNULL,
+        env={
+            **os.environ,
+            "BLACKBOARD_JAVA_OPTS": f"-Xmx{heap}m -XX:ActiveProcessorCount=2 {more}",
+        },
+    )
+    PROCS.append(p)
+    return p
+
+
+def call(n, method, path, body=None, headers={}, timeout=30, port=None):
+    """(status, JSON or text); status 0 if there was no reply."""
+    c = http.client.HTTPConnection("127.0.0.1", port or PORT + 2 * n + 1, timeout=timeout)
+    try:
+        c.request(
+            method,
+            path,
+            body
+            if isinstance(body, (str, bytes, type(None)))
+            else json.dumps(body, separators=(",", ":")),
+            headers,
+        )
+        r = c.getresponse()
+        text = r.read()
+        try:
+            return r.status, json.loads(text)
+        except ValueError:
+            return r.status, text.decode(errors="replace")
+    except (OSError, http.client.HTTPException) as e:
+        return 0, repr(e)
+    finally:
+        c.close()
+
+
+def start(n, heap):
+    join = (
+        ["--create"]
+        if n == 0 and not os.path.exists("n0")
+        else ["--join", ",".join(f"127.0.0.1:{PORT + 2 * i}" for i in range(3) if i != n)]
+    )
+    NODES[n] = spawn(
+        [
+            BIN + "/blackboard",
+            "node",
+            "--data",
+            f"n{n}",
+            "--listen",
+            f"127.0.0.1:{PORT + 2 * n}",
+            "--http",
+            f"127.0.0.1:{PORT + 2 * n + 1}",
+            "--cores",
+            "2",
+        ]
+        + join,
+        f"n{n}.log",
+        heap,
+        env("NODE_OPTS", ""),
+    )
+
+
+def until(seconds, test, pause=0.3):
+    limit = time.time() + seconds
+    while time.time() < limit:
+        if test():
+            return True
+        time.sleep(pause)
+    return False
+
+
+def healthy(count=3):
+    s, c = call(0, "GET", "/v1/cluster", timeout=8)
+    return s == 200 and c["healthy"] and len(c["nodes"]) == count
+
+
+def cluster(heap, count=3):
+    for n in range(count):
+        start(n, heap)
+        until(60, lambda: call(n, "GET", "/ready")[0] == 200) or end(
+            2, "node", n, "did not start", open(f"n{n}.log").read()
+        )
+    until(60, lambda: healthy(count)) or end(2, "the cluster did not form")
+
+
+def run(tool, *args, heap=512, timeout=120, stdin=None):
+    try:
+        r = subprocess.run(
+            [BIN + "/" + tool, *args],
+            capture_output=True,
+            text=True,
+            timeout=timeout,
+            input=stdin,
+            env={
+                **os.environ,
+                "BLACKBOARD_JAVA_OPTS": f"-Xmx{heap}m -XX:ActiveProcessorCount=2",
+                "BLACKBOARD_CLUSTER": ",".join(f"127.0.0.1:{PORT + 2 * i}" for i in NODES),
+            },
+        )
+        return r.returncode, (r.stdout + r.stderr).strip()
+    except subprocess.TimeoutExpired:
+        return 124, "timed out"
+
+
+def deploy(space, name, source, partitions=None):
+    os.makedirs(space, exist_ok=True)
+    open(f"{space}/{name}.java", "w").write(source)
+    code, out = run(
+        "blackboard",
+        "deploy",
+        "--space",
+        space,
+        *(["--partitions", str(partitions)] if partitions else []),
+        f"{space}/{name}.java",
+    )
+    code == 0 or end(2, "deploy failed:", out)
+    until(60, lambda: healthy(len(NODES))) or end(2, "not healthy after the deploy")
+
+
+def dead():
+    return [n for n, p in NODES.items() if p.poll() is not None]
+
+
+def last_words(n):
+    lines = open(f"n{n}.log", errors="replace").read().splitlines()
+    at = [i for i, l in enumerate(lines) if "stopping" in l or "OutOfMemory" in l]
+    return " | ".join(
+        l.strip()[:160]
+        for l in (lines[at[-1] - 1 : at[-1] + env("LINES_SHOWN", 3)] if at else lines[-3:])
+    )
+
+
+def report():
+    for n in dead():
+        say(f"node {n + 1} exited with {NODES[n].returncode}:", last_words(n))
+
+
+def memory(n):
+    s, text = call(n, "GET", "/metrics", timeout=5)
+    return (
+        {
+            l.split()[0]
+            .replace("blackboard_", "")
+            .replace("memory_bytes", ""): int(float(l.split()[1]))
+            >> 20
+            for l in text.splitlines()
+            if l.startswith(("blackboard_memory_bytes", "blackboard_heap_bytes"))
+        }
+        if s == 200
+        else s
+    )
+
+
+def short(x):
+    return str(x)[:260]
+
+
+def many(count, job):
+    with concurrent.futures.ThreadPoolExecutor(count) as pool:
+        return list(pool.map(job, range(count)))
+
+
+def tally(items):
+    out = {}
+    for i in items:
+        out[i] = out.get(i, 0) + 1
+    return out
+
+
+def restarts(heap, seconds=None, works=None):
+    """Starts the dead nodes again, as a supervisor would, and says how often they die again and whether the cluster recovers."""
+    limit = time.time() + (seconds or env("SUPERVISE", 45))
+    deaths = -len(dead())
+    good = 0
+    while time.time() < limit and good < 8:
+        for n in dead():
+            deaths += 1
+            start(n, heap)
+        time.sleep(1)
+        good = good + 1 if not dead() and healthy(len(NODES)) and (works is None or works()) else 0
+    say(
+        f"under a supervisor: {deaths + len(dead())} more deaths;",
+        "recovered" if good >= 8 else "NOT recovered",
+    )
+
+
+def graph(edges):
+    for args in (
+        ["generate", "--out", "d", "--edges", str(edges)],
+        ["load", "d/graph.gr", "--coords", "d/graph.co", "--origins", "d/origins.csv"],
+    ):
+        code, out = run("meridian", *args, heap=1200, timeout=200)
+        code == 0 or end(2, "meridian", args[0], "failed:", out[-500:])
+
+
+def serve(heap, *options):
+    p = spawn(
+        [
+            BIN + "/meridian",
+            "serve",
+            "--cluster",
+            ",".join(f"127.0.0.1:{PORT + 2 * i}" for i in NODES),
+            "--port",
+            str(PORT + 19),
+            "--warm-up",
+            "1",
+            *options,
+        ],
+        "service.log",
+        heap,
+    )
+    until(90, lambda: p.poll() is not None or ask("GET", "/ready")[0] == 200) or end(
+        2, "the service did not start"
+    )
+    return p
+
+
+def ask(method, path, body=None, timeout=30):
+    return call(0, method, path, body, timeout=timeout, port=PORT + 19)
+
+
+DATA = os.environ.get("DATA", "")
+
+
+def osm(name):
+    code, out = run("meridian", "load", f"{DATA}/osm/{name}.osm.pbf", heap=1200, timeout=200)
+    code == 0 or end(2, "meridian load failed:", out[-500:])
+
+
+def service_words():
+    lines = open("service.log", errors="replace").read().splitlines()
+    at = [i for i, l in enumerate(lines) if "OutOfMemory" in l]
+    return " | ".join(
+        l.strip()[:160]
+        for l in (lines[max(0, at[0] - 1) : at[0] + env("LINES_SHOWN", 3)] if at else lines[-3:])
+    )
+
+
+def write(space, kind, tuples, n=0):
+    """Writes under a key, and repeats after 429 or 503, as the manual says."""
+    key = {"Idempotency-Key": os.urandom(8).hex()}
+    last = []
+    until(
+        60,
+        lambda: last.append(call(n, "POST", f"/v1/spaces/{space}/tuples/{kind}", tuples, key))
+        or last[-1][0] == 200,
+    ) or end(2, "a write failed:", short(last[-1]))
+
+
+def out_of_memory(log):
+    text = open(log, errors="replace").read()
+    return "OutOfMemoryError" in text or "out of memory" in text
+
+
+def judge_nodes():
+    """Ends the script if a node has ended."""
+    time.sleep(4)
+    report()
+    if dead():
+        end(1 if any(out_of_memory(f"n{n}.log") for n in dead()) else 2, "BUG: a node ended")
+
+
+def judge_service(p):
+    time.sleep(4)
+    if p.poll() is not None:
+        end(1 if out_of_memory("service.log") else 2, "BUG: the service ended:", service_words())
+
+
+def places(count):
+    """Vertices of the generated graph, as (longitude, latitude)."""
+    rows = [line.split()[2:] for line in open("d/graph.co") if line.startswith("v ")]
+    return [
+        [round(int(n) / 1e6, 5) for n in row] for row in random.Random(1).choices(rows, k=count)
+    ]
+
+
+def joined(spots):
+    return ";".join("%.5f,%.5f" % tuple(s) for s in spots)
+
+
+def fetch(path, method="GET", body=None, headers={}, timeout=90, port=None):
+    """(status, bytes of the reply, its start), without keeping the reply."""
+    c = http.client.HTTPConnection("127.0.0.1", port or PORT + 19, timeout=timeout)
+    try:
+        c.request(method, path, body, headers)
+        r = c.getresponse()
+        first = r.read(150)
+        size = len(first)
+        while part := r.read(1 << 20):
+            size += len(part)
+        return r.status, size, first.decode(errors="replace")
+    except (OSError, http.client.HTTPException) as e:
+        return 0, 0, repr(e)
+    finally:
+        c.close()
+
+
+HARNESS = os.path.dirname(__file__)
+KAFKA = f"127.0.0.1:{PORT + 30}"
+
+
+def java():
+    for home in [
+        os.environ.get("JAVA_HOME", ""),
+        *glob.glob("/usr/lib/jvm/*"),
+        *glob.glob("/opt/*jdk*"),
+        *glob.glob("/opt/java/*"),
+    ]:
+        if (
+            os.path.isfile(home + "/release")
+            and 'JAVA_VERSION="25' in open(home + "/release").read()
+        ):
+            return home + "/bin/java"
+    end(2, "no JDK 25")
+
+
+def must(*command):
+    r = subprocess.run([str(c) for c in command], capture_output=True, text=True, timeout=240)
+    r.returncode == 0 or end(2, "failed:", (r.stdout + r.stderr)[-800:])
+
+
+def broker():
+    """Starts Kafka from KAFKA_CLASSPATH. Gives a function that fills a topic."""
+    jars = os.environ["KAFKA_CLASSPATH"]
+    jvm = [
+        java(),
+        "-Xmx700m",
+        "-XX:ActiveProcessorCount=2",
+        "-cp",
+        jars,
+        "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
+    ]
+    open("broker.properties", "w").write(
+        "\n".join(
+            [
+                "process.roles=broker,controller",
+                "node.id=1",
+                f"controller.quorum.voters=1@127.0.0.1:{PORT + 31}",
+                f"listeners=PLAINTEXT://{KAFKA},CONTROLLER://127.0.0.1:{PORT + 31}",
+                "controller.listener.names=CONTROLLER",
+                f"log.dirs={WORK}/broker",
+                "log.cleaner.dedupe.buffer.size=8000000",
+                "offsets.topic.replication.factor=1",
+                "offsets.topic.num.partitions=1",
+                "transaction.state.log.replication.factor=1",
+                "transaction.state.log.min.isr=1",
+                "transaction.state.log.num.partitions=1",
+                "group.initial.rebalance.delay.ms=0",
+            ]
+        )
+    )
+    must(
+        *jvm,
+        "kafka.tools.StorageTool",
+        "format",
+        "-t",
+        "YmxhY2tib2FyZC10ZXN0cw",
+        "-c",
+        "broker.properties",
+    )
+    spawn([*jvm, "kafka.Kafka", "broker.properties"], "broker.log", 0)
+    return lambda *args: must(*jvm, HARNESS + "/Fill.java", KAFKA, *args)
+
+
+def kafka_backlog(partitions, count, size, compression, heap):
+    """Fills a topic, starts one `kafka in`, and ends the script. A rule consumes the tuples, so the space never fills."""
+    fill = broker()
+    cluster(1024, 1)
+    deploy(
+        "s",
+        "P",
+        """import blackboard.api.*;
+public class P implements Program {
+  record Doc(long id, String text) {}
+  public void define(Rules r) { r.rule("use", r.bag(Doc.class, r.hashed(Long.class), Doc::id)).fire((doc, out) -> {}); }
+}""",
+    )
+    fill("docs", partitions, count, size, compression)
+    say("the topic has", count, "records")
+    p = spawn(
+        [
+            BIN + "/blackboard",
+            "kafka",
+            "in",
+            "--cluster",
+            f"127.0.0.1:{PORT}",
+            "--space",
+            "s",
+            "--kafka",
+            KAFKA,
+            "--topic",
+            "docs",
+            "--type",
+            "Doc",
+        ],
+        "in.log",
+        heap,
+    )
+
+    def moved():
+        s, r = call(0, "GET", "/v1/spaces/s/stats")
+        return r["rules"][0]["fired"] if s == 200 else -1
+
+    until(150, lambda: moved() >= count or p.poll() is not None or out_of_memory("in.log"), 1)
+    judge_nodes()
+    if moved() == count and p.poll() is None:
+        end(0, "all records have moved")
+    text = open("in.log", errors="replace").read()
+    if "OutOfMemoryError" not in text and "out of memory" not in text:
+        end(2, "only", moved(), "have moved;", text[-400:])
+    before = moved()
+    until(env("WATCH", 30), lambda: p.poll() is not None)
+    end(
+        1,
+        f"BUG: the connector ran out of memory after {before} records, and",
+        f"exited with {p.returncode}"
+        if p.poll() is not None
+        else f"still runs; {moved()} have moved by now",
+    )
+
+
+WITNESSES = []  # all that there were after each node's start
+
+
+def outgrown(small):
+    """Two nodes of 500 MB and a third of this size, with 170 MB of rows. Gives the heaps."""
+    heaps = [500, 500, small]
+    for n in range(3):
+        start(n, heaps[n])
+        until(60, lambda: call(n, "GET", "/ready")[0] == 200) or end(2, "a node did not start")
+        WITNESSES.append(set(glob.glob("/dev/shm/blackboard-*/*")))
+    until(60, healthy) or end(2, "the cluster did not form")
+    deploy(
+        "s",
+        "P",
+        """import blackboard.api.*;
+public class P implements Program {
+  record Doc(long id, String text) {}
+  public void define(Rules r) { r.table(Doc.class, r.hashed(Long.class), Doc::id); }
+}""",
+    )
+    for i in range(170):
+        write("s", "Doc", [{"id": 100 * i + j, "text": "x" * 10000} for j in range(100)])
+    dead() and end(2, "a node ended before the trigger")
+    say([n["state"] for n in call(0, "GET", "/v1/cluster")[1]["nodes"]])
+    return heaps
+
+
+def kill(*nodes):
+    for n in nodes:
+        NODES[n].kill()
+    for n in nodes:
+        NODES[n].wait()
+
+
+def has_all():
+    return call(0, "GET", "/v1/spaces/s/tuples/Doc/count", timeout=3) == (200, {"count": 17000})
