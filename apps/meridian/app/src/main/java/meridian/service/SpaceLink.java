@@ -104,6 +104,7 @@ final class SpaceLink implements AutoCloseable {
   private volatile boolean warm;
   private volatile boolean needsRebuild;
   private volatile boolean closed;
+  private int lossCountAtOpening;
 
   private CompletableFuture<Long> sighting = CompletableFuture.completedFuture(0L);
   private CompletableFuture<?> lossCheck = CompletableFuture.completedFuture(true);
@@ -163,7 +164,9 @@ final class SpaceLink implements AutoCloseable {
       if (spec.isEmpty()) {
         forget();
         report("no graph is loaded yet in the space " + name + "; run 'meridian load'");
-      } else if (old == null || old.space().spec().id() != spec.get().id()) {
+      } else if (old == null
+          || old.space().spec().id() != spec.get().id()
+          || lossCount(old.mirror()) != lossCountAtOpening) {
         forget();
         Space space = MeridianSpace.open(cluster, spec.get());
         var cursors = Cursors.of(cluster.client(), space.spec());
@@ -172,6 +175,7 @@ final class SpaceLink implements AutoCloseable {
           regions.join(cluster.client(), space, mirror);
         }
         mirror.releaseViewsAfter(VIEW_GRACE);
+        lossCountAtOpening = lossCount(mirror);
         open =
             new Open(
                 space,
@@ -187,6 +191,12 @@ final class SpaceLink implements AutoCloseable {
     } catch (BlackboardException | BadInputException | CompletionException e) {
       report(String.valueOf(e.getMessage()));
     }
+  }
+
+  /** A loss may take a release back, and all that is held by a map's number goes with it. */
+  private static int lossCount(Mirror mirror) {
+    MirrorView latest = mirror.latest();
+    return latest.space().lossesBefore(latest.version());
   }
 
   private void report(String problem) {

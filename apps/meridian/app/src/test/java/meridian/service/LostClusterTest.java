@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import meridian.graph.EdgeList;
 import meridian.index.MeridianSpace;
@@ -110,6 +111,23 @@ class LostClusterTest {
     cluster.awaitHealthy(Duration.ofSeconds(60));
     cluster.kill(3);
     Catalog lost = release(cluster.address(1));
+    var warmings = new Semaphore(0);
+    Consumer<String> log = line -> warmings.release(line.startsWith("The service is warm") ? 1 : 0);
+    try (var client = Blackboard.connect(cluster.address(1));
+        var service = new Service(client, "roads", Service.Options.privately(true), log)) {
+      warmings.acquire();
+      loseFirstTwoNodes(cluster);
+
+      Catalog next = release(cluster.address(3));
+      assertThat(next.map()).isGreaterThan(lost.map());
+      assertThat(next.firstCell()).isGreaterThan(Names.number(lost.root()));
+      // An earlier release's loader may use the number again, so a service starts afresh.
+      warmings.acquire();
+      awaitStatus(service, "/v1/route?from=1&to=2", 200);
+    }
+  }
+
+  private void loseFirstTwoNodes(LocalCluster cluster) throws Exception {
     cluster.kill(List.of(1, 2));
     cluster.start(3);
     String launcher = Path.of(System.getProperty("blackboard.home"), "blackboard").toString();
@@ -128,10 +146,6 @@ class LostClusterTest {
     while (remove.start().waitFor() != 0) {
       Thread.sleep(200);
     }
-
-    Catalog next = release(cluster.address(3));
-    assertThat(next.map()).isGreaterThan(lost.map());
-    assertThat(next.firstCell()).isGreaterThan(Names.number(lost.root()));
   }
 
   private static Catalog release(String address) {
