@@ -45,6 +45,14 @@ public final class Meridian implements Program {
       return tiers == 1 ? Names::stageOf : TieredMeridian.stage(tiers);
     }
 
+    /** The least number of a map whose origins all lie in the first tier. */
+    long firstMapInTiers() {
+      if (numbersFirst) {
+        return 0;
+      }
+      return tiers == MeridianWithDoors.TIERS ? Catalog.FIRST_MAP_BEHIND_NEW_DOORS : 1;
+    }
+
     /** Maps are on the first partition and sums on the last, where tiers would need them. */
     static Placing withoutTiers(Rules rules, int tiers) {
       return new Placing(
@@ -162,8 +170,8 @@ public final class Meridian implements Program {
         .with(definitions.gather())
         .with(origins.slot())
         .fire((define, waiting, slot, out) -> {
-          // The first map's origins may be in any tier, and it was retired before runs overlapped.
-          if (define.map() == 0 && !out.joint() && !placing.numbersFirst()) {
+          // An earlier map's origins may be in any tier, and it was retired before runs overlapped.
+          if (define.map() < placing.firstMapInTiers() && !out.joint()) {
             return;
           }
           redefine(waiting.getLast().origin(), slot, changes, out);
