@@ -231,7 +231,7 @@ class HostTest {
     assertThat(oldClient).endsWith("closed");
     assertThat(oldNode).endsWith("closed");
     assertThat(knock(cluster.node(1), opening(V5), write))
-        .containsExactly(new Envelope.Unread(1, false, why));
+        .containsExactly(new Envelope.Unread(-5, false, why), new Envelope.Unread(1, false, why));
     assertThat(knock(cluster.node(1), hello(7, 4, 1, V5, "node4:1").frame()))
         .containsExactly(new Handshake.Refusal(why));
     cluster.node(4).start();
