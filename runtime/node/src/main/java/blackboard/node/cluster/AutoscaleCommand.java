@@ -137,7 +137,7 @@ final class AutoscaleCommand implements Callable<Integer> {
     }
     order = null;
     // Not before now, since a node that was ordered may be booting on a machine that one has left.
-    release(target, map);
+    release(target);
     List<Member> nodes = working(map);
     // Moves take CPU and hold some replicas twice, so readings taken meanwhile would mislead.
     if (Autoscaler.isChanging(
@@ -185,15 +185,17 @@ final class AutoscaleCommand implements Callable<Integer> {
   }
 
   /** Gives back the nodes that have left. One whose command fails is tried again next time. */
-  private void release(Target target, ClusterMap map) throws IOException {
+  private void release(Target target) throws IOException {
     for (var entry : new LinkedHashMap<>(leaving).entrySet()) {
       Member member = entry.getKey();
       var leaver = Leavers.of(List.of(member.id()), entry.getValue());
+      // A node may have joined while the last command ran.
+      ClusterMap map = target.probe().currentMap();
       try {
         if (leaver.stillIn(map).isEmpty()) {
           target.local().ifPresent(local -> local.forget(leaver));
-          if (newcomers(leaver.before(), map).anyMatch(it -> hasMachineOf(it, member))) {
-            where.result("node " + member.id() + " has left, and its machine is in use again");
+          if (isMachineShared(member, map, target)) {
+            where.result("node " + member.id() + " has left, and its machine has another node");
           } else {
             runRemoveCommand(member);
             where.result("node " + member.id() + " has left");
@@ -208,9 +210,16 @@ final class AutoscaleCommand implements Callable<Integer> {
     }
   }
 
-  private static boolean hasMachineOf(Member one, Member other) {
-    return one.address().equals(other.address())
-        || one.profile().host().equals(other.profile().host());
+  /**
+   * A machine is released once, with the last node to leave it. In a local cluster, each process
+   * stands for a machine.
+   */
+  private boolean isMachineShared(Member left, ClusterMap map, Target target) {
+    Stream<Member> unreleased = leaving.keySet().stream().filter(it -> !it.equals(left));
+    return Stream.concat(map.members().stream(), unreleased)
+        .anyMatch(it ->
+            it.address().equals(left.address())
+                || (target.local().isEmpty() && it.profile().host().equals(left.profile().host())));
   }
 
   private void runRemoveCommand(Member member) throws IOException {

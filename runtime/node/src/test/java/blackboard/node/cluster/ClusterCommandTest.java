@@ -218,6 +218,34 @@ class ClusterCommandTest {
     assertEachArrivedOnce();
   }
 
+  /** Named by its address, the cluster is one of two nodes on the host 127.0.0.1. */
+  @Test
+  void theAutoscalerReleasesNoMachineOnWhichAMemberRuns(@TempDir Path notes)
+      throws InterruptedException {
+    start(2);
+    Path released = notes.resolve("released");
+    var words =
+        Stream.of(
+            "cluster",
+            "autoscale",
+            "--interval=1",
+            "--min=1",
+            "--max=1",
+            "--remove-command=touch '%s'".formatted(released));
+    Thread autoscaler = Thread.ofPlatform().start(() -> Ran.on(Path.of(cluster.address(1)), words));
+    try {
+      while (cluster.probe().currentMap().members().size() > 1) {
+        assertThat(autoscaler.isAlive()).isTrue();
+        Deadline.sleep(50);
+      }
+      awaitUp(2, false);
+    } finally {
+      autoscaler.interrupt();
+      autoscaler.join();
+    }
+    assertThat(released).doesNotExist();
+  }
+
   private void awaitUp(int node, boolean up) {
     while (cluster.probe().currentMap().isUp(node) != up) {
       Deadline.sleep(50);
