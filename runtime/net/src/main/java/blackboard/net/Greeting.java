@@ -9,15 +9,18 @@ import java.util.Optional;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLHandshakeException;
 
-/** Tells a node that this process cannot talk to from one that is not there. */
-public final class Greeting {
-  private Greeting() {}
+/**
+ * The sign that a node runs at an address, whether or not this process can talk to it.
+ *
+ * @param mismatch why it refuses this process, in words for a user, if it does
+ */
+public record Greeting(Optional<String> mismatch) {
 
   /**
-   * Why the node at an address refuses this process, in words for a user. It only listens, since a
-   * node that reads a wrong greeting may hang up before it has sent its own.
+   * Empty if no node is there. It only listens, since a node that reads a wrong greeting may hang
+   * up before it has sent its own.
    */
-  public static Optional<String> mismatch(
+  public static Optional<Greeting> from(
       Address address, Optional<Credentials> credentials, int timeoutMillis) {
     SocketFactory sockets =
         credentials.isPresent()
@@ -26,25 +29,25 @@ public final class Greeting {
     try (Socket socket = sockets.createSocket()) {
       socket.connect(address.resolve(), timeoutMillis);
       socket.setSoTimeout(timeoutMillis);
-      return mismatch(socket.getInputStream().readNBytes(FrameDecoder.greeting().length));
+      return in(socket.getInputStream().readNBytes(FrameDecoder.greeting().length));
     } catch (SSLHandshakeException refused) {
       return refused.getCause() instanceof GeneralSecurityException
-          ? Optional.of("it has other credentials")
+          ? Optional.of(new Greeting(Optional.of("it has other credentials")))
           : Optional.empty();
     } catch (IOException _) {
       return Optional.empty();
     }
   }
 
-  private static Optional<String> mismatch(byte[] heard) {
+  private static Optional<Greeting> in(byte[] heard) {
     if (heard.length < Integer.BYTES || ByteBuffer.wrap(heard).getInt() != FrameDecoder.MAGIC) {
       return Optional.empty();
     }
     try {
       new FrameDecoder().next(ByteBuffer.wrap(heard));
-      return Optional.empty();
+      return Optional.of(new Greeting(Optional.empty()));
     } catch (MalformedException otherRelease) {
-      return Optional.ofNullable(otherRelease.getMessage());
+      return Optional.of(new Greeting(Optional.ofNullable(otherRelease.getMessage())));
     }
   }
 }

@@ -110,9 +110,10 @@ class NioNetworkTest {
   @Test
   void aNodeWithOtherCredentialsIsToldFromOneThatIsGone() throws IOException {
     Address address = listen(ours);
-    assertThat(Greeting.mismatch(address, theirs, 20_000)).hasValue("it has other credentials");
-    assertThat(Greeting.mismatch(address, ours, 20_000)).isEmpty();
-    assertThat(Greeting.mismatch(listen(NONE), NONE, 20_000)).isEmpty();
+    assertThat(Greeting.from(address, theirs, 20_000).orElseThrow().mismatch())
+        .hasValue("it has other credentials");
+    assertThat(Greeting.from(address, ours, 20_000).orElseThrow().mismatch()).isEmpty();
+    assertThat(Greeting.from(listen(NONE), NONE, 20_000).orElseThrow().mismatch()).isEmpty();
   }
 
   @Test

@@ -28,7 +28,10 @@ record Creator(Probe probe, Consumer<String> progress) {
       } else if (!deadline.pause(RETRY_MILLIS)) {
         throw new CommandException(
             "cannot create a cluster: "
-                + probe.mismatches(nodes).stream().findFirst().orElse(objection.get())
+                + probe.mismatches(nodes).stream()
+                    .findFirst()
+                    .map(Probe.Mismatch::line)
+                    .orElse(objection.get())
                 + "; every --join address must answer and know of no cluster, and credentials must"
                 + " include member.p12");
       } else if (!objection.get().equals(told)) {

@@ -252,14 +252,14 @@ final class Moves {
 
   /** A node that cannot be talked to would never hear of its removal, and would go on serving. */
   private void requireStopped(List<Integer> silent, ClusterMap map) {
-    List<String> running =
+    List<Probe.Mismatch> running =
         probe.mismatches(
             silent.stream()
                 .flatMap(node -> map.member(node).stream())
                 .map(Member::address)
                 .toList());
     if (!running.isEmpty()) {
-      throw new CommandException("nothing was changed: " + running.getFirst());
+      throw new CommandException("nothing was changed: " + running.getFirst().line());
     }
   }
 

@@ -309,10 +309,16 @@ final class Probe implements AutoCloseable {
     return health().filter(health -> !health.nodes().isEmpty()).orElseThrow(this::nobodyAnswers);
   }
 
-  /** A line for each of these addresses where a node runs that this command cannot talk to. */
-  List<String> mismatches(Collection<String> addresses) {
+  /** A node that runs, but that this command cannot talk to. */
+  record Mismatch(String address, String why) {
+    String line() {
+      return "the node at " + address + " is running, but " + why;
+    }
+  }
+
+  List<Mismatch> mismatches(Collection<String> addresses) {
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      List<CompletableFuture<Optional<String>>> lines =
+      List<CompletableFuture<Optional<Mismatch>>> lines =
           addresses.stream()
               .map(each -> CompletableFuture.supplyAsync(() -> mismatch(each), threads))
               .toList();
@@ -320,14 +326,28 @@ final class Probe implements AutoCloseable {
     }
   }
 
-  private Optional<String> mismatch(String address) {
-    return Greeting.mismatch(Address.parse(address), credentials, GREETING_MILLIS)
-        .or(() -> rejectionOfToken(address))
-        .map(why -> "the node at " + address + " is running, but " + why);
+  private Optional<Mismatch> mismatch(String address) {
+    return Greeting.from(Address.parse(address), credentials, GREETING_MILLIS)
+        .flatMap(it -> it.mismatch().or(() -> silence(address)))
+        .map(why -> new Mismatch(address, why));
+  }
+
+  /** A node that greets is running, so its silence must never pass for its death. */
+  private Optional<String> silence(String address) {
+    var status = new NodeRequest.GetStatus();
+    if (node(Envelope.ANY_CLUSTER, address, status, STATUS_MILLIS).join().isPresent()) {
+      return Optional.empty();
+    }
+    if (credentials.map(Credentials::isMember).orElse(true)) {
+      return Optional.of("it does not answer; it may be starting");
+    }
+    return rejectionOfToken(address)
+        .or(() ->
+            Optional.of(
+                "it does not answer this token, which it may not have heard of; use the owner's credentials"));
   }
 
   private Optional<String> rejectionOfToken(String address) {
-    if (credentials.map(Credentials::isMember).orElse(true)) return Optional.empty();
     return client()
         .node(address, new NodeRequest.GetLevels())
         .handle((_, failure) ->
@@ -339,7 +359,7 @@ final class Probe implements AutoCloseable {
   }
 
   /** The same for the members that gave no status, or for the seeds if there is no map. */
-  List<String> mismatchesOfSilent(Optional<Health> health) {
+  List<Mismatch> mismatchesOfSilent(Optional<Health> health) {
     return mismatches(
         health
             .map(found ->
@@ -352,9 +372,9 @@ final class Probe implements AutoCloseable {
 
   private CommandException nobodyAnswers() {
     List<String> tried = seeds.get();
-    List<String> mismatches = mismatches(tried.stream().limit(SEEDS_ASKED).toList());
+    List<Mismatch> mismatches = mismatches(tried.stream().limit(SEEDS_ASKED).toList());
     if (!mismatches.isEmpty()) {
-      return new CommandException("no node answers: " + mismatches.getFirst());
+      return new CommandException("no node answers: " + mismatches.getFirst().line());
     }
     return new CommandException(
         "no node answers at %s%s; check that the cluster is up, and the address and credentials"

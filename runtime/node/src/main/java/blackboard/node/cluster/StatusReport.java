@@ -48,8 +48,8 @@ record StatusReport(
   /**
    * One node. Its figures are null unless it has answered.
    *
-   * @param state "up"; "unfit" if it has withdrawn; "unreachable" if its process runs here and does
-   *     not answer; else "down"
+   * @param state "up"; "unfit" if it has withdrawn; "unreachable" if its process is seen to run and
+   *     does not answer; else "down"
    * @param busyCores what its process has lately used
    * @param sizeBytes the tuples that it holds
    * @param capacityBytes the most that its heap and its disk could take
@@ -105,14 +105,18 @@ record StatusReport(
   static StatusReport of(
       Optional<Health> health,
       Optional<LocalCluster> local,
-      List<String> mismatches,
+      List<Probe.Mismatch> mute,
       Optional<String> upgrade,
       List<String> warnings) {
+    List<String> mismatches = mute.stream().map(Probe.Mismatch::line).toList();
+    List<String> running = mute.stream().map(Probe.Mismatch::address).toList();
     TreeSet<Integer> localIds = new TreeSet<>(local.map(LocalCluster::nodes).orElse(List.of()));
     TreeSet<Integer> ids = new TreeSet<>(localIds);
     health.ifPresent(each -> each.map().members().forEach(member -> ids.add(member.id())));
     List<NodeLine> nodes =
-        ids.stream().map(id -> line(id, health, local.filter(_ -> localIds.contains(id)))).toList();
+        ids.stream()
+            .map(id -> line(id, health, local.filter(_ -> localIds.contains(id)), running))
+            .toList();
     if (health.isEmpty()) {
       return new StatusReport(
           false,
@@ -191,7 +195,8 @@ record StatusReport(
         .reduce(0L, Long::sum);
   }
 
-  private static NodeLine line(int id, Optional<Health> health, Optional<LocalCluster> local) {
+  private static NodeLine line(
+      int id, Optional<Health> health, Optional<LocalCluster> local, List<String> running) {
     Optional<Member> member = health.flatMap(each -> each.map().member(id));
     Optional<Member.Profile> profile = member.map(Member::profile);
     Optional<NodeStatus> status = health.map(each -> each.nodes().get(id));
@@ -199,11 +204,13 @@ record StatusReport(
     Optional<List<NodeStatus.Replica>> partitions =
         status.map(each -> each.replicas().stream().filter(it -> it.group().space() != 0).toList());
     Optional<String> unfit = status.flatMap(each -> each.fitness().unfit());
+    boolean runs =
+        pid.isPresent() || member.filter(it -> running.contains(it.address())).isPresent();
     String answering = unfit.isPresent() ? "unfit" : "up";
     return new NodeLine(
         id,
         pid.orElse(null),
-        status.isPresent() ? answering : pid.isPresent() ? "unreachable" : "down",
+        status.isPresent() ? answering : runs ? "unreachable" : "down",
         local.map(each -> each.data(id).toString()).orElse(null),
         profile
             .map(Member.Profile::http)

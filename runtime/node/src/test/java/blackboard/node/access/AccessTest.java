@@ -29,6 +29,7 @@ import blackboard.node.verbs.Workshop.Total;
 import blackboard.wire.Envelope;
 import blackboard.wire.Speaks;
 import blackboard.wire.access.Role;
+import blackboard.wire.access.Token;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.NodeReply;
@@ -310,6 +311,21 @@ class AccessTest {
         .contains("read: read for copy, shop, spare")
         .doesNotContain("leaver");
     assertThat(cluster.run("leaver", "cluster status").err()).contains("no node answers");
+  }
+
+  /** A node that is cut off from the control group treats every new token like this one. */
+  @Test
+  void aNodeThatHasNotHeardOfATokenIsStillSeenToRun() throws IOException {
+    Token known = Token.parse(cluster.add("early", "--role admin --all-spaces")).orElseThrow();
+    var unheardOf =
+        new Token(
+            known.cluster(),
+            known.mapVersion() + 1_000_000,
+            new StringBuilder(known.secret()).reverse().toString());
+    Files.writeString(folder.resolve("early/token"), unheardOf.text());
+
+    assertThat(cluster.run("early", "cluster status").err())
+        .contains("is running, but", "this token");
   }
 
   @Test
