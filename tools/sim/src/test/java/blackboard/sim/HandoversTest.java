@@ -13,13 +13,22 @@ import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.Leased;
 import blackboard.client.Match;
 import blackboard.client.takes.Handover;
+import blackboard.core.machine.Caller;
+import blackboard.core.machine.Machine;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
 import blackboard.wire.space.Timings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -353,6 +362,59 @@ class HandoversTest {
         .containsExactlyInAnyOrder(new Count(0, 100), new Count(1, 7));
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aWatchReportsAReturnOnlyIfReadsCouldMissTheTuple(boolean inRuns, boolean isLate) {
+    begin(inRuns);
+    script.await(script.space.write(new Count(1, 100)));
+    String cursor = script.await(script.space.watch(Match.of(Count.class)));
+    script.finish();
+    cursor = script.await(script.space.poll(cursor, Count.class, Duration.ZERO)).cursor();
+    var held = script.await(taker.takeFor(at(Count.class, 1), 1, Optional.empty(), Duration.ZERO));
+    Runnable unmute = muteTaker();
+    held.keep(0);
+    script.runFor(isLate ? 10 * SECONDS : 0);
+    unmute.run();
+    script.runFor(10 * SECONDS);
+
+    assertThat(script.readAll(Count.class)).hasSize(1);
+    assertThat(script.await(script.space.poll(cursor, Count.class, Duration.ZERO)).tuples())
+        .hasSize(isLate ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFullQueueRefusesNothingThatSettlesATake(boolean cancels) {
+    var swallowed = new ArrayList<Reply>();
+    var refused = new HashSet<String>();
+    script =
+        new Script(
+            3,
+            1,
+            new Office(true),
+            4L << 20,
+            (_, it) -> losingFirstHandover(it, swallowed, refused));
+    taker = openTaker();
+    script.await(taker.write(new Count(1, 100)));
+    var take = taker.take(at(Count.class, 1));
+    SimNode leader = script.leader(script.partition(0));
+    script.world.timeline().runUntil(() -> !swallowed.isEmpty(), 10 * SECONDS);
+    Runnable mend = deafenTaker();
+    if (cancels) assertThat(take.cancel(false)).isTrue();
+    leader.kill();
+    // These wait for the next run, which waits for the take.
+    var crowd =
+        Stream.generate(() -> script.space.unpark(Optional.empty(), false)).limit(1000).toList();
+    script.world.timeline().runUntil(() -> !refused.isEmpty(), 10 * SECONDS);
+    mend.run();
+    script.runFor(Timings.HANDOVER_MILLIS / 2 * MILLIS);
+
+    assertThat(refused).containsExactly("Unpark");
+    assertThat(crowd).as("a run before the take could lapse").anyMatch(CompletableFuture::isDone);
+    assertThat(take).isDone();
+    assertThat(script.readAll(Count.class)).hasSize(cancels ? 1 : 0);
+  }
+
   @Test
   void ofTwoLateReturnsOfARowTheLaterTakesCounts() {
     var first = holdARow();
@@ -574,6 +636,32 @@ class HandoversTest {
     script.runFor(100 * MILLIS);
     assertThat(take.cancel(false)).isTrue();
     return mend;
+  }
+
+  private static Machine losingFirstHandover(
+      Machine machine, List<Reply> swallowed, Set<String> refused) {
+    return PlantedBugsTest.replace(
+        Machine.class,
+        machine,
+        "call",
+        call -> {
+          Caller caller = (Caller) call[0];
+          Consumer<Object[]> answer =
+              body -> {
+                Reply reply = Codec.of(Reply.class).decode((byte[]) body[0]);
+                if (reply instanceof Reply.Refused it && it.why() == Reply.Why.BUSY) {
+                  refused.add(
+                      Codec.of(Request.class).decode((byte[]) call[1]).getClass().getSimpleName());
+                }
+                if (reply instanceof Reply.Handed && swallowed.isEmpty()) {
+                  swallowed.add(reply);
+                } else {
+                  caller.answer((byte[]) body[0]);
+                }
+              };
+          machine.call(
+              PlantedBugsTest.replace(Caller.class, caller, "answer", answer), (byte[]) call[1]);
+        });
   }
 
   private Runnable deafenTaker() {

@@ -166,10 +166,17 @@ public final class Engine {
     audience.returned(parcel);
   }
 
-  /** Puts a taken tuple back, as {@link Tuples#putBack} does. */
-  public void putBack(int type, Away tuple) {
+  /**
+   * Puts a taken tuple back, as {@link Tuples#putBack} does.
+   *
+   * @param wasMissed whether reads could see that it was gone, which makes this a new arrival
+   */
+  public void putBack(int type, Away tuple, boolean wasMissed) {
     Parcel placed = Tuples.putBack(context.store, plan.schema, type, tuple, context::newNumber);
     returned(placed.spot(), placed.row());
+    if (wasMissed) {
+      audience.arrived(new Parcel(type, placed.high(), placed.low(), placed.row(), tuple.bytes()));
+    }
     audience.returned(placed);
   }
 

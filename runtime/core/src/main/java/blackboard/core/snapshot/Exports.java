@@ -265,7 +265,7 @@ public final class Exports {
    * replica, may have frozen its inbox at another moment.
    */
   private void addWaiting(Edit edit) {
-    if (!live && !(edit instanceof Edit.GiveBack || edit instanceof Edit.PutBack)) {
+    if (!live && !undoesTake(edit)) {
       return;
     }
     Stream<Content> waiting =
@@ -281,6 +281,11 @@ public final class Exports {
                       spot.type(), new Position(new Key(spot.high(), spot.low()), row)));
         };
     waiting.filter(content -> types.contains(content.type())).forEach(contents::add);
+  }
+
+  /** A late return does not: its take was final, and it is a write for a later run. */
+  private static boolean undoesTake(Edit edit) {
+    return edit instanceof Edit.GiveBack || (edit instanceof Edit.PutBack back && !back.isLate());
   }
 
   private static Content written(Parcel parcel) {

@@ -71,6 +71,7 @@ public final class Calls implements Audience {
   private boolean admitting;
 
   private long heldBytes;
+  private long settlingBytes;
 
   public Calls(
       Context context,
@@ -126,8 +127,8 @@ public final class Calls implements Audience {
   }
 
   public void add(Caller caller, Request request, int sizeBytes, long waitMillis) {
-    boolean endsHandover = request instanceof Request.EndHandover;
-    if (heldBytes - waiting.bytesForKeys() > limits.queueBytes() * (endsHandover ? 2 : 1)
+    boolean settles = settlesTake(request);
+    if ((settles ? settlingBytes : heldBytes - waiting.bytesForKeys()) > limits.queueBytes()
         || (waitMillis > 0 && peeks.sizeBytes() > limits.queueBytes())) {
       leases.spare(request, batchMillis);
       throw new Refusal(
@@ -145,10 +146,24 @@ public final class Calls implements Audience {
         new Call(caller, request, (long) sizeBytes + CALL_BYTES, context.clockMillis, millis);
     call.earliestMillis = batchMillis;
     heldBytes += call.sizeBytes;
-    (endsHandover ? endingHandovers : arrived).add(call);
+    settlingBytes += settles ? call.sizeBytes : 0;
+    (settles ? endingHandovers : arrived).add(call);
     if (request instanceof Request.Remember) {
       gathering.hurry(context.clockMillis);
     }
+  }
+
+  /**
+   * The calls that fill the queue may themselves be waiting for a handover. So its end has room of
+   * its own, and so have both ways in which a taker asks for a reply that it has missed.
+   */
+  private boolean settlesTake(Request request) {
+    return switch (request) {
+      case Request.EndHandover _ -> true;
+      case Request.Withdraw withdrawal -> sessions.hasOwnReply(withdrawal.id());
+      case Request.Take take -> sessions.hasOwnReply(take.id());
+      default -> false;
+    };
   }
 
   public void refuseIfForNextRun(Request request, String why) {
@@ -213,7 +228,9 @@ public final class Calls implements Audience {
   /** Hears what takers keep. A version or a run waits for that, so it cannot wait for either. */
   public void endHandovers(Engine engine) {
     while (hasEndingHandovers()) {
-      attempt(endingHandovers.remove(), firstLook(engine));
+      Call call = endingHandovers.remove();
+      settlingBytes -= call.sizeBytes;
+      attempt(call, firstLook(engine));
     }
   }
 

@@ -106,7 +106,7 @@ public sealed interface Edit {
         if (kind.isBag() && Strays.isOne(parcel, engine)) {
           Strays.park(parcel, kind, context);
         } else {
-          engine.putBack(type, tuple);
+          engine.putBack(type, tuple, isLate);
         }
       }
     }

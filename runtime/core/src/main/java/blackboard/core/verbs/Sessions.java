@@ -83,6 +83,11 @@ final class Sessions {
     this.replyLog = new ReplyLog(store);
   }
 
+  /** Whether a call without an idempotency key has been served. */
+  boolean hasOwnReply(RequestId id) {
+    return !id.isShared() && id.sequence() >= 0 && read(store, id.session(), id.sequence()) != null;
+  }
+
   /** The delay is the longest that this copy can have been on its way. */
   Earlier earlier(RequestId id, long delayMillis) {
     if (id.sequence() < 0 || id.sequence() == LATEST_STEP || id.doneBelow() > id.sequence()) {

@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.store.Store;
+import blackboard.core.verbs.Edit;
+import blackboard.wire.space.Away;
 import blackboard.wire.space.Content;
+import blackboard.wire.space.Key;
+import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -43,5 +48,18 @@ class ExportsTest {
     assertThat(pages).isBetween(4, 10);
     assertThat(rows.stream().sorted().toList())
         .isEqualTo(LongStream.range(0, ROWS).filter(i -> i % oneIn == 0).boxed().toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 0"})
+  void aBackupHasAWaitingReturnOnlyIfThatUndoesItsTake(boolean isLate, int expected) {
+    var state = new Store();
+    var tuple = new Away(new Position(new Key(1, 0), 0), new byte[1]);
+    var back = new Edit.PutBack(0, List.of(tuple), isLate, OptionalLong.empty());
+    state.put(Trees.INBOX, 0, 0, 1, Edit.CODEC.encode(back));
+
+    var page =
+        (Reply.Exported) Exports.page(state, new Request.Export(1, List.of(0), Optional.empty()));
+    assertThat(page.contents()).hasSize(expected);
   }
 }
