@@ -52,6 +52,7 @@ final class Csv {
   private int width;
   private boolean headed;
   private boolean extras;
+  private int usedCells;
   private long rowsRead;
   private String optionalColumn = "";
   private int optionalPlace = -1;
@@ -81,6 +82,11 @@ final class Csv {
   /** Whether the row being handed over has further columns, with no header to say what they are. */
   boolean hasUnnamedExtras() {
     return extras && !headed;
+  }
+
+  /** The cells of the row being handed over, up to the last that is not empty. */
+  int usedCells() {
+    return usedCells;
   }
 
   /** Also reads a column that only a header can bring in. */
@@ -243,10 +249,11 @@ final class Csv {
       return;
     }
     extras = used > width;
-    if (extras && (!extrasAllowed || (headed && mayBeSplit(fields)))) {
+    usedCells = used;
+    if ((extras && !extrasAllowed) || (headed && mayBeSplit(fields))) {
       throw new BadInputException(
           "expected %d columns (%s), but found %d"
-              .formatted(width, String.join(",", columns), used));
+              .formatted(width, String.join(",", columns), extras ? used : fields.size()));
     }
     if (used == 1 && fields.size() == 1) {
       throw new BadInputException(
@@ -267,10 +274,18 @@ final class Csv {
    * decimal comma in the value. What it says is then not what its writer meant.
    */
   private boolean mayBeSplit(List<String> fields) {
+    if (fields.size() <= width) return false;
+    int[] known =
+        IntStream.concat(Arrays.stream(places), IntStream.of(optionalPlace))
+            .filter(place -> place >= 0)
+            .toArray();
+    if (extras && Arrays.stream(known).anyMatch(place -> place >= known.length)) return true;
+    // An empty cell too many is mostly a stray separator, and a fraction cannot pass for a time.
     int value = places[places.length - 1];
-    return Arrays.stream(places).anyMatch(place -> place >= places.length)
-        || (separator == ','
-            && DECIMAL_COMMA.matcher(fields.get(value) + "," + fields.get(value + 1)).matches());
+    return separator == ','
+        && extrasAllowed
+        && (extras || value + 1 != optionalPlace)
+        && DECIMAL_COMMA.matcher(fields.get(value) + "," + fields.get(value + 1)).matches();
   }
 
   private static List<String> names(List<String> fields) {

@@ -1,15 +1,28 @@
 package meridian.graph;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.InputStream;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.regex.Pattern;
 
 /** Traffic as text: Meridian's own weights, and OSRM's segment speeds. */
 public final class TrafficCsv {
   private static final int FASTEST_KMH = 1000;
+
+  /** Its rows may go on with a rate and a comment. */
+  private static final int OSRM_CELLS = 5;
+
+  /** Two rows that are joined have five cells, and end in a speed where one row has its comment. */
+  private static final Pattern JOINED_ROWS =
+      Pattern.compile("[^,;\\t]*+([,;\\t])(?:(?:(?!\\1).)*+\\1){3}(?:[\\d.,\" ]++$|.*?\\1\\w)");
+
+  private static final int SEARCHED_BYTES = 1000;
 
   private static final List<String> FROM = List.of("from", "from_node", "from_osm_id", "from_id");
   private static final List<String> TO = List.of("to", "to_node", "to_osm_id", "to_id");
@@ -108,10 +121,18 @@ public final class TrafficCsv {
                 name -> warnings.accept(ignored(name)))
             .withOptional(OBSERVED_AT);
     var times = new LastTime();
+    var hasWarned = new AtomicBoolean();
     table.read(
         in,
         source,
         (values, line) -> {
+          if (table.hasUnnamedExtras()
+              && table.usedCells() > OSRM_CELLS
+              && !hasWarned.getAndSet(true)) {
+            warnings.accept(
+                "line %d has %d cells, and only the first 3 of a line are read"
+                    .formatted(line, table.usedCells()));
+          }
           boolean hasExtras = !byWay && table.hasUnnamedExtras();
           rows.accept(
               new Speed(
@@ -122,6 +143,21 @@ public final class TrafficCsv {
                   times.read(table.optionalValue())),
               line);
         });
+  }
+
+  /**
+   * Refuses speeds whose line ends were stripped, as {@code curl -d @FILE} does. They would read as
+   * one row with further cells, and its speed would take on the digits of the next row's id.
+   */
+  public static void refuseJoinedSpeeds(byte[] body) {
+    for (byte each : body) {
+      if (each == '\n' || each == '\r') return;
+    }
+    String start = new String(body, 0, Math.min(body.length, SEARCHED_BYTES), UTF_8);
+    if (JOINED_ROWS.matcher(start).lookingAt()) {
+      throw new BadInputException(
+          "the body has the cells of several rows, but no line end; end each row with one, and with curl use --data-binary @FILE, since -d removes them");
+    }
   }
 
   /** Most rows have the time of the row before, and a date is slow to read. */

@@ -100,6 +100,7 @@ final class Traffic {
 
     Speeds(Call call) {
       this.call = call;
+      TrafficCsv.refuseJoinedSpeeds(call.body());
       byWay = isByWay(call);
       ttlSeconds = call.number("ttl", 1, TimedWrites.LONGEST_TTL_SECONDS);
       observedMillis = call.query("observed_at").map(Timestamps::observedMillis).orElse(0L);

@@ -49,9 +49,11 @@ class TopicRequestTest {
   @Test
   void noRecordIsReadUnderTheHeaderOfAnother() {
     TopicRequest request =
-        request(true, "1,2,30", "from,to,speed,observed_at\n2,3,40,1000", "3,4,50,9", "4,5,60");
+        request(
+            true, "1,2,30", "from,to,speed,observed_at\n2,3,40,1700000000", "3,4,50,9", "4,5,60");
 
-    assertThat(request.body()).isEqualTo("from,to,km/h,observed_at\n1,2,30.0\n2,3,40.0,1000.000\n");
+    assertThat(request.body())
+        .isEqualTo("from,to,km/h,observed_at\n1,2,30.0\n2,3,40.0,1700000000.000\n");
     assertThat(request.batch.end()).isEqualTo(12);
     assertThat(request.batch.records()).hasSize(2);
   }

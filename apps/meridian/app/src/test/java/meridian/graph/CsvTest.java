@@ -5,11 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -156,6 +159,70 @@ class CsvTest {
     assertThat(speeds("\"1\";\"2\";30,5")).containsExactly("1,2,30.5");
     assertThat(speeds("\"1\"\t\"2\"\t30,5")).containsExactly("1,2,30.5");
     assertThat(speeds("1.0;2.0;30,5")).containsExactly("1,2,30.5");
+  }
+
+  /** Each cell is split in turn, as an unquoted comma would, under each order of the columns. */
+  @Test
+  void aSplitCellNeverChangesWhatARowSays() {
+    var random = new Random(1);
+    var cells =
+        new ArrayList<>(List.of("from=1", "to=2", "speed=40", "place=7", "observed_at=1700000000"));
+    for (int round = 0; round < 500; round++) {
+      Collections.shuffle(cells, random);
+      String header = String.join(",", cells).replaceAll("=\\d+", "") + "\n";
+      String row = String.join(",", cells);
+      for (String split :
+          List.of(
+              row.replace("place=7", "place=7,1600000000"),
+              row.replace("=40", "=40,5"),
+              row.replace("=40", "=40,5").replace("=7", "="),
+              row.replace("=40", "=40,5").replace("=1700000000", "="))) {
+        String text = header + split.replaceAll("\\w+=", "");
+        if (split.endsWith("1600000000")
+            && header.endsWith("place\n")
+            && catchThrowable(() -> speeds(text)) == null) {
+          assertThat(speeds(text)).isEqualTo(speeds(header + row.replaceAll("\\w+=", "")));
+        } else {
+          assertThatThrownBy(() -> speeds(text), text).isInstanceOf(BadInputException.class);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aSeparatorAtTheEndOfATimedRowIsHarmless() {
+    String rows = "from,to,speed,observed_at\n1,2,40,1700000000";
+    assertThat(speeds(rows + ",")).isEqualTo(speeds(rows));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"12", "2027", "46395", "20270108", "1970-01-02T00:00:00Z"})
+  void aNumberThatIsNoRecentTimeIsRefused(String time) {
+    assertThatThrownBy(() -> Timestamps.observedMillis(time))
+        .hasMessageContaining("before the year 2000");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2024-01-08T14:30:00.123456789012Z, 2024-01-08T14:30:00.123Z",
+    "2017-01-01T00:59:60.5+01:00, 2016-12-31T23:59:59.999Z"
+  })
+  void anyTimeOfRfc3339IsRead(String time, Instant meant) {
+    assertThat(Timestamps.observedMillis(time)).isEqualTo(meant.toEpochMilli());
+  }
+
+  @Test
+  void cellsBeyondOsrmsAreReportedOnce() {
+    List<String> warnings = new ArrayList<>();
+    for (String rows : List.of("1,2,30,1.5,note\n", "1,2,30,2,3,40\n4,5,30,5,6,40\n")) {
+      TrafficCsv.readSpeeds(
+          new ByteArrayInputStream(rows.getBytes(UTF_8)),
+          "s.csv",
+          false,
+          warnings::add,
+          (_, _) -> {});
+    }
+    assertThat(warnings).singleElement().asString().contains("line 1 has 6 cells");
   }
 
   @Test
