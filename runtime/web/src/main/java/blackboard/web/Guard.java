@@ -71,6 +71,12 @@ final class Guard {
       HttpError refusal = logIn(login, channel, isAlone);
       return refusal == null || routes.needsNoToken(head) ? null : refusal;
     }
+    if (routes.soleCaller().isPresent()) {
+      String token = token(headers.get(HttpHeaderNames.AUTHORIZATION, ""));
+      return routes.soleCaller().get().judge(token) instanceof Grants.Admitted
+          ? null
+          : new HttpError(401, "unauthorized", "this server answers only the command that runs it");
+    }
     if (host.equals(acceptedHost) || LOOPBACK.matcher(host).matches()) {
       acceptedHost = host;
       return null;

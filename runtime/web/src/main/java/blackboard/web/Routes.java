@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,7 @@ public final class Routes {
   private final Map<String, Handler> plainGets = new HashMap<>();
   private final Set<String> openPaths = new HashSet<>();
   private final RouteDelays delays = new RouteDelays();
+  private Optional<Keyring> soleCaller = Optional.empty();
   private AllowedOrigins origins = AllowedOrigins.NONE;
   private String space = "all spaces";
   private Function<Throwable, @Nullable HttpError> translation = _ -> null;
@@ -113,6 +115,16 @@ public final class Routes {
   public Routes allowing(AllowedOrigins sites) {
     origins = sites;
     return this;
+  }
+
+  /** On a server without credentials, admits only the callers who send this token. */
+  public Routes onlyFor(Optional<String> token) {
+    soleCaller = token.map(Keyring::of);
+    return this;
+  }
+
+  Optional<Keyring> soleCaller() {
+    return soleCaller;
   }
 
   AllowedOrigins origins() {

@@ -90,7 +90,8 @@ final class Flood {
         var factory = service.credentials().get().sslContext().getSocketFactory();
         socket = factory.createSocket(socket, service.url().getHost(), number, true);
       }
-      String request = "GET " + target + HttpPool.commonHeaders(service) + "\r\n\r\n";
+      String request =
+          "GET " + service.basePath() + target + HttpPool.commonHeaders(service) + "\r\n\r\n";
       socket.getOutputStream().write(request.getBytes(US_ASCII));
       return SERVED.equals(
           new String(socket.getInputStream().readNBytes(SERVED.length()), US_ASCII));

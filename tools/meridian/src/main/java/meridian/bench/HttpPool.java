@@ -69,6 +69,7 @@ final class HttpPool {
   private record Request(String text, Listener listener, long deadline) {}
 
   private final Bootstrap bootstrap;
+  private final String basePath;
   private final String commonHeaders;
   private final ArrayDeque<Request> waiting = new ArrayDeque<>();
   private final ArrayDeque<Connection> idleRegulars = new ArrayDeque<>();
@@ -87,6 +88,7 @@ final class HttpPool {
     this.service = service;
     missingRegulars = Math.ceilDiv(firstConnections, CONNECTIONS_PER_REGULAR);
     URI url = service.url();
+    basePath = service.basePath();
     commonHeaders = commonHeaders(service);
     var buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
     bootstrap =
@@ -112,13 +114,13 @@ final class HttpPool {
   }
 
   void get(String target, Listener listener) {
-    send("GET " + target + commonHeaders + "\r\n\r\n", listener);
+    send("GET " + basePath + target + commonHeaders + "\r\n\r\n", listener);
   }
 
   void post(String target, String key, String asciiBody, Listener listener) {
     send(
         "POST %s%s\r\nidempotency-key: %s\r\ncontent-length: %d\r\n\r\n%s"
-            .formatted(target, commonHeaders, key, asciiBody.length(), asciiBody),
+            .formatted(basePath + target, commonHeaders, key, asciiBody.length(), asciiBody),
         listener);
   }
 

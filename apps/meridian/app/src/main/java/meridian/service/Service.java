@@ -13,6 +13,7 @@ import blackboard.web.RouteInput;
 import blackboard.web.Routes;
 import blackboard.web.WebServer;
 import blackboard.wire.access.Need;
+import blackboard.wire.access.Token;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -30,6 +31,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
 import meridian.graph.BadInputException;
 import meridian.index.DataLoss;
 import meridian.index.NotFoundException;
@@ -101,12 +103,15 @@ public final class Service implements AutoCloseable {
    * @param follow given a measure of the cache's bytes, before anything is fetched
    * @param prepare told those bytes each time that a graph has been fetched
    */
-  public record Memory(Consumer<LongSupplier> follow, LongConsumer prepare) {}
+  public record Memory(Consumer<LongSupplier> follow, LongConsumer prepare) {
+    private static final Memory UNSIZED = new Memory(_ -> {}, _ -> {});
+  }
 
   private final Blackboard cluster;
   private final String space;
   private final Options options;
   private final Optional<WebServer.Security> security;
+  private final Optional<String> soleToken;
   private final Optional<TokenFeed> tokens;
   private final Capacity capacity;
   private final WebServer.Threads threads;
@@ -118,12 +123,44 @@ public final class Service implements AutoCloseable {
 
   public Service(Blackboard cluster, String space, Options options, Consumer<String> log)
       throws IOException, InterruptedException {
-    this(cluster, space, options, log, new Memory(_ -> {}, _ -> {}));
+    this(cluster, space, options, log, Memory.UNSIZED);
   }
 
   public Service(
       Blackboard cluster, String space, Options options, Consumer<String> log, Memory memory)
       throws IOException, InterruptedException {
+    this(cluster, space, options, log, memory, Optional.empty());
+  }
+
+  /**
+   * Runs a service for the length of an action. It has the connection's rights, and any program on
+   * this machine can reach its port, so it answers only the action's client.
+   */
+  public static int serveOnly(ToIntFunction<ServiceClient> action, Blackboard cluster, String space)
+      throws IOException, InterruptedException {
+    String token = Token.drawSecret();
+    try (var service =
+        new Service(
+            cluster,
+            space,
+            Options.privately(false),
+            _ -> {},
+            Memory.UNSIZED,
+            Optional.of(token))) {
+      return action.applyAsInt(
+          new ServiceClient(service.url(), Optional.empty(), Optional.of(token)));
+    }
+  }
+
+  private Service(
+      Blackboard cluster,
+      String space,
+      Options options,
+      Consumer<String> log,
+      Memory memory,
+      Optional<String> soleToken)
+      throws IOException, InterruptedException {
+    this.soleToken = soleToken;
     this.cluster = cluster;
     this.space = space;
     this.options = options;
@@ -160,7 +197,7 @@ public final class Service implements AutoCloseable {
       throws IOException {
     return WebServer.start(
         new WebServer.Options(host, port, options.threads(), MAX_BODY_BYTES, security),
-        routes,
+        routes.onlyFor(soleToken),
         threads);
   }
 

@@ -55,20 +55,34 @@ public final class ServiceClient {
   private record Reply(int status, byte[] body) {}
 
   private final URI url;
+  private final String basePath;
   private final Optional<Credentials> credentials;
+  private final Optional<String> token;
 
   /** The credentials are used only with an https URL. */
   public ServiceClient(URI url, Optional<Credentials> credentials) {
+    this(url, credentials, Optional.empty());
+  }
+
+  ServiceClient(URI url, Optional<Credentials> credentials, Optional<String> ownToken) {
     if (url.getHost() == null
+        || url.getRawQuery() != null
         || !Set.of("http", "https").contains(String.valueOf(url.getScheme()))) {
       throw new BadInputException("a service's URL looks like http://127.0.0.1:7080, not " + url);
     }
     this.url = url;
     this.credentials = credentials.filter(_ -> url.getScheme().equals("https"));
+    token = this.credentials.map(Credentials::token).or(() -> ownToken);
+    basePath = url.getRawPath().replaceFirst("/$", "");
   }
 
   public URI url() {
     return url;
+  }
+
+  /** What goes before each request's target, since a proxy may serve each map under a path. */
+  public String basePath() {
+    return basePath;
   }
 
   public Optional<Credentials> credentials() {
@@ -91,14 +105,14 @@ public final class ServiceClient {
 
   /** Not with HttpClient, whose start and whose thread at exit add half a second to a command. */
   private Reply send(String target, @Nullable Change change) throws IOException {
-    var http = (HttpURLConnection) url.resolve(target).toURL().openConnection();
+    var http = (HttpURLConnection) url.resolve(basePath + target).toURL().openConnection();
     http.setConnectTimeout(TIMEOUT_MILLIS);
     http.setReadTimeout(TIMEOUT_MILLIS);
     http.setInstanceFollowRedirects(false);
     if (credentials.isPresent() && http instanceof HttpsURLConnection https) {
       https.setSSLSocketFactory(credentials.get().sslContext().getSocketFactory());
-      https.setRequestProperty("Authorization", "Bearer " + credentials.get().token());
     }
+    token.ifPresent(it -> http.setRequestProperty("Authorization", "Bearer " + it));
     if (change != null) {
       http.setRequestProperty("Idempotency-Key", change.key());
       http.setDoOutput(true);

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -139,6 +141,45 @@ class RolesTest {
         launch("meridian load g.gr --coords g.co --replace --credentials write --cluster " + node);
     assertThat(load.inputReader().readAllAsString()).contains("needs the role admin for meridian");
     assertThat(load.onExit().join().exitValue()).isOne();
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aFeedsOwnServiceAnswersNobodyElse() throws Exception {
+    Process feed = launch("meridian traffic - --credentials write --cluster " + node);
+    feed.outputWriter().append("1,2,4321\n").flush();
+    var route = HttpRequest.newBuilder(service.resolve("/v1/route?from=1&to=2"));
+    route.header("Authorization", "Bearer " + tokens.get("read"));
+    while (!http.send(route.build(), HttpResponse.BodyHandlers.ofString())
+        .body()
+        .contains("4321")) {
+      Thread.sleep(20);
+    }
+
+    assertThat(ListeningPorts.of(feed))
+        .isNotEmpty()
+        .allSatisfy(port -> {
+          String write = "POST http://127.0.0.1:" + port + "/v1/traffic 1,2,7";
+          assertThat(send("", write)).isEqualTo(401);
+          assertThat(send(tokens.get("read"), write)).isEqualTo(401);
+        });
+    feed.outputWriter().close();
+    assertThat(feed.onExit().join().exitValue()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"meridian | 0 | Saved 1 rows", "other | 1 | serves the space meridian, not other"})
+  void aFeedThatNamesItsSpaceWritesToNoOther(String space, int exit, String words)
+      throws IOException {
+    Files.writeString(folder.resolve("rows.csv"), "1,2,9\n");
+    Process feed =
+        launch(
+            "meridian traffic rows.csv --credentials write --url %s --space %s"
+                .formatted(service, space));
+    assertThat(feed.inputReader().readAllAsString()).contains(words);
+    assertThat(feed.onExit().join().exitValue()).isEqualTo(exit);
   }
 
   @Test
