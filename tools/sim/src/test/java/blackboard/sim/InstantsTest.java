@@ -6,7 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -61,6 +66,52 @@ class InstantsTest {
     node.stepWallClock(100 * SECONDS);
     write(4, 50);
     assertThat(leftAfter(2)).containsExactly(3L);
+  }
+
+  record Change(long item, long price, Instant from) {}
+
+  record Prices(long item, List<Long> all) {}
+
+  record Sale(boolean inRuns) implements Program {
+    @Override
+    public void define(Rules rules) {
+      if (inRuns) rules.inRuns();
+      var items = rules.hashed(Long.class);
+      var prices = rules.table(Prices.class, items, Prices::item);
+      // For some items the row is at another partition, so their tasks wait in a lane.
+      rules
+          .rule("change", rules.bag(Change.class, items, it -> -it.item))
+          .at(Change::from)
+          .with(prices.slot(Change::item))
+          .fire((change, row, _) -> {
+            var before = row.orElse(new Prices(change.item, List.of())).all.stream();
+            row.set(
+                new Prices(change.item, Stream.concat(before, Stream.of(change.price)).toList()));
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void instantsThatPassInAnOutageFireInTheirOrder(boolean inRuns) {
+    script = new Script(3, 2, new Sale(inRuns));
+    Instant now = Instant.ofEpochMilli(script.clients.process.epochMillis());
+    List<Long> inOrder = LongStream.range(20, 30).boxed().toList();
+    var changes = new ArrayList<Change>();
+    for (long item = 0; item < 8; item++) {
+      for (long price : inOrder) changes.add(new Change(item, price, now.plusSeconds(price)));
+    }
+    Collections.shuffle(changes, new Random(1));
+    script.await(script.space.write(changes));
+    script.cluster.nodes().forEach(SimNode::kill);
+    script.runFor(60 * SECONDS);
+    script.cluster.nodes().forEach(SimNode::start);
+    script.runFor(20 * SECONDS);
+
+    assertThat(script.readAll(Prices.class))
+        .hasSize(8)
+        .extracting(Prices::all)
+        .containsOnly(inOrder);
   }
 
   private void write(long id, long seconds) {

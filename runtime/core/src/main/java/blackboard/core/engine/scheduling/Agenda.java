@@ -52,9 +52,8 @@ public final class Agenda {
     if (a.age != b.age) {
       return Long.compare(a.age, b.age);
     }
-    return a.dueMillis != b.dueMillis
-        ? Long.compare(a.dueMillis, b.dueMillis)
-        : a.rule.index() - b.rule.index();
+    int order = Task.compareTimes(a, b);
+    return order != 0 ? order : a.rule.index() - b.rule.index();
   }
 
   /** A task in a lane is always made ready. If it is not enabled, {@link #postpone} follows. */

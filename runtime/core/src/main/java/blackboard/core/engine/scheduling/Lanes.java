@@ -147,9 +147,8 @@ public final class Lanes {
 
   /** Tasks without a timer come first. */
   private static int compareTimers(Task a, Task b) {
-    return a.dueMillis != b.dueMillis
-        ? Long.compare(a.dueMillis, b.dueMillis)
-        : Long.compare(a.age, b.age);
+    int order = Task.compareTimes(a, b);
+    return order != 0 ? order : Long.compare(a.age, b.age);
   }
 
   /** Keeps the place of a task that has gone to a round. */
@@ -267,7 +266,7 @@ public final class Lanes {
   private void enter(Task task, Lane lane) {
     Task last = lane.lastTimer;
     task.waiting().laneAge =
-        last != null && last.dueMillis <= task.dueMillis && task.waiting().wokenAt == 0
+        last != null && Task.compareTimes(last, task) <= 0 && task.waiting().wokenAt == 0
             ? Math.max(task.age, last.waiting().laneAge)
             : task.age;
     join(task, lane);

@@ -24,7 +24,7 @@ final class Postponed {
       int rule, long high, long low, long row, long dueMillis, int stage, long priority) {}
 
   static final Comparator<Task> BY_TIME =
-      Comparator.<Task>comparingLong(task -> task.dueMillis).thenComparing(Agenda::compare);
+      ((Comparator<Task>) Task::compareTimes).thenComparing(Agenda::compare);
 
   private final boolean areTimers;
   private final Predicate<Task> isCurrent;
@@ -104,7 +104,8 @@ final class Postponed {
   }
 
   Task removeFirstDue() {
-    return (dueMillis(unswept.peek()) <= dueMillis(kept.peek()) && !unswept.isEmpty()
+    return (!unswept.isEmpty()
+                && (kept.isEmpty() || Task.compareTimes(unswept.element(), kept.element()) <= 0)
             ? unswept
             : kept)
         .remove();

@@ -152,4 +152,11 @@ public final class Task {
   public int type() {
     return rule.trigger().id();
   }
+
+  /** All instants that passed in an outage come due at its end, and keep their order. */
+  static int compareTimes(Task a, Task b) {
+    return a.dueMillis != b.dueMillis
+        ? Long.compare(a.dueMillis, b.dueMillis)
+        : Long.compare(a.epochMillis, b.epochMillis);
+  }
 }

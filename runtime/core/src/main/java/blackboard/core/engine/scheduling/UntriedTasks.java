@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 public final class UntriedTasks {
   private static final Comparator<Task> ORDER =
       Comparator.<Task>comparingLong(task -> task.priority)
-          .thenComparingLong(task -> task.dueMillis)
+          .thenComparing(Task::compareTimes)
           .thenComparing(Agenda::compare);
 
   private final TaskMemory memory;

@@ -1,0 +1,10 @@
+# Instants that passed in an outage fired in the order of arrival
+
+- **Found by** a reading of the project's own records, by a model, which then showed it on real processes.
+- **How it showed.** The end of a sale was written before its start, and both passed while the node was down. The price stayed at the sale's.
+- **Cause.** No instant is due before the leader set its clock, so that a new leader finds no further timers in a run that may have ended. All overdue instants thus had one time, and age broke the tie.
+- **Fix.** `Task.compareTimes` breaks it by the instant. The four places that ordered timers each had a comparison of their own, and now share that one.
+- **Considered.** Dropping the clamp would let a finished run have more to do.
+- **Cost.** None that was measured.
+- **Open.** An overdue `after` timer still goes before every overdue instant, even an earlier one.
+- **Test.** `InstantsTest.instantsThatPassInAnOutageFireInTheirOrder`, with shuffled instants, and rows at the same and at another partition.
