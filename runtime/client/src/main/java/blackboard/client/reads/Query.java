@@ -6,6 +6,7 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.OpenSpace;
 import blackboard.client.transport.Futures;
+import blackboard.client.typing.Answers;
 import blackboard.client.typing.LookAlikes;
 import blackboard.client.typing.ResolvedMatch;
 import blackboard.client.typing.Types;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One question, answered by running the program's query here, over rows fetched from a snapshot.
  */
-public record Query(AsyncSpace space, Types types, QueryDef definition, Object question) {
+public record Query(
+    AsyncSpace space, Types types, QueryDef definition, Class<?> asked, Object question) {
   /** Past this a query is weighed, and all that run take turns if they hold too much together. */
   private static final long WORKING_BYTES = Runtime.getRuntime().maxMemory() / 64;
 
@@ -38,6 +40,7 @@ public record Query(AsyncSpace space, Types types, QueryDef definition, Object q
         space,
         types,
         definition,
+        question.getClass(),
         LookAlikes.convert(question, definition.question(), "the question"));
   }
 
@@ -53,7 +56,7 @@ public record Query(AsyncSpace space, Types types, QueryDef definition, Object q
                     CompletableFuture.supplyAsync(() -> answerAt(version), mayBlock)
                         // Unpinning and trying again belong to the loop.
                         .whenCompleteAsync((_, _) -> {}, open.client.network)))
-        .thenApply(result -> answer.cast(LookAlikes.convert(result, answer, "the answer")));
+        .thenApply(result -> new Answers(asked, definition.question()).convert(result, answer));
   }
 
   private Object answerAt(long version) {
