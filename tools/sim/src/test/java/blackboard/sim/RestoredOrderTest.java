@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -68,17 +70,7 @@ class RestoredOrderTest {
       expected[key] = adds ? expected[key] + i : expected[key] * 3;
     }
     script.await(script.space.write(waiting));
-    Client client = script.clients.operator();
-    var file = new ByteArrayOutputStream();
-    assertThat(script.await(Backup.save(client, "test", file)).tuples()).isEqualTo(triggers);
-    script.await(
-        Restore.from(
-            client,
-            new ByteArrayInputStream(file.toByteArray()),
-            Optional.of("copy"),
-            OptionalInt.of(3)));
-
-    AsyncSpace copy = script.await(client.space("copy"));
+    AsyncSpace copy = copy(script, triggers, 3);
     for (int key = 0; key < KEYS; key++) {
       script.await(copy.write(new Open(key)));
     }
@@ -86,5 +78,39 @@ class RestoredOrderTest {
     assertThat(script.await(copy.readAll(Match.of(Value.class))))
         .hasSize(KEYS)
         .allSatisfy(it -> assertThat(it.value).isEqualTo(expected[(int) it.key]));
+  }
+
+  record Queue() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.bag(Add.class, rules.hashed(Long.class), Add::key).index().sortedBy(Add::amount);
+    }
+  }
+
+  @Test
+  void equalValuesOfAnOrderStayOldestFirst() {
+    Script script = new Script(3, 1, new Queue());
+    List<Add> written = new Random(1).longs(100, 0, 30).mapToObj(key -> new Add(key, 1)).toList();
+    script.await(script.space.write(written));
+    AsyncSpace copy = copy(script, written.size(), 1);
+    var newest = new Add(-1, 1);
+    script.await(copy.write(newest));
+
+    assertThat(script.await(copy.readAll(Match.of(Add.class).orderBy("amount"))))
+        .isEqualTo(Stream.concat(written.stream(), Stream.of(newest)).toList());
+  }
+
+  private static AsyncSpace copy(Script script, int tuples, int partitions) {
+    Client client = script.clients.operator();
+    var file = new ByteArrayOutputStream();
+    assertThat(script.await(Backup.save(client, "test", file)).tuples()).isEqualTo(tuples);
+    script.await(
+        Restore.from(
+            client,
+            new ByteArrayInputStream(file.toByteArray()),
+            Optional.of("copy"),
+            OptionalInt.of(partitions)));
+
+    return script.await(client.space("copy"));
   }
 }

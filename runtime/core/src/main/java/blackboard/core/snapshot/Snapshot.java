@@ -35,8 +35,6 @@ import org.jspecify.annotations.Nullable;
  * every replica comes to the same rows. One whose node cannot repeat a merge refuses.
  */
 final class Snapshot {
-  /** Late tuples are the newest at their keys. */
-  private static final long FIRST_LATE_ROW = 1L << 61;
 
   private record Late(Store chunks, OvertaxedMerges overtaxed) {}
 
@@ -110,7 +108,7 @@ final class Snapshot {
   }
 
   private Store withLateChunks(Late came, Schema schema) {
-    nextRow = FIRST_LATE_ROW;
+    nextRow = Tuples.FIRST_LATE_ROW;
     returnedCount = 0;
     Store chunks = came.chunks;
     Store whole = state.fork();

@@ -126,9 +126,8 @@ final class Imports {
 
   private void addStored(Content.Stored stored, Parcel parcel) {
     int type = parcel.type();
-    // A plain bag's rows only give the order of arrival, in this partition's own numbers.
     boolean plain = layout.types().get(type).kind() == Layout.Kind.BAG;
-    long row = plain ? context.newNumber() : parcel.row();
+    long row = plain ? numberOf(parcel) : parcel.row();
     Parcel earlier = plain ? null : occupant(parcel);
     if (earlier != null) {
       // A backup of format 1 has no rows. It lists what a merge refused before the waiting tuple.
@@ -148,6 +147,18 @@ final class Imports {
       store.put(Trees.arrived(type), spot.high(), spot.low(), row, arrived);
     }
     context.trace(time -> new TraceEvent.Wrote(time, new Tuple(type, parcel.bytes())));
+  }
+
+  /**
+   * A plain bag's rows give the order of arrival, also between keys, so they are kept. A tuple that
+   * was on its way has no number yet, and neither has any in a backup of format 1.
+   */
+  private long numberOf(Parcel parcel) {
+    if (parcel.row() < 0 || parcel.row() >= Tuples.FIRST_LATE_ROW || occupant(parcel) != null) {
+      return context.newNumber();
+    }
+    context.nextNumber = Math.max(context.nextNumber, parcel.row() + 1);
+    return parcel.row();
   }
 
   private void addWaiting(Edit edit) {

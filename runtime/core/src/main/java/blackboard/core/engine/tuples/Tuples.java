@@ -23,6 +23,9 @@ import java.util.function.LongSupplier;
  * on its live store, and any replica to complete a snapshot with what arrived late.
  */
 public final class Tuples {
+  /** A snapshot numbers the tuples that were on their way from here, behind all stored ones. */
+  public static final long FIRST_LATE_ROW = 1L << 61;
+
   public static final Codec<Failure> FAILURES = Codec.of(Failure.class);
   private static final Codec<Long> MILLIS = Codec.of(Long.class);
   private static final Codec<Integer> COUNTS = Codec.of(Integer.class);

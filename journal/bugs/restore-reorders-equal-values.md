@@ -1,0 +1,9 @@
+# A restore put a priority queue's equal values in the order of their keys
+
+- **Found by** an outside test of the engine, by a model.
+- **How it showed.** Seven jobs of one priority came out as 6, 4, 3, 2, 1, 5, 0 after a backup and restore.
+- **Cause.** Ties go by a row's number, which stands for its arrival. A restore drew new numbers in the backup's order, which is by key.
+- **Fix.** `Imports.numberOf` keeps the backup's numbers, and the partition goes on above them. Backups have held them since format 2.
+- **Cost.** One look-up for each restored tuple.
+- **Open.** A tuple that was between partitions at the backup has no number. It stays last at its key, but can pass an older tuple of equal value at another key.
+- **Test.** `RestoredOrderTest.equalValuesOfAnOrderStayOldestFirst`.
