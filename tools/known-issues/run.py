@@ -30,7 +30,6 @@ QUICK = [
     "lagging-region-refuses-stale",
     "motorway-fork-untold",
     "regional-speed-zone-misread",
-    "restore-reorders-equal-values",
     "shared-default-keeps-state",
     "watches-share-48-mib",
 ]

@@ -1,4 +1,3 @@
-# flake8: noqa: E501
 """A real Kafka broker and a real cluster on loopback.
 
 The broker's jars come from $KAFKA_CLASSPATH, which run.py sets.
@@ -78,26 +77,7 @@ def clock(offset):
     )
 
 
-SECURED = f"127.0.0.1:{PORT + 55}"
 # A second listener with SASL and ACLs. The scripts' own client stays on the plain one.
-SASL_BROKER = f"""
-listeners=PLAINTEXT://127.0.0.1:{PORT + 50},CONTROLLER://127.0.0.1:{PORT + 51},USERS://{SECURED}
-listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,USERS:SASL_PLAINTEXT
-sasl.enabled.mechanisms=PLAIN,OAUTHBEARER
-listener.name.users.plain.sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required user_app="test";
-listener.name.users.oauthbearer.sasl.jaas.config=org.apache.kafka.common.security.oauthbearer.OAuthBearerLoginModule required unsecuredLoginStringClaim_sub="broker";
-authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
-super.users=User:ANONYMOUS
-"""
-SASL_PLAIN = """security.protocol=SASL_PLAINTEXT
-sasl.mechanism=PLAIN
-sasl.jaas.config=org.apache.kafka.common.security.plain.PlainLoginModule required username="app" password="test";
-"""
-ORDERS = """import blackboard.api.*;
-public class App implements Program {
-  record Order(long customer, long id) {}
-  public void define(Rules rules) { rules.bag(Order.class, rules.hashed(Long.class), Order::customer); }
-}"""
 
 
 def find_jdk():

@@ -113,10 +113,6 @@ def lease(s, t, q="", ms=60000, **k):
     return ok("POST", f"{s}/tuples/{t}/lease?lease_ms={ms}&{q}", **k)
 
 
-def take(s, t, q="", **k):
-    return ok("POST", f"{s}/tuples/{t}/take?{q}", **k)["tuples"]
-
-
 def judge(main):
     """Exits with 1 if main returns true, 0 if false, and 2 if it throws."""
     work = tempfile.mkdtemp()
