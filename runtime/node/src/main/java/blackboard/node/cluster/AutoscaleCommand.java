@@ -194,7 +194,7 @@ final class AutoscaleCommand implements Callable<Integer> {
       try {
         if (leaver.stillIn(map).isEmpty()) {
           target.local().ifPresent(local -> local.forget(leaver));
-          if (isMachineShared(member, map, target)) {
+          if (isMachineShared(member, leaver.before(), map, target)) {
             where.result("node " + member.id() + " has left, and its machine has another node");
           } else {
             runRemoveCommand(member);
@@ -211,15 +211,17 @@ final class AutoscaleCommand implements Callable<Integer> {
   }
 
   /**
-   * A machine is released once, with the last node to leave it. In a local cluster, each process
-   * stands for a machine.
+   * A machine is released once, with the last node to leave it. A local cluster's nodes all have
+   * one host, so there each stands for a machine, which only a newcomer can take over.
    */
-  private boolean isMachineShared(Member left, ClusterMap map, Target target) {
+  private boolean isMachineShared(Member left, ClusterMap before, ClusterMap map, Target target) {
     Stream<Member> unreleased = leaving.keySet().stream().filter(it -> !it.equals(left));
-    return Stream.concat(map.members().stream(), unreleased)
-        .anyMatch(it ->
-            it.address().equals(left.address())
-                || (target.local().isEmpty() && it.profile().host().equals(left.profile().host())));
+    Stream<Member> others =
+        target.local().isPresent()
+            ? newcomers(before, map)
+            : Stream.concat(map.members().stream(), unreleased);
+    return others.anyMatch(it ->
+        it.address().equals(left.address()) || it.profile().host().equals(left.profile().host()));
   }
 
   private void runRemoveCommand(Member member) throws IOException {

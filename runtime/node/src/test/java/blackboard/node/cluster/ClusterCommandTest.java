@@ -231,6 +231,7 @@ class ClusterCommandTest {
             "--interval=1",
             "--min=1",
             "--max=1",
+            "--add-command=false",
             "--remove-command=touch '%s'".formatted(released));
     Thread autoscaler = Thread.ofPlatform().start(() -> Ran.on(Path.of(cluster.address(1)), words));
     try {
