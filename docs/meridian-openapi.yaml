@@ -443,6 +443,7 @@ paths:
                   warning: { type: string, description: "What to do, if the cache cannot hold its share." }
                   space: { type: string }
                   space_id: { type: integer, description: It changes when the space is restored or made again. }
+                  clock_ms: { type: integer, description: "The time at this service, in milliseconds since 1970." }
                   accepted_losses: { type: integer, description: How many losses of data were accepted in this space. }
                   needs_rebuild: { type: boolean, description: Whether lookups are refused because of such a loss. }
                   cluster: { type: string, description: "The cluster's id." }

@@ -291,6 +291,7 @@ public final class Service implements AutoCloseable {
     status.put("space", space);
     status.put("space_id", view.space().id());
     status.put("accepted_losses", view.space().lossesBefore(view.version()));
+    status.put("clock_ms", System.currentTimeMillis());
     status.put("cluster", Long.toHexString(cluster.client().knownCluster().orElseThrow()));
     status.put("pid", ProcessHandle.current().pid());
     status.put("cpu_seconds", cpuSeconds());
