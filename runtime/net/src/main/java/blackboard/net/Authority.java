@@ -30,6 +30,9 @@ public final class Authority {
    */
   public static final String KEY_FILE = "authority.p12";
 
+  /** How the name in each of its certificates begins, its own included. */
+  static final String NAME_PREFIX = "CN=Blackboard ";
+
   private static final int VALID_DAYS = 3650;
 
   /** Browsers refuse a long one: Apple's take 825 days from any authority, and others 398. */
@@ -91,7 +94,7 @@ public final class Authority {
     var trusted = new KeyFiles(read(authorities), Optional.empty(), Optional.empty());
     try {
       var own = KeyFiles.open(Optional.of(read(key))).orElseThrow().chain().getFirst();
-      if (!List.of(trusted.trust().getAcceptedIssuers()).contains(own)) {
+      if (!trusted.certificates().contains(own)) {
         throw new IOException(
             "%s is the key of an authority that %s does not name; put the current authority's key in its place"
                 .formatted(key, Credentials.AUTHORITY_FILE));
@@ -202,7 +205,7 @@ public final class Authority {
     List<String> arguments = new ArrayList<>(List.of("-genkeypair", "-alias", alias));
     // Some clients look an authority up by its name alone, so two in one file must differ.
     String mark = alias.equals("ca") ? " " + UUID.randomUUID() : "";
-    arguments.addAll(List.of("-dname", "CN=Blackboard " + alias + mark));
+    arguments.addAll(List.of("-dname", NAME_PREFIX + alias + mark));
     arguments.addAll(List.of("-keyalg", "EC", "-groupname", "secp256r1"));
     // Starting a day early lets in a machine whose clock is behind.
     arguments.addAll(List.of("-startdate", "-1d", "-validity", Integer.toString(days)));

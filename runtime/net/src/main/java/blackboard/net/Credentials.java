@@ -3,6 +3,7 @@ package blackboard.net;
 import blackboard.wire.access.Grant;
 import blackboard.wire.access.Grants;
 import blackboard.wire.access.Need;
+import blackboard.wire.access.Token;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What lets a process into one cluster: the certificates of the cluster's own authorities, which
- * are the only ones trusted, and a token. A member also has a key that such an authority signed.
- * Keys and certificates follow their files, so ask for a context anew for each connection.
+ * alone vouch for members, and a token. A member also has a key that such an authority signed. Keys
+ * and certificates follow their files, so ask for a context anew for each connection.
  */
 public final class Credentials {
   public static final String VARIABLE = "BLACKBOARD_CREDENTIALS";
@@ -95,7 +96,7 @@ public final class Credentials {
 
   /** For the calling end of HTTPS, and after {@link #prepareToServeHttps} for the other too. */
   public SSLContext sslContext() {
-    return keys.now().https;
+    return keys.now().https();
   }
 
   /** For connections to nodes. */
@@ -115,6 +116,11 @@ public final class Credentials {
   /** What HTTP requests carry as {@code Authorization: Bearer}. */
   public String token() {
     return token;
+  }
+
+  /** Whether these have the owner's token, and it is the one shown. */
+  boolean isOwners(String shown) {
+    return Token.parse(token).isEmpty() && Token.digest(token).equals(Token.digest(shown));
   }
 
   /** The certificates of the authorities, as their file has them. */

@@ -18,7 +18,6 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
-import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 
 /** The keys and certificates of a folder, as bytes. Two readings are equal if nothing changed. */
@@ -41,19 +40,17 @@ record KeyFiles(ByteBuffer authorities, Optional<ByteBuffer> member, Optional<By
     }
   }
 
-  /** Trusts each authority in the file, and no other. */
+  /** For HTTPS, where every authority in the file counts. */
   X509TrustManager trust() throws IOException, GeneralSecurityException {
-    KeyStore store = KeyStore.getInstance("PKCS12");
-    store.load(null, null);
-    for (var each : CertificateFactory.getInstance("X.509").generateCertificates(in(authorities))) {
-      store.setCertificateEntry("ca" + store.size(), each);
-    }
-    if (store.size() == 0) {
+    return Trust.ofWebServers(certificates());
+  }
+
+  List<X509Certificate> certificates() throws CertificateException {
+    var all = CertificateFactory.getInstance("X.509").generateCertificates(in(authorities));
+    if (all.isEmpty()) {
       throw new CertificateException(Credentials.AUTHORITY_FILE + " holds no certificate");
     }
-    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-    trust.init(store);
-    return (X509TrustManager) trust.getTrustManagers()[0];
+    return all.stream().map(X509Certificate.class::cast).toList();
   }
 
   static Optional<CertifiedKey> open(Optional<ByteBuffer> file)

@@ -111,6 +111,11 @@ final class NioConnection implements Network.Connection {
   }
 
   @Override
+  public boolean isOwners(String token) {
+    return network.isOwners(token);
+  }
+
+  @Override
   public boolean isReading() {
     return reading;
   }

@@ -2,6 +2,8 @@ package blackboard.net;
 
 import blackboard.wire.Envelope;
 import blackboard.wire.Network;
+import blackboard.wire.access.Grants;
+import blackboard.wire.access.Need;
 import blackboard.wire.codec.Codec;
 import java.io.Closeable;
 import java.io.IOException;
@@ -129,6 +131,15 @@ public final class NioNetwork implements Network, AutoCloseable {
               .formatted(address, Credentials.MEMBER_FILE));
     }
     return new Listener(this, address, resolved);
+  }
+
+  boolean isOwners(String token) {
+    return credentials.filter(it -> it.isOwners(token)).isPresent();
+  }
+
+  @Override
+  public Optional<String> refusal(Grants grants, Need need, String space) {
+    return credentials.flatMap(it -> it.refusal(grants, need, space));
   }
 
   @Override

@@ -15,6 +15,7 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /** One reading of a folder's keys and certificates, ready for handshakes. */
 final class TlsKeys {
@@ -23,14 +24,13 @@ final class TlsKeys {
   /** For either end of a connection to a node, or between regional services. */
   final SSLContext members;
 
-  /** For either end of an HTTPS connection. */
-  final SSLContext https;
-
   /** When each key's certificate ends, or that of its authority if that is sooner, by file. */
   final SortedMap<String, Instant> expiries = new TreeMap<>();
 
   private final X509TrustManager trust;
   private final Optional<CertifiedKey> member;
+  private final Optional<CertifiedKey> web;
+  private @Nullable SSLContext https;
 
   /**
    * Opens the files.
@@ -39,13 +39,28 @@ final class TlsKeys {
    */
   TlsKeys(KeyFiles files, boolean servesHttps) throws IOException, GeneralSecurityException {
     this.files = files;
-    trust = files.trust();
     member = KeyFiles.open(files.member());
-    Optional<CertifiedKey> web = KeyFiles.open(files.https().filter(_ -> servesHttps));
+    trust =
+        Trust.ofMembers(files.certificates(), member.map(CertifiedKey::chain).orElse(List.of()));
+    web = KeyFiles.open(files.https().filter(_ -> servesHttps));
     members = context(member, new OnlyMembers(trust));
-    https = context(web.or(() -> member), trust);
+    if (servesHttps) https = httpsContext();
     member.ifPresent(key -> expiries.put(Credentials.MEMBER_FILE, end(key)));
     web.ifPresent(key -> expiries.put(Credentials.HTTPS_FILE, end(key)));
+  }
+
+  /** For either end of an HTTPS connection. Most commands make none, and need not wait for it. */
+  synchronized SSLContext https() {
+    try {
+      if (https == null) https = httpsContext();
+      return https;
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalArgumentException("cannot use Java's trust store: " + e.getMessage(), e);
+    }
+  }
+
+  private SSLContext httpsContext() throws IOException, GeneralSecurityException {
+    return context(web.or(() -> member), files.trust());
   }
 
   /** Throws if these cannot take the place of a member's, as while files are being replaced. */

@@ -1,5 +1,9 @@
 package blackboard.wire;
 
+import blackboard.wire.access.Grants;
+import blackboard.wire.access.Need;
+import java.util.Optional;
+
 /**
  * Frames between processes, with the one thread that handles them: real sockets or the simulator's.
  * A connection delivers frames in order until it closes; any suffix may be lost. Every method but
@@ -8,6 +12,11 @@ package blackboard.wire;
 public interface Network extends java.util.concurrent.Executor {
   /** Starts to connect to {@code host:port}. Frames sent meanwhile are queued. */
   Connection connect(String address, Receiver receiver);
+
+  /** Why a node with these tokens would refuse a call from here for want of a role, if it would. */
+  default Optional<String> refusal(Grants grants, Need need, String space) {
+    return Optional.empty();
+  }
 
   /** Runs a job on the loop thread. Any thread may call this. */
   @Override
@@ -48,6 +57,11 @@ public interface Network extends java.util.concurrent.Executor {
      */
     default long receivedBytes() {
       return 0;
+    }
+
+    /** Whether a token is that of the cluster's owner, which only this end's folder knows. */
+    default boolean isOwners(String token) {
+      return false;
     }
 
     /**

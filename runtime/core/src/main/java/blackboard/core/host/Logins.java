@@ -18,8 +18,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections that have only a named token's rights. One without a member's key must begin with
- * a token. One with that key may, as when a node passes a client's connection on.
+ * The connections that have only a token's rights. One without a member's key must begin with a
+ * token. One with that key may, as when a node passes a client's connection on.
  */
 final class Logins {
   private static final int MOST_LOGIN_BYTES = 1024;
@@ -86,7 +86,11 @@ final class Logins {
   }
 
   private void logIn(Connection from, Envelope.Login opening) {
-    switch (owner.grants().judge(opening.token())) {
+    Grants.Verdict verdict =
+        from.isOwners(opening.token())
+            ? new Grants.Admitted(Grant.OWNER)
+            : owner.grants().judge(opening.token());
+    switch (verdict) {
       case Grants.Admitted(Grant grant) ->
           byConnection.put(from, new Login(opening, grant, owner::nameOfSpace));
       case Grants.Undecided() -> close(from);
@@ -105,7 +109,7 @@ final class Logins {
     Set<Grant> good = Set.copyOf(owner.grants().all());
     new LinkedHashMap<>(byConnection)
         .forEach((connection, login) -> {
-          if (!good.contains(login.grant())) {
+          if (!login.grant().equals(Grant.OWNER) && !good.contains(login.grant())) {
             bar(connection, login.grant().holder() + " has been revoked");
             close(connection);
           }
