@@ -171,7 +171,8 @@ final class Replicas {
                 parts.network()::nanos,
                 feed::map,
                 this::readJar,
-                parts.storage().shelf())
+                parts.storage().shelf(),
+                parts.events()::log)
             : partition(group, map.space(group.space()).orElseThrow().spec());
     List<Founder> founders =
         placement.founders().stream().map(each -> new Founder(each.node(), each.boot())).toList();

@@ -3,11 +3,62 @@ package blackboard.core.control;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.MapDelta;
+import blackboard.wire.control.Member;
 import blackboard.wire.space.Pauses;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.stream.Stream;
 
-/** Puts an operator's change into words for the log. */
+/**
+ * Puts changes into words for the log. Only the leader that was asked knows by whom, and it may
+ * fail before the commit. So it logs the request first, and each replica logs what is then made.
+ */
 final class Audit {
   private Audit() {}
+
+  static String request(ControlRequest.Change change, ClusterMap before) {
+    return "asks for change %s, which %s".formatted(name(change.token()), deed(change, before));
+  }
+
+  /** The lines for an entry that has committed. */
+  static Stream<String> made(ControlState.Changed entry, ClusterMap before) {
+    Stream<String> asked =
+        entry.receipt().map(it -> "change %s is made".formatted(name(it.token()))).stream();
+    Stream<String> unasked =
+        entry.delta().edits().stream()
+            .filter(_ -> entry.receipt().isEmpty())
+            .flatMap(edit -> unasked(edit, before).stream());
+    return Stream.concat(asked, unasked)
+        .distinct()
+        .map(what -> "audit: %s (map %d)".formatted(what, before.version() + 1))
+        // An address must not be able to begin a line of its own.
+        .map(line -> line.replaceAll("\\p{Cc}", "?"));
+  }
+
+  private static Optional<String> unasked(MapDelta.Edit edit, ClusterMap before) {
+    return switch (edit) {
+      case MapDelta.PutMember(Member now) -> {
+        Optional<String> was = before.member(now.id()).map(Member::address);
+        yield was.equals(Optional.of(now.address()))
+            ? Optional.empty()
+            : Optional.of(
+                "node %d %s %s"
+                    .formatted(now.id(), was.isEmpty() ? "joins at" : "moves to", now.address()));
+      }
+      case MapDelta.RemoveMember(int node) -> Optional.of("node %d leaves".formatted(node));
+      case MapDelta.Expel it -> Optional.of("node %d is removed".formatted(it.node()));
+      case MapDelta.DropSpace(int id) ->
+          Optional.of(space(id, before) + " is dropped, as abandoned");
+      case MapDelta.ReviseSpace(var spec) ->
+          Optional.of("an abandoned hold of %s ends".formatted(space(spec.id(), before)));
+      default -> Optional.empty();
+    };
+  }
+
+  private static String name(long token) {
+    return HexFormat.of().toHexDigits((int) token);
+  }
 
   /**
    * Says what a change does.

@@ -23,7 +23,9 @@ import blackboard.wire.control.Placement;
 import blackboard.wire.space.RequestId.Moment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -40,6 +42,9 @@ final class ControlLeader {
 
   private record Proposal(Entry entry, ControlState result) {}
 
+  /** What to log in a caller's name once its change has committed. */
+  private record Deed(Caller caller, String words) {}
+
   private record Follower(Caller caller, long have) {}
 
   private record Joiner(Caller caller, ControlRequest.Join join) {}
@@ -53,6 +58,7 @@ final class ControlLeader {
   private final AnnouncedChanges announced = new AnnouncedChanges();
   private final Lingering lingering = new Lingering();
   private final ArrayDeque<Proposal> proposals = new ArrayDeque<>();
+  private final Map<Long, Deed> deedsByToken = new HashMap<>();
   private final List<Follower> followers = new ArrayList<>();
   private final List<Joiner> joiners = new ArrayList<>();
   private final List<ControlRequest.GroupEpoch> settled = new ArrayList<>();
@@ -126,9 +132,14 @@ final class ControlLeader {
   }
 
   /** The oldest proposal has committed; returns the state after it. */
-  ControlState committed() {
+  ControlState committed(Consumer<Changed> made) {
     Proposal proposal = proposals.removeFirst();
     if (proposal.entry() instanceof Changed change) {
+      made.accept(change);
+      change
+          .receipt()
+          .map(receipt -> deedsByToken.remove(receipt.token()))
+          .ifPresent(deed -> deed.caller().audit(deed.words()));
       published.add(change.delta(), proposal.result().map());
       answerFollowers();
     } else if (proposal.entry() instanceof Adopted(ClusterMap map)) {
@@ -250,9 +261,9 @@ final class ControlLeader {
       MapDraft draft = new MapDraft(latest.map());
       OperatorChanges.Outcome outcome = OperatorChanges.decide(change, draft, loads);
       reply = outcome.reply();
-      // It is logged before it is proposed, since a successor could commit it and not know who
-      // asked.
-      caller.audit(Audit.describe(change, latest.map(), reply));
+      caller.audit(Audit.request(change, latest.map()));
+      deedsByToken.put(
+          change.token(), new Deed(caller, Audit.describe(change, latest.map(), reply)));
       Optional<Jar> newJar = outcome.jar().filter(jar -> !latest.everyReplicaHas(jar.program()));
       propose(draft, newJar, Optional.of(new Receipt(change.token(), reply)));
       mustPlan = true;

@@ -51,6 +51,10 @@ public final class ControlMachine implements Machine {
   private final Supplier<ClusterMap> nodesMap;
   private final Shelf shelf;
   private final LostJars lostJars;
+  private final Consumer<String> log;
+
+  /** A start applies the log again, and the changes up to this map are no news. */
+  private final long firstMapVersion;
 
   /** The committed state, which there is from the group's first entry on. */
   private @Nullable ControlState state;
@@ -68,7 +72,10 @@ public final class ControlMachine implements Machine {
       LongSupplier nanos,
       Supplier<ClusterMap> nodesMap,
       NodesJars nodesJars,
-      Shelf shelf) {
+      Shelf shelf,
+      Consumer<String> log) {
+    this.log = log;
+    firstMapVersion = nodesMap.get().version();
     lostJars = new LostJars(nodesJars);
     this.shelf = shelf;
     this.tuning = tuning;
@@ -81,10 +88,18 @@ public final class ControlMachine implements Machine {
     advanceTo(
         switch (ENTRIES.decode(entry)) {
           case Founded(StoredMap map) -> ControlState.founded(map.with(StoredMap.Additions.NONE));
-          case Changed change -> Objects.requireNonNull(state, "the first entry").apply(change);
+          case Changed change -> {
+            audit(change);
+            yield Objects.requireNonNull(state).apply(change);
+          }
           case Adopted(ClusterMap map) -> stateOrFirst(map).adopting(map);
           case Forgotten old -> Objects.requireNonNull(state, "the first entry").apply(old);
         });
+  }
+
+  private void audit(Changed committed) {
+    ClusterMap before = Objects.requireNonNull(state, "the first entry").map();
+    if (before.version() >= firstMapVersion) Audit.made(committed, before).forEach(log);
   }
 
   private void advanceTo(ControlState next) {
@@ -122,7 +137,7 @@ public final class ControlMachine implements Machine {
 
   @Override
   public void committed() {
-    advanceTo(Objects.requireNonNull(leader).committed());
+    advanceTo(Objects.requireNonNull(leader).committed(this::audit));
   }
 
   @Override

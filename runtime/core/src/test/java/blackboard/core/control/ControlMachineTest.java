@@ -256,7 +256,7 @@ class ControlMachineTest {
 
   private Machine replica(Disk disk) {
     return new ControlMachine(
-        PaperCluster.TUNING, () -> 0, cluster::map, PaperCluster.NO_JARS, new Shelf(disk));
+        PaperCluster.TUNING, () -> 0, cluster::map, PaperCluster.NO_JARS, new Shelf(disk), _ -> {});
   }
 
   private static List<byte[]> pieces(Machine machine) {

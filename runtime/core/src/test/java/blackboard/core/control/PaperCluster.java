@@ -34,6 +34,7 @@ public final class PaperCluster implements Leadership {
 
   final MemoryDisk disk = new MemoryDisk();
   final List<byte[]> log = new ArrayList<>();
+  final List<String> audit = new ArrayList<>();
   public final TreeSet<Integer> dead = new TreeSet<>();
   final ControlMachine machine;
   boolean movesFinish = true;
@@ -69,7 +70,9 @@ public final class PaperCluster implements Leadership {
     var control = new Placement(1, List.of(1), List.of(), 0, List.of(new Placement.Founder(1, 1)));
     var genesis =
         new ClusterMap(CLUSTER, 1, 0, List.of(first), control, List.of(), 0, Roll.EMPTY, List.of());
-    machine = new ControlMachine(TUNING, () -> nanos, () -> genesis, NO_JARS, new Shelf(disk));
+    machine =
+        new ControlMachine(
+            TUNING, () -> nanos, () -> genesis, NO_JARS, new Shelf(disk), audit::add);
     machine.lead(this);
     grow(nodes);
   }
