@@ -54,6 +54,7 @@ class SampleBytesTest {
           "Bag.index(",
           "Table.index(",
           "Index.",
+          "OpenToWriters.",
           "Matches.",
           "Snapshot.find(",
           "Rules.pace(",

@@ -39,7 +39,8 @@ public interface Bag<K, B> {
 
   /**
    * Refuses to discard a parked task of this bag, for a program whose state would be wrong without
-   * it. The task can still be retried. The program's own tools can use {@code discardAnyway}.
+   * it. The task can still be retried. The program's own tools can use {@code discardAnyway}, which
+   * needs the role {@code admin}.
    *
    * @param advice tells the operator what to do instead
    */

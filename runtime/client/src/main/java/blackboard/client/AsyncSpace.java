@@ -10,6 +10,7 @@ import blackboard.client.idempotency.IdempotentRemoval;
 import blackboard.client.idempotency.IdempotentWrite;
 import blackboard.client.idempotency.RepeatedCompletion;
 import blackboard.client.idempotency.Replay;
+import blackboard.client.parked.Unparking;
 import blackboard.client.reads.Inspection;
 import blackboard.client.reads.Query;
 import blackboard.client.reads.Tokens;
@@ -347,7 +348,10 @@ public final class AsyncSpace {
             .<List<? extends Record>, WriteBatch>typed(
                 tuples,
                 all -> copies.updateAndGet(_ -> Types.copies(all)),
-                (types, all) -> completedFuture(types.batch(all)))
+                (types, all) -> {
+                  typing.requireRoleToWrite(types, all);
+                  return completedFuture(types.batch(all));
+                })
             .thenApply(batch -> {
               batch.lastRevision = lastRevision;
               reserve(batch.bytes());
@@ -502,29 +506,33 @@ public final class AsyncSpace {
   }
 
   public <T extends Record> CompletableFuture<Optional<T>> take(Match<T> match, Duration wait) {
-    return takes(match).taking(1, Optional.empty(), wait, it -> it.tuples().stream().findFirst());
+    return Futures.guarded(() ->
+        takes(match).taking(1, Optional.empty(), wait, it -> it.tuples().stream().findFirst()));
   }
 
   public <T extends Record> CompletableFuture<List<T>> take(
       Match<T> match, int most, Duration wait) {
-    return takes(match).taking(most, Optional.empty(), wait, Handover::tuples);
+    return Futures.guarded(
+        () -> takes(match).taking(most, Optional.empty(), wait, Handover::tuples));
   }
 
   public <T extends Record> CompletableFuture<Optional<Leased<T>>> lease(
       Match<T> match, Duration lease, Duration wait) {
-    return takes(match).taking(1, Optional.of(lease), wait, it -> it.leased().stream().findFirst());
+    return Futures.guarded(() ->
+        takes(match).taking(1, Optional.of(lease), wait, it -> it.leased().stream().findFirst()));
   }
 
   public <T extends Record> CompletableFuture<List<Leased<T>>> lease(
       Match<T> match, int most, Duration lease, Duration wait) {
-    return takes(match).taking(most, Optional.of(lease), wait, Handover::leased);
+    return Futures.guarded(
+        () -> takes(match).taking(most, Optional.of(lease), wait, Handover::leased));
   }
 
   /** A take or a lease on behalf of another, whom the tuples may yet fail to reach. */
   @Internal
   public <T extends Record> CompletableFuture<Handover<T>> takeFor(
       Match<T> match, int most, Optional<Duration> lease, Duration wait) {
-    return takes(match).offering(most, lease, wait);
+    return Futures.guarded(() -> takes(match).offering(most, lease, wait));
   }
 
   /** Completes once a take that was cancelled has nothing left to give back. */
@@ -534,6 +542,7 @@ public final class AsyncSpace {
   }
 
   private <T extends Record> Takes<T> takes(Match<T> match) {
+    typing.requireRoleToTake();
     return new Takes<>(this, typing, idempotencyKey.isPresent(), match);
   }
 
@@ -712,13 +721,13 @@ public final class AsyncSpace {
   /** Retries or discards one parked task, or all. Gives how many there were. */
   public CompletableFuture<Long> unpark(Optional<String> task, boolean discard) {
     return cancellable(it ->
-        typesForChange().thenCompose(types -> new Inspection(it).unpark(types, task, discard)));
+        typesForChange().thenCompose(types -> new Unparking(it, types).unpark(task, discard)));
   }
 
   /** As {@link Space#discardAnyway}. Gives 1 if the task was still parked, and else 0. */
   public CompletableFuture<Long> discardAnyway(String task) {
     return cancellable(
-        it -> typesForChange().thenCompose(types -> new Inspection(it).discardAnyway(types, task)));
+        it -> typesForChange().thenCompose(types -> new Unparking(it, types).discardAnyway(task)));
   }
 
   private CompletableFuture<Types> typesForChange() {

@@ -24,6 +24,7 @@ import blackboard.program.Schema;
 import blackboard.wire.Envelope;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.Network;
+import blackboard.wire.access.Need;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
@@ -158,6 +159,14 @@ public final class Client implements AutoCloseable {
 
   public Optional<SpaceSpec> knownSpec(int space) {
     return directory.known().flatMap(map -> map.space(space)).map(ClusterMap.Space::spec);
+  }
+
+  /** Why this client's token does not allow a call, if its map says so. Any thread may ask. */
+  public Optional<String> refusal(Need need, String space) {
+    return network
+        .shownToken()
+        .flatMap(
+            token -> directory.known().flatMap(map -> map.grants().refusal(token, need, space)));
   }
 
   /** The cluster's id, once this client has heard from it. */

@@ -1,6 +1,5 @@
 package blackboard.net;
 
-import blackboard.wire.access.Grant;
 import blackboard.wire.access.Grants;
 import blackboard.wire.access.Need;
 import blackboard.wire.access.Token;
@@ -87,11 +86,7 @@ public final class Credentials {
    * Why a node with these tokens would refuse the holder a call for want of a role, if it would.
    */
   public Optional<String> refusal(Grants grants, Need need, String space) {
-    return !isMember
-            && grants.judge(token) instanceof Grants.Admitted(Grant grant)
-            && !grant.allows(need, space)
-        ? Optional.of(grant.refusal(need, space))
-        : Optional.empty();
+    return isMember ? Optional.empty() : grants.refusal(token, need, space);
   }
 
   /** For the calling end of HTTPS, and after {@link #prepareToServeHttps} for the other too. */

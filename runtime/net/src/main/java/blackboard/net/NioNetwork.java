@@ -2,8 +2,6 @@ package blackboard.net;
 
 import blackboard.wire.Envelope;
 import blackboard.wire.Network;
-import blackboard.wire.access.Grants;
-import blackboard.wire.access.Need;
 import blackboard.wire.codec.Codec;
 import java.io.Closeable;
 import java.io.IOException;
@@ -138,16 +136,15 @@ public final class NioNetwork implements Network, AutoCloseable {
   }
 
   @Override
-  public Optional<String> refusal(Grants grants, Need need, String space) {
-    return credentials.flatMap(it -> it.refusal(grants, need, space));
+  public Optional<String> shownToken() {
+    return credentials.filter(it -> !it.isMember()).map(Credentials::token);
   }
 
   @Override
   public Connection connect(String address, Receiver receiver) {
     NioConnection connection = new NioConnection(this, receiver, address);
-    credentials
-        .filter(it -> !it.isMember())
-        .map(it -> Codec.of(Envelope.class).encode(new Envelope.Login(it.token())))
+    shownToken()
+        .map(token -> Codec.of(Envelope.class).encode(new Envelope.Login(token)))
         .ifPresent(connection::send);
     // The receiver must not hear of a failure before its caller has the connection.
     execute(() -> dial(connection, address));

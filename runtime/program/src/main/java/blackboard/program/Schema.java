@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ public final class Schema {
   private final List<IndexKeys> indexes;
   private final long paceMillis;
   private final int dataVersion;
+  private final Optional<WritersLimit> writersLimit;
   private final @Nullable TupleType[] byId;
   private final @Nullable AddedFields[] addedFields;
   private final Map<String, TupleType> byName = new HashMap<>();
@@ -46,6 +48,7 @@ public final class Schema {
     this.paceMillis = paceMillis;
     this.joiners = List.copyOf(joiners);
     this.program = program;
+    writersLimit = WritersLimit.of(program);
     this.layout = layout;
     this.types = List.copyOf(types);
     this.placeCodes = Map.copyOf(placeCodes);
@@ -94,6 +97,11 @@ public final class Schema {
 
   public Program program() {
     return program;
+  }
+
+  /** Empty if the role {@code write} may change all tuples. */
+  public Optional<WritersLimit> writersLimit() {
+    return writersLimit;
   }
 
   public boolean inRuns() {

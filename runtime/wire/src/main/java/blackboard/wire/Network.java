@@ -1,7 +1,5 @@
 package blackboard.wire;
 
-import blackboard.wire.access.Grants;
-import blackboard.wire.access.Need;
 import java.util.Optional;
 
 /**
@@ -13,8 +11,8 @@ public interface Network extends java.util.concurrent.Executor {
   /** Starts to connect to {@code host:port}. Frames sent meanwhile are queued. */
   Connection connect(String address, Receiver receiver);
 
-  /** Why a node with these tokens would refuse a call from here for want of a role, if it would. */
-  default Optional<String> refusal(Grants grants, Need need, String space) {
+  /** The token that this end shows to nodes, unless it has a member's key or needs none. */
+  default Optional<String> shownToken() {
     return Optional.empty();
   }
 

@@ -10,12 +10,17 @@ import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.FormatLevel;
 
-/** Refuses, at level 4, the programs that a node of 0.4.0 could not load. */
+/** Refuses the programs that the release of the cluster's level could not run rightly. */
 @Internal
 public final class LevelCheck {
   private LevelCheck() {}
 
   public static void require(FormatLevel level, Schema program) {
+    if (!level.isAtLeast(FormatLevel.V6) && program.writersLimit().isPresent()) {
+      throw new Refused(
+          Reason.INVALID,
+          "the program uses @OpenToWriters, which 0.5.0 would ignore; run 'blackboard cluster finalize' first");
+    }
     if (level.isAtLeast(FormatLevel.V5)) return;
     refuseIf(program.paceMillis() > 0, "the program uses pace()");
     refuseIf(!program.indexes().isEmpty(), "the program uses index()");

@@ -10,6 +10,7 @@ import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
 import blackboard.client.typing.ProgramCopy;
 import blackboard.client.typing.Types;
+import blackboard.program.Schema;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.space.SpaceSpec;
@@ -101,6 +102,23 @@ public final class PastPrograms {
   public CompletableFuture<List<Types>> allThatLoadBut(
       Predicate<SpaceSpec> own, long timeoutMillis) {
     return loadAll(own.negate(), true, timeoutMillis);
+  }
+
+  /** The latest program that has declared a type, unless the history no longer goes back to it. */
+  public CompletableFuture<Optional<Schema>> lastWith(int type, long timeoutMillis) {
+    return history(timeoutMillis).thenCompose(all -> lastWith(type, all, timeoutMillis));
+  }
+
+  private CompletableFuture<Optional<Schema>> lastWith(
+      int type, List<SpaceSpec> among, long timeoutMillis) {
+    if (among.isEmpty()) return completedFuture(Optional.empty());
+    return load(among.getLast(), timeoutMillis)
+        .thenComposeAsync(
+            last ->
+                last.schema.type(type) != null
+                    ? completedFuture(Optional.of(last.schema))
+                    : lastWith(type, among.subList(0, among.size() - 1), timeoutMillis),
+            client.network);
   }
 
   private CompletableFuture<List<Types>> loadAll(

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
-import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.Explanation;
 import blackboard.client.Match;
 import blackboard.client.OpenSpace;
@@ -17,12 +16,9 @@ import blackboard.client.transport.Partitions;
 import blackboard.client.typing.Decoding;
 import blackboard.client.typing.ResolvedMatch;
 import blackboard.client.typing.Types;
-import blackboard.client.writes.Writes;
 import blackboard.program.Layout;
 import blackboard.program.StackText;
-import blackboard.program.TupleType;
 import blackboard.wire.control.ClusterMap;
-import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.TraceEvent;
@@ -30,25 +26,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.ToIntFunction;
 
 /** The verbs that look into a space's tasks rather than at its tuples. */
 public final class Inspection {
-  /**
-   * This system property names the class of a bag that counts as {@code neverDiscard}, for a
-   * program that 0.4.0 deployed and that so could not declare it.
-   */
-  public static final String NEVER_DISCARD = "blackboard.neverDiscard";
-
-  private final AsyncSpace space;
   private final OpenSpace open;
   private final Partitions partitions;
   private final long timeoutMillis;
   private final ReplyRoom room;
 
   public Inspection(AsyncSpace space) {
-    this.space = space;
     this.open = space.open;
     this.partitions = space.open.partitions;
     this.timeoutMillis = space.timeoutMillis;
@@ -193,141 +180,6 @@ public final class Inspection {
     return decoded.refused().isEmpty()
         ? decoded.tuples().getFirst()
         : new Parked.Unreadable(decoded.error());
-  }
-
-  public CompletableFuture<Long> unpark(Types types, Optional<String> id, boolean discard) {
-    Optional<Tokens.ParkedTask> one = id.map(this::task);
-    if (discard && one.isEmpty()) {
-      return open.client
-          .onLoop(() -> requireAllDiscardable(types))
-          .thenCompose(_ -> unparkEach(types, one, true));
-    }
-    one.filter(_ -> discard).ifPresent(task -> requireDiscardable(types, task.type()));
-    return unparkEach(types, one, discard);
-  }
-
-  public CompletableFuture<Long> discardAnyway(Types types, String id) {
-    return unparkEach(types, Optional.of(task(id)), true);
-  }
-
-  private Tokens.ParkedTask task(String id) {
-    return Tokens.read(id, Tokens.ParkedTask.class, "a parked task", partitions);
-  }
-
-  private static Optional<String> whyNoDiscard(Types types, int type) {
-    return Optional.ofNullable(types.schema.type(type))
-        .flatMap(one -> one.whyNoDiscard().or(() -> launchersObjection(one)));
-  }
-
-  private static Optional<String> launchersObjection(TupleType type) {
-    return type.recordClass().getName().equals(System.getProperty(NEVER_DISCARD))
-        ? Optional.of(
-            "a failed %s cannot be discarded, since the program's answers would be wrong without it. Retry it, or load the program's data again"
-                .formatted(type.name()))
-        : Optional.empty();
-  }
-
-  private static void requireDiscardable(Types types, int type) {
-    Optional<String> why = whyNoDiscard(types, type);
-    if (why.isPresent()) throw new Refused(Reason.INVALID, why.get());
-  }
-
-  /** Looks for a first task of each type that may not be discarded. */
-  private CompletableFuture<List<Boolean>> requireAllDiscardable(Types types) {
-    List<CompletableFuture<Boolean>> looks = new ArrayList<>();
-    for (TupleType type : types.schema.types()) {
-      if (whyNoDiscard(types, type.id()).isEmpty()) continue;
-      var first = new Request.ListParked(1, type.id(), Optional.empty());
-      for (int p = 0; p < partitions.count; p++) {
-        looks.add(
-            partitions
-                .ask(p, first, Reply.ParkedTasks.class, 0, timeoutMillis)
-                .thenApply(found -> {
-                  found.tasks().forEach(task -> requireDiscardable(types, task.type()));
-                  return true;
-                }));
-      }
-    }
-    return Futures.all(looks);
-  }
-
-  private CompletableFuture<Long> unparkEach(
-      Types types, Optional<Tokens.ParkedTask> one, boolean discard) {
-    return open.client
-        .onLoop(() -> {
-          if (one.isPresent()) {
-            Tokens.ParkedTask task = one.get();
-            return Futures.all(
-                List.of(
-                    unpark(task.partition(), task.type(), Optional.of(task.position()), discard)));
-          }
-          List<CompletableFuture<Long>> calls = new ArrayList<>();
-          // A merge parks tuples too, and so may a rule that has gone since.
-          for (Layout.Type type : Layout.decode(types.spec.layout()).types()) {
-            if (!type.kind().isBag()) continue;
-            if (discard && whyNoDiscard(types, type.id()).isPresent()) continue;
-            boolean mayBeLeftOut = !discard && types.schema.type(type.id()) == null;
-            for (int p = 0; p < partitions.count; p++) {
-              CompletableFuture<Long> call = unpark(p, type.id(), Optional.empty(), discard);
-              calls.add(mayBeLeftOut ? call.exceptionallyCompose(Inspection::noneIfLeftOut) : call);
-            }
-          }
-          return Futures.ended(calls)
-              .thenCompose(allDone ->
-                  allDone
-                      ? Futures.all(calls)
-                      : CompletableFuture.failedFuture(Writes.failure(calls, "the call")));
-        })
-        .thenApply(counts -> counts.stream().mapToLong(Long::longValue).sum());
-  }
-
-  /** Only a partition can tell whether the deployed program lacks a type, or just this copy. */
-  private static CompletableFuture<Long> noneIfLeftOut(Throwable failure) {
-    return Futures.isRefusal(failure, Reason.INVALID)
-        ? completedFuture(0L)
-        : CompletableFuture.failedFuture(failure);
-  }
-
-  private CompletableFuture<Long> unpark(
-      int partition, int type, Optional<Position> position, boolean discard) {
-    var unparking = new Unparking(partition, type, position, discard, new CompletableFuture<>());
-    unparkFrom(unparking, Optional.empty(), 0);
-    return unparking.count;
-  }
-
-  private record Unparking(
-      int partition,
-      int type,
-      Optional<Position> position,
-      boolean discard,
-      CompletableFuture<Long> count) {}
-
-  private void unparkFrom(Unparking all, Optional<Reply.Unparked.Rest> rest, long count) {
-    var _ =
-        partitions
-            .change(
-                all.partition,
-                space.whileWanted(
-                    id -> new Request.Unpark(id, all.type, all.position, all.discard, rest)),
-                Reply.Unparked.class,
-                timeoutMillis)
-            .thenAccept(page -> {
-              if (page.rest().isPresent()) unparkFrom(all, page.rest(), count + page.count());
-              else all.count.complete(count + page.count());
-            })
-            .exceptionally(thrown -> {
-              Throwable failure =
-                  thrown instanceof CompletionException && thrown.getCause() != null
-                      ? thrown.getCause()
-                      : thrown;
-              all.count.completeExceptionally(
-                  count > 0 && failure instanceof Refused refused
-                      ? new Unknown(
-                          refused.reason(),
-                          "only part of the call was saved: " + refused.getMessage())
-                      : failure);
-              return null;
-            });
   }
 
   /** The map is read last, so that its layout names every type in the trace. */

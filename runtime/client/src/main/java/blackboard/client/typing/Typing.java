@@ -7,6 +7,7 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
 import blackboard.client.OpenSpace;
+import blackboard.wire.access.Need;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.space.SpaceSpec;
 import java.util.List;
@@ -156,6 +157,29 @@ public record Typing(OpenSpace open, ProgramCopy program) {
                 encoded,
                 () -> newerThan(types, types.bind(match).type().id()),
                 open.client.background));
+  }
+
+  /** The search for a match needs only the role read, so no node would refuse an empty take. */
+  public void requireRoleToTake() {
+    Types types = program.last();
+    Need need = types.schema.writersLimit().isPresent() ? Need.ADMIN : Need.WRITE;
+    open.client.refusal(need, types.spec.finalName()).ifPresent(Typing::forbid);
+  }
+
+  /** Each leader would refuse only its own part of a write, and the other parts would apply. */
+  public void requireRoleToWrite(Types types, List<? extends Record> tuples) {
+    types
+        .schema
+        .writersLimit()
+        .flatMap(limit ->
+            open.client
+                .refusal(Need.ADMIN, types.spec.finalName())
+                .filter(_ -> !tuples.stream().allMatch(limit::allowsWriteOf)))
+        .ifPresent(Typing::forbid);
+  }
+
+  private static void forbid(String why) {
+    throw new Refused(Reason.FORBIDDEN, why);
   }
 
   /** Whether the caller gets the records of whichever program is deployed. */

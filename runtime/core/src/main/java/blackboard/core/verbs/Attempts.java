@@ -141,6 +141,11 @@ final class Attempts {
       leases.spare(change, call.earliestMillis);
       return new Outcome.Ready(new Reply.Passed(last, revision));
     }
+    Optional<String> denial = changes.denial(call.caller.grant(), change, turn.engine());
+    if (denial.isPresent()) {
+      call.caller.deny(denial.get());
+      return ANSWERED;
+    }
     if (change instanceof Request.Take && !mayStillTake(call)) {
       answerOnce(call, change.id(), new Reply.Untaken());
       return ANSWERED;

@@ -16,10 +16,14 @@ import blackboard.core.ledger.Ledger;
 import blackboard.core.room.Surroundings;
 import blackboard.core.store.Row;
 import blackboard.core.verbs.Outcome.Ready;
+import blackboard.program.Discards;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.StoredFields;
 import blackboard.program.TupleType;
+import blackboard.wire.access.Grant;
+import blackboard.wire.access.Need;
+import blackboard.wire.access.Role;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
 import blackboard.wire.space.Away;
@@ -77,6 +81,16 @@ record Changes(
         || request instanceof Request.Remove
         || request instanceof Request.RemoveUpTo
         || request instanceof Request.Complete;
+  }
+
+  /** Why a caller may not make a change under this program, if it may not. */
+  Optional<String> denial(Grant grant, Request.Change change, Engine engine) {
+    return grant.role() != Role.ADMIN && ProgramNeeds.needsAdmin(change, engine.schema())
+        ? Optional.of(
+            grant.refusal(
+                Need.ADMIN,
+                surroundings.program().map(it -> it.spec().finalName()).orElse("that space")))
+        : Optional.empty();
   }
 
   Outcome make(Request.Change change, Turn turn) {
@@ -550,6 +564,12 @@ record Changes(
       throw Refusal.invalid(
           "the program has left %s out; deploy one that has it, or discard the task"
               .formatted(type.name()));
+    }
+    if (unpark.drop() && !unpark.dropsAnyway() && !rows.isEmpty()) {
+      Discards.objection(engine.schema(), type.id())
+          .ifPresent(why -> {
+            throw Refusal.invalid(why);
+          });
     }
     List<Optional<Parcel>> strays =
         rows.stream()

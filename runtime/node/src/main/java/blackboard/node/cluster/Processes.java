@@ -1,13 +1,13 @@
 package blackboard.node.cluster;
 
 import blackboard.client.LocalFolder;
-import blackboard.client.reads.Inspection;
 import blackboard.net.Address;
 import blackboard.net.Credentials;
 import blackboard.net.UsersFiles;
 import blackboard.node.cluster.ClusterFolder.Settings;
 import blackboard.node.command.CommandException;
 import blackboard.node.process.JvmFlags;
+import blackboard.program.Discards;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;
@@ -144,8 +144,8 @@ final class Processes {
             .splitAsStream(usersOptions)
             .filter(option -> !option.isEmpty())
             .toList());
-    Optional.ofNullable(System.getProperty(Inspection.NEVER_DISCARD))
-        .ifPresent(bag -> command.add("-D" + Inspection.NEVER_DISCARD + "=" + bag));
+    Optional.ofNullable(System.getProperty(Discards.NEVER_DISCARD))
+        .ifPresent(bag -> command.add("-D" + Discards.NEVER_DISCARD + "=" + bag));
     command.addAll(List.of("-cp", classPath(), MAIN_CLASS, "node"));
     command.addAll(List.of("--data", folder.data(node).toString(), "--id", "" + node));
     command.addAll(List.of("--listen", settings.address(node)));

@@ -4,22 +4,30 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
+import blackboard.client.TupleSource;
 import blackboard.node.data.Documents;
 import blackboard.node.data.OrderText;
 import blackboard.node.data.TupleJson;
+import blackboard.program.Schema;
+import blackboard.program.WritersLimit;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
+import blackboard.wire.access.Grant;
+import blackboard.wire.access.Need;
+import blackboard.wire.access.Role;
 import blackboard.wire.space.Timings;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A request about one space, with what it takes to read its parameters and write its reply. */
 record SpaceCall(Call call, AsyncSpace space, TupleJson json, Executor workers) {
@@ -74,6 +82,43 @@ record SpaceCall(Call call, AsyncSpace space, TupleJson json, Executor workers) 
   /** The space, under the request's idempotency key if it has one. */
   AsyncSpace once() {
     return call.idempotencyKey().map(space::once).orElse(space);
+  }
+
+  /**
+   * Holds the caller to the program's limit on writers. Leaders cannot, since a node calls them as
+   * the cluster's owner.
+   */
+  void requireAdminUnless(Predicate<WritersLimit> allows) {
+    Grant grant = call.grant().orElseThrow();
+    if (grant.role() != Role.ADMIN
+        && space.schema().writersLimit().filter(allows.negate()).isPresent()) {
+      throw HttpError.forbidden(grant.refusal(Need.ADMIN, call.path("space")));
+    }
+  }
+
+  List<Record> allowed(List<Record> tuples) {
+    requireAdminUnless(limit -> tuples.stream().allMatch(limit::allowsWriteOf));
+    return tuples;
+  }
+
+  /** A text is read again if its write meets a later program, which may have a limit. */
+  TupleSource allowed(TupleSource text) {
+    return new TupleSource() {
+      @Override
+      public List<Record> under(Schema program) {
+        return allowed(text.under(program));
+      }
+
+      @Override
+      public OptionalLong fingerprint() {
+        return text.fingerprint();
+      }
+    };
+  }
+
+  /** For a verb that consumes tuples, which no such limit allows. */
+  void requireRightToConsume() {
+    requireAdminUnless(_ -> false);
   }
 
   <T> CompletableFuture<T> withBody(Function<byte[], CompletableFuture<T>> use) {

@@ -35,7 +35,10 @@ final class TupleVerbs {
   static CompletableFuture<Response> write(SpaceCall to) {
     String type = to.call().path("type");
     return to.withBody(body ->
-            to.once().writeFrom(() -> to.json().tuples(type, body), to.json().source(type, body)))
+            to.once()
+                .writeFrom(
+                    () -> to.allowed(to.json().tuples(type, body)),
+                    to.allowed(to.json().source(type, body))))
         .thenApply(saved ->
             to.reply(object("saved", saved.versions().length, "version", saved.version())));
   }
@@ -73,6 +76,7 @@ final class TupleVerbs {
   }
 
   static CompletableFuture<Response> remove(SpaceCall to) {
+    to.requireAdminUnless(limit -> limit.open().contains(to.call().path("type")));
     long row = to.call().number("at_row", Long.MIN_VALUE, Long.MAX_VALUE).orElse(0);
     return to.once()
         .remove(to.match("at_row"), row)
@@ -107,12 +111,14 @@ final class TupleVerbs {
       Match<Record> match,
       Optional<Duration> lease,
       Function<List<Leased<Record>>, Map<String, ?>> moreFields) {
+    to.requireRightToConsume();
     return to.call()
         .whileConnected(to.once().takeFor(match, to.count("max_tuples", 1), lease, to.waiting(0)))
         .thenCompose(taken -> new TakeReply(to, taken, moreFields).send());
   }
 
   static CompletableFuture<Response> completeMany(SpaceCall to) {
+    to.requireRightToConsume();
     return expired(
         to, to.withBody(body -> to.space().completeFrom(LeaseJson.completions(to.json(), body))));
   }
@@ -141,6 +147,7 @@ final class TupleVerbs {
   }
 
   static CompletableFuture<Response> complete(SpaceCall to) {
+    to.requireRightToConsume();
     return done(
         to,
         to.withBody(body ->
@@ -198,6 +205,7 @@ final class TupleVerbs {
   }
 
   static CompletableFuture<Response> unpark(SpaceCall to, boolean discard) {
+    if (discard) to.requireRightToConsume();
     Optional<String> task = Optional.of(to.call().path("task")).filter(id -> !id.equals("all"));
     CompletableFuture<Long> unparked = to.space().unpark(task, discard);
     // Each page of tasks has a timeout of its own, which only a caller that waits may use.

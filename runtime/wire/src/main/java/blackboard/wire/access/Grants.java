@@ -1,6 +1,7 @@
 package blackboard.wire.access;
 
 import java.util.List;
+import java.util.Optional;
 
 /** The named tokens of one version of a cluster's map. */
 public record Grants(long cluster, long mapVersion, List<Grant> all) {
@@ -17,6 +18,13 @@ public record Grants(long cluster, long mapVersion, List<Grant> all) {
 
   /** For a server that has no map, or none that it trusts. */
   public static final Grants UNKNOWN = new Grants(0, 0, List.of());
+
+  /** Why a good token does not allow a call, if it does not. */
+  public Optional<String> refusal(String token, Need need, String space) {
+    return judge(token) instanceof Admitted(Grant grant) && !grant.allows(need, space)
+        ? Optional.of(grant.refusal(need, space))
+        : Optional.empty();
+  }
 
   public Verdict judge(String text) {
     Token token = Token.parse(text).orElse(null);

@@ -227,6 +227,8 @@ public sealed interface Request {
    * Retries or drops one parked trigger, or a page of those of a type. Gets {@link Reply.Unparked}.
    *
    * @param drop whether to remove the tuple instead of trying it again
+   * @param rest where a page goes on. Beside a position it only marks {@link #dropIfAllowed}, in a
+   *     form that 0.5.0 can read.
    */
   record Unpark(
       RequestId id,
@@ -234,7 +236,18 @@ public sealed interface Request {
       Optional<Position> position,
       boolean drop,
       Optional<Reply.Unparked.Rest> rest)
-      implements Change {}
+      implements Change {
+    /** Drops one trigger, unless the leader's program objects, as it may to a page. */
+    public static Unpark dropIfAllowed(RequestId id, int type, Position position) {
+      var mark = new Reply.Unparked.Rest(position, 0);
+      return new Unpark(id, type, Optional.of(position), true, Optional.of(mark));
+    }
+
+    /** Whether it overrides the program's objection, as only an admin may. */
+    public boolean dropsAnyway() {
+      return drop && position.isPresent() && rest.isEmpty();
+    }
+  }
 
   /**
    * Starts to record each matching tuple that arrives in a bag, or is stored in a table, here. Gets

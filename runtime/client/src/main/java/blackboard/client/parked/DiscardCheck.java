@@ -1,0 +1,87 @@
+package blackboard.client.parked;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import blackboard.client.AsyncSpace;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.OpenSpace;
+import blackboard.client.transport.Futures;
+import blackboard.client.typing.Types;
+import blackboard.client.typing.Typing;
+import blackboard.program.Discards;
+import blackboard.program.Schema;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Judges a discard by the deployed program before any of it is sent. Each leader refuses for
+ * itself, but that could leave a call half made, a leader of 0.5.0 refuses nothing, and no leader
+ * knows the programs of the past. On the loop thread.
+ *
+ * @param own the caller's types, which may be of any revision
+ */
+record DiscardCheck(AsyncSpace space, Types own) {
+  /** The deployed program, no older than what any of these partitions runs. */
+  CompletableFuture<Types> deployedAt(IntStream partitions) {
+    return Futures.all(partitions.mapToObj(this::revisionAt).toList())
+        .thenCompose(revisions -> deployed(Collections.max(revisions)))
+        .thenApplyAsync(types -> types, space.open.partitions.network);
+  }
+
+  /**
+   * Fails unless tasks of all these types may be discarded, and gives the types that the deployed
+   * program has left out.
+   */
+  CompletableFuture<List<Integer>> leftOutAmong(Set<Integer> types, Schema deployed) {
+    return Futures.all(types.stream().map(type -> require(deployed, type)).toList())
+        .thenApply(_ -> types.stream().filter(type -> deployed.type(type) == null).toList());
+  }
+
+  private CompletableFuture<Integer> revisionAt(int partition) {
+    return space
+        .open
+        .partitions
+        .ask(partition, new Request.GetStats(), Reply.Stats.class, 0, space.timeoutMillis)
+        .thenApply(Reply.Stats::revision);
+  }
+
+  /** The caller's own copy stands in for a program that this process cannot load. */
+  private CompletableFuture<Types> deployed(int revision) {
+    OpenSpace open = space.open;
+    return open.downloaded
+        .at(own.spec)
+        .thenCompose(_ -> new Typing(open, open.downloaded).atLeast(revision))
+        .exceptionallyCompose(failure ->
+            Futures.isRefusal(failure, Reason.INVALID) && own.spec.revision() >= revision
+                ? completedFuture(own)
+                : failedFuture(failure));
+  }
+
+  private CompletableFuture<Boolean> require(Schema deployed, int type) {
+    if (type < 0 || type >= deployed.layout().types().size()) {
+      throw new Refused(Reason.INVALID, "the space has no tuple type " + type);
+    }
+    CompletableFuture<Schema> judge =
+        deployed.type(type) != null
+            ? completedFuture(deployed)
+            : space
+                .open
+                .past
+                .lastWith(type, space.timeoutMillis)
+                .thenApply(it -> it.orElse(deployed));
+    return judge.thenApply(schema -> {
+      Discards.objection(schema, type)
+          .ifPresent(why -> {
+            throw new Refused(Reason.INVALID, why);
+          });
+      return true;
+    });
+  }
+}
