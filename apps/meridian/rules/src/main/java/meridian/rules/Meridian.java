@@ -3,7 +3,6 @@ package meridian.rules;
 import blackboard.api.Bag;
 import blackboard.api.Keys;
 import blackboard.api.Out;
-import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.api.Slot;
 import blackboard.api.Table;
@@ -21,7 +20,7 @@ import java.util.function.IntUnaryOperator;
  * climbs for as long as it alters a clique. Stages and priorities only save work, by letting a cell
  * run once, after its children: any order of tasks ends in the same times.
  */
-public final class Meridian implements Program {
+public final class Meridian extends MeridianProgram {
   /** With its run, a row then shows within half a second (journal/paced-runs.md). */
   static final Duration PACE = Duration.ofMillis(250);
 

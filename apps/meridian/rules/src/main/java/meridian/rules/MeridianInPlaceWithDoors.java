@@ -1,10 +1,9 @@
 package meridian.rules;
 
-import blackboard.api.Program;
 import blackboard.api.Rules;
 
 /** As {@link MeridianInPlace}, but with the tiers of {@link MeridianWithDoors}. */
-public final class MeridianInPlaceWithDoors implements Program {
+public final class MeridianInPlaceWithDoors extends MeridianProgram {
   @Override
   public void define(Rules rules) {
     MeridianInPlace.define(rules, MeridianWithDoors.shares());

@@ -2,14 +2,13 @@ package meridian.rules;
 
 import blackboard.api.Bag;
 import blackboard.api.Keys;
-import blackboard.api.Program;
 import blackboard.api.Rules;
 
 /**
  * {@link TieredMeridian} behind a tier of <i>doors</i>, which take all traffic and pass it on once
  * in each run. So a request is saved by a few partitions, and the cells' partitions log no writes.
  */
-public final class MeridianWithDoors implements Program {
+public final class MeridianWithDoors extends MeridianProgram {
   public static final int TIERS = 4;
 
   public static int[] shares() {

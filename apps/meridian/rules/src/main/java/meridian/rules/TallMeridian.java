@@ -1,6 +1,5 @@
 package meridian.rules;
 
-import blackboard.api.Program;
 import blackboard.api.Rules;
 import java.time.Duration;
 
@@ -8,7 +7,7 @@ import java.time.Duration;
  * {@link TieredMeridian} for a graph of many levels. Runs can follow each other only as fast as the
  * slowest tier, so the top too has a tier for each two levels.
  */
-public final class TallMeridian implements Program {
+public final class TallMeridian extends MeridianProgram {
   public static final int TIERS = 6;
 
   /** A graph whose root is lower would leave more than one tier idle. */

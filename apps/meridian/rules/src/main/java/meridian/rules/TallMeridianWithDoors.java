@@ -1,11 +1,10 @@
 package meridian.rules;
 
 import blackboard.api.Bag;
-import blackboard.api.Program;
 import blackboard.api.Rules;
 
 /** {@link TallMeridian} behind a tier of {@linkplain MeridianWithDoors doors}. */
-public final class TallMeridianWithDoors implements Program {
+public final class TallMeridianWithDoors extends MeridianProgram {
   public static final int TIERS = 7;
 
   /**

@@ -1,7 +1,6 @@
 package meridian.rules;
 
 import blackboard.api.Bag;
-import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.api.Tiers;
 import java.util.function.IntUnaryOperator;
@@ -10,7 +9,7 @@ import java.util.function.IntUnaryOperator;
  * {@link Meridian} for many machines. The upper cells have partitions of their own, so the lower
  * cells take the next run's traffic while these still work on the last.
  */
-public final class TieredMeridian implements Program {
+public final class TieredMeridian extends MeridianProgram {
   /** With two, each tier takes about as long over a run. */
   private static final int MIDDLE_STAGES = 2;
 

@@ -1,0 +1,20 @@
+package meridian.rules;
+
+import blackboard.api.OpenToWriters;
+import blackboard.api.Program;
+
+/** Lets the role {@code write} send what a service sends, and keeps the map itself from it. */
+@OpenToWriters({
+  Change.class,
+  Edit.Traffic.class,
+  Delivery.class,
+  Define.class,
+  IncidentReport.class,
+  Steer.class,
+  Steer.Nothing.class,
+  FeedTime.class,
+  BuildStart.class,
+  Outpost.class,
+  GrowthClaim.class
+})
+public abstract class MeridianProgram implements Program {}
