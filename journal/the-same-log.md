@@ -31,7 +31,7 @@ A transaction's marker is then a batch of one offset and no record, and anything
 
 One thing looks the same: a batch of one record that compaction has emptied, and keeps as its producer's last. In a partition without transactions any gap therefore counts as compaction.
 In one with them, a loss goes unseen if every deleted record was such a batch (`--mishaps emptied_batch`). A search by timestamp finds markers and not empty batches, but it also misses a marker that shares a millisecond with its record, so it proves nothing.
-Kafka forgets a producer after a day, so day-old markers in a compacted topic can be taken for a loss. A reset ends that.
+Kafka forgets a producer after a day, so markers older than both that and the compaction lag can be taken for a loss. A reset ends that.
 
 ## Order when a topic grows
 
@@ -39,7 +39,7 @@ My first plan held a new partition back until the old ones had passed their ends
 Each producer changes over when it next reads the metadata, up to five minutes later. And a new group cannot learn that its topic once grew.
 
 So `KeyOrder` compares the records themselves. Each process reads up to 400,000 records ahead in all partitions, and ends a batch before a record whose key has an older one elsewhere.
-Timestamps that contradict the logs can make all partitions wait for each other; the oldest record then goes. A producer that deals one key to all partitions would make them take turns at each record, so such a key is exempt.
+Timestamps that contradict the logs can make all partitions wait for each other; the oldest record then goes, and twice as many each further time. A producer that deals one key to all partitions would make them take turns at each record, so such a key is exempt.
 
 Doing this for good would make every process read the whole topic, and let one offline partition stop all. It ends once the group has read all that was written within ten minutes of its seeing the present count.
 

@@ -35,6 +35,9 @@ final class Backlogs {
   private final Set<Long> scatteredKeys = new HashSet<>();
   private final int mostEntriesEach;
 
+  /** It doubles, so a rare circle costs little order, and constant ones cost little time. */
+  private int freedByCircle = 1;
+
   Backlogs(int partitions, int mostEntriesEach) {
     all = Stream.generate(Backlog::new).limit(partitions).toList();
     this.mostEntriesEach = mostEntriesEach;
@@ -64,7 +67,10 @@ final class Backlogs {
   /** How many of a partition's next records overtake no older one of their key. */
   int mayGo(List<Entry> next) {
     int free = free(next);
-    return free == 0 && mustBreakCircle(next.getFirst()) ? 1 : free;
+    if (free > 0 || !mustBreakCircle(next.getFirst())) return free;
+    int count = Math.min(freedByCircle, next.size());
+    freedByCircle = Math.max(freedByCircle, 2 * count);
+    return count;
   }
 
   private int free(List<Entry> next) {
@@ -76,18 +82,23 @@ final class Backlogs {
     next.forEach(it -> oldestElsewhere.put(it.key, never));
     for (Backlog other : all) {
       if (other == own) continue;
-      if (!other.isWhole) seenUntil = Math.min(seenUntil, other.lastTimestamp);
+      long newestSeen = other.lastTimestamp;
       for (Entry entry : other.entries) {
+        newestSeen = Math.max(newestSeen, entry.timestamp);
         if (entry.timestamp > newest) continue;
         oldestElsewhere.computeIfPresent(
             entry.key, (_, known) -> BY_AGE.compare(entry, known) < 0 ? entry : known);
       }
+      if (!other.isWhole) seenUntil = Math.min(seenUntil, newestSeen);
     }
+    // Whatever its timestamp says, a record is no newer than those that follow it in its log.
+    int inSight = next.size();
+    while (inSight > 0 && next.get(inSight - 1).timestamp > seenUntil) inSight--;
     int count = 0;
     for (Entry it : next) {
       if (it.key != NO_KEY) {
         Entry rival = oldestElsewhere.getOrDefault(it.key, never);
-        if (it.timestamp > seenUntil) break;
+        if (count >= inSight) break;
         if (BY_AGE.compare(rival, it) < 0 && !isScattered(rival)) break;
       }
       count++;

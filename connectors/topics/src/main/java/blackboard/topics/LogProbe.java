@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -95,7 +96,9 @@ final class LogProbe implements AutoCloseable {
     if (gaps.isEmpty()) return Optional.empty();
     Optional<Boolean> isCompacted = brokers.isCompacted(id.topic());
     // A producer's last batch stays when it has been emptied, and may then look like a marker.
-    if (isCompacted.orElse(false) && !brokers.hasTransactions(id)) {
+    if (isCompacted.orElse(false)
+        && !brokers.hasTransactions(id)
+        && !isTooYoungToCompact(id, gaps.getFirst())) {
       return Optional.of(gaps.getFirst());
     }
     // A topic may have been compacted for a while, which one gap shows as well as all.
@@ -105,6 +108,15 @@ final class LogProbe implements AutoCloseable {
             : gaps.stream().max(Comparator.comparingLong(it -> it.end() - it.from())).stream()
                 .toList();
     return ask(id, log -> suspects.stream().filter(log::lacksSome).findFirst());
+  }
+
+  /** Compaction stops before the first record that is younger than the topic's lag. */
+  private boolean isTooYoungToCompact(TopicPartition id, Gap gap) {
+    long lag = brokers.setting(id.topic(), "min.compaction.lag.ms").map(Long::parseLong).orElse(0L);
+    if (lag == 0) return false;
+    var young = OffsetSpec.forTimestamp(Math.max(0, System.currentTimeMillis() - lag));
+    long firstYoung = brokers.offsets(List.of(id), young).getOrDefault(id, -1L);
+    return firstYoung >= 0 && firstYoung <= gap.from();
   }
 
   private <T> T ask(TopicPartition id, Function<Log, T> question) {

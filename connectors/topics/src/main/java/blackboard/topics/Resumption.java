@@ -25,7 +25,13 @@ record Resumption(
     }
     if (own.isEmpty()) return Optional.of(withoutBookmark(purpose, log, savedBelow));
     Bookmark last = own.get();
-    if (!last.start().topicId().equals(log.topicId)) return Optional.empty();
+    if (!last.start().topicId().equals(log.topicId)) {
+      if (!wasAddedAfterReset(log)) return Optional.empty();
+      // That reset counts here too, or the old topic's bookmark would outrank this one.
+      var start = new Start(purpose, log.topicId, log.topicId, last.start().resets() + 1, 1, 0);
+      long done = Math.max(notedOffset(), savedBelow.applyAsLong(log.topicId));
+      return Optional.of(new Bookmark(start, done, done, null, 0, false));
+    }
     long done = Math.max(last.done(), savedBelow.applyAsLong(last.start().log()));
     return Optional.of(
         new Bookmark(
@@ -35,6 +41,14 @@ record Resumption(
             last.witness(),
             last.settledPartitions(),
             !isIntact(last, log)));
+  }
+
+  private boolean wasAddedAfterReset(Log log) {
+    return first
+        .map(Bookmark::start)
+        .filter(it -> it.topicId().equals(log.topicId) && it.resets() > 0)
+        .filter(it -> partition >= it.partitions())
+        .isPresent();
   }
 
   private Bookmark afterReset(String purpose, Log log, ToLongFunction<String> savedBelow) {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -92,6 +93,47 @@ class BacklogsTest {
     backlogs.setWhole(1, true);
     assertThat(backlogs.mayGo(dealt.stream().filter(it -> it.partition() == 0).toList()))
         .isEqualTo(50);
+  }
+
+  /** How often each of four workers must ask, to move 20 batches of 500 records. */
+  private static int turnsToRead(IntToLongFunction keyIn, LongBinaryOperator timeOfKeyAt) {
+    var backlogs = new Backlogs(4, 2000);
+    List<List<Entry>> logs = Stream.<List<Entry>>generate(ArrayList::new).limit(4).toList();
+    int size = 10_000;
+    for (int i = 0; i < 4 * size; i++) {
+      long key = keyIn.applyAsLong(i % 4);
+      logs.get(i % 4).add(new Entry(i % 4, i / 4, key, timeOfKeyAt.applyAsLong(key, i / 4)));
+    }
+    int[] done = new int[4];
+    int[] seen = new int[4];
+    int turns = 0;
+    for (; turns < 200 && IntStream.of(done).sum() < 4 * size; turns++) {
+      for (int p = 0; p < 4; p++) {
+        backlogs.dropBefore(p, done[p]);
+        while (seen[p] < size && backlogs.wantsMore(p)) backlogs.add(logs.get(p).get(seen[p]++));
+        backlogs.setWhole(p, seen[p] == size);
+      }
+      for (int p = 0; p < 4; p++) {
+        var next = logs.get(p).subList(done[p], Math.min(size, done[p] + 500));
+        if (!next.isEmpty()) done[p] += backlogs.mayGo(next);
+      }
+    }
+    return turns;
+  }
+
+  @Test
+  void eventTimesHoldUpNoKeyThatStaysInItsPartition() {
+    var random = new Random(0);
+    int[] delays = random.ints(1001, 0, 60_000).toArray();
+    assertThat(turnsToRead(p -> 1 + p + 4 * random.nextInt(250), (key, i) -> i - delays[(int) key]))
+        .isEqualTo(20);
+  }
+
+  @Test
+  void timestampsThatKeepContradictingTheLogsLetWholeBatchesGo() {
+    var random = new Random(0);
+    assertThat(turnsToRead(_ -> 1 + random.nextInt(100), (_, _) -> random.nextInt(1 << 30)))
+        .isLessThan(200);
   }
 
   @Test

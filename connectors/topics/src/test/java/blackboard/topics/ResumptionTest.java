@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -130,6 +131,26 @@ class ResumptionTest {
     assertThat(first.done()).isEqualTo(70);
     assertThat(begin(1, 2, Optional.empty(), Optional.of(first)).done()).isZero();
     assertThat(begin(1, 2, Optional.empty(), Optional.empty()).done()).isZero();
+  }
+
+  private static Bookmark begunIn(String topicId, int resets, int partitions) {
+    var start = new Bookmark.Start(PURPOSE, topicId, topicId, resets, partitions, 0);
+    return new Bookmark(start, 70, 70, null, 0, false);
+  }
+
+  @Test
+  void aResetInARemadeTopicCoversThePartitionsThatAreAddedLater() {
+    var log = new Resumption.Log("new", 2, 0, 90, _ -> true);
+    Bookmark stale = begunIn("old", 3, 2);
+    Function<Bookmark, Optional<Bookmark>> withFirst =
+        first ->
+            new Resumption(1, Optional.empty(), Optional.of(stale), Optional.of(first))
+                .decide(PURPOSE, log, _ -> 0);
+    Bookmark added = withFirst.apply(begunIn("new", 1, 1)).orElseThrow();
+    assertThat(added.done()).isZero();
+    assertThat(Bookmark.BY_PROGRESS.compare(added, stale)).isPositive();
+    assertThat(withFirst.apply(begunIn("new", 1, 2))).as("the reset left it out").isEmpty();
+    assertThat(withFirst.apply(begunIn("old", 1, 1))).as("no reset in this topic").isEmpty();
   }
 
   @Test
