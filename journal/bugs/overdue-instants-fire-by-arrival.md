@@ -5,6 +5,7 @@
 - **Cause.** No instant is due before the leader set its clock, so that a new leader finds no further timers in a run that may have ended. All overdue instants thus had one time, and age broke the tie.
 - **Fix.** `Task.compareTimes` breaks it by the instant. The four places that ordered timers each had a comparison of their own, and now share that one.
 - **Considered.** Dropping the clamp would let a finished run have more to do.
+- **What failed on the way.** The test passed, and then failed once commits took two syncs. Its writes were now still waiting for their run at the outage, so their timers were due on arrival, and skipped the queue that orders timers. `Agenda.addNew` sends them through it.
 - **Cost.** None that was measured.
 - **Open.** An overdue `after` timer still goes before every overdue instant, even an earlier one.
 - **Test.** `InstantsTest.instantsThatPassInAnOutageFireInTheirOrder`, with shuffled instants, and rows at the same and at another partition.

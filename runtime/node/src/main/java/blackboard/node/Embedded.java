@@ -1,5 +1,7 @@
 package blackboard.node;
 
+import java.util.stream.Stream;
+
 import blackboard.api.Program;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
@@ -239,7 +241,7 @@ public final class Embedded implements AutoCloseable {
     long startNanos = System.nanoTime();
     Duration unskipped = time;
     while (true) {
-      Optional<Duration> next = untilNextTimer(finishing);
+      Optional<Duration> next = untilNextTimerAtRest(finishing);
       Duration left = unskipped.minusNanos(System.nanoTime() - startNanos);
       if (!left.isPositive() || next.isEmpty() || next.get().compareTo(left) >= 0) {
         node.skip(left.isPositive() ? left : Duration.ZERO);
@@ -263,6 +265,19 @@ public final class Embedded implements AutoCloseable {
           return space.await(PATIENCE).finished();
         })
         .toList();
+  }
+
+  /**
+   * Real time passes too, so a timer may have just fired by itself, and one reading would miss the
+   * timer that its task has yet to set. A second, after that task has ended, does not.
+   */
+  private Optional<Duration> untilNextTimerAtRest(List<Space> spaces) {
+    long startNanos = System.nanoTime();
+    Optional<Duration> before = untilNextTimer(spaces);
+    Optional<Duration> after = untilNextTimer(settle(spaces));
+    long passedNanos = System.nanoTime() - startNanos;
+    return Stream.concat(before.map(it -> it.minusNanos(passedNanos)).stream(), after.stream())
+        .min(Comparator.naturalOrder());
   }
 
   private Optional<Duration> untilNextTimer(List<Space> spaces) {

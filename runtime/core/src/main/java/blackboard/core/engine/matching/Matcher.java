@@ -426,7 +426,7 @@ public final class Matcher {
       return null;
     }
     task.age = rule.trigger().merge() == null ? row : context.nextNumber;
-    agenda.add(task);
+    agenda.addNew(task);
     return task;
   }
 

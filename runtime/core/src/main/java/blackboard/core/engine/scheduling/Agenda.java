@@ -69,6 +69,15 @@ public final class Agenda {
     }
   }
 
+  /** An instant may have passed while its trigger was on its way, and still keeps its turn. */
+  public void addNew(Task task) {
+    if (task.rule.epochMillis() == null) {
+      add(task);
+    } else {
+      enable(task, task.enabledMillis);
+    }
+  }
+
   /** Readies a blocked task, given the {@link Task#since} of the change that woke it. */
   public void wake(Task task, long cause) {
     task.waiting().wokenAt = cause;
