@@ -6,6 +6,7 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Refused;
+import blackboard.client.parked.Unparking;
 import blackboard.wire.FormatLevel;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -61,7 +62,8 @@ class UnparkingAcrossDeploysTest {
     script.finish();
     assertThat(behind.open.partitions.savedRevision()).isOne();
 
-    var call = behind.unpark(Optional.empty(), discards);
+    // The space itself would first fetch the map, and no node here has missed the deploy.
+    var call = new Unparking(behind, behind.types()).unpark(Optional.empty(), discards);
     if (discards && after == Payments.GUARDED) {
       assertThat(Depot.failureOf(script, call))
           .isInstanceOf(Refused.class)
