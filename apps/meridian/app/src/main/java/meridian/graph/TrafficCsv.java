@@ -154,7 +154,7 @@ public final class TrafficCsv {
       if (each == '\n' || each == '\r') return;
     }
     String start = new String(body, 0, Math.min(body.length, SEARCHED_BYTES), UTF_8);
-    if (JOINED_ROWS.matcher(start).lookingAt()) {
+    if (JOINED_ROWS.matcher(start.replaceAll("\"[^\"]*\"", "text")).lookingAt()) {
       throw new BadInputException(
           "the body has the cells of several rows, but no line end; end each row with one, and with curl use --data-binary @FILE, since -d removes them");
     }

@@ -37,8 +37,13 @@ import tools.jackson.databind.json.JsonMapper;
 class DumpTest {
   private static final List<Speed> ROWS =
       IntStream.range(0, 950)
-          .mapToObj(
-              i -> new Speed(i * 37 % 101 * 5001L, 1, i, false, i % 3 * 1_000_000_000_000L / 2))
+          .mapToObj(i ->
+              new Speed(
+                  i * 37 % 101 * 5001L,
+                  1,
+                  i,
+                  false,
+                  i % 3 == 0 ? 0 : (1 + i % 3) * 500_000_000_000L))
           .toList();
 
   @TempDir Path scratch;

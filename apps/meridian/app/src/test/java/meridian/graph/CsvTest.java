@@ -190,6 +190,20 @@ class CsvTest {
   }
 
   @Test
+  void aSplitNoteIsRefusedThoughTheLastCellIsEmpty() {
+    assertThatThrownBy(() -> speeds("from;to;note;speed;source/1;2;lanes 1;2;55.5;"))
+        .hasMessageContaining("expected 5 columns");
+  }
+
+  @Test
+  void aQuotedCommentIsNoSecondRow() {
+    assertThat(
+            catchThrowable(
+                () -> TrafficCsv.refuseJoinedSpeeds("1,2,50,1,\"jam,slow\"".getBytes(UTF_8))))
+        .isNull();
+  }
+
+  @Test
   void aSeparatorAtTheEndOfATimedRowIsHarmless() {
     String rows = "from,to,speed,observed_at\n1,2,40,1700000000";
     assertThat(speeds(rows + ",")).isEqualTo(speeds(rows));

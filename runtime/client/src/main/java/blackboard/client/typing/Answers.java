@@ -5,12 +5,17 @@ import blackboard.client.BlackboardException.Refused;
 import java.lang.invoke.MethodType;
 import java.util.AbstractMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
@@ -34,8 +39,9 @@ public record Answers(Class<?> question, Class<?> programs) {
     return boxed.cast(LookAlikes.convert(own, boxed, "the answer"));
   }
 
-  private static boolean isContainer(Object value) {
+  private boolean isContainer(Object value) {
     return value instanceof Collection
+        || (value instanceof Object[] && !isPrograms(value))
         || value instanceof Map
         || value instanceof Optional
         || value instanceof Map.Entry;
@@ -50,7 +56,8 @@ public record Answers(Class<?> question, Class<?> programs) {
           case Collection<?> all -> all.stream().anyMatch(this::isForeign);
           case Map<?, ?> map -> isForeign(map.entrySet());
           case Map.Entry<?, ?> entry -> isForeign(entry.getKey()) || isForeign(entry.getValue());
-          default -> programs.getClassLoader().equals(value.getClass().getClassLoader());
+          case Object[] items -> isPrograms(items) || isForeign(Arrays.asList(items));
+          default -> isPrograms(value);
         };
   }
 
@@ -66,11 +73,10 @@ public record Answers(Class<?> question, Class<?> programs) {
         all.forEach(item -> copy.add(own(item)));
         yield copy;
       }
+      case Object[] items when !isPrograms(items) ->
+          Arrays.stream(items).map(this::own).toArray(length -> Arrays.copyOf(items, length));
       case Map<?, ?> map -> {
-        Map<@Nullable Object, @Nullable Object> copy =
-            map instanceof SortedMap<?, ?> sorted && sorted.comparator() == null
-                ? new TreeMap<>()
-                : new LinkedHashMap<>();
+        Map<@Nullable Object, @Nullable Object> copy = emptyLike(map);
         map.forEach((key, item) -> copy.put(own(key), own(item)));
         yield copy;
       }
@@ -80,17 +86,37 @@ public record Answers(Class<?> question, Class<?> programs) {
     };
   }
 
-  /**
-   * A comparator of the program's could not judge the caller's classes, so only its order stays.
-   */
-  @SuppressWarnings("JdkObsolete") // A queue may have been asked for as a list.
-  private static Collection<@Nullable Object> emptyLike(Collection<?> all) {
+  @SuppressWarnings({"JdkObsolete", "unchecked", "rawtypes"}) // The elements' types are not known.
+  private Collection<@Nullable Object> emptyLike(Collection<?> all) {
     return switch (all) {
-      case SortedSet<?> sorted when sorted.comparator() == null -> new TreeSet<>();
+      case SortedSet<?> sorted -> new TreeSet<>(ownOrder(sorted.comparator()));
+      case PriorityQueue<?> queue -> new PriorityQueue<>(ownOrder(queue.comparator()));
+      case EnumSet<?> set -> EnumSet.noneOf((Class) callersClassOf(set.iterator().next()));
       case Set<?> _ -> new LinkedHashSet<>();
       case Queue<?> _ -> new LinkedList<>();
       default -> new ArrayList<>();
     };
+  }
+
+  @SuppressWarnings({"unchecked", "rawtypes"}) // The keys' type is not known.
+  private Map<@Nullable Object, @Nullable Object> emptyLike(Map<?, ?> map) {
+    return switch (map) {
+      case SortedMap<?, ?> sorted -> new TreeMap<>(ownOrder(sorted.comparator()));
+      case EnumMap<?, ?> _ -> new EnumMap(callersClassOf(map.keySet().iterator().next()));
+      default -> new LinkedHashMap<>();
+    };
+  }
+
+  /** The program's comparator knows only its own classes, so it is shown those. */
+  @SuppressWarnings("unchecked")
+  private @Nullable Comparator<@Nullable Object> ownOrder(@Nullable Comparator<?> order) {
+    if (order == null) return null;
+    var back = new Answers(/* question= */ programs, /* programs= */ question);
+    return (a, b) -> ((Comparator<@Nullable Object>) order).compare(back.own(a), back.own(b));
+  }
+
+  private boolean isPrograms(Object value) {
+    return programs.getClassLoader().equals(value.getClass().getClassLoader());
   }
 
   private Class<?> callersClassOf(Object foreign) {

@@ -8,13 +8,21 @@ import blackboard.client.Deployment;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A query runs in the downloaded program's classes, and its caller must get none of those. */
@@ -29,6 +37,8 @@ class QueryAnswersTest {
   record Ask(int shape) {}
 
   record Count() {}
+
+  record Sorted() {}
 
   record Shop() implements Program {
     static List<Object> shapes() {
@@ -49,6 +59,24 @@ class QueryAnswersTest {
           Ask.class,
           (ask, _) ->
               ask.shape < 0 ? new ArrayDeque<>(List.of(Status.PAID)) : shapes().get(ask.shape));
+      rules.query(
+          Sorted.class,
+          (_, _) -> {
+            var caseless = new TreeMap<String, Order>(String::compareToIgnoreCase);
+            var queue = new PriorityQueue<Order>(Comparator.comparingLong(it -> -it.id));
+            var byId = new TreeSet<Order>(Comparator.comparingLong(Order::id));
+            for (long id = 1; id <= 6; id++) queue.add(new Order(id, Status.OPEN));
+            caseless.put("Ann", queue.peek());
+            byId.addAll(queue);
+            return Arrays.asList(
+                caseless,
+                queue,
+                byId,
+                new EnumMap<>(Map.of(Status.PAID, 1)),
+                EnumSet.of(Status.PAID),
+                byId.toArray(),
+                null);
+          });
       rules.query(Count.class, (_, _) -> 7L);
     }
   }
@@ -64,6 +92,17 @@ class QueryAnswersTest {
       }
       assertThat(space.query(new Ask(0), SortedMap.class).firstKey()).isEqualTo(Status.OPEN);
       assertThat(space.query(new Ask(-1), Deque.class).getFirst()).isEqualTo(Status.PAID);
+      List<?> sorted = space.query(new Sorted(), List.class);
+      assertThat(((SortedMap<?, ?>) sorted.get(0)).containsKey("ann")).isTrue();
+      assertThat(
+              Stream.generate(((Queue<?>) sorted.get(1))::remove)
+                  .limit(6)
+                  .map(it -> ((Order) it).id))
+          .containsExactly(6L, 5L, 4L, 3L, 2L, 1L);
+      assertThat(((Set<?>) sorted.get(2)).contains(new Order(3, Status.PAID))).isTrue();
+      assertThat(sorted.get(3)).isInstanceOf(EnumMap.class).isEqualTo(Map.of(Status.PAID, 1));
+      assertThat(sorted.get(4)).isInstanceOf(EnumSet.class).isEqualTo(Set.of(Status.PAID));
+      assertThat((Object[]) sorted.get(5)).contains(new Order(1, Status.OPEN));
       assertThat(space.query(new Count(), long.class)).isEqualTo(7);
     }
   }
