@@ -17,24 +17,23 @@ final class Bans {
   private record Movement(int from, List<Integer> via, int to) {}
 
   private final PlacedRestriction placed;
+  private final Network network;
   private final SpatialGraph graph;
   private final Runs runs;
 
-  private Bans(PlacedRestriction placed, SpatialGraph graph, Runs runs) {
+  private Bans(PlacedRestriction placed, Network network, Runs runs) {
     this.placed = placed;
-    this.graph = graph;
+    this.network = network;
+    this.graph = network.graph;
     this.runs = runs;
   }
 
   /** Uses up the restrictions. */
   static Runs of(
-      RecordList<PlacedRestriction> restrictions,
-      SpatialGraph graph,
-      Columns columns,
-      Report report) {
-    var runs = new Runs(graph.edgeCount(), columns);
+      RecordList<PlacedRestriction> restrictions, Network network, Columns columns, Report report) {
+    var runs = new Runs(network.graph.edgeCount(), columns);
     for (int index = 0; index < restrictions.size(); index++) {
-      new Bans(restrictions.get(index), graph, runs).banAll(report);
+      new Bans(restrictions.get(index), network, runs).banAll(report);
     }
     restrictions.discard();
     return runs;
@@ -70,13 +69,13 @@ final class Bans {
             }
           }
         }
-        found.removeIf(movement -> segments(movement).contains(-1L));
         // Ways should end at the junction. If one runs through it, the kind says which part counts.
         boolean whole = rule.from().length > 1 || rule.to().length > 1;
         List<Movement> fitting = found.stream().filter(m -> fits(m, rule.kind())).toList();
         all.addAll(whole || fitting.isEmpty() ? found : fitting);
       }
     }
+    all.removeIf(movement -> segments(movement).contains(-1L));
     return all;
   }
 
@@ -183,6 +182,7 @@ final class Bans {
     List<Long> segments = segments(movement);
     if (!only) {
       runs.ban(segments);
+      banDrivingToAndFro(movement.via(), segments);
       return;
     }
     for (int driven = 1; driven <= movement.via().size(); driven++) {
@@ -195,6 +195,30 @@ final class Bans {
         }
       }
     }
+  }
+
+  /**
+   * A car that has turned round on the via ways may not turn round on them again. It would be where
+   * it was before, but would have forgotten the ban.
+   */
+  private void banDrivingToAndFro(List<Integer> via, List<Long> segments) {
+    for (int first = 1; first < via.size(); first++) {
+      List<Long> driven = new ArrayList<>(segments.subList(0, first + 1));
+      for (int at = first; at > 0 && mayTurnRoundAt(via.get(first)); at--) {
+        long back = graph.edge(via.get(at), via.get(at - 1));
+        if (back < 0) {
+          break;
+        }
+        driven.add(back);
+        if (mayTurnRoundAt(via.get(at - 1))) {
+          runs.ban(Stream.concat(driven.stream(), Stream.of(segments.get(at))).toList());
+        }
+      }
+    }
+  }
+
+  private boolean mayTurnRoundAt(int node) {
+    return network.isTurningPlace(node) || network.isBarrier(node);
   }
 
   private static boolean begins(List<Long> whole, List<Long> start) {

@@ -71,7 +71,12 @@ final class Extract {
     Optional<Road> judge(Profiles profiles) {
       return profiles
           .of(head.tags())
-          .map(profile -> new Road(nodes, profile, StreetTags.of(head.id(), head.tags(), profile)));
+          .map(profile ->
+              new Road(
+                  nodes,
+                  profile,
+                  StreetTags.of(head.id(), head.tags(), profile),
+                  StreetTags.namesSide(head.tags())));
     }
   }
 

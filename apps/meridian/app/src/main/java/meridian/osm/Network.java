@@ -77,6 +77,12 @@ final class Network {
     return (flags.byteAt(segment) & FERRY) != 0;
   }
 
+  /** Anything but a node in the middle of a road that goes on. */
+  boolean isTurningPlace(int node) {
+    return graph.degree(node) != 2
+        || streets.incoming().headsOf(node).anyMatch(tail -> graph.edge(node, tail) < 0);
+  }
+
   /** Whether a car may reach a node but not pass it. */
   boolean isBarrier(int node) {
     return numbered.barriers.get(node);

@@ -63,7 +63,7 @@ public final class OpenStreetMap {
     SpatialGraph graph = network.graph;
     pace.mention("working out turns");
     Runs bans =
-        Bans.of(PlacedRestriction.byDistrict(extract, roads, columns), graph, columns, report);
+        Bans.of(PlacedRestriction.byDistrict(extract, roads, columns), network, columns, report);
     roads.discard();
     report.lines().forEach(notes);
     if (graph.edgeCount() == 0) {

@@ -8,8 +8,9 @@ import meridian.graph.Street;
  * A way that a car may use.
  *
  * @param nodes at first their ids, and later their numbers, with -1 for one that has none
+ * @param namesSide whether its tags say on which side cars drive
  */
-record Road(long[] nodes, CarProfile profile, Street street) {
+record Road(long[] nodes, CarProfile profile, Street street, boolean namesSide) {
   /** The number of the node at an index. */
   int node(int index) {
     return (int) nodes[index];
@@ -35,10 +36,10 @@ record Road(long[] nodes, CarProfile profile, Street street) {
   Road renumbered(LongUnaryOperator numbers) {
     long[] others = new long[nodes.length];
     Arrays.setAll(others, i -> numbers.applyAsLong(nodes[i]));
-    return new Road(others, profile, street);
+    return new Road(others, profile, street, namesSide);
   }
 
   Road with(int flags) {
-    return new Road(nodes, profile, street.with(flags));
+    return new Road(nodes, profile, street.with(flags), namesSide);
   }
 }

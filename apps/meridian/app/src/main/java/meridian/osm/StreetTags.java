@@ -35,6 +35,7 @@ final class StreetTags {
             | (NOT_TUNNELS.contains(tags.getOrDefault("tunnel", "no")) ? 0 : Street.TUNNEL)
             | (open ? 0 : Street.DESTINATION_ONLY)
             | (profile.ferry() ? Street.FERRY : 0)
+            | ("left".equals(tags.get("driving_side")) ? Street.KEEP_LEFT : 0)
             | ("yes".equals(tags.get("toll")) ? Street.TOLL : 0);
     return new Street(
         way,
@@ -43,6 +44,11 @@ final class StreetTags {
         destinations(tags, profile),
         list(tags, "junction:ref", "; "),
         Street.traits(KINDS.getOrDefault(highway.replace("_link", ""), Street.Kind.OTHER), flags));
+  }
+
+  static boolean namesSide(Map<String, String> tags) {
+    String side = tags.getOrDefault("driving_side", "");
+    return side.equals("left") || side.equals("right");
   }
 
   static boolean isRoundabout(Map<String, String> tags) {

@@ -70,7 +70,7 @@ final class Turns {
       List<Long> driven = new ArrayList<>(memory);
       driven.add(edge);
       boolean back = graph.head(edge) == previous;
-      boolean possible = network.isBarrier(node) ? back : !back || isTurningPlace(node);
+      boolean possible = network.isBarrier(node) ? back : !back || network.isTurningPlace(node);
       if (possible && endings(driven).stream().noneMatch(runs::isBanned)) {
         states.move(edge, after(node, driven));
       }
@@ -86,7 +86,7 @@ final class Turns {
     long edge = driven.getLast();
     int head = graph.head(edge);
     boolean couldSwingRound =
-        graph.edge(head, node) >= 0 && !isTurningPlace(head) && !network.isBarrier(node);
+        graph.edge(head, node) >= 0 && !network.isTurningPlace(head) && !network.isBarrier(node);
     return isMemorable(edge) || couldSwingRound ? state(List.of(edge)) : head;
   }
 
@@ -95,12 +95,6 @@ final class Turns {
     return IntStream.range(0, driven.size() - 1)
         .mapToObj(first -> driven.subList(first, driven.size()))
         .toList();
-  }
-
-  /** Anything but a node in the middle of a road that goes on. */
-  private boolean isTurningPlace(int node) {
-    return graph.degree(node) != 2
-        || network.streets.incoming().headsOf(node).anyMatch(tail -> graph.edge(node, tail) < 0);
   }
 
   private int state(List<Long> memory) {

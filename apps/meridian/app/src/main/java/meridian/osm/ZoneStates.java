@@ -21,7 +21,7 @@ final class ZoneStates {
   private static final int LEAST_TO_END_ZONES = 100;
 
   private enum Phase {
-    /** The car started in a zone, and has seen no open road yet. */
+    /** The car started in a zone, and has not come to its end yet. */
     LEAVING,
 
     OPEN,
@@ -123,7 +123,11 @@ final class ZoneStates {
     if (!isLocal(move)) {
       return Phase.OPEN;
     }
-    return phase == Phase.LEAVING ? leavingPhase(turns.head(move)) : Phase.INSIDE;
+    if (phase != Phase.LEAVING) {
+      return Phase.INSIDE;
+    }
+    int head = turns.head(move);
+    return borders.get(turns.node(head)) ? Phase.OPEN : leavingPhase(head);
   }
 
   /** A car that can go on only by open roads needs no state of its own for leaving. */

@@ -109,8 +109,7 @@ class RandomMapsTest {
         }
         for (long onward : town.neighbours(here)) {
           if (mayGo(car.past(), onward)) {
-            queue.add(
-                new Car(car.time() + weight(here, onward), RandomTown.after(car.past(), onward)));
+            queue.add(new Car(car.time() + weight(here, onward), town.after(car.past(), onward)));
           }
         }
       }

@@ -18,9 +18,6 @@ import meridian.graph.SplitMap;
 public final class RandomTown {
   public static final int SIDE = 5;
 
-  /** No restriction spans more nodes than a car remembers, and the next one. */
-  public static final int REMEMBERED_NODES = 4;
-
   /**
    * How often each trait is drawn.
    *
@@ -38,6 +35,8 @@ public final class RandomTown {
   private final Set<List<Long>> local = new HashSet<>();
   private final List<List<Long>> forbidden = new ArrayList<>();
   private final List<List<Long>> compulsory = new ArrayList<>();
+  private final Set<List<Long>> beginnings = new HashSet<>();
+  private final Graph unrestricted;
 
   public RandomTown(SplittableRandom random, Mix mix, Path folder) {
     this.random = random;
@@ -54,7 +53,7 @@ public final class RandomTown {
         }
       }
     }
-    Graph unrestricted = text.read(folder);
+    unrestricted = text.read(folder);
     for (int i = 0; mix.obstacles() && i < 12; i++) {
       restrict(unrestricted);
     }
@@ -104,8 +103,33 @@ public final class RandomTown {
     }
     boolean only = random.nextInt(3) == 0;
     (only ? compulsory : forbidden).add(walk);
+    remember(walk);
+    if (!only) {
+      forbidDrivingToAndFro(walk);
+    }
     text.restriction(
         "restriction=" + (only ? "only" : "no") + "_left_turn", members.toString().strip());
+  }
+
+  /** A car that has turned round on a restriction's via ways may not turn round on them again. */
+  private void forbidDrivingToAndFro(List<Long> walk) {
+    for (int first = 2; first < walk.size() - 1; first++) {
+      for (int second = 1; second < first; second++) {
+        List<Long> toAndFro = new ArrayList<>(walk.subList(0, first + 1));
+        toAndFro.addAll(walk.subList(second, first).reversed());
+        toAndFro.add(walk.get(second + 1));
+        if (!isMidRoad(walk.get(first)) && !isMidRoad(walk.get(second))) {
+          forbidden.add(toAndFro);
+          remember(toAndFro);
+        }
+      }
+    }
+  }
+
+  private void remember(List<Long> walk) {
+    for (int size = 1; size < walk.size(); size++) {
+      beginnings.add(walk.subList(0, size));
+    }
   }
 
   /** The number of the loaded segment between two nodes, or -1. */
@@ -127,16 +151,31 @@ public final class RandomTown {
     return edge(from, to) >= 0 && local.contains(List.of(from, to));
   }
 
+  public boolean hasOpenRoadTo(long node) {
+    return neighbours(node).stream()
+        .anyMatch(from -> edge(from, node) >= 0 && !isLocal(from, node));
+  }
+
   /** Whether a car that has just passed these nodes may take a loaded segment to the next. */
   public boolean mayGo(List<Long> past, long next) {
+    return obeysTags(past, next) && !(turnsRound(past, next) && isMidRoad(past.getLast()));
+  }
+
+  public static boolean turnsRound(List<Long> past, long next) {
+    return past.size() > 1 && past.get(past.size() - 2) == next;
+  }
+
+  public boolean isMidRoad(long node) {
+    return neighbours(node).size() == 2
+        && unrestricted.degree(unrestricted.vertexOf(node)) == 2
+        && !barriers.contains(node);
+  }
+
+  /** Whether one-way roads, barriers and restrictions allow it, wherever the car turns round. */
+  public boolean obeysTags(List<Long> past, long next) {
     int size = past.size();
     long here = past.getLast();
-    if (edge(here, next) < 0) {
-      return false;
-    }
-    boolean back = size > 1 && past.get(size - 2) == next;
-    boolean midRoad = neighbours(here).size() == 2 && graph.degree(graph.vertexOf(here)) == 2;
-    if (size > 1 && (barriers.contains(here) ? !back : back && midRoad)) {
+    if (edge(here, next) < 0 || (size > 1 && barriers.contains(here) && !turnsRound(past, next))) {
       return false;
     }
     for (int driven = 2; driven <= size; driven++) {
@@ -152,11 +191,13 @@ public final class RandomTown {
     return true;
   }
 
-  /** What a car remembers once it has driven on to the next node. */
-  public static List<Long> after(List<Long> past, long next) {
+  /** What a car remembers at the next node: its last segment, and any restriction that it is in. */
+  public List<Long> after(List<Long> past, long next) {
     List<Long> longer = new ArrayList<>(past);
     longer.add(next);
-    return List.copyOf(
-        longer.subList(Math.max(0, longer.size() - REMEMBERED_NODES), longer.size()));
+    while (longer.size() > 2 && !beginnings.contains(longer)) {
+      longer.removeFirst();
+    }
+    return List.copyOf(longer);
   }
 }

@@ -40,7 +40,7 @@ public final class ZoneSearch {
   /**
    * What matters of a car's way so far.
    *
-   * @param wasOpen whether it has driven on an open road
+   * @param wasOpen whether it has driven on an open road, or come to the main network
    * @param inZone whether its last road was destination-only
    * @param stuck whether an added segment has brought it to a barrier
    */
@@ -129,7 +129,7 @@ public final class ZoneSearch {
             town.neighbours(past.getLast()).stream()
                 .filter(next -> weights.containsKey(List.of(past.getLast(), next)))
                 .filter(next -> town.mayGo(past, next))
-                .map(next -> RandomTown.after(past, next))
+                .map(next -> town.after(past, next))
                 .filter(seen::add)
                 .forEach(waiting::add);
           }
@@ -178,12 +178,13 @@ public final class ZoneSearch {
       return Optional.empty();
     }
     boolean local = town.isLocal(past.here(), next);
+    boolean leavesFirstZone = !past.wasOpen() && town.isOnMainNetwork(next);
     return Optional.of(
         new Car(
             new Past(
-                added ? List.of(next) : RandomTown.after(past.nodes(), next),
-                past.wasOpen() || !local,
-                local,
+                added ? List.of(next) : town.after(past.nodes(), next),
+                past.wasOpen() || !local || leavesFirstZone,
+                local && !leavesFirstZone,
                 added && town.barriers.contains(next)),
             new Cost(
                 local && !town.isOnMainNetwork(past.here())
@@ -194,10 +195,8 @@ public final class ZoneSearch {
 
   /** A node that a loaded open road leads to lies beyond the zone by which a car comes there. */
   private Cost ended(Car car) {
-    long here = car.past().here();
-    boolean open =
-        town.neighbours(here).stream()
-            .anyMatch(from -> town.edge(from, here) >= 0 && !town.isLocal(from, here));
-    return open ? new Cost(car.crossingsOnOpenRoad(), car.cost().time()) : car.cost();
+    return town.hasOpenRoadTo(car.past().here())
+        ? new Cost(car.crossingsOnOpenRoad(), car.cost().time())
+        : car.cost();
   }
 }
