@@ -3,19 +3,25 @@ package meridian.directions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.function.BinaryOperator;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import meridian.directions.Passages.Departure;
+import meridian.directions.Passages.Manner;
 import meridian.index.RoadIndex;
+import meridian.index.Route;
+import meridian.index.position.Pose;
 import meridian.index.position.Snap;
-import meridian.index.street.StreetView;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the best way through some stops in their order. A car that may not turn round at a stop
- * leaves as it came, so the best way to one depends on those after it. The search therefore keeps
- * the best way to each passage of a stop, and chooses only at the end.
+ * Finds the best way through some stops in their order. How a car may leave a stop depends on how
+ * it came, so the best way to one depends on those after it. The search therefore keeps the best
+ * way to each pose at a stop, and chooses only at the end.
  */
 public final class Itinerary {
   /** A route is held whole while its reply is written, at some hundreds of bytes a segment. */
@@ -30,31 +36,35 @@ public final class Itinerary {
     }
   }
 
-  /** One way to come to a stop, and to leave it. */
-  private record Passage(Snap point, Snap arrival, Snap departure, boolean turnsRound) {
-    static Passage through(Snap point, Snap facing) {
-      return new Passage(point, facing, facing, false);
-    }
-  }
+  /**
+   * One way from a stop to the next.
+   *
+   * @param swingsRound whether the car has to turn round in the middle of a road
+   */
+  private record Leg(Route route, Pose arrival, boolean swingsRound) {}
 
-  /** The best drives up to a passage, as a chain from the last. */
+  /** The best drives up to a pose, as a chain from the last. */
   private record Plan(
-      Passage passage,
+      Pose arrival,
       @Nullable Plan earlier,
       @Nullable Drive drive,
+      int forcedTurns,
+      int swings,
       int turnsRound,
       int crossings,
       long millis,
       int segments) {
-    Plan then(Drive next, Passage reached) {
+    Plan then(Manner manner, Leg leg) {
       return new Plan(
-          reached,
+          leg.arrival,
           this,
-          next,
-          turnsRound + (reached.turnsRound ? 1 : 0) + (next.swingsRound() ? 1 : 0),
-          crossings + next.route().zoneCrossings(),
-          millis + next.route().time(),
-          segments + next.route().path().length);
+          new Drive(arrival.place(), leg.arrival.place(), leg.route),
+          forcedTurns + (manner == Manner.FORCED ? 1 : 0),
+          swings + (leg.swingsRound ? 1 : 0),
+          turnsRound + (manner == Manner.TURNS_ROUND ? 1 : 0),
+          crossings + leg.route.zoneCrossings(),
+          millis + leg.route.time(),
+          segments + leg.route.path().length);
     }
 
     List<Drive> drives() {
@@ -66,45 +76,50 @@ public final class Itinerary {
     }
   }
 
-  private record Ends(Snap from, Snap to) {}
+  private record Ends(Pose from, Pose to) {}
 
   /** Of two plans that take as long, the one that reached the last stop sooner is better. */
   private static final Comparator<Plan> BEST_FIRST =
-      Comparator.comparingInt(Plan::crossings)
+      Comparator.comparingInt(Plan::forcedTurns)
+          .thenComparingInt(Plan::swings)
+          .thenComparingInt(Plan::crossings)
           .thenComparingInt(Plan::turnsRound)
           .thenComparingLong(Plan::millis)
           .thenComparingLong(plan -> plan.earlier == null ? 0 : plan.earlier.millis);
 
-  private final Driver driver;
-  private final StreetView streets;
-  private final Map<Ends, Drive> known = new HashMap<>();
+  private final RoadIndex index;
+  private final Passages passages;
+  private final Map<Ends, Route> known = new HashMap<>();
 
   private Itinerary(RoadIndex index) {
-    driver = new Driver(index);
-    streets = index.streets();
+    this.index = index;
+    passages = new Passages(index.moves());
   }
 
   /**
    * Gives a drive from each stop to the next, or nothing if one cannot be reached.
    *
-   * @param straight whether the car goes on at each stop without turning round
+   * @param onward how the car goes on from each stop, by its number
    */
-  public static Optional<List<Drive>> through(RoadIndex index, List<Snap> stops, boolean straight) {
-    return new Itinerary(index).search(stops, straight);
+  public static Optional<List<Drive>> through(
+      RoadIndex index, List<Snap> stops, IntFunction<Onward> onward) {
+    return new Itinerary(index).search(stops, onward);
   }
 
-  private Optional<List<Drive>> search(List<Snap> stops, boolean straight) {
-    Snap first = stops.getFirst();
-    List<Plan> plans = List.of(new Plan(Passage.through(first, first), null, null, 0, 0, 0, 0));
-    for (int stop = 1; stop < stops.size(); stop++) {
-      List<Plan> before = plans;
-      known.clear();
-      plans =
-          isSamePoint(stops.get(stop), stops.get(stop - 1))
-              ? before.stream().map(this::stay).toList()
-              : passages(stops.get(stop), straight && stop < stops.size() - 1)
-                  .flatMap(passage -> best(before, passage).stream())
-                  .toList();
+  private Optional<List<Drive>> search(List<Snap> stops, IntFunction<Onward> onward) {
+    List<Plan> plans = List.of(new Plan(Pose.at(stops.getFirst()), null, null, 0, 0, 0, 0, 0, 0));
+    Onward leaving = Onward.AFRESH;
+    for (int number = 1; number < stops.size(); number++) {
+      Snap stop = stops.get(number);
+      if (stop.isSameStop(stops.get(number - 1))) {
+        plans = plans.stream().map(this::stay).toList();
+        continue;
+      }
+      Onward next = freestAt(stops, number, onward);
+      List<Pose> arrivals =
+          next == Onward.AFRESH ? List.of(Pose.at(stop)) : passages.arrivals(stop);
+      plans = extend(plans, leaving == Onward.STRAIGHT, arrivals);
+      leaving = next;
       if (plans.stream().anyMatch(plan -> plan.segments > MOST_SEGMENTS)) {
         throw new TooLongException();
       }
@@ -112,64 +127,67 @@ public final class Itinerary {
     return plans.stream().min(BEST_FIRST).map(Plan::drives);
   }
 
-  private static boolean isSamePoint(Snap one, Snap other) {
-    return one.from() == other.from()
-        && one.to() == other.to()
-        && one.share() == other.share()
-        && one.direction() == other.direction();
+  /** A stop that is named several times in a row is one stop. Nothing follows the last. */
+  private static Onward freestAt(List<Snap> stops, int first, IntFunction<Onward> onward) {
+    return IntStream.range(first, stops.size())
+        .takeWhile(number -> stops.get(number).isSameStop(stops.get(first)))
+        .mapToObj(number -> number == stops.size() - 1 ? Onward.AFRESH : onward.apply(number))
+        .max(Comparator.naturalOrder())
+        .orElseThrow();
   }
 
   private Plan stay(Plan plan) {
-    Passage here = plan.passage;
-    Snap point = here.point.isNode() ? here.point : here.departure;
-    return plan.then(driver.between(point, point), here);
+    Pose here = plan.arrival;
+    Snap point = here.place().isNode() ? here.place() : here.facing();
+    return plan.then(Manner.WANTED, new Leg(index.route(point, point, true), here, false));
   }
 
-  private Optional<Plan> best(List<Plan> before, Passage passage) {
-    List<Plan> plans = new ArrayList<>();
-    for (Plan plan : before) {
-      Drive drive =
-          known.computeIfAbsent(
-              new Ends(plan.passage.departure, passage.arrival),
-              ends -> driver.between(ends.from(), ends.to()));
-      if (drive.route().reachable()) {
-        plans.add(plan.then(drive, passage));
+  private List<Plan> extend(List<Plan> plans, boolean straight, List<Pose> arrivals) {
+    known.clear();
+    Map<Pose, Plan> best = new LinkedHashMap<>();
+    for (Plan plan : plans) {
+      for (Departure departure : passages.departures(plan.arrival, straight)) {
+        arrivals.stream()
+            .flatMap(arrival -> legs(departure.pose(), arrival).stream())
+            .map(leg -> plan.then(departure.manner(), leg))
+            .forEach(next -> best.merge(next.arrival, next, BinaryOperator.minBy(BEST_FIRST)));
       }
     }
-    return plans.stream().min(BEST_FIRST);
+    return List.copyOf(best.values());
   }
 
-  private Stream<Passage> passages(Snap point, boolean straight) {
-    if (!straight || point.direction() != Snap.Direction.EITHER) {
-      return Stream.of(Passage.through(point, point));
-    }
-    return point.isNode()
-        ? turnsAt(point).stream()
-        : Stream.of(point.from(), point.to())
-            .map(node -> Passage.through(point, point.toward(node)));
+  private List<Leg> legs(Pose from, Pose to) {
+    List<Leg> legs = legs(from, to, false);
+    return legs.isEmpty() && (from.place().isDirected() || to.place().isDirected())
+        ? legs(from, to, true)
+        : legs;
   }
 
-  /** The last passage is for a dead end, and leaves the car free to turn round. */
-  private List<Passage> turnsAt(Snap point) {
-    long node = point.from();
-    long[] neighbours = streets.junction(node).neighbours().toArray();
-    List<Passage> passages = new ArrayList<>();
-    for (long from : neighbours) {
-      for (long to : neighbours) {
-        if (from != to
-            && streets.isOpen(from, node)
-            && streets.isOpen(node, to)
-            && streets.mayTurn(from, node, to)) {
-          passages.add(
-              new Passage(
-                  point,
-                  driver.onSegment(from, node, node),
-                  driver.onSegment(node, to, node),
-                  false));
-        }
+  /**
+   * A stop keeps a car's memory of restrictions, but begins a new trip for zones. A copy holds
+   * both, so the route of a car without a past may be the better one, if this car may take it too.
+   */
+  private List<Leg> legs(Pose from, Pose to, boolean swingsRound) {
+    List<Leg> legs = new ArrayList<>(2);
+    Route route = route(from.withCopy(Pose.ANY_COPY), to, swingsRound);
+    if (passages.hasPast(from)) {
+      Route pastless = route;
+      if (pastless.reachable()) {
+        passages
+            .follow(from, pastless.path(), to)
+            .ifPresent(arrival -> legs.add(new Leg(pastless, arrival, swingsRound)));
       }
+      route = route(from, to, swingsRound);
     }
-    passages.add(new Passage(point, point, point, true));
-    return passages;
+    if (route.reachable()) {
+      legs.add(new Leg(route, to, swingsRound));
+    }
+    return legs;
+  }
+
+  private Route route(Pose from, Pose to, boolean swingsRound) {
+    return known.computeIfAbsent(
+        swingsRound ? new Ends(from.swingingRound(), to.swingingRound()) : new Ends(from, to),
+        ends -> index.leg(ends.from, ends.to));
   }
 }

@@ -35,7 +35,10 @@ public record Piece(
       var to = new Located(ids[i + 1], line.longitudes()[i + 1], line.latitudes()[i + 1]);
       double begin = i == 0 ? shareFrom(ids[i], drive.from()) : 0;
       double end = i == last - 1 ? shareFrom(ids[i], drive.to()) : 1;
-      if (begin < end || (pieces.isEmpty() && i == last - 1)) {
+      // A piece of no length still says which way the car faces, and so which turn it takes.
+      boolean givesHeading =
+          (i == 0 && drive.from().isDirected()) || (i == last - 1 && drive.to().isDirected());
+      if (begin < end || givesHeading || (pieces.isEmpty() && i == last - 1)) {
         StreetView.Weight weight = streets.weightBetween(vertices[i], vertices[i + 1]);
         long millis = millis(weight.millis(), begin, end);
         pieces.add(new Piece(from, to, vertices[i], begin == 0, millis, weight.live()));

@@ -84,7 +84,7 @@ public record Nodes(Tables tables, Catalog catalog) implements Segment.Finder {
   }
 
   /** A node's copies, or else its own vertex. */
-  long[] copies(long vertex) {
+  public long[] copies(long vertex) {
     int count = Copy.countAfter(tables.places(Names.home(vertex)).ids(), Names.index(vertex));
     long[] copies = new long[Math.max(1, count)];
     for (int i = 0; i < copies.length; i++) {

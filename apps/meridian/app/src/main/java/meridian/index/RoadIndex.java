@@ -26,7 +26,9 @@ import meridian.index.position.Box;
 import meridian.index.position.EachPlace;
 import meridian.index.position.Line;
 import meridian.index.position.Located;
+import meridian.index.position.Moves;
 import meridian.index.position.PointTable;
+import meridian.index.position.Pose;
 import meridian.index.position.RoadFilter;
 import meridian.index.position.Snap;
 import meridian.index.position.SnapQuery;
@@ -263,6 +265,10 @@ public final class RoadIndex {
     return new StreetView(nodes);
   }
 
+  public Moves moves() {
+    return new Moves(nodes);
+  }
+
   /** Admits no tunnel, unless the map was loaded without its ways. */
   public RoadFilter aboveGround() {
     return Nodes.hasStreets(catalog) ? streets().aboveGround() : RoadFilter.ANY;
@@ -307,10 +313,24 @@ public final class RoadIndex {
     return best(from, to, Detail.PATH).path();
   }
 
+  /** The route, with its path, of a car that may have come some way already. It needs streets. */
+  public Route leg(Pose from, Pose to) {
+    refuseIfDamaged();
+    return best(from, to, Detail.PATH);
+  }
+
   private Route best(Snap from, Snap to, Detail detail) {
+    Route route = best(Pose.at(from), Pose.at(to), detail);
+    return route.reachable() || !(from.isDirected() || to.isDirected())
+        ? route
+        : best(Pose.at(from).swingingRound(), Pose.at(to).swingingRound(), detail);
+  }
+
+  private Route best(Pose from, Pose to, Detail detail) {
     Route cheapest =
         new Trips(tables, nodes).between(from, to, search(Times.NEVER, detail)::between);
-    return zones.answer(cheapest, () -> zones.networks(from), to);
+    return zones.answer(
+        zones.leavingFreely(from, cheapest), () -> zones.networks(from.place()), to.place());
   }
 
   private Search search(long bound, Detail detail) {
@@ -424,7 +444,7 @@ public final class RoadIndex {
   private PointTable pointTable(List<Snap> from, List<Snap> to) {
     refuseIfDamaged();
     OldZones.of(nodes).ifPresent(old -> old.checkTrips(from, to, this::path));
-    return new PointTable(new Trips(tables, nodes), from, to);
+    return PointTable.between(new Trips(tables, nodes), from, to);
   }
 
   /**

@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import meridian.graph.Copy;
 import meridian.graph.Networks;
+import meridian.index.position.Pose;
 import meridian.index.position.Snap;
 import meridian.index.traffic.Segment;
 import meridian.rules.Names;
@@ -37,6 +38,15 @@ public record Zones(Nodes nodes) {
    */
   public boolean bans(long cost, Supplier<Networks> from, Supplier<Networks> to) {
     return exist() && cost >= Times.CROSSING && from.get().meet(to.get());
+  }
+
+  /** A car that has stopped in a zone does not cross it by leaving, though its copy counts that. */
+  Route leavingFreely(Pose start, Route cheapest) {
+    return start.copy() != Pose.ANY_COPY
+            && cheapest.time() >= Times.CROSSING
+            && Copy.has(nodes.tables().label(start.copy()), Copy.FROM_ZONE)
+        ? cheapest.plus(-Times.CROSSING)
+        : cheapest;
   }
 
   /** The answer, given the cheapest route with its cost in place of its time. */

@@ -3,6 +3,7 @@ package meridian.osrm;
 import blackboard.web.Call;
 import blackboard.web.Response;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -10,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.directions.Drive;
 import meridian.directions.Itinerary;
+import meridian.directions.Onward;
 import meridian.directions.Piece;
 import meridian.directions.Step;
 import meridian.index.RoadIndex;
@@ -113,7 +115,7 @@ public final class RouteQuery implements Query {
     List<Snap> points = points(index);
     List<Drive> drives;
     try {
-      drives = Itinerary.through(index, points, straight).orElseThrow(() -> noRoute(points));
+      drives = Itinerary.through(index, points, this::onward).orElseThrow(() -> noRoute(points));
     } catch (Itinerary.TooLongException e) {
       throw Refusal.TOO_BIG.because(String.valueOf(e.getMessage()));
     }
@@ -124,6 +126,13 @@ public final class RouteQuery implements Query {
                 request.stops.get(waypoints[i]),
                 Piece.of(index, drives.subList(waypoints[i - 1], waypoints[i]))))
         .toList();
+  }
+
+  private Onward onward(int stop) {
+    if (straight) {
+      return Onward.STRAIGHT;
+    }
+    return Arrays.binarySearch(waypoints, stop) >= 0 ? Onward.AFRESH : Onward.EITHER_WAY;
   }
 
   /** If one leg has to move off a scrap of road then all do, so that each begins where one ends. */
@@ -137,16 +146,32 @@ public final class RouteQuery implements Query {
     boolean moves =
         IntStream.range(0, legs).anyMatch(leg -> leavesScrap(starts.get(leg), finishes.get(leg)));
     Function<TripEnd, Snap> point = moves ? TripEnd::onNetwork : TripEnd::nearest;
-    List<Snap> points = new ArrayList<>(List.of(point.apply(starts.getFirst())));
-    for (int via = 1; via < legs; via++) {
-      Snap nearest = starts.get(via).nearest();
-      boolean stays =
-          Stream.of(finishes.get(via - 1), starts.get(via))
-              .allMatch(end -> point.apply(end).equals(end.nearest()));
-      points.add(stays ? nearest : stops.get(via).onThroughRoad(index).orElse(nearest));
+    // Stops that repeat the start or the finish need no more of a road than it does.
+    int first = 0;
+    while (first < legs && staysPut(starts.get(first), finishes.get(first))) {
+      first++;
     }
-    points.add(point.apply(finishes.getLast()));
+    int last = legs;
+    while (last > first + 1 && staysPut(starts.get(last - 1), finishes.get(last - 1))) {
+      last--;
+    }
+    List<Snap> points = new ArrayList<>();
+    for (int stop = 0; stop <= legs; stop++) {
+      if (stop >= last || stop <= first) {
+        points.add(point.apply(stop >= last ? finishes.getLast() : starts.getFirst()));
+        continue;
+      }
+      Snap nearest = starts.get(stop).nearest();
+      boolean stays =
+          Stream.of(finishes.get(stop - 1), starts.get(stop))
+              .allMatch(end -> point.apply(end).equals(end.nearest()));
+      points.add(stays ? nearest : stops.get(stop).onThroughRoad(index).orElse(nearest));
+    }
     return points;
+  }
+
+  private static boolean staysPut(TripEnd start, TripEnd finish) {
+    return start.nearest().isSameStop(finish.nearest());
   }
 
   private static boolean leavesScrap(TripEnd start, TripEnd finish) {

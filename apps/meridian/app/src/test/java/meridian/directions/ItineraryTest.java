@@ -105,7 +105,7 @@ class ItineraryTest {
 
   /** Also checks that the pieces join up, and that they add up to the drives. */
   private Optional<Long> millis(List<Snap> stops, boolean straight) {
-    return Itinerary.through(index, stops, straight)
+    return Itinerary.through(index, stops, _ -> straight ? Onward.STRAIGHT : Onward.AFRESH)
         .map(drives -> {
           assertThat(drives).hasSize(stops.size() - 1);
           List<Piece> pieces = Piece.of(index, drives);

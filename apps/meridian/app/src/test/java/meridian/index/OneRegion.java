@@ -18,7 +18,7 @@ import meridian.rules.Times;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of a space as one of several regions sees them. Its neighbours may come and go. */
-final class OneRegion implements Tables, Territory.Neighbours {
+public final class OneRegion implements Tables, Territory.Neighbours {
   private final Interpreter space;
   private final RandomGenerator random;
   private final Consumer<Errand> asked;
@@ -30,7 +30,7 @@ final class OneRegion implements Tables, Territory.Neighbours {
   /** Whether reading another region's row fails the test. */
   boolean watching;
 
-  OneRegion(Interpreter space, RandomGenerator random, Consumer<Errand> asked) {
+  public OneRegion(Interpreter space, RandomGenerator random, Consumer<Errand> asked) {
     this.space = space;
     this.random = random;
     this.asked = asked;

@@ -115,6 +115,8 @@ class OsrmTest {
           0.0015,0.002;-0.0035,0.002 > depart Top Road, notification straight Ferry, notification straight Quay, arrive Quay
           0.009,0.003;0.023,0.003 > depart M1, arrive M1
           0.0005,0;0,0&bearings=90,20; > depart High Street B1, continue uturn High Street B1, arrive High Street B1
+          0.002,0.00202;0,0.002&bearings=0,20; > depart Große Straße, end of road left Top Road, arrive Top Road
+          0.0025,0.002;0.00302,0.0021&approaches=;curb > depart Top Road, continue uturn Top Road, arrive right Top Road
           0.004,0;0.004,0 > depart East Road, arrive East Road
           """)
   void stepsSayWhatADriverMustDoAndAddUpToTheRoute(String request, String expected) {
@@ -127,6 +129,15 @@ class OsrmTest {
           .isCloseTo(
               sum(route.at("/legs/0/annotation/" + total).valueStream().toList()), within(0.1));
     }
+  }
+
+  @Test
+  void aRepeatedFinishMovesOffItsScrapOnce() {
+    String trip = "0.004,0;0.0101,0.0018";
+    JsonNode repeated = route(trip + ";0.0101,0.0018");
+    assertThat(repeated.at("/legs/1/duration").asDouble(-1)).isZero();
+    assertThat(repeated.path("duration").asDouble())
+        .isEqualTo(route(trip).path("duration").asDouble());
   }
 
   @Test

@@ -1,9 +1,11 @@
 package meridian.index.position;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import java.util.Set;
 import meridian.graph.Networks;
 import meridian.index.Route;
 import meridian.index.Zones;
@@ -14,23 +16,24 @@ import org.jspecify.annotations.Nullable;
 
 /** The routes from each of some points to each of others, a row at a time. */
 public final class PointTable {
-  /** A segment, whichever way round it is named, or a node. */
-  private record Ends(long lesser, long greater) {
-    static Ends of(Snap point) {
-      return new Ends(Math.min(point.from(), point.to()), Math.max(point.from(), point.to()));
-    }
-  }
-
   private final Trips trips;
   private final Zones zones;
   private final List<Trips.Stop> starts;
   private final List<Trips.Stop> finishes;
   private final ManyToMany search;
-  private final Map<Ends, List<Integer>> columnsByEnds;
+  private final Map<Long, List<Integer>> columnsByNode = new HashMap<>();
   private final @Nullable Networks[] startNetworks;
   private final @Nullable Networks[] finishNetworks;
 
-  public PointTable(Trips trips, List<Snap> from, List<Snap> to) {
+  /** The same for cars that swing round. It is made only once a trip has no other route. */
+  private @Nullable PointTable lastResort;
+
+  public static PointTable between(Trips trips, List<Snap> from, List<Snap> to) {
+    return new PointTable(
+        trips, from.stream().map(Pose::at).toList(), to.stream().map(Pose::at).toList());
+  }
+
+  private PointTable(Trips trips, List<Pose> from, List<Pose> to) {
     this.trips = trips;
     zones = new Zones(trips.nodes());
     starts = EachPlace.map(trips.nodes(), from, point -> trips.stop(point, Snap.End.START));
@@ -38,10 +41,11 @@ public final class PointTable {
     search =
         new ManyToMany(
             trips.nodes(), terminals(starts), terminals(finishes), ManyToMany.MATRIX_BYTES);
-    columnsByEnds =
-        IntStream.range(0, to.size())
-            .boxed()
-            .collect(Collectors.groupingBy(column -> Ends.of(to.get(column))));
+    for (int column = 0; column < to.size(); column++) {
+      for (long node : nodesBeside(finishes.get(column))) {
+        columnsByNode.computeIfAbsent(node, _ -> new ArrayList<>(1)).add(column);
+      }
+    }
     startNetworks = new Networks[from.size()];
     finishNetworks = new Networks[to.size()];
   }
@@ -50,11 +54,55 @@ public final class PointTable {
     return stops.stream().map(Trips.Stop::terminal).toList();
   }
 
+  /** Two ends that a direct route joins have one of these in common. */
+  private static long[] nodesBeside(Trips.Stop end) {
+    Stretch stretch = end.stretch();
+    return stretch == null
+        ? new long[] {Math.min(end.snap().from(), end.snap().to())}
+        : stretch.nodes();
+  }
+
   public TripTable.Row row(int number, boolean lengths) {
+    TripTable.Row row = ownRow(number, lengths);
+    boolean isDirected = starts.get(number).stretch() != null;
+    TripTable.Row swung = null;
+    for (int column = 0; column < finishes.size(); column++) {
+      if (row.times()[column] == Route.UNREACHABLE
+          && (isDirected || finishes.get(column).stretch() != null)) {
+        swung = swung == null ? lastResort().ownRow(number, lengths) : swung;
+        row.times()[column] = swung.times()[column];
+        if (lengths) {
+          row.metres()[column] = swung.metres()[column];
+        }
+      }
+    }
+    return row;
+  }
+
+  private PointTable lastResort() {
+    if (lastResort == null) {
+      lastResort = new PointTable(trips, swingingRound(starts), swingingRound(finishes));
+    }
+    return lastResort;
+  }
+
+  private static List<Pose> swingingRound(List<Trips.Stop> ends) {
+    return ends.stream().map(end -> end.pose().swingingRound()).toList();
+  }
+
+  private Set<Integer> columnsBeside(Trips.Stop start) {
+    Set<Integer> columns = new HashSet<>();
+    for (long node : nodesBeside(start)) {
+      columns.addAll(columnsByNode.getOrDefault(node, List.of()));
+    }
+    return columns;
+  }
+
+  private TripTable.Row ownRow(int number, boolean lengths) {
     Trips.Stop start = starts.get(number);
     ManyToMany.Row found = search.row(number, lengths);
     long[] costs = found.costs();
-    for (int column : columnsByEnds.getOrDefault(Ends.of(start.snap()), List.of())) {
+    for (int column : columnsBeside(start)) {
       Route direct = trips.direct(start, finishes.get(column));
       if (direct.reachable() && direct.time() <= costs[column]) {
         costs[column] = direct.time();

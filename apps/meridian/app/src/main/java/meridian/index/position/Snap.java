@@ -61,9 +61,22 @@ public record Snap(
     return isNode() ? this : new Snap(at, metres, from, to, share, connected, closed, facing);
   }
 
+  public boolean isDirected() {
+    return direction != Direction.EITHER;
+  }
+
+  /** The node that a car faces at a point with a direction. */
+  public long ahead() {
+    return direction == Direction.BACKWARD ? from : to;
+  }
+
+  public long behind() {
+    return direction == Direction.BACKWARD ? to : from;
+  }
+
   /** Whether a car here may face one of the segment's two nodes. */
   boolean mayFace(long node) {
-    return direction == Direction.EITHER || node == (direction == Direction.FORWARD ? to : from);
+    return !isDirected() || node == ahead();
   }
 
   /** The node, if it lies at an end of its segment. */
@@ -78,6 +91,11 @@ public record Snap(
 
   public boolean isAt(Snap other) {
     return from == other.from && to == other.to && share == other.share;
+  }
+
+  /** Whether a car that has stopped at one has stopped at the other too. */
+  public boolean isSameStop(Snap other) {
+    return isAt(other) && direction == other.direction;
   }
 
   Snap with(boolean isConnected, boolean isClosed) {

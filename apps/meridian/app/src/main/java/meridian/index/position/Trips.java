@@ -10,7 +10,6 @@ import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 import meridian.graph.Copy;
 import meridian.index.Adjacency;
-import meridian.index.CellRows;
 import meridian.index.Homes;
 import meridian.index.Nodes;
 import meridian.index.Route;
@@ -26,59 +25,94 @@ import org.jspecify.annotations.Nullable;
  * driven only in part.
  */
 public record Trips(Tables tables, Nodes nodes) {
-  private static final long NO_NODE = -1;
+  private static final long[] NO_NODES = {};
 
   /** The weight of every segment where only the order of points along it matters. */
   private static final int NOMINAL_WEIGHT = 1 << 30;
 
   /** One open direction of an end's segment, and the time from its first node to the end. */
-  record Side(long from, long to, Segment edges, int weight, long before) {}
+  record Side(long from, long to, Segment edges, int weight, long before) {
+    long after() {
+      return weight - before;
+    }
 
-  record Stop(Snap snap, List<Side> sides, Terminal terminal) {
-    long[] vertices() {
-      return terminal.vertices();
+    boolean leadsTo(Side other) {
+      return from == other.from && to == other.to && before <= other.before;
+    }
+
+    Stretch asStretch() {
+      return Stretch.of(from, to);
     }
   }
 
-  public Route between(Snap from, Snap to, BiFunction<Terminal, Terminal, Route> search) {
+  /** An end with a direction has a stretch, and its terminal lies at the far end of that. */
+  record Stop(Pose pose, List<Side> sides, Terminal terminal, @Nullable Stretch stretch) {
+    Snap snap() {
+      return pose.facing();
+    }
+
+    long[] vertices() {
+      return terminal.vertices();
+    }
+
+    Side sideToward(long node) {
+      return sides.getFirst().to == node ? sides.getFirst() : sides.getLast();
+    }
+
+    /** The roads between the end and its terminal. */
+    List<Stretch> stretches() {
+      if (stretch != null) {
+        return List.of(stretch);
+      }
+      return snap().isNode()
+          ? List.of(Stretch.of(snap().from()))
+          : sides.stream().map(Side::asStretch).toList();
+    }
+  }
+
+  /** The cheapest route, with its cost in place of its time. */
+  public Route between(Pose from, Pose to, BiFunction<Terminal, Terminal, Route> search) {
     Stop start = stop(from, Snap.End.START);
     Stop finish = stop(to, Snap.End.FINISH);
     return direct(start, finish)
-        .orFaster(extended(from, search.apply(start.terminal, finish.terminal), to));
+        .orFaster(extended(start, search.apply(start.terminal, finish.terminal), finish));
   }
 
   /**
    * The best route to an end, given the routes from somewhere to any terminal that is not empty.
    */
   public Route to(Snap to, Function<Terminal, Route> search) {
-    Terminal finish = stop(to, Snap.End.FINISH).terminal;
-    return finish.isEmpty() ? Route.NONE : extended(null, search.apply(finish), to);
+    Stop finish = stop(Pose.at(to), Snap.End.FINISH);
+    return finish.terminal.isEmpty()
+        ? Route.NONE
+        : extended(null, search.apply(finish.terminal), finish);
   }
 
-  /** The route that stays within one segment, if there is one. */
+  /** The route that passes neither terminal, if there is one. */
   Route direct(Stop start, Stop finish) {
     if (start.sides().isEmpty() && start.snap().isAt(finish.snap())) {
       // A trip that goes nowhere needs no open road.
-      return through(0, start.snap.share() <= 0.5 ? start.snap.from() : start.snap.to());
+      return through(0, start.snap().share() <= 0.5 ? start.snap().from() : start.snap().to());
+    }
+    if (start.stretch != null || finish.stretch != null) {
+      return new DirectedEnds(nodes).direct(start, finish);
     }
     Route best = Route.NONE;
     for (Side one : start.sides()) {
       for (Side other : finish.sides()) {
-        if (one.from() == other.from()
-            && one.to() == other.to()
-            && one.before() <= other.before()) {
+        if (one.leadsTo(other)) {
           best = best.orFaster(through(other.before() - one.before(), one.from(), one.to()));
         }
       }
     }
-    Located end = finish.snap.at();
+    Located end = finish.snap().at();
     return best.reachable()
-        ? best.withMetres(start.snap.at().metresTo(end.longitude(), end.latitude()))
+        ? best.withMetres(start.snap().at().metresTo(end.longitude(), end.latitude()))
         : best;
   }
 
   private Route through(long time, long... ids) {
-    return new Route(time, ids, Arrays.stream(ids).map(nodes::end).toArray());
+    return new Route(time, ids, verticesOf(ids));
   }
 
   /** An end as it would be if no road were closed. Its times mean nothing. */
@@ -86,19 +120,26 @@ public record Trips(Tables tables, Nodes nodes) {
     return stop(snap, end, this::nominalWeight);
   }
 
+  /** The vertices at the ends of a point's own segment. */
   public Terminal terminal(Snap snap, Snap.End end) {
-    return stop(snap, end).terminal;
+    return stop(snap, end, this::liveWeight).terminal;
   }
 
-  Stop stop(Snap snap, Snap.End end) {
-    return stop(snap, end, this::liveWeight);
+  Stop stop(Pose pose, Snap.End end) {
+    Stop plain = stop(pose.facing(), end, this::liveWeight);
+    if (!pose.facing().isDirected() || plain.sides.isEmpty()) {
+      return plain;
+    }
+    var ends = new DirectedEnds(nodes);
+    Side side = plain.sides.getFirst();
+    return end == Snap.End.START ? ends.start(pose, side) : ends.finish(pose, side);
   }
 
   /** {@code weights} gives an edge's weight by its ends, or -1 if it is not to be used. */
   private Stop stop(Snap snap, Snap.End end, LongBinaryOperator weights) {
     if (snap.isNode()) {
       long vertex = end == Snap.End.START ? nodes.start(snap.from()) : nodes.end(snap.from());
-      return new Stop(snap, List.of(), Terminal.of(vertex));
+      return new Stop(Pose.at(snap), List.of(), Terminal.of(vertex), null);
     }
     List<Side> sides = new ArrayList<>(2);
     if (snap.mayFace(snap.to())) {
@@ -107,8 +148,8 @@ public record Trips(Tables tables, Nodes nodes) {
     if (snap.mayFace(snap.from())) {
       side(snap.to(), snap.from(), 1 - snap.share(), weights).ifPresent(sides::add);
     }
-    return new Stop(
-        snap, sides, sides.isEmpty() ? Terminal.NONE : legs(snap.at(), sides, end, weights));
+    Terminal terminal = sides.isEmpty() ? Terminal.NONE : legs(snap.at(), sides, end, weights);
+    return new Stop(Pose.at(snap), sides, terminal, null);
   }
 
   private Terminal legs(Located at, List<Side> sides, Snap.End end, LongBinaryOperator weights) {
@@ -120,7 +161,7 @@ public record Trips(Tables tables, Nodes nodes) {
       long[] heads = side.edges.heads();
       if (end == Snap.End.START) {
         vertices.add(departure(side.edges));
-        times.add(side.weight - side.before);
+        times.add(side.after());
         continue;
       }
       for (int edge = 0; edge < tails.length; edge++) {
@@ -155,9 +196,7 @@ public record Trips(Tables tables, Nodes nodes) {
   }
 
   private int liveWeight(long tail, long head) {
-    CellRows rows = tables.cell(Names.entry(tail, head));
-    int slot = rows.shape.slot(tail, head);
-    return slot < 0 ? -1 : rows.weights.edges()[slot];
+    return Moves.weightOfEdge(tables, tail, head);
   }
 
   private int nominalWeight(long tail, long head) {
@@ -167,39 +206,42 @@ public record Trips(Tables tables, Nodes nodes) {
         : -1;
   }
 
-  /** Adds the node beyond each end that lies along a segment. */
-  private Route extended(@Nullable Snap from, Route route, Snap to) {
+  /** Adds the nodes that lie between each end and its terminal, and the one beyond the end. */
+  private Route extended(@Nullable Stop start, Route route, Stop finish) {
     long[] path = route.path();
     if (path.length == 0) {
       return route;
     }
-    long before = from == null ? NO_NODE : beyond(from, path[0]);
-    long after = beyond(to, path[path.length - 1]);
-    return before == NO_NODE && after == NO_NODE
+    long[] before = start == null ? NO_NODES : beyond(start, Snap.End.START, path[0]);
+    long[] after = beyond(finish, Snap.End.FINISH, path[path.length - 1]);
+    return before.length + after.length == 0
         ? route
         : new Route(
             route.time(),
             around(before, path, after),
-            around(vertexOf(before), route.vertices(), vertexOf(after)));
+            around(verticesOf(before), route.vertices(), verticesOf(after)));
   }
 
-  private static long beyond(Snap end, long passed) {
-    if (end.isNode()) {
-      return NO_NODE;
+  private static long[] beyond(Stop stop, Snap.End end, long passed) {
+    if (stop.stretch != null) {
+      long[] all = stop.stretch.nodes();
+      int first = end == Snap.End.START ? 0 : 1;
+      return Arrays.copyOfRange(all, first, first + all.length - 1);
     }
-    return passed == end.from() ? end.to() : end.from();
+    Snap point = stop.snap();
+    return point.isNode()
+        ? NO_NODES
+        : new long[] {passed == point.from() ? point.to() : point.from()};
   }
 
-  private long vertexOf(long id) {
-    return id == NO_NODE ? NO_NODE : nodes.end(id);
+  private long[] verticesOf(long[] ids) {
+    return Arrays.stream(ids).map(nodes::end).toArray();
   }
 
-  private static long[] around(long before, long[] middle, long after) {
-    int first = before == NO_NODE ? 0 : 1;
-    long[] all = new long[first + middle.length + (after == NO_NODE ? 0 : 1)];
-    all[0] = before;
-    all[all.length - 1] = after;
-    System.arraycopy(middle, 0, all, first, middle.length);
+  private static long[] around(long[] before, long[] middle, long[] after) {
+    long[] all = Arrays.copyOf(before, before.length + middle.length + after.length);
+    System.arraycopy(middle, 0, all, before.length, middle.length);
+    System.arraycopy(after, 0, all, before.length + middle.length, after.length);
     return all;
   }
 }

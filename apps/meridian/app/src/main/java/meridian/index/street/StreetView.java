@@ -31,12 +31,8 @@ public final class StreetView {
     this.tables = nodes.tables();
   }
 
-  public long vertexOf(long node) {
-    return nodes.end(node);
-  }
-
   public Junction junction(long node) {
-    return junctionAt(vertexOf(node));
+    return junctionAt(nodes.end(node));
   }
 
   /** The vertex may be a node's own, or one of its copies. */
@@ -73,11 +69,7 @@ public final class StreetView {
     return found;
   }
 
-  public boolean isOpen(long from, long to) {
-    return weight(from, to).millis() >= 0;
-  }
-
-  public Weight weight(long from, long to) {
+  private Weight weight(long from, long to) {
     Segment segment = nodes.segment(from, to);
     return segment == null || segment.tails().length == 0
         ? Weight.NONE

@@ -1,0 +1,172 @@
+package meridian.index.position;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import meridian.graph.Copy;
+import meridian.index.Adjacency;
+import meridian.index.CellRows;
+import meridian.index.Nodes;
+import meridian.index.Tables;
+import meridian.index.traffic.Segment;
+import meridian.rules.Names;
+import meridian.rules.Times;
+import meridian.rules.Weights;
+
+/**
+ * Follows a car over a map's copies, a segment at a time. It takes the same edges as a search, so
+ * it obeys the same restrictions, barriers and zones. It is for one thread.
+ */
+public final class Moves {
+  /** The vertex that a car has come to, and its time plus its crossings of zones. */
+  record Car(long copy, long cost) {}
+
+  private record Ends(long from, long to) {}
+
+  private final Nodes nodes;
+  private final Tables tables;
+  private final Adjacency outward;
+  private final Adjacency inward;
+  private final Map<Ends, Segment> segments = new HashMap<>();
+
+  public Moves(Nodes nodes) {
+    this.nodes = nodes;
+    tables = nodes.tables();
+    outward = new Adjacency(tables, true);
+    inward = new Adjacency(tables, false);
+  }
+
+  /** An edge's entry in {@link Weights#edges}, or -1 if it is closed or absent. */
+  static int weightOfEdge(Tables tables, long tail, long head) {
+    CellRows rows = tables.cell(Names.entry(tail, head));
+    int slot = rows.shape.slot(tail, head);
+    return slot < 0 ? -1 : rows.weights.edges()[slot];
+  }
+
+  private Segment segment(long from, long to) {
+    return segments.computeIfAbsent(
+        new Ends(from, to), _ -> Objects.requireNonNull(nodes.segment(from, to)));
+  }
+
+  public boolean isOpen(long from, long to) {
+    Segment edges = segment(from, to);
+    return edges.tails().length > 0
+        && weightOfEdge(tables, edges.tails()[0], edges.heads()[0]) >= 0;
+  }
+
+  /** The copies that may take a segment. */
+  long[] tails(long from, long to) {
+    return segment(from, to).tails();
+  }
+
+  /** The copies that a segment leads to. */
+  public LongStream heads(long from, long to) {
+    return Arrays.stream(segment(from, to).heads()).distinct();
+  }
+
+  /** Where an open segment leads a car that has no past. */
+  public long firstHead(long from, long to) {
+    return segment(from, to).heads()[0];
+  }
+
+  long cell(long from, long to) {
+    return segment(from, to).cell();
+  }
+
+  /** The nodes that a loaded or added segment joins to this one, be it open or closed. */
+  public long[] neighbours(long node) {
+    LongStream.Builder vertices = LongStream.builder();
+    outward.forEachStep(nodes.start(node), vertices);
+    LongStream.concat(LongStream.of(nodes.end(node)), LongStream.of(nodes.copies(nodes.end(node))))
+        .distinct()
+        .forEach(vertex -> inward.forEachStep(vertex, vertices));
+    return vertices.build().map(tables::id).filter(id -> id != node).distinct().sorted().toArray();
+  }
+
+  /**
+   * The node that a car must go on to. It is empty where the car may turn round: at a junction, a
+   * dead end, a barrier, a closure, or either end of a zone.
+   */
+  OptionalLong onward(long previous, long node) {
+    long[] others = Arrays.stream(neighbours(node)).filter(id -> id != previous).toArray();
+    return others.length == 1
+            && isOpen(node, others[0])
+            && !isBarrier(node)
+            && isInZone(previous, node) == isInZone(node, others[0])
+        ? OptionalLong.of(others[0])
+        : OptionalLong.empty();
+  }
+
+  private boolean isInZone(long from, long to) {
+    return heads(from, to).anyMatch(this::isInZone);
+  }
+
+  /** Whether a car at this copy has come into a zone from an open road. */
+  private boolean isInZone(long copy) {
+    return Copy.has(tables.label(copy), Copy.FROM_ZONE);
+  }
+
+  /** Drives from the node at {@code first} to the end of a path, if the car may. */
+  Optional<Car> drive(Car start, long[] path, int first) {
+    Optional<Car> car = Optional.of(start);
+    for (int i = first + 1; i < path.length && car.isPresent(); i++) {
+      car = step(car.get(), path[i - 1], path[i]);
+    }
+    return car;
+  }
+
+  private Optional<Car> step(Car car, long from, long to) {
+    Segment edges = segment(from, to);
+    for (int edge = 0; edge < edges.tails().length; edge++) {
+      if (edges.tails()[edge] == car.copy) {
+        long head = edges.heads()[edge];
+        int weight = weightOfEdge(tables, car.copy, head);
+        return weight < 0 ? Optional.empty() : Optional.of(new Car(head, car.cost + weight));
+      }
+    }
+    return outOfZone(car, from).flatMap(outside -> step(outside, from, to));
+  }
+
+  private Optional<Car> outOfZone(Car car, long node) {
+    return Arrays.stream(nodes.copies(nodes.end(node)))
+        .filter(copy -> copy != car.copy)
+        .filter(copy -> weightOfEdge(tables, car.copy, copy) == Weights.CROSSING)
+        .mapToObj(copy -> new Car(copy, car.cost + Times.CROSSING))
+        .findAny();
+  }
+
+  /**
+   * The cost of a trip that ends at the car's node, which may lie beyond the zone that it is in.
+   */
+  long costToEnd(Car car, long node) {
+    boolean crosses = isInZone(car.copy) && weightOfEdge(tables, car.copy, nodes.end(node)) < 0;
+    return car.cost + (crosses ? Times.CROSSING : 0);
+  }
+
+  /**
+   * The copy at the next node, unless a restriction or a barrier forbids the turn. After a
+   * restriction, copies lack the way back in mid-road although nothing forbids it.
+   */
+  public Optional<Long> turn(long copy, long previous, long node, long next) {
+    Optional<Car> car = step(new Car(copy, 0), node, next);
+    if (car.isEmpty() && next == previous && isMidRoad(node)) {
+      car = step(new Car(firstHead(previous, node), 0), node, next);
+    }
+    return car.map(Car::copy);
+  }
+
+  private boolean isMidRoad(long node) {
+    long[] neighbours = neighbours(node);
+    return neighbours.length == 2
+        && !isBarrier(node)
+        && Arrays.stream(neighbours).allMatch(other -> segment(node, other).loaded());
+  }
+
+  private boolean isBarrier(long node) {
+    return Copy.has(tables.label(nodes.start(node)), Copy.BARRIER);
+  }
+}

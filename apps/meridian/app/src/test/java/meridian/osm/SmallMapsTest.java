@@ -1,0 +1,118 @@
+package meridian.osm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import meridian.directions.Itinerary;
+import meridian.directions.Onward;
+import meridian.graph.Street;
+import meridian.graph.TrafficRow;
+import meridian.index.Interpreter;
+import meridian.index.RoadIndex;
+import meridian.index.build.CellTree;
+import meridian.index.position.Snap;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What the loader makes of restrictions and roundabouts that random towns do not draw. */
+class SmallMapsTest {
+  private static final String ROAD = "highway=residential";
+  private static final String ONE_WAY = ROAD + ",oneway=yes";
+
+  @TempDir Path folder;
+  private final Interpreter space = new Interpreter();
+
+  /** A street from west to east through node 2, and one from there to the south. */
+  private final MapText map =
+      new MapText()
+          .node(1, 0, 2, "")
+          .node(2, 1, 2, "")
+          .node(3, 2, 2, "")
+          .node(4, 1, 1, "")
+          .node(5, 1, 0, "");
+
+  private RoadIndex load() {
+    space.load(map.read(folder), List.of(), new CellTree.Sizes(4, 2, 1000));
+    return new RoadIndex(space);
+  }
+
+  private boolean keepsLeft() {
+    return load().streets().at(Snap.node(1)).is(Street.KEEP_LEFT);
+  }
+
+  @Test
+  void aBanOnATurnAgainstAOneWayStreetBansNoOtherTurn() {
+    map.way(1, ONE_WAY, 1, 2, 3)
+        .way(2, ROAD, 5, 4, 2)
+        .restriction("restriction=no_left_turn", "from:w2 via:n2 to:w1")
+        .restriction("restriction=no_u_turn", "from:w1 via:n2 to:w1");
+    RoadIndex index = load();
+    assertThat(index.route(4, 3, true).path()).containsExactly(4, 2, 3);
+    assertThat(index.route(1, 3, true).path()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void aCarTurnsRoundAtAStopIfItCanNowhereElse() {
+    map.way(1, ROAD, 1, 2, 3)
+        .way(2, ROAD, 2, 4)
+        .way(3, ROAD, 4, 5)
+        .restriction("restriction=only_straight_on", "from:w2 via:n4 to:w3");
+    RoadIndex index = load();
+    close(index, 4, 5);
+    Snap stop = index.snap(1000, 1500, Snap.End.FINISH).orElseThrow();
+    List<Snap> stops = List.of(Snap.node(1), stop, Snap.node(3));
+    assertThat(Itinerary.through(index, stops, _ -> Onward.STRAIGHT).orElseThrow())
+        .map(drive -> drive.route().path())
+        .containsExactly(new long[] {1, 2, 4}, new long[] {4, 2, 3});
+  }
+
+  private void close(RoadIndex index, long from, long to) {
+    index
+        .traffic(List.of(new TrafficRow(from, to, TrafficRow.CLOSED)))
+        .tuples()
+        .forEach(space::write);
+    space.runInStages();
+  }
+
+  /** A known issue: the car should turn round at the closure, and drive 1, 2, 4, 2, 3. */
+  @Test
+  void aClosureStillStrandsACarThatARestrictionSendsTowardIt() {
+    map.way(1, ROAD, 1, 2)
+        .way(2, ROAD, 2, 3)
+        .way(3, ROAD, 2, 4, 5)
+        .restriction("restriction=only_right_turn", "from:w1 via:n2 to:w3");
+    RoadIndex index = load();
+    assertThat(index.route(1, 3, true).path()).containsExactly(1, 2, 4, 5, 4, 2, 3);
+    close(index, 4, 5);
+    assertThat(index.route(1, 3, true).reachable()).as("the bug no longer shows").isFalse();
+  }
+
+  /** The ring is drawn anticlockwise, but its only way with a bend bends the other way. */
+  @ParameterizedTest
+  @CsvSource({
+    "yes,,false",
+    "-1,,true",
+    "yes,left,true",
+    "-1,right,false",
+    "no,left,true",
+    "no,,false"
+  })
+  void aWaysTagOrElseAWholeRoundaboutGivesTheDrivingSide(
+      String oneWay, @Nullable String tag, boolean left) {
+    String ring = ROAD + ",junction=roundabout,oneway=" + oneWay;
+    map.node(6, 2.1, 2.002, "")
+        .node(7, 2.2, 2, "")
+        .node(8, 2.2, 2.2, "")
+        .node(9, 2, 2.2, "")
+        .way(1, ROAD + (tag == null ? "" : ",driving_side=" + tag), 1, 2, 3)
+        .way(2, ring, 3, 6, 7)
+        .way(3, ring, 8, 9)
+        .way(4, ring, 7, 8)
+        .way(5, ring, 9, 3);
+    assertThat(keepsLeft()).isEqualTo(left);
+  }
+}
