@@ -99,9 +99,9 @@ class SnapperTest {
     IntStream.rangeClosed(1, 5).forEach(id -> map.node(id, id, 0, ""));
     RoadIndex index = load(map.way(1, "highway=road", 1, 2, 3, 4, 5).read(folder));
     assertThat(path(index, 2500, EAST, 3500, EAST)).containsExactly(2, 3, 4);
-    assertThat(path(index, 2500, WEST, 3500, EAST)).containsExactly(3, 2, 3, 4);
-    assertThat(path(index, 2500, EAST, 3500, WEST)).containsExactly(2, 3, 4, 3);
-    assertThat(path(index, 2600, EAST, 2400, EAST)).containsExactly(2, 3, 2, 3);
+    assertThat(path(index, 2500, WEST, 3500, EAST)).containsExactly(3, 2, 1, 2, 3, 4);
+    assertThat(path(index, 2500, EAST, 3500, WEST)).containsExactly(2, 3, 4, 5, 4, 3);
+    assertThat(path(index, 2600, EAST, 2400, EAST)).containsExactly(2, 3, 4, 5, 4, 3, 2, 1, 2, 3);
     assertThat(path(index, 1000, EAST, 5000, EAST)).containsExactly(1, 2, 3, 4, 5);
     assertThat(index.tripEnd(2500, 0, Snap.End.START, 1000, RoadFilter.heading(0, 45))).isEmpty();
     assertThat(index.tripEnd(2500, 1000, Snap.End.START, 100, EAST)).isEmpty();
