@@ -35,5 +35,6 @@ It asks for evidence that the caller is there, so a new cause of delay needs no 
 
 - Each request takes a few uncontended locks and readings of the clock. A change that was read over 0.25 s late waits 25 ms more.
 - A caller that sends and closes loses its change if the server is over 0.25 s late, where that took a second before. The two kinds of caller leave the same bytes.
+- A pipeline that is longer than the server has room for [gets 429](bugs/short-stall-refuses-bulk-pipeline.md) if one of its requests waits for over a second.
 - Writes to one partition share a request, so one whose caller is in doubt holds up the others from that node.
 - A hang-up that a proxy or a slow link still holds cannot be seen. Nor can a close of only the sending side, behind a deep pipeline whose replies still flow.

@@ -57,6 +57,11 @@ public final class Capacity {
     return pipelinedBytes.get() < memory.limitBytes() / (isDeep ? 20 : 16);
   }
 
+  /** Half of the deep pipelines' room, since a read brings an unknown number of requests. */
+  boolean hasRoomToReadOn() {
+    return pipelinedBytes.get() < memory.limitBytes() / 40;
+  }
+
   void refused(HttpError error) {
     refused.increment();
     ofRequests.give("overloaded, and refusing HTTP requests: " + error.getMessage());

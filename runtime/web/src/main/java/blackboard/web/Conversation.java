@@ -57,6 +57,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private final Capacity capacity;
   private final ConnectionLimit.Guest guest;
   private final Presence presence;
+  private final ReplyProbe probe;
   private final Supplier<EventLoop> seat;
   private final boolean secure;
   private final int maxBodyBytes;
@@ -111,6 +112,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     this.capacity = capacity;
     this.guest = guest;
     this.presence = guest.presence;
+    this.probe = new ReplyProbe(presence);
     this.routes = routes;
     this.guard = new Guard(options.security());
     this.maxBodyBytes = options.maxBodyBytes();
@@ -463,7 +465,20 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       readsOn |= awaitsClient || presence.needsLook();
       lookAgain(context);
     }
-    presence.listen(hasRoom || readsOn);
+    boolean probes = shouldProbe(context.channel());
+    if (probes) lookAgain(context);
+    presence.listen(hasRoom || (readsOn && !probes));
+  }
+
+  /** A live client refills its socket as fast as it is read, until it would have to be refused. */
+  private boolean shouldProbe(Channel channel) {
+    return readsOn
+        && depth() >= MAX_PIPELINED
+        && !capacity.hasRoomToReadOn()
+        && !closing
+        && ending == null
+        && !probe.isSpent()
+        && channel.isWritable();
   }
 
   private boolean isAnyRunning() {
@@ -476,6 +491,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     Runnable look =
         () -> {
           looksAgain = false;
+          if (shouldProbe(context.channel())) probe.send(context.pipeline());
           advance(context);
           flush(context);
         };

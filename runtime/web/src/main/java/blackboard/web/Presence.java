@@ -101,6 +101,11 @@ final class Presence extends ChannelInboundHandlerAdapter {
     backlogAnsweredNanos = Math.min(backlogAnsweredNanos, now);
   }
 
+  /** What was sent at this time has drawn no reset. */
+  synchronized void seenAt(long nanos) {
+    seenNanos = Math.max(seenNanos, nanos);
+  }
+
   /** Starts or stops reading. */
   void listen(boolean wanted) {
     if (!wanted) {
