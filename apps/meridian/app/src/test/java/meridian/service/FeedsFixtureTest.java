@@ -12,16 +12,20 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.graph.Graph;
 import meridian.index.MeridianSpace;
 import meridian.osm.MapText;
+import meridian.rules.BuildStart;
+import meridian.rules.Releases;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -85,6 +89,51 @@ class FeedsFixtureTest {
       rig.node.finalizeUpgrade();
       upgraded.join();
       assertThat(rig.space().spec().program()).isNotEqualTo(rules);
+    }
+  }
+
+  @Test
+  void untilThenLookupsGoOnThroughAReleaseThatDropsAClosedRoad() throws Exception {
+    Path zip = Path.of(getClass().getResource("/" + FIXTURE).toURI());
+    try (FileSystem fixture = FileSystems.newFileSystem(zip);
+        var rig = new FeedRig(Embedded.start(folder.resolve("node"), 5))) {
+      Restore.from(
+          fixture.getPath("backup"), rig.node.client(), Optional.empty(), OptionalInt.empty());
+      rig.serve(_ -> {});
+      passAllDeadlines(rig);
+      var map = new MapText().node(2, 2, 0, "").node(3, 3, 0, "");
+      Graph rest = map.way(20, "highway=primary", 2, 3).read(folder);
+      List<String> routes = new ArrayList<>();
+      Consumer<String> lookUpAtSwitch =
+          line -> {
+            if (line.contains("is served from")) {
+              assertThat(rig.space().scan(Match.of(BuildStart.class)))
+                  .noneMatch(BuildStart::lacksIncidents);
+              routes.add(rig.ok("GET /v1/route?from=2&to=3", "").toString());
+            }
+          };
+
+      rig.loader(12, lookUpAtSwitch).load(rest, List.of(), true);
+      assertThat(routes).hasSize(1);
+    }
+  }
+
+  @Test
+  void anIncidentAtATurnRestrictionDoesNotPutASwitchOff() throws Exception {
+    try (var rig = new FeedRig(Embedded.start())) {
+      rig.loader(12, _ -> {}).load(town(), List.of(), false);
+      rig.serve(_ -> {});
+      Consumer<String> closeJustInTime =
+          line -> {
+            if (line.equals("switching")) {
+              rig.ok("PUT /v1/incidents/works", "{\"edges\":[[2,3]]}");
+            }
+          };
+      rig.loader(12, closeJustInTime).load(town(), List.of(), true);
+
+      assertThat(rig.changes()).containsExactly("[2,3,\"closed\"]");
+      assertThat(rig.space().scan(Match.of(Releases.class)).map(Releases::originChanges))
+          .containsExactly(0L);
     }
   }
 

@@ -131,7 +131,7 @@ final class Forwarding {
     private final Set<List<@Nullable Row>> firstRows = new HashSet<>();
 
     /**
-     * Returns the cell that gets the row, unless it is left out.
+     * Returns the cell that gets the row, unless the edge has no name in the next map.
      *
      * @param heading the row that must be in force for this one
      */
@@ -142,10 +142,10 @@ final class Forwarding {
         return OptionalLong.empty();
       }
       var first = new Row(tails[0], heads[0], weight);
-      if (!firstRows.add(Arrays.asList(heading, first))) {
-        return OptionalLong.empty();
-      }
       long cell = Names.entry(tails[0], heads[0]);
+      if (!firstRows.add(Arrays.asList(heading, first))) {
+        return OptionalLong.of(cell);
+      }
       List<Row> rows = byCell.computeIfAbsent(cell, _ -> new ArrayList<>());
       if (heading != null && !heading.equals(lastHeadings.put(cell, heading))) {
         rows.add(heading);

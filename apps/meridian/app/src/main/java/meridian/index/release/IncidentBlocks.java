@@ -47,7 +47,7 @@ record IncidentBlocks(Mirror mirror, Catalog map) {
     }
   }
 
-  private static List<long[]> inParts(long[] ends, int edges) {
+  static List<long[]> inParts(long[] ends, int edges) {
     return IntStream.iterate(0, first -> first < ends.length, first -> first + 2 * edges)
         .mapToObj(
             first -> Arrays.copyOfRange(ends, first, Math.min(ends.length, first + 2 * edges)))

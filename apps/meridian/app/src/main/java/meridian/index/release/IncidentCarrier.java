@@ -34,7 +34,17 @@ final class IncidentCarrier {
     return space
         .scan(Match.of(Incident.class))
         .map(Incident::ends)
-        .allMatch(ends -> LongStream.of(ends).allMatch(succession::keepsVertex) && areLoaded(ends));
+        .filter(ends -> !arePassedOn(ends, succession))
+        .flatMap(ends -> IncidentBlocks.inParts(ends, 1).stream())
+        .allMatch(edge -> arePassedOn(edge, succession) || hasNothingToClose(edge));
+  }
+
+  private boolean arePassedOn(long[] ends, VertexMatching succession) {
+    return LongStream.of(ends).allMatch(succession::keepsVertex) && areLoaded(ends);
+  }
+
+  private boolean hasNothingToClose(long[] edge) {
+    return blocks.of(0, edge).incident().cells().length == 0;
   }
 
   private boolean areLoaded(long[] ends) {
