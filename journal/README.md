@@ -26,6 +26,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Secondary indexes](secondary-indexes.md)
 - [Nested records gain fields](nested-records-grow.md)
 - [Seeing why a rule failed](debugging-rules.md)
+- [Guarding rolled-back tasks](guarding-rolled-back-tasks.md)
 
 ## Partitions
 
@@ -77,6 +78,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [When most of a group's disks are emptied](emptied-disks.md)
 - [Five replicas from 50 hosts on](five-replicas-by-default.md)
 - [The fault table, and the cures that failed and worked](the-fault-table.md)
+- [A verdict on a folder that outlasts the start](a-verdict-that-lasts.md)
 
 ## Memory and overload
 
@@ -117,6 +119,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A thousand nodes under churn](a-thousand-nodes-under-churn.md)
 - [Nodes that all start alike](creating-a-cluster.md)
 - [What to measure for alerts](alerts.md)
+- [Level 6, and the end of 0.4.0's processes](opening-level-6.md)
 
 ## Clients
 
@@ -137,6 +140,9 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [A topic becomes tuples exactly once](topic-to-tuples.md)
 - [A bag becomes a topic exactly once](bag-to-topic.md)
 - [Following a topic without going back](following-a-topic.md)
+- [Callers that have left](callers-that-have-left.md)
+- [A reader of Kafka goes on only in the same log](the-same-log.md)
+- [Checks at every door](checks-at-every-door.md)
 
 ## Meridian's index and maps
 
@@ -169,6 +175,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Wide cells in tiles](wide-cells-in-tiles.md)
 - [Following the top](following-the-top.md)
 - [Slow and new services](slow-and-new-services.md)
+- [A release carries what was said](a-release-carries-what-was-said.md)
+- [One walk through the stops](one-walk-through-the-stops.md)
 
 ## Meridian's speed
 
@@ -197,6 +205,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Figures of 0.5.0](figures-of-0.5.0.md)
 - [A generated country that does not flatter the index](generated-roads.md)
 - [A cheaper driver](a-cheaper-driver.md)
+- [What the fixes after 0.5.0 cost the main job](cost-of-the-fixes.md)
 
 ## Checking
 
@@ -217,6 +226,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Where the documents of 0.3.0 disagreed](contradictions.md)
 - [What became of the doubts in 0.3.0's own records](the-earlier-records.md)
 - [What became of the caveats of 0.3.0](caveats.md)
+- [Six failed seeds of 0.5.0](six-failed-seeds.md)
 
 ## The source tree
 

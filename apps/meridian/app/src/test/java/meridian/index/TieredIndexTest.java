@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cells are so small here that every tier has some. */
 @Timeout(180)
@@ -123,35 +124,34 @@ class TieredIndexTest {
   }
 
   /** The space stays open under the rules without tiers, as a running service has it. */
-  @Test
-  void aSpaceWithoutTiersMovesToThemByARelease() {
-    for (int seed = 0; seed < 12; seed++) {
-      var trial = new Trial(seed);
-      String name = "moved" + seed;
-      int partitions = 3 + 2 * seed;
-      List<Origin> origins = List.copyOf(trial.origins.values());
-      Space space = load(name, trial.graph, origins, trial.sizes, false, partitions);
-      try (Mirror mirror = space.mirror(16 << 20, RoadIndex.TABLES)) {
-        Graph served = ServedGraph.read(space, _ -> {}).graph();
-        assertThat(served).usingRecursiveComparison().isEqualTo(trial.graph);
-        Record late = fresh(mirror).define(origins.getFirst());
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+  void aSpaceWithoutTiersMovesToThemByARelease(int seed) {
+    var trial = new Trial(seed);
+    String name = "moved" + seed;
+    int partitions = 3 + 2 * seed;
+    List<Origin> origins = List.copyOf(trial.origins.values());
+    Space space = load(name, trial.graph, origins, trial.sizes, false, partitions);
+    try (Mirror mirror = space.mirror(16 << 20, RoadIndex.TABLES)) {
+      Graph served = ServedGraph.read(space, _ -> {}).graph();
+      assertThat(served).usingRecursiveComparison().isEqualTo(trial.graph);
+      Record late = fresh(mirror).define(origins.getFirst());
 
-        load(name, served, List.of(), trial.sizes, true, partitions);
-        assertThat(MeridianSpace.table(node.client().find(name).orElseThrow()).tiers())
-            .isEqualTo(partitions < 12 ? 3 : 4);
-        assertThat(space.count(Match.of(Releasing.Building.class))).isZero();
-        space.write(late);
-        for (int round = 0; round < 8; round++) {
-          space.write(trial.change(fresh(mirror)));
-          trial.check(fresh(mirror));
-        }
-        // The retired map is deleted while runs overlap.
-        node.advance(Duration.ofMinutes(12));
+      load(name, served, List.of(), trial.sizes, true, partitions);
+      assertThat(MeridianSpace.table(node.client().find(name).orElseThrow()).tiers())
+          .isEqualTo(partitions < 12 ? 3 : 4);
+      assertThat(space.count(Match.of(Releasing.Building.class))).isZero();
+      space.write(late);
+      for (int round = 0; round < 8; round++) {
+        space.write(trial.change(fresh(mirror)));
         trial.check(fresh(mirror));
-        assertThat(space.parked(1).tasks()).isEmpty();
       }
-      node.client().drop(name);
+      // The retired map is deleted while runs overlap.
+      node.advance(Duration.ofMinutes(12));
+      trial.check(fresh(mirror));
+      assertThat(space.parked(1).tasks()).isEmpty();
     }
+    node.client().drop(name);
   }
 
   @Test

@@ -1,0 +1,29 @@
+# What the fixes after 0.5.0 cost the main job
+
+Several fixes are on the main job's path: [two syncs for each commit](a-verdict-that-lasts.md), [watching for callers that have left](callers-that-have-left.md), and [Meridian's new rules](a-release-carries-what-was-said.md).
+They were measured together, not one by one.
+
+0.5.0 (5fdb6f22) and f3eb8784 ran in turn on 32 otherwise idle cores: 50 million edges, three nodes, one service, and one node killed after 30 s.
+
+```sh
+EDGES=50000000 tools/compare-main-job.sh prepare
+EDGES=50000000 tools/compare-main-job.sh run --rate 40000 --lookups 50000 --warm-up 30 --seconds 90 --kill-at 30 --checks 24
+```
+
+| Run | Verdict | Acknowledgement, median and 99%, ms | Freshness, 99%, ms | Pair lookup, 99%, ms | Tasks for each update | Server cores |
+|---|---|---|--:|--:|--:|--:|
+| 0.5.0, 1 | passed | 11.6, 33.5 | 459 | 3.7 | 0.77 | 6.9 |
+| Fixed, 1 | passed | 12.5, 38.4 | 469 | 3.8 | 0.87 | 7.5 |
+| 0.5.0, 2 | failed | 12.0, 169.0 | 606 | 4.0 | 0.77 | 7.2 |
+| Fixed, 2 | passed | 12.5, 38.1 | 485 | 3.8 | 0.87 | 7.4 |
+| 0.5.0, 3 | passed | 11.8, 35.1 | 461 | 3.8 | 0.78 | 7.3 |
+| Fixed, 3 | passed | 12.6, 43.8 | 483 | 3.8 | 0.87 | 7.4 |
+
+No request failed, and all 24 checked answers of each run were exact. The median acknowledgement takes 0.7 ms longer. The failed run had the most waiting for the host's processors; its cause was not established.
+
+Not known: which change adds 13% more tasks, and what the fixes cost at 160,000 updates a second, under a `write` token, or for the Kafka connectors.
+
+## In the tests
+
+`TieredIndexTest.aSpaceWithoutTiersMovesToThemByARelease` ran twelve seeds under one limit of 180 s, and ran out of it on a crowded machine while it was still making progress. It injects no fault and judges no delay.
+Each seed is now a case of its own, with the same work and assertions.
