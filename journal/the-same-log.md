@@ -30,7 +30,7 @@ Kafka's consumer hides why an offset has no record. But with `max.partition.fetc
 A transaction's marker is then a batch of one offset and no record, and anything else that is missing was compacted.
 
 One thing looks the same: a batch of one record that compaction has emptied, and keeps as its producer's last. In a partition without transactions any gap therefore counts as compaction.
-In one with them, a loss goes unseen if every deleted record was such a batch (`--mishaps emptied_batch`). A search by timestamp finds markers and not empty batches, but it also misses a marker that shares a millisecond with its record, so it proves nothing.
+In one with them, a loss goes unseen if every deleted record was such a batch (`--mishaps emptied_batch`). A search by timestamp finds markers and not empty batches, but it also misses a marker that shares a millisecond with its record, so it proves nothing. Both guesses later gave way to [reading the batch's header](bugs/kafka-in-takes-old-markers-for-loss.md).
 Kafka forgets a producer after a day, so markers older than both that and the compaction lag can be taken for a loss. A reset ends that.
 
 ## Order when a topic grows

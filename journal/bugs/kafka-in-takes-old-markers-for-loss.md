@@ -3,6 +3,8 @@
 - **Found by** a model's check of the change in [The same log](../the-same-log.md). No release had it.
 - **How it showed.** With a compaction lag of 30 days, a reader that came back after Kafka had forgotten the producer stopped with "compaction has deleted unread records".
 - **Cause.** Any gap counted as compaction if the broker remembered no transaction in the partition.
-- **Fix.** That holds only before the first record that is younger than the topic's `min.compaction.lag.ms`, where compaction stops. Later gaps are probed batch by batch, since the lag may have been raised lately.
-- **Cost.** Two more calls for such a batch. A forgotten producer's markers that are older than the lag still stop the reader.
-- **Test.** None in the project. The finder's case was run against a broker with `producer.id.expiration.ms=20000`.
+- **First fix.** Gaps younger than the topic's `min.compaction.lag.ms` were passed. Older markers still stopped the reader.
+- **Fix.** The guess was there because a consumer shows a marker just as it shows a batch that compaction has emptied. `MarkerProbe` fetches the batch through the layer beneath the consumer, and reads its header. That also ends the reverse mistake, in which an emptied batch passed for a marker and its loss went unseen.
+- **Cost.** One more fetch for each marker of a compacted topic. The classes that it uses are not in Kafka's stable API, so a new version of that library may need a change here.
+- **Test.** `tools/kafka/run.py --mishaps old_markers,emptied_batch`.
+- **Open.** Once compaction has deleted an aborted transaction's records, nothing says that they were aborted, so a bag's reader stops.

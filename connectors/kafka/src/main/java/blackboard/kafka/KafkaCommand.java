@@ -3,6 +3,7 @@ package blackboard.kafka;
 import blackboard.client.AsyncSpace;
 import blackboard.client.Blackboard;
 import blackboard.client.streams.Streams;
+import blackboard.net.Fatal;
 import blackboard.node.Main;
 import blackboard.node.command.ClusterOption;
 import blackboard.node.command.SpaceOption;
@@ -39,6 +40,7 @@ public final class KafkaCommand {
 
     int connect(String direction, TopicOptions kafka, BiConsumer<Connection, Brokers> run)
         throws IOException {
+      Fatal.arm("blackboard");
       try (Blackboard connected = cluster.connect()) {
         AsyncSpace opened = connected.space(space.name()).async();
         Streams.requireLevel(opened);

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -14,6 +15,9 @@ import java.util.stream.Stream;
 final class Backlogs {
   /** The key of a record that has none, and so no order. */
   static final long NO_KEY = 0;
+
+  /** A key's bits from here up are the hash by which Kafka's own producers place it. */
+  static final int PLACING_SHIFT = 33;
 
   /** A record, with a hash for its key. */
   record Entry(int partition, long offset, long key, long timestamp) {}
@@ -66,6 +70,8 @@ final class Backlogs {
 
   /** How many of a partition's next records overtake no older one of their key. */
   int mayGo(List<Entry> next) {
+    // The group may not have heard yet that these are done, and they would feign a circle.
+    dropBefore(next.getFirst().partition, next.getFirst().offset);
     int free = free(next);
     if (free > 0 || !mustBreakCircle(next.getFirst())) return free;
     int count = Math.min(freedByCircle, next.size());
@@ -94,15 +100,50 @@ final class Backlogs {
     // Whatever its timestamp says, a record is no newer than those that follow it in its log.
     int inSight = next.size();
     while (inSight > 0 && next.get(inSight - 1).timestamp > seenUntil) inSight--;
+    Map<Long, Entry> following = null;
     int count = 0;
     for (Entry it : next) {
       if (it.key != NO_KEY) {
         Entry rival = oldestElsewhere.getOrDefault(it.key, never);
         if (count >= inSight) break;
-        if (BY_AGE.compare(rival, it) < 0 && !isScattered(rival)) break;
+        boolean isOlder = rival.timestamp < it.timestamp;
+        if (rival.timestamp == it.timestamp) {
+          if (following == null) following = firstAfter(oldestElsewhere);
+          isOlder = winsTie(rival, it, following.getOrDefault(it.key, never));
+        }
+        if (isOlder && !isScattered(rival)) break;
       }
       count++;
     }
+    return count;
+  }
+
+  /** For each of these records, the first of its key in a later millisecond. */
+  private Map<Long, Entry> firstAfter(Map<Long, Entry> records) {
+    Map<Long, Entry> firsts = new HashMap<>();
+    // Every process of a group must see the same ones, or two could wait for each other.
+    all.stream()
+        .flatMap(it -> it.entries.stream().limit(mostEntriesEach))
+        .filter(it -> it.timestamp > records.getOrDefault(it.key, it).timestamp)
+        .forEach(it -> firsts.merge(it.key, it, BinaryOperator.minBy(BY_AGE)));
+    return firsts;
+  }
+
+  /**
+   * Whether a key was in one partition before the other, within a millisecond. It has moved to
+   * where it is found next, or else to where a later count of partitions would place it.
+   */
+  private boolean winsTie(Entry one, Entry other, Entry following) {
+    if (following.partition == one.partition) return false;
+    if (following.partition == other.partition) return true;
+    int count = lastCountThatPlaces(one);
+    int otherCount = lastCountThatPlaces(other);
+    return count > 0 && otherCount > 0 ? count < otherCount : BY_AGE.compare(one, other) < 0;
+  }
+
+  private int lastCountThatPlaces(Entry entry) {
+    int count = all.size();
+    while (count > 0 && (entry.key >>> PLACING_SHIFT) % count != entry.partition) count--;
     return count;
   }
 

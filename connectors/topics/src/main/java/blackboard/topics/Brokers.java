@@ -22,6 +22,7 @@ import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -37,6 +38,7 @@ import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
 
 /** Makes Kafka's clients, with the user's settings wherever no promise depends on ours. */
@@ -107,8 +109,9 @@ public final class Brokers implements AutoCloseable {
     }
   }
 
-  KafkaConsumer<byte[], byte[]> consumer(String group) {
-    Map<String, Object> all = settings(USUAL_FOR_CONSUMERS, FIXED_FOR_CONSUMERS);
+  KafkaConsumer<byte[], byte[]> consumer(String group, HeapShare share) {
+    Map<String, Object> all = settings(share.consumerSettings(), FIXED_FOR_CONSUMERS);
+    USUAL_FOR_CONSUMERS.forEach(all::putIfAbsent);
     all.put("group.id", group);
     // Under the newer protocol only the brokers may set this.
     if (!given.getOrDefault("group.protocol", "").strip().equalsIgnoreCase("consumer")) {
@@ -119,10 +122,25 @@ public final class Brokers implements AutoCloseable {
 
   /** A consumer whose caller assigns its partitions. It fetches only while it is called. */
   KafkaConsumer<byte[], byte[]> loneConsumer(Map<String, String> own) {
+    return loneConsumer(own, new ByteArrayDeserializer());
+  }
+
+  <V> KafkaConsumer<byte[], V> loneConsumer(Map<String, String> own, Deserializer<V> values) {
+    return new KafkaConsumer<>(loneSettings(own), new ByteArrayDeserializer(), values);
+  }
+
+  MarkerProbe markerProbe() {
+    String bytes = ByteArrayDeserializer.class.getName();
+    return new MarkerProbe(
+        new ConsumerConfig(
+            loneSettings(Map.of("key.deserializer", bytes, "value.deserializer", bytes))));
+  }
+
+  private Map<String, Object> loneSettings(Map<String, String> own) {
     Map<String, Object> all = settings(USUAL_FOR_CONSUMERS, FIXED_FOR_CONSUMERS);
     all.keySet().removeIf(it -> it.startsWith("group."));
     all.putAll(own);
-    return new KafkaConsumer<>(all, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    return all;
   }
 
   /** A producer with some settings that the user may change, and some that are fixed. */
@@ -146,7 +164,7 @@ public final class Brokers implements AutoCloseable {
     return admin;
   }
 
-  private TopicDescription description(String topic) {
+  TopicDescription description(String topic) {
     return description(topic, new DescribeTopicsOptions());
   }
 
@@ -214,14 +232,6 @@ public final class Brokers implements AutoCloseable {
     } catch (AuthorizationException | UnknownTopicOrPartitionException _) {
       return Optional.empty();
     }
-  }
-
-  /** Whether a producer that Kafka still remembers has ended a transaction in a partition. */
-  boolean hasTransactions(TopicPartition id) {
-    return await(admin().describeProducers(List.of(id)).partitionResult(id))
-        .activeProducers()
-        .stream()
-        .anyMatch(it -> it.coordinatorEpoch().orElse(-1) >= 0);
   }
 
   /** It asks first, so that a user who has made the topic needs no right to create one. */

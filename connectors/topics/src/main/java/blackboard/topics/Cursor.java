@@ -115,6 +115,12 @@ public final class Cursor {
             source.group);
   }
 
+  /** A name for this reading of the partition, within which offsets only rise. */
+  public String name() {
+    return "%s %d %d %s"
+        .formatted(start.log(), partition.id.partition(), start.resets(), source.group);
+  }
+
   /** Has the next batch end just where one did that an earlier owner may have saved. */
   public void repeatUpTo(long end) {
     if (end > done) repeatEnd = end;

@@ -2,7 +2,6 @@ package blackboard.topics;
 
 import blackboard.topics.Backlogs.Entry;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.utils.Utils;
 
 /**
  * Keeps a key's records in order although the topic has gained partitions, which moves keys even
@@ -41,7 +41,7 @@ final class KeyOrder implements AutoCloseable {
   private final String topic;
   private final String group;
   private final ReentrantLock lock = new ReentrantLock(true);
-  private final KafkaConsumer<byte[], byte[]> consumer;
+  private KafkaConsumer<byte[], Boolean> consumer;
   private final Map<TopicPartition, Long> positions = new HashMap<>();
   private List<TopicPartition> partitions = List.of();
   private Backlogs backlogs = new Backlogs(0, 0);
@@ -52,9 +52,16 @@ final class KeyOrder implements AutoCloseable {
     this.brokers = brokers;
     this.topic = topic;
     this.group = group;
+    consumer = consumerOf(1);
+  }
+
+  private KafkaConsumer<byte[], Boolean> consumerOf(int partitionCount) {
+    var settings = new HashMap<>(HeapShare.among(partitionCount).consumerSettings());
     // It is for a partition's owner to report records that are gone.
-    consumer =
-        brokers.loneConsumer(Map.of("auto.offset.reset", "earliest", "max.poll.records", "500"));
+    settings.put("auto.offset.reset", "earliest");
+    // It keeps no values, so a poll takes little room.
+    settings.put("max.poll.records", "500");
+    return brokers.loneConsumer(settings, (_, _) -> true);
   }
 
   /** Judges the next records of one partition, of which there must be some. */
@@ -83,6 +90,8 @@ final class KeyOrder implements AutoCloseable {
 
   private void watch(List<TopicPartition> all) {
     partitions = all;
+    consumer.close(CloseOptions.timeout(Duration.ZERO));
+    consumer = consumerOf(all.size());
     consumer.assign(all);
     positions.clear();
     backlogs = new Backlogs(all.size(), Math.ceilDiv(MOST_ENTRIES, all.size()));
@@ -126,12 +135,15 @@ final class KeyOrder implements AutoCloseable {
     return !wanted.isEmpty();
   }
 
-  private static Entry entryOf(ConsumerRecord<byte[], byte[]> record) {
+  private static Entry entryOf(ConsumerRecord<byte[], ?> record) {
     long key = Backlogs.NO_KEY;
     if (record.key() != null && record.key().length > 0) {
       var crc = new CRC32C();
       crc.update(record.key());
-      key = ((long) Arrays.hashCode(record.key()) << 33) | (crc.getValue() << 1) | 1;
+      key =
+          ((long) Utils.murmur2(record.key()) << Backlogs.PLACING_SHIFT)
+              | (crc.getValue() << 1)
+              | 1;
     }
     return new Entry(record.partition(), record.offset(), key, record.timestamp());
   }

@@ -14,16 +14,21 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.zip.CRC32C;
-import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicIdPartition;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** Asks a partition's leader what its log holds at single offsets. Any thread may use it. */
 final class LogProbe implements AutoCloseable {
@@ -38,27 +43,42 @@ final class LogProbe implements AutoCloseable {
   private static final int MOST_CONSUMERS = 8;
   private static final Duration CALL_TIME = Duration.ofSeconds(10);
 
-  /** A batch's records from some offset on, and its end. */
-  private record Found(List<ConsumerRecord<byte[], byte[]>> records, OffsetAndMetadata end) {
-    Optional<ConsumerRecord<byte[], byte[]>> at(long offset) {
+  /**
+   * A batch's records from some offset on, and its end. It may unpack to any size, so each value is
+   * only a hash.
+   */
+  private record Found(List<ConsumerRecord<byte[], Long>> records, OffsetAndMetadata end) {
+    Optional<ConsumerRecord<byte[], Long>> at(long offset) {
       return records.stream().findFirst().filter(it -> it.offset() == offset);
     }
   }
 
   private final Brokers brokers;
   private final Semaphore turns = new Semaphore(MOST_CONSUMERS, true);
-  private final Deque<KafkaConsumer<byte[], byte[]>> idle = new ConcurrentLinkedDeque<>();
+  private final Deque<KafkaConsumer<byte[], Long>> idle = new ConcurrentLinkedDeque<>();
+  private final Deque<MarkerProbe> idleMarkerProbes = new ConcurrentLinkedDeque<>();
 
   LogProbe(Brokers brokers) {
     this.brokers = brokers;
   }
 
   static Witness witnessOf(ConsumerRecord<byte[], byte[]> record) {
+    return witnessOf(record, hashOf(record.value()));
+  }
+
+  private static Witness witnessOf(ConsumerRecord<byte[], ?> record, @Nullable Long valueHash) {
+    var parts =
+        ByteBuffer.allocate(3 * Long.BYTES)
+            .putLong(record.timestamp())
+            .putLong(hashOf(record.key()))
+            .putLong(Objects.requireNonNullElse(valueHash, 0L));
+    return new Witness(record.offset(), record.leaderEpoch().orElse(null), hashOf(parts.array()));
+  }
+
+  private static long hashOf(byte @Nullable [] bytes) {
     var hash = new CRC32C();
-    hash.update(ByteBuffer.allocate(Long.BYTES).putLong(0, record.timestamp()));
-    if (record.key() != null) hash.update(record.key());
-    if (record.value() != null) hash.update(record.value());
-    return new Witness(record.offset(), record.leaderEpoch().orElse(null), hash.getValue());
+    if (bytes != null) hash.update(bytes);
+    return hash.getValue();
   }
 
   /** Empty if the offset lies outside the log. */
@@ -67,7 +87,7 @@ final class LogProbe implements AutoCloseable {
         .map(found ->
             found
                 .at(offset)
-                .map(LogProbe::witnessOf)
+                .map(it -> witnessOf(it, it.value()))
                 .orElseGet(() -> new Witness(offset, found.end.leaderEpoch().orElse(null), null)));
   }
 
@@ -82,7 +102,7 @@ final class LogProbe implements AutoCloseable {
             log.divergence(witness).isEmpty()
                 && log.read(witness.offset())
                     .flatMap(it -> it.at(witness.offset()))
-                    .map(it -> Objects.equals(witnessOf(it).hash(), witness.hash()))
+                    .map(it -> Objects.equals(witnessOf(it, it.value()).hash(), witness.hash()))
                     .orElse(true));
   }
 
@@ -94,36 +114,44 @@ final class LogProbe implements AutoCloseable {
   /** A gap that compaction has left, unlike those of transactions' markers and aborted records. */
   Optional<Gap> compacted(TopicPartition id, List<Gap> gaps) {
     if (gaps.isEmpty()) return Optional.empty();
-    Optional<Boolean> isCompacted = brokers.isCompacted(id.topic());
-    // A producer's last batch stays when it has been emptied, and may then look like a marker.
-    if (isCompacted.orElse(false)
-        && !brokers.hasTransactions(id)
-        && !isTooYoungToCompact(id, gaps.getFirst())) {
-      return Optional.of(gaps.getFirst());
-    }
+    if (brokers.isCompacted(id.topic()).orElse(true))
+      return ask(id, log -> firstCompacted(log, gaps));
     // A topic may have been compacted for a while, which one gap shows as well as all.
-    List<Gap> suspects =
-        isCompacted.orElse(true)
-            ? gaps
-            : gaps.stream().max(Comparator.comparingLong(it -> it.end() - it.from())).stream()
-                .toList();
-    return ask(id, log -> suspects.stream().filter(log::lacksSome).findFirst());
+    Optional<Gap> widest = gaps.stream().max(Comparator.comparingLong(it -> it.end() - it.from()));
+    return ask(id, log -> widest.filter(gap -> log.lacksSome(gap, _ -> true)));
   }
 
-  /** Compaction stops before the first record that is younger than the topic's lag. */
-  private boolean isTooYoungToCompact(TopicPartition id, Gap gap) {
-    long lag = brokers.setting(id.topic(), "min.compaction.lag.ms").map(Long::parseLong).orElse(0L);
-    if (lag == 0) return false;
-    var young = OffsetSpec.forTimestamp(Math.max(0, System.currentTimeMillis() - lag));
-    long firstYoung = brokers.offsets(List.of(id), young).getOrDefault(id, -1L);
-    return firstYoung >= 0 && firstYoung <= gap.from();
+  private Optional<Gap> firstCompacted(Log log, List<Gap> gaps) {
+    TopicDescription topic = brokers.description(log.id.topic());
+    Node leader =
+        topic.partitions().stream()
+            .filter(it -> it.partition() == log.id.partition())
+            .findAny()
+            .map(it -> it.leader())
+            .filter(it -> !it.isEmpty())
+            .orElseThrow(() -> new LeaderNotAvailableException(log.id + " has no leader"));
+    var id = new TopicIdPartition(topic.topicId(), log.id);
+    MarkerProbe markers =
+        Objects.requireNonNullElseGet(idleMarkerProbes.pollFirst(), brokers::markerProbe);
+    try {
+      Optional<Gap> first =
+          gaps.stream()
+              .filter(gap -> log.lacksSome(gap, offset -> markers.isMarker(leader, id, offset)))
+              .findFirst();
+      idleMarkerProbes.addFirst(markers);
+      return first;
+    } catch (RuntimeException e) {
+      markers.close();
+      throw e;
+    }
   }
 
   private <T> T ask(TopicPartition id, Function<Log, T> question) {
     turns.acquireUninterruptibly();
     try {
       var consumer =
-          Objects.requireNonNullElseGet(idle.pollFirst(), () -> brokers.loneConsumer(ONE_BATCH));
+          Objects.requireNonNullElseGet(
+              idle.pollFirst(), () -> brokers.loneConsumer(ONE_BATCH, (_, value) -> hashOf(value)));
       try {
         if (!consumer.assignment().equals(Set.of(id))) consumer.assign(List.of(id));
         T answer = question.apply(new Log(consumer, id));
@@ -138,7 +166,7 @@ final class LogProbe implements AutoCloseable {
     }
   }
 
-  private record Log(KafkaConsumer<byte[], byte[]> consumer, TopicPartition id) {
+  private record Log(KafkaConsumer<byte[], Long> consumer, TopicPartition id) {
     /** It also drops what the consumer has fetched ahead, whose reply came before this one's. */
     long end() {
       long end = Objects.requireNonNull(consumer.endOffsets(List.of(id), CALL_TIME).get(id));
@@ -179,13 +207,19 @@ final class LogProbe implements AutoCloseable {
       }
     }
 
-    /** A marker is a batch of one offset, with no record that a consumer is shown. */
-    boolean lacksSome(Gap gap) {
+    /**
+     * A marker is a batch of one offset, with no record that a consumer is shown. So is a
+     * producer's last batch, which stays when it has been emptied.
+     */
+    boolean lacksSome(Gap gap, LongPredicate isMarker) {
       long offset = gap.from();
       while (offset < gap.end()) {
         Found found = read(offset).orElse(null);
         if (found == null) return false;
-        if (found.records.isEmpty() && found.end.offset() != ++offset) return true;
+        if (found.records.isEmpty()) {
+          if (found.end.offset() != offset + 1 || !isMarker.test(offset)) return true;
+          offset++;
+        }
         for (var record : found.records) {
           if (offset < gap.end() && record.offset() != offset++) return true;
         }
@@ -196,6 +230,7 @@ final class LogProbe implements AutoCloseable {
 
   @Override
   public void close() {
+    for (var it = idleMarkerProbes.poll(); it != null; it = idleMarkerProbes.poll()) it.close();
     for (var it = idle.poll(); it != null; it = idle.poll()) {
       it.close(CloseOptions.timeout(Duration.ZERO));
     }

@@ -13,6 +13,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,8 @@ public final class OwnedPartition {
   /** Ends a worker whose partition goes to another process, or whose process stops. */
   public static final class Revoked extends RuntimeException {}
 
-  private static final int BATCH_BYTES = 1 << 20;
+  /** A poll may bring this many batches too much. The rest is dropped, and fetched again. */
+  private static final int MOST_BATCHES_WAITING = 8;
 
   /** Each record counts for this on top of its bytes, which bounds the count of tiny ones. */
   private static final int RECORD_BYTES = 48;
@@ -48,7 +50,9 @@ public final class OwnedPartition {
   private final Notices notices;
   private final ArrayDeque<ConsumerRecord<byte[], byte[]>> waiting = new ArrayDeque<>();
   private String purpose = "";
+  private volatile int batchBytes;
   private long waitingBytes;
+  private long repeatEnd;
   private long doneOffset;
   private long fetchedOffset;
   private boolean isStarted;
@@ -66,13 +70,14 @@ public final class OwnedPartition {
       Brokers brokers,
       String group,
       TopicPartition id,
-      Uuid topicId,
+      Brokers.Shape topic,
       Optional<GroupNote> inherited,
       Notices notices) {
     this.brokers = brokers;
     this.group = group;
     this.id = id;
-    this.topicId = topicId;
+    topicId = topic.id();
+    batchBytes = HeapShare.among(topic.partitions()).batchBytes();
     this.inherited = inherited;
     this.notices = notices;
     doneOffset = inherited.map(GroupNote::offset).orElse(0L);
@@ -130,6 +135,7 @@ public final class OwnedPartition {
   int countInSameTopic() {
     Brokers.Shape now = brokers.describe(id.topic());
     if (!now.id().equals(topicId)) throw remade();
+    batchBytes = HeapShare.among(now.partitions()).batchBytes();
     return now.partitions();
   }
 
@@ -162,10 +168,11 @@ public final class OwnedPartition {
    * fill a batch. It may give up after a while, and does at once if no more can come.
    */
   synchronized Optional<RecordBatch> awaitBatch(long leastEnd) {
+    repeatEnd = leastEnd;
     BooleanSupplier isReady =
         () ->
             (fetchedOffset > doneOffset && fetchedOffset >= leastEnd)
-                || waitingBytes >= BATCH_BYTES;
+                || waitingBytes >= wantedBytes();
     long startNanos = System.nanoTime();
     isIdle = true;
     awaitUntil(() ->
@@ -176,11 +183,16 @@ public final class OwnedPartition {
     return isReady.getAsBoolean() ? Optional.of(firstBatch()) : Optional.empty();
   }
 
+  /** A batch that is repeated must be whole, although its first owner may have had more room. */
+  private int wantedBytes() {
+    return doneOffset < repeatEnd ? HeapShare.MOST_BATCH_BYTES : batchBytes;
+  }
+
   private RecordBatch firstBatch() {
     var records = new ArrayList<ConsumerRecord<byte[], byte[]>>();
     long bytes = 0;
     for (var record : waiting) {
-      if (bytes >= BATCH_BYTES) return new RecordBatch(doneOffset, record.offset(), records);
+      if (bytes >= wantedBytes()) return new RecordBatch(doneOffset, record.offset(), records);
       records.add(record);
       bytes += size(record);
     }
@@ -258,13 +270,27 @@ public final class OwnedPartition {
   }
 
   private static int size(ConsumerRecord<byte[], byte[]> record) {
-    return RECORD_BYTES + record.serializedKeySize() + record.serializedValueSize();
+    int bytes = RECORD_BYTES + record.serializedKeySize() + record.serializedValueSize();
+    for (Header header : record.headers()) {
+      bytes +=
+          RECORD_BYTES
+              + header.key().length()
+              + (header.value() == null ? 0 : header.value().length);
+    }
+    return bytes;
   }
 
   synchronized void fetched(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) {
-    waiting.addAll(records);
-    records.forEach(record -> waitingBytes += size(record));
     fetchedOffset = nextOffset;
+    for (var record : records) {
+      if (!hasRoom(record.offset(), MOST_BATCHES_WAITING)) {
+        fetchedOffset = record.offset();
+        needsSeek = true;
+        break;
+      }
+      waiting.add(record);
+      waitingBytes += size(record);
+    }
     notifyAll();
   }
 
@@ -285,7 +311,12 @@ public final class OwnedPartition {
   }
 
   synchronized boolean wantsRecords() {
-    return isStarted && !needsSeek && !isOutsideLog && waitingBytes < 2 * BATCH_BYTES;
+    return isStarted && !needsSeek && !isOutsideLog && hasRoom(fetchedOffset, 2);
+  }
+
+  private boolean hasRoom(long offset, int batches) {
+    return waitingBytes < (long) batches * batchBytes
+        || (offset < repeatEnd && waitingBytes < wantedBytes());
   }
 
   /** Whether its worker may soon want something of the consumer. */

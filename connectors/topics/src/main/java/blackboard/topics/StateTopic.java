@@ -22,11 +22,17 @@ import org.apache.kafka.common.errors.TimeoutException;
 public record StateTopic(Brokers brokers, String name, int partitions, String served) {
   private static final Map<String, String> SETTINGS =
       Map.of(
-          "cleanup.policy", "compact",
+          "cleanup.policy",
+          "compact",
           // Each start reads the newest segment whole, since that one is never compacted.
-          "segment.bytes", String.valueOf(16 << 20),
+          "segment.bytes",
+          String.valueOf(16 << 20),
+          // A broker refuses a record that is dated over an hour ahead.
+          "message.timestamp.type",
+          "LogAppendTime",
           // Progress that a power cut took back would look like work that was never done.
-          "flush.messages", "1");
+          "flush.messages",
+          "1");
 
   private static final Pattern KEY = Pattern.compile("(\\d{1,9})( .*)", Pattern.DOTALL);
   private static final Duration PATIENCE = Duration.ofSeconds(30);

@@ -45,6 +45,8 @@ public final class TopicReader {
   /** One broker that has not heard of a topic proves nothing. */
   private static final int MISSES_OF_A_DELETED_TOPIC = 3;
 
+  private static final int LIKELY_PARTITIONS = 64;
+
   private record Worker(OwnedPartition partition, Thread thread) {}
 
   private final Brokers brokers;
@@ -59,10 +61,11 @@ public final class TopicReader {
 
   private final CompletableFuture<Boolean> ending = new CompletableFuture<>();
 
-  private TopicReader(Brokers brokers, String group, Consumer<OwnedPartition> work) {
+  private TopicReader(
+      Brokers brokers, String group, HeapShare share, Consumer<OwnedPartition> work) {
     this.brokers = brokers;
     this.group = group;
-    consumer = brokers.consumer(group);
+    consumer = brokers.consumer(group, share);
     this.work = work;
   }
 
@@ -70,8 +73,11 @@ public final class TopicReader {
   public static void follow(
       Brokers brokers, String topic, String group, Consumer<OwnedPartition> work) {
     // A poll never fails for want of a broker, and this does.
-    if (brokers.find(topic).isEmpty()) System.err.println("waiting: there is no topic " + topic);
-    var reader = new TopicReader(brokers, group, work);
+    Optional<Integer> partitions = brokers.find(topic).map(Brokers.Shape::partitions);
+    if (partitions.isEmpty()) System.err.println("waiting: there is no topic " + topic);
+    var reader =
+        new TopicReader(
+            brokers, group, HeapShare.among(partitions.orElse(LIKELY_PARTITIONS)), work);
     var closed = new CompletableFuture<Boolean>();
     Runnable stop =
         () -> {
@@ -147,14 +153,24 @@ public final class TopicReader {
       else consumer.pause(List.of(partition.id));
     }
     commit();
-    ConsumerRecords<byte[], byte[]> records = consumer.poll(isBusy ? BUSY_POLL : IDLE_POLL);
+    boolean hasMore = poll(isBusy ? BUSY_POLL : IDLE_POLL);
+    long startNanos = System.nanoTime();
+    while (hasMore && System.nanoTime() - startNanos < BUSY_POLL.toNanos())
+      hasMore = poll(Duration.ZERO);
+    startWorkers();
+  }
+
+  /** Hands a few records to their workers, and returns false if there were none. */
+  private boolean poll(Duration patience) {
+    ConsumerRecords<byte[], byte[]> records = consumer.poll(patience);
     records
         .nextOffsets()
-        .forEach((id, next) ->
-            Objects.requireNonNull(workers.get(id))
-                .partition
-                .fetched(records.records(id), next.offset()));
-    startWorkers();
+        .forEach((id, next) -> {
+          OwnedPartition partition = Objects.requireNonNull(workers.get(id)).partition;
+          partition.fetched(records.records(id), next.offset());
+          if (!partition.wantsRecords()) consumer.pause(List.of(id));
+        });
+    return !records.nextOffsets().isEmpty();
   }
 
   private void commit() {
@@ -182,11 +198,12 @@ public final class TopicReader {
     Set<TopicPartition> fresh = new HashSet<>(owned);
     fresh.removeAll(workers.keySet());
     if (fresh.isEmpty()) return;
-    Uuid topicId = brokers.describe(fresh.iterator().next().topic()).id();
+    Brokers.Shape topic = brokers.describe(fresh.iterator().next().topic());
+    Uuid topicId = topic.id();
     Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(fresh, CALL_TIME);
     for (TopicPartition id : fresh) {
       Optional<GroupNote> inherited = GroupNote.read(committed.get(id), topicId);
-      var partition = new OwnedPartition(brokers, group, id, topicId, inherited, notices);
+      var partition = new OwnedPartition(brokers, group, id, topic, inherited, notices);
       workers.put(
           id,
           new Worker(

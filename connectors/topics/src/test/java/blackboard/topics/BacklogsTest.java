@@ -36,7 +36,11 @@ class BacklogsTest {
 
   /** The order in which workers of any pace save the records. */
   private static List<Entry> read(Random random, List<List<Entry>> logs) {
-    var backlogs = new Backlogs(PARTITIONS, 1 + random.nextInt(80));
+    return read(random, logs, 1 + random.nextInt(80));
+  }
+
+  private static List<Entry> read(Random random, List<List<Entry>> logs, int readAhead) {
+    var backlogs = new Backlogs(PARTITIONS, readAhead);
     int[] done = new int[PARTITIONS];
     int[] seen = new int[PARTITIONS];
     var saved = new ArrayList<Entry>();
@@ -71,6 +75,33 @@ class BacklogsTest {
       assertThat(timesByKey.values())
           .as("seed " + seed)
           .allSatisfy(it -> assertThat(it).isSorted());
+    }
+  }
+
+  @Test
+  void aKeyKeepsItsOrderIfItMovesWithinAMillisecond() {
+    for (int seed = 0; seed < 500; seed++) {
+      var random = new Random(seed);
+      long[] hashes = random.longs(4, 0, Integer.MAX_VALUE).toArray();
+      // The last move may come in the last millisecond.
+      int[] moves = {random.nextInt(50), 100 + random.nextInt(50), 250 + random.nextInt(50)};
+      List<List<Entry>> logs =
+          Stream.<List<Entry>>generate(ArrayList::new).limit(PARTITIONS).toList();
+      var written = new ArrayList<Entry>();
+      for (int i = 0, count = 2; i < RECORDS; i++) {
+        if (count < PARTITIONS && i == moves[count - 2]) count++;
+        int partition = (int) (hashes[i % 4] % count);
+        written.add(
+            new Entry(
+                partition,
+                logs.get(partition).size(),
+                hashes[i % 4] << Backlogs.PLACING_SHIFT | 1,
+                i / 20));
+        logs.get(partition).add(written.getLast());
+      }
+      assertThat(read(random, logs, RECORDS).stream().collect(Collectors.groupingBy(Entry::key)))
+          .as("seed " + seed)
+          .isEqualTo(written.stream().collect(Collectors.groupingBy(Entry::key)));
     }
   }
 
