@@ -142,6 +142,7 @@ public final class Needs {
           NodeRequest.GetStatus _,
           NodeRequest.Diagnose _,
           NodeRequest.GetLevels _,
+          NodeRequest.GetWallClock _,
           NodeRequest.GetSecurity _,
           NodeRequest.Echo _ ->
           anywhere(Need.ANY_TOKEN);

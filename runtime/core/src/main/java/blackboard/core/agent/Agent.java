@@ -508,6 +508,8 @@ public final class Agent implements Owner {
           answer(caller, new NodeReply.Echoed(padding, host.pushesBackClients()));
       case NodeRequest.GetStatus _ -> answer(caller, new NodeReply.Status(status()));
       case NodeRequest.Diagnose _ -> answer(caller, diagnosis());
+      case NodeRequest.GetWallClock _ ->
+          answer(caller, new NodeReply.WallClock(parts.network().epochMillis()));
       case NodeRequest.GetLevels _ ->
           answer(caller, new NodeReply.Levels(FormatLevel.NEWEST, level(), host.oldClients()));
       case NodeRequest.GetSecurity _ -> {

@@ -125,6 +125,10 @@ public sealed interface NodeReply {
   @Since(value = 5, anyLevel = true)
   record Waiting(long bootId, List<String> founders) implements NodeReply {}
 
+  /** The time by which the node fires rules with {@code at}. */
+  @Since(value = 6, anyLevel = true)
+  record WallClock(long epochMillis) implements NodeReply {}
+
   /** The caller's map after this reply, if the reply makes it newer. */
   default Optional<ClusterMap> advance(Optional<ClusterMap> had) {
     long version = had.map(ClusterMap::version).orElse(0L);

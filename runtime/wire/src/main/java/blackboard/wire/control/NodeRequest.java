@@ -147,4 +147,8 @@ public sealed interface NodeRequest {
    */
   @Since(value = 5, anyLevel = true)
   record Create(long bootId) implements NodeRequest {}
+
+  /** Gets {@link NodeReply.WallClock}, or a refusal from a node of 0.5.0. */
+  @Since(value = 6, anyLevel = true)
+  record GetWallClock() implements NodeRequest {}
 }
