@@ -84,6 +84,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/sent_at"
+        - $ref: "#/components/parameters/feed"
         - name: add
           in: query
           description: On an OpenStreetMap map, accept rows that name none of its segments.
@@ -124,6 +125,7 @@ paths:
         - { name: observed_at, in: query, description: "RFC 3339, or seconds since 1970. No speed replaces one that was observed later.", schema: { type: string } }
         - { name: by, in: query, description: "With way, the rows are way_id,direction,km/h.", schema: { type: string, enum: [nodes, way], default: nodes } }
         - $ref: "#/components/parameters/sent_at"
+        - $ref: "#/components/parameters/feed"
         - $ref: "#/components/parameters/key"
       requestBody: { $ref: "#/components/requestBodies/Csv" }
       responses:
@@ -444,6 +446,7 @@ paths:
                   space: { type: string }
                   space_id: { type: integer, description: It changes when the space is restored or made again. }
                   clock_ms: { type: integer, description: "The time at this service, in milliseconds since 1970." }
+                  takes_feed: { type: boolean, description: Whether the space keeps what the parameter feed says. }
                   accepted_losses: { type: integer, description: How many losses of data were accepted in this space. }
                   needs_rebuild: { type: boolean, description: Whether lookups are refused because of such a loss. }
                   cluster: { type: string, description: "The cluster's id." }
@@ -485,6 +488,11 @@ components:
       in: query
       description: Give the routes' lengths too. The graph must have coordinates.
       schema: { type: boolean, default: false }
+    feed:
+      name: feed
+      in: query
+      description: Where a Kafka reader's request ends. With -again, its rows are not saved if that offset has been reached before.
+      schema: { type: string, pattern: "^[0-9a-f]{1,16}-[0-9]{1,18}(-again)?$" }
     sent_at:
       name: sent_at
       in: query

@@ -13,7 +13,7 @@ The rule now is that every acknowledged row and listed incident keeps its meanin
 | Decline the switch whenever an incident changes, as for origins | A busy feed would starve it. |
 | Store the blocks, and let the switch apply them | Chosen. All forwarded traffic has arrived by then, and one task sees both the blocks and the list. |
 
-An incident that is put after the loader's last look needs nothing if its cells can forward all its blocks. A cell that cannot says so, and only that puts the switch off.
+An incident that is put after the loader's last look needs nothing if its cells can forward all its blocks. A cell that could not put the switch off, until cells learned to [ask for names](asking-for-a-name.md).
 A first sketch kept one stored row for each incident. A feed that changed an incident and changed it back could then have had the right row overwritten, so each list of edges has its own.
 The rows of a map that is given up were at first deleted at once. That took a tuple, and `RoomTest` showed the run stop in a full space, so they now go after its cells.
 

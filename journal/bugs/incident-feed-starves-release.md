@@ -6,4 +6,4 @@
 - **Fix.** A row that was sent already reports the cell that got it.
 - **Cost.** None.
 - **Test.** `FeedsFixtureTest.anIncidentAtATurnRestrictionDoesNotPutASwitchOff`.
-- **Open.** By the code, as busy a feed on edges that the new map really drops still makes the release fail.
+- **The rest of its kind.** As busy a feed on edges that the new map really drops still made the release fail. Since cells [ask for the names that they lack](../asking-for-a-name.md), no incident puts a switch off, which `RandomReleasesTest` asserts.

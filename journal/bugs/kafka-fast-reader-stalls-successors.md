@@ -5,4 +5,5 @@
 - **Cause.** The date went into the group's note before any service had seen it.
 - **Fix.** [The clock is checked first](kafka-slow-reader-rejects-good-speeds.md). Bounding the wait would not do, since a delayed request becomes valid at its date.
 - **Cost.** None.
-- **Test.** `CheckedClockTest`.
+- **On the way.** Such a reader then exited before it reached the check, because a broker refuses a bookmark that is dated over an hour ahead, and so did `kafka in`. The connectors' own topics now take the broker's time, and Meridian's reader checks its clock before it writes one.
+- **Test.** `CheckedClockTest`, and `tools/kafka/run.py --mishaps traffic,fast_clock`.

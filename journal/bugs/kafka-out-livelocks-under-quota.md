@@ -5,4 +5,4 @@
 - **Cause.** A transaction had Kafka's usual minute, and a leased batch cannot shrink.
 - **Fix.** After a producer has lasted that long and failed, the next gets ten minutes. Giving that to all would let any killed connector hold up its topic's consumers for as long.
 - **Cost.** Such a producer does so if it is killed and has no successor. A batch that needs over ten minutes needs `--kafka-config`.
-- **Test.** None in the project. The outside test was run again.
+- **Test.** `tools/kafka/run.py --mishaps quota`.

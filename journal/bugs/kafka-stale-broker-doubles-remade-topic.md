@@ -5,4 +5,4 @@
 - **Cause.** The topic's id came from any broker, and the records from the leader. Kafka's admin client cannot choose its broker.
 - **Fix.** [The same log](../the-same-log.md): after each fetch, the leader must still have the last record that was read.
 - **Cost.** See the design.
-- **Test.** `tools/kafka/run.py --mishaps remade_topic`. It has one broker; `lost_end` tests the check at the leader.
+- **Test.** `tools/kafka/run.py --mishaps stale_broker`, with two brokers.

@@ -2,6 +2,7 @@ package meridian.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import blackboard.net.Fatal;
 import blackboard.topics.Brokers;
 import blackboard.topics.Cursor;
 import blackboard.topics.GroupNote;
@@ -16,6 +17,8 @@ import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
 import meridian.graph.BadInputException;
+import meridian.rules.FeedEnd;
+import meridian.service.FeedPlace;
 import meridian.service.SentAt;
 import meridian.service.ServiceClient;
 import tools.jackson.databind.JsonNode;
@@ -35,6 +38,7 @@ final class TopicTraffic {
   private final boolean speeds;
   private final boolean byWay;
   private final Semaphore connections;
+  private volatile boolean takesPlaces;
 
   TopicTraffic(
       ServiceClient client, String target, boolean speeds, boolean byWay, int connections) {
@@ -47,6 +51,7 @@ final class TopicTraffic {
 
   /** Runs until the process is stopped, and returns its exit code. */
   int follow(TopicOptions.Reading options) {
+    Fatal.arm("meridian");
     String group = options.groupOr("meridian-" + options.topic);
     try {
       Brokers.use(
@@ -67,15 +72,18 @@ final class TopicTraffic {
   }
 
   private void work(Source source, OwnedPartition partition, RejectedTopic rejected) {
-    var cursor =
-        Cursor.open(source, partition, destination(partition), Cursor.Compaction.MENTION, _ -> 0);
-    cursor.repeatUpTo(outwaitPredecessor(partition));
+
     var clock =
         new CheckedClock(
             System::currentTimeMillis,
             () -> System.nanoTime() / 1_000_000,
             () -> status(partition).path("clock_ms").longValueOpt(),
             partition::retryAfter);
+    // A broker may refuse a bookmark that a wrong clock has dated.
+    var _ = clock.awaitRightMillis();
+    var cursor =
+        Cursor.open(source, partition, destination(partition), Cursor.Compaction.MENTION, _ -> 0);
+    cursor.repeatUpTo(outwaitPredecessor(partition));
     int mostRecords = Integer.MAX_VALUE;
     while (true) {
       var offered = cursor.next().first(mostRecords);
@@ -118,6 +126,7 @@ final class TopicTraffic {
     if (!status.has("space_id")) {
       throw new BadInputException("upgrade the service at " + client.url() + " to follow a topic");
     }
+    takesPlaces = status.path(FeedPlace.IS_TAKEN).asBoolean(false);
     int losses = status.path("accepted_losses").asInt();
     return "the traffic of space %d in cluster %s%s"
         .formatted(
@@ -158,13 +167,16 @@ final class TopicTraffic {
     String body = request.body();
     // Compaction or other flags can make a repeat differ, and a used key would then be refused.
     String key = UUID.nameUUIDFromBytes((name + target + body).getBytes(UTF_8)).toString();
+    long feed = UUID.nameUUIDFromBytes(cursor.name().getBytes(UTF_8)).getLeastSignificantBits();
+    var place = new FeedPlace(new FeedEnd(feed, request.batch.end()), cursor.isRepeating());
+    String placed = takesPlaces ? "&" + FeedPlace.PARAMETER + "=" + place.text() : "";
     while (true) {
       String trouble;
       connections.acquireUninterruptibly();
       try {
         long now = clock.awaitRightMillis();
         partition.announce("sending up to %d at %d".formatted(request.batch.end(), now));
-        return Optional.of(client.postOnce(target + now, key, body));
+        return Optional.of(client.postOnce(target + now + placed, key, body));
       } catch (ServiceClient.TooLargeException e) {
         if (e.fitsInParts()) throw e;
         trouble = e.reason();

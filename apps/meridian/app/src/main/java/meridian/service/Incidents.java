@@ -139,9 +139,9 @@ final class Incidents {
         .toArray();
   }
 
-  private static long endMillis(JsonNode body) {
+  private long endMillis(JsonNode body) {
     return body.hasNonNull("ttl")
-        ? System.currentTimeMillis()
+        ? link.clock.epochMillis()
             + 1000
                 * Numbers.whole(text(body.path("ttl")), "ttl", 1, TimedWrites.LONGEST_TTL_SECONDS)
         : 0;

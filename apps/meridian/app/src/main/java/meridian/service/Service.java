@@ -34,11 +34,13 @@ import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 import meridian.graph.BadInputException;
 import meridian.index.DataLoss;
+import meridian.index.MeridianSpace;
 import meridian.index.NotFoundException;
 import meridian.index.NotLoadedException;
 import meridian.index.OldMapException;
 import meridian.index.RoadIndex;
 import meridian.index.position.Box;
+import meridian.rules.FeedEnd;
 import org.jspecify.annotations.Nullable;
 
 /** Meridian over HTTP. It holds only a cache, so any number may run, and any may be killed. */
@@ -234,7 +236,7 @@ public final class Service implements AutoCloseable {
         .post(
             "/v1/traffic",
             Need.WRITE,
-            RouteInput.BODY.and("add", SentAt.PARAMETER),
+            RouteInput.BODY.and("add", SentAt.PARAMETER, FeedPlace.PARAMETER),
             traffic::postWeights)
         .get("/v1/status", Need.MONITOR, _ -> link.latest().compute(this::status))
         .translating(Service::translate);
@@ -246,7 +248,8 @@ public final class Service implements AutoCloseable {
             .post(
                 "/v1/speeds",
                 Need.WRITE,
-                RouteInput.BODY.and("ttl", "observed_at", "by", SentAt.PARAMETER),
+                RouteInput.BODY.and(
+                    "ttl", "observed_at", "by", SentAt.PARAMETER, FeedPlace.PARAMETER),
                 traffic::postSpeeds)
             .get("/v1/traffic", Need.READ, AT_A_RUN.and("start", Cursors.MAP), traffic::changes)
             .get(
@@ -292,6 +295,7 @@ public final class Service implements AutoCloseable {
     status.put("space_id", view.space().id());
     status.put("accepted_losses", view.space().lossesBefore(view.version()));
     status.put("clock_ms", System.currentTimeMillis());
+    status.put(FeedPlace.IS_TAKEN, MeridianSpace.has(link.space(), FeedEnd.class));
     status.put("cluster", Long.toHexString(cluster.client().knownCluster().orElseThrow()));
     status.put("pid", ProcessHandle.current().pid());
     status.put("cpu_seconds", cpuSeconds());

@@ -94,6 +94,7 @@ final class SpaceLink implements AutoCloseable {
   private final @Nullable Regions regions;
   private final CacheFit cacheFit;
   private final RulesUpgrade rulesUpgrade;
+  final ClusterClock clock;
   final FeedAge feedAge = new FeedAge();
   final TimedWrites timedWrites = new TimedWrites(this);
   private volatile Optional<String> cacheWarning = Optional.empty();
@@ -122,6 +123,7 @@ final class SpaceLink implements AutoCloseable {
     this.options = options;
     this.log = log;
     this.memory = memory;
+    clock = ClusterClock.of(cluster.client());
     rulesUpgrade = new RulesUpgrade(cluster, log);
     cache = memory.open(Use.TUPLES);
     admission = new Admission(memory);
@@ -160,6 +162,7 @@ final class SpaceLink implements AutoCloseable {
       // This comes first, since a space whose newer rules were lost serves nobody until it has
       // them.
       spec.ifPresent(rulesUpgrade::consider);
+      CompletableFuture<?> clocks = clock.renew();
       Open old = open;
       if (spec.isEmpty()) {
         forget();
@@ -168,6 +171,7 @@ final class SpaceLink implements AutoCloseable {
           || old.space().spec().id() != spec.get().id()
           || lossCount(old.mirror()) != lossCountAtOpening) {
         forget();
+        clocks.join();
         Space space = MeridianSpace.open(cluster, spec.get());
         var cursors = Cursors.of(cluster.client(), space.spec());
         Mirror mirror = space.mirror(options.cacheBytes(), RoadIndex.TABLES);

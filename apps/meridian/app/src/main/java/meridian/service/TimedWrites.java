@@ -128,8 +128,9 @@ final class TimedWrites {
     public OptionalLong fingerprint() {
       MessageDigest digest = Digests.sha256();
       var parameters = new TreeMap<>(call.parameters());
-      // Each attempt has a date of its own.
+      // Each attempt has a date of its own, and says whether it is a repeat.
       parameters.remove(SentAt.PARAMETER);
+      parameters.remove(FeedPlace.PARAMETER);
       String target = call.rawPath() + parameters + "\n";
       digest.update(target.getBytes(StandardCharsets.UTF_8));
       return OptionalLong.of(ByteBuffer.wrap(digest.digest(call.body())).getLong());

@@ -16,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import meridian.graph.Timestamps;
 import meridian.graph.TrafficCsv;
@@ -118,7 +119,7 @@ final class Traffic {
           speeds.stream()
               .mapToLong(TrafficCsv.Speed::observedMillis)
               .reduce(observedMillis, Math::max);
-      long now = Math.ceilDiv(System.currentTimeMillis(), 1000);
+      long now = Math.ceilDiv(link.clock.epochMillis(), 1000);
       var stamp =
           new Stamp(ttlSeconds.isPresent() ? now + ttlSeconds.getAsLong() : 0, observedMillis);
       TrafficBatch batch =
@@ -186,7 +187,7 @@ final class Traffic {
     return link.admit(
         call,
         () ->
-            link.write(call, isLarge(call), translator, SentAt.bound(call, how))
+            write(call, translator, SentAt.bound(call, how))
                 // All writes pass the client's one thread, which so has no time for their replies.
                 .thenApplyAsync(
                     outcome -> {
@@ -194,6 +195,15 @@ final class Traffic {
                       return receipt(outcome);
                     },
                     call.executor()));
+  }
+
+  private CompletableFuture<Writer.Outcome> write(
+      Call call, Writer.Translator translator, Writer.Saver how) {
+    Function<Writer.Saver, CompletableFuture<Writer.Outcome>> writer =
+        it -> link.write(call, isLarge(call), translator, it);
+    return FeedPlace.of(call)
+        .map(place -> place.write(link.space(), how, writer))
+        .orElseGet(() -> writer.apply(how));
   }
 
   private Response receipt(Writer.Outcome outcome) {

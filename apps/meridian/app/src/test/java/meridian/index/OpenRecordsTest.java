@@ -27,7 +27,7 @@ class OpenRecordsTest {
     assertThat(schema.types())
         .filteredOn(type -> !type.isBag() && limit.opens(type))
         .extracting(TupleType::name)
-        .containsExactlyInAnyOrder("FeedTime", "BuildStart", "Outpost", "GrowthClaim");
+        .containsExactlyInAnyOrder("FeedTime", "FeedEnd", "GrowthClaim");
 
     var traffic = new Change(1, new Edit.Traffic(new long[] {1}, new long[] {2}, new int[] {3}));
     var lift = new Change(1, new Edit.Lift(1, 2));

@@ -26,6 +26,8 @@ import meridian.rules.Clique;
 import meridian.rules.Define;
 import meridian.rules.Delivery;
 import meridian.rules.Edit;
+import meridian.rules.Incident;
+import meridian.rules.IncidentReport;
 import meridian.rules.Names;
 import meridian.rules.Standing;
 import meridian.rules.Steer;
@@ -104,22 +106,22 @@ class FailuresAtASwitchTest {
     rig.ok("GET /v1/route?from=2&to=1", "");
   }
 
-  /** This asserts an open bug. Once it is fixed, the road is closed or lookups are refused. */
   @Test
-  void aRetryAtADoorAfterTheSwitchStillLosesRows() throws Exception {
+  void aMalformedTupleHoldsUpNothingInFrontOfTheCells() throws Exception {
     serve(16);
     long cell = firstCell();
     assertThatThrownBy(() -> release(LENGTH, Map.of("ordering", this::die)))
         .isInstanceOf(Killed.class);
     var malformed = new Change(Names.NO_CELL, new Edit.Lift(0, 0));
     space.write(new Delivery(Delivery.doorOf(cell), List.of(malformed)));
+    var incident = new Incident(1, "", new long[2], 0, new long[0], 0);
+    space.write(new IncidentReport(0, incident, List.of(malformed)));
     rig.ok("POST /v1/traffic", "1,2,closed");
+    rig.ok("PUT /v1/incidents/a", "{\"edges\":[[3,4]]}");
+    assertThat(space.freshVersion().parked()).isZero();
     orderSwitch();
 
-    space.discard(space.parked(1).tasks().getFirst().id());
-    space.retryAll();
-
-    assertThat(rig.ok("GET /v1/route?from=1&to=2", "").path("time").asInt()).isEqualTo(10);
+    assertThat(rig.changes()).containsExactlyInAnyOrder("[1,2,\"closed\"]", "[3,4,\"closed\"]");
   }
 
   @Test

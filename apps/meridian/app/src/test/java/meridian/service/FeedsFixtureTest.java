@@ -30,6 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every build must serve a map that 0.5.0 loaded and released again, with its doors, gates, street
@@ -134,6 +136,27 @@ class FeedsFixtureTest {
       assertThat(rig.changes()).containsExactly("[2,3,\"closed\"]");
       assertThat(rig.space().scan(Match.of(Releases.class)).map(Releases::originChanges))
           .containsExactly(0L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void anIncidentDoesNotFollowItsIdsToAnotherRoad(int level) throws Exception {
+    Path zip = Path.of(getClass().getResource("/" + FIXTURE).toURI());
+    try (FileSystem fixture = FileSystems.newFileSystem(zip);
+        var rig = new FeedRig(Embedded.start(folder.resolve("node"), level))) {
+      Restore.from(
+          fixture.getPath("backup"), rig.node.client(), Optional.empty(), OptionalInt.empty());
+      rig.serve(_ -> {});
+      var map = new MapText().node(1, 101, 0, "").node(2, 102, 0, "");
+      Graph elsewhere = map.way(10, "highway=primary", 1, 2).read(folder);
+
+      rig.loader(12, _ -> {}).load(elsewhere, List.of(), true);
+      assertThat(rig.changes()).isEmpty();
+
+      // At level 5 this asserts an open bug: the rules of 0.5.0 cannot take an edge off the list.
+      rig.loader(12, _ -> {}).load(elsewhere, List.of(), true);
+      assertThat(rig.changes()).isEqualTo(level == 5 ? List.of(ROAD_WORKS) : List.of());
     }
   }
 

@@ -19,6 +19,7 @@ import meridian.index.load.Loader;
 import meridian.index.release.ServedGraph;
 import meridian.rules.Annotations;
 import meridian.rules.Catalog;
+import meridian.rules.Releases;
 import meridian.service.FeedModel.Edge;
 import meridian.service.ReleaseModel.Owed;
 import org.junit.jupiter.api.AfterEach;
@@ -86,6 +87,10 @@ class RandomReleasesTest {
     assertThat(model.owed).isNotEmpty().allMatch(one -> isAmong(one, reported));
     assertThat(reported).allMatch(one -> isAmong(one, model.owed));
 
+    // No incident has put a switch off, so no feed of them can starve a release.
+    assertThat(rig.space().readAll(Match.of(Releases.class)))
+        .extracting(Releases::originChanges)
+        .containsExactly(0L);
     List.copyOf(model.incidents.keySet()).forEach(this::delete);
     check();
     Catalog served = rig.space().read(Match.of(Catalog.class).at(Catalog.KEY)).orElseThrow();
@@ -113,8 +118,7 @@ class RandomReleasesTest {
                 model.switchTo(next);
               }
               check();
-              // An edge that is added after the graph was read back may be carried or left over.
-              sendSome(hasFile ? busy : loaded(busy));
+              sendSome(busy);
               if (step.startsWith(lastStep)) {
                 throw new Killed();
               }

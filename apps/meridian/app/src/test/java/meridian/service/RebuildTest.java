@@ -3,17 +3,18 @@ package meridian.service;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.node.Embedded;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
 import java.util.function.Consumer;
 import meridian.graph.Columns;
 import meridian.graph.Graph;
 import meridian.graph.StoredParts;
-import meridian.graph.TrafficRow;
 import meridian.index.Graphs;
 import meridian.index.build.Share;
 import meridian.index.load.Loader;
-import meridian.index.release.Leftovers;
 import meridian.index.release.ServedGraph;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,19 +51,26 @@ class RebuildTest {
     assertThat(rig.ok("GET /v1/origins", "").path("origins")).hasSize(12);
   }
 
-  /** This asserts an open bug. Once it is fixed, the edge is carried over. */
   @Test
-  void aFarEdgeThatIsAddedMeanwhileIsStillLeftOver() {
-    rebuild(
-        false,
-        step -> {
-          if (step.startsWith("carrying traffic")) {
-            rig.ok("POST /v1/traffic", "1,1600,7");
-          }
-        });
-    assertThat(heard.traffic)
-        .extracting(Leftovers.Left::row)
-        .containsExactly(new TrafficRow(1, 1600, 7));
+  void farEdgesThatAreAddedMeanwhileStay() {
+    Set<String> added = new HashSet<>();
+    var random = new Random(1);
+    for (boolean tiers : List.of(false, true, true)) {
+      rebuild(
+          tiers,
+          step -> {
+            if (step.matches("(letting the|carrying traffic|switching|ordering).*")) {
+              for (int i = 0; i < 3; i++) {
+                String row =
+                    "%d,%d,7".formatted(1 + random.nextInt(700), 900 + random.nextInt(700));
+                rig.ok("POST /v1/traffic", row);
+                added.add("[" + row + "]");
+              }
+            }
+          });
+      assertThat(heard.traffic).isEmpty();
+      assertThat(rig.changes()).containsExactlyInAnyOrderElementsOf(added);
+    }
   }
 
   private void rebuild(boolean tiers, Consumer<String> progress) {

@@ -96,6 +96,8 @@ final class ReleaseModel {
         owed.add(new Owed(edge, -1));
       }
     }
+    incidents.replaceAll(
+        (_, edges) -> edges.stream().filter(it -> next.keepsEnds(it, town)).toList());
     town = next;
   }
 }

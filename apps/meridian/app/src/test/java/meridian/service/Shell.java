@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import meridian.bench.CommandedCluster;
 
@@ -24,9 +25,13 @@ final class Shell implements AutoCloseable {
   private final List<Process> services = new ArrayList<>();
 
   Shell(Path folder) {
+    this(folder, 3);
+  }
+
+  Shell(Path folder, int nodes) {
     this.folder = folder;
     cluster = new CommandedCluster(folder.resolve("c"));
-    cluster.create(3);
+    cluster.create(nodes);
   }
 
   void write(String name, String text) throws IOException {
@@ -62,8 +67,14 @@ final class Shell implements AutoCloseable {
   }
 
   Served serve(String flags, String javaOptions) throws IOException {
+    return serve(flags, javaOptions, Map.of());
+  }
+
+  Served serve(String flags, String javaOptions, Map<String, String> environment)
+      throws IOException {
     Path log = Files.createTempFile(folder, "serve", ".txt");
     ProcessBuilder command = command("serve --cluster c --port 0 " + flags);
+    command.environment().putAll(environment);
     command.environment().merge("BLACKBOARD_JAVA_OPTS", javaOptions, (a, b) -> a + " " + b);
     Process process = command.redirectError(log.toFile()).start();
     services.add(process);

@@ -1,26 +1,78 @@
 package meridian.service;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.node.Embedded;
-import java.time.Duration;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
-import meridian.index.Graphs;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Asserts an open bug. Once it is fixed, the incident lasts for its ttl or is refused. */
-@Timeout(120)
+@Timeout(300)
 class SlowClockTest {
   @Test
-  void aTtlStillEndsAtOnceIfTheServicesClockIsFarBehindTheNodes() throws Exception {
-    try (var rig = new FeedRig(Embedded.start())) {
-      rig.loader(1, _ -> {}).load(Graphs.grid(2), List.of(), false);
-      rig.serve(_ -> {});
-      rig.node.advance(Duration.ofSeconds(10_000));
-      rig.ok("PUT /v1/incidents/crash", "{\"edges\":[[1,2]],\"ttl\":5000}");
-      rig.node.advance(Duration.ofSeconds(1));
-      assertThat(rig.incidents()).isEmpty();
+  @EnabledOnOs(OS.LINUX)
+  void aTtlCountsFromTheNodesTime(@TempDir Path folder) throws Exception {
+    Process asked = new ProcessBuilder("faketime", "-m", "now", "printenv", "LD_PRELOAD").start();
+    Map<String, String> slow =
+        Map.of(
+            "LD_PRELOAD", asked.inputReader().readLine(),
+            "FAKETIME", "-10000s",
+            "FAKETIME_DONT_FAKE_MONOTONIC", "1",
+            "FAKETIME_FORCE_MONOTONIC_FIX", "0");
+    try (var shell = new Shell(folder, 1)) {
+      shell.write("g.gr", "a 1 2 10\na 2 1 10");
+      shell.write("g.co", "v 1 0 0\nv 2 1000 0\n");
+      shell.succeed("load --cluster c g.gr --coords g.co --partitions 1");
+      URI service = shell.serve("--threads 1 --warm-up 0", "", slow).url();
+      var client = new ServiceClient(service, Optional.empty());
+      Instant before = Instant.now();
+      assertThat(client.get("/v1/status").path("clock_ms").asLong())
+          .isLessThan(before.minusSeconds(9000).toEpochMilli());
+
+      client.post("/v1/speeds?ttl=5000", "2,1,0");
+      var body = HttpRequest.BodyPublishers.ofString("{\"edges\":[[1,2]],\"ttl\":5000}");
+      var put = HttpRequest.newBuilder(service.resolve("/v1/incidents/crash")).PUT(body).build();
+      HttpClient.newHttpClient().send(put, HttpResponse.BodyHandlers.discarding());
+
+      assertThat(Instant.parse(client.get("/v1/incidents/crash").path("ends_at").asString()))
+          .isBetween(before.plusSeconds(4999), Instant.now().plusSeconds(5300));
+      assertThat(client.get("/v1/traffic").path("rows")).hasSize(2);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"900, 900", "-900, -900", "0 0 900, 0", "-900 0 0, 0", "900 0 900, 900", "old, 0"})
+  void mostNodesDecide(String leads, long lead) {
+    var own = new AtomicLong(10_000);
+    var clock =
+        new ClusterClock(
+            own::get,
+            own::get,
+            () -> completedFuture(List.of("0", "1", "2").subList(0, leads.split(" ", -1).length)),
+            node -> {
+              String its = leads.split(" ", -1)[Integer.parseInt(node)];
+              return completedFuture(
+                  its.equals("old")
+                      ? OptionalLong.empty()
+                      : OptionalLong.of(own.get() + Long.parseLong(its)));
+            });
+    clock.renew().join();
+    own.addAndGet(70);
+    assertThat(clock.epochMillis()).isEqualTo(10_070 + lead);
   }
 }

@@ -10,7 +10,8 @@ record CellMail(
     Bag<Long, Expiry> expiries,
     Bag<Long, Incident.Carried> carried,
     Bag<Long, Relay> relays,
-    Bag<Long, Gates.Receipt> receipts) {
+    Bag<Long, Gates.Receipt> receipts,
+    Bag<Long, FarNames.NamesWanted> questions) {
   Consumer<Record> through(Out out) {
     return tuple -> {
       switch (tuple) {
@@ -18,6 +19,7 @@ record CellMail(
         case Expiry expiry -> out.emit(expiries, expiry);
         case Relay relay -> out.emit(relays, relay);
         case Gates.Receipt receipt -> out.emit(receipts, receipt);
+        case FarNames.NamesWanted question -> out.emit(questions, question);
         default -> out.emit(carried, (Incident.Carried) tuple);
       }
     };

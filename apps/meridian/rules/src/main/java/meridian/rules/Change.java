@@ -1,5 +1,7 @@
 package meridian.rules;
 
+import java.util.List;
+
 /**
  * Work that waits for a cell.
  *
@@ -8,8 +10,19 @@ package meridian.rules;
  * @param carried whether its traffic comes from the map before, and so may add no edge
  */
 public record Change(long cell, Edit edit, boolean feed, boolean carried) {
+  /** More than a request can make, and fewer than a task may emit. */
+  private static final int MOST_AT_ONCE = 400_000;
+
   public Change(long cell, Edit edit) {
     this(cell, edit, false, false);
+  }
+
+  /**
+   * Whether one task can pass all these on. One that failed in front of the cells would hold up
+   * other requests where no switch waits for them, so it drops what no service could have sent.
+   */
+  static boolean areDeliverable(List<Change> changes) {
+    return changes.size() <= MOST_AT_ONCE && changes.stream().allMatch(it -> Names.isCell(it.cell));
   }
 
   /** The same in fewer bytes, which the rules of 0.4.0 cannot read. */

@@ -10,7 +10,9 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,8 @@ final class Forwarding {
   private final Set<Ends> changed = new LinkedHashSet<>();
   private final Batch blocks = new Batch();
   private final Set<Incident.Carried> carried = new LinkedHashSet<>();
+
+  private final Set<Long> unnamed = new TreeSet<>();
 
   Forwarding(Successors successors, Shape shape, Annotator annotator) {
     this.successors = successors;
@@ -69,15 +73,27 @@ final class Forwarding {
 
   void changed(long from, long to) {
     changed.add(new Ends(from, to));
+    if (successors.isSameGraph()) {
+      noteUnnamed(from, to);
+    }
+  }
+
+  /** The cell is handed over again once it has the {@linkplain FarNames name}. */
+  private void noteUnnamed(long from, long to) {
+    boolean leaves = Names.home(from) == shape.cell();
+    long far = leaves ? to : from;
+    if (Names.home(far) != shape.cell()
+        && !successors.knows(far)
+        && successors.knows(leaves ? from : to)) {
+      unnamed.add(far);
+    }
   }
 
   void block(long incident, long from, long to) {
-    long cell =
-        blocks
-            .add(
-                new Row(incident, 0, Edit.Traffic.INCIDENT), new Ends(from, to), Edit.Traffic.BLOCK)
-            .orElse(Incident.Carried.NOWHERE);
-    carried.add(new Incident.Carried(incident, successors.map(), cell));
+    blocks
+        .add(new Row(incident, 0, Edit.Traffic.INCIDENT), new Ends(from, to), Edit.Traffic.BLOCK)
+        .ifPresent(cell -> carried.add(new Incident.Carried(incident, successors.map(), cell)));
+    noteUnnamed(from, to);
   }
 
   void unblock(long incident, long from, long to) {
@@ -112,6 +128,15 @@ final class Forwarding {
     if (!relay.isEmpty()) {
       out.accept(relay);
     }
+    unnamed.stream()
+        .collect(Collectors.groupingBy(Names::home, TreeMap::new, Collectors.toList()))
+        .forEach((home, vertices) ->
+            out.accept(
+                new FarNames.NamesWanted(
+                    home,
+                    shape.cell(),
+                    successors.map(),
+                    vertices.stream().mapToLong(Long::longValue).toArray())));
   }
 
   private @Nullable Row stampOf(Ends edge) {

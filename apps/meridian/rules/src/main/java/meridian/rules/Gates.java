@@ -64,12 +64,14 @@ public final class Gates {
   }
 
   private final CellMail mail;
+  private final Bag<Long, Chore> chores;
   private final int tiers;
   private final Table<Long, Gate> gates;
   private final Table<Long, Held> held;
   private final Bag<Long, GateNews> news;
 
-  Gates(Rules rules, Meridian.Placing placing, CellMail mail) {
+  Gates(Rules rules, Meridian.Placing placing, CellMail mail, Bag<Long, Chore> chores) {
+    this.chores = chores;
     this.mail = mail;
     tiers = placing.tiers();
     gates = rules.table(Gate.class, placing.cells(), Gate::key);
@@ -225,7 +227,9 @@ public final class Gates {
       if (!out.joint() && tierOf(change.cell()) < tierOf(relay.cell())) {
         backwards.add(change);
       } else if (change.cell() == relay.cell() || gate.forwardsTo(relay.map())) {
-        out.emit(mail.changes(), change);
+        FarNames.handOverIn(change, relay.map())
+            .ifPresentOrElse(
+                chore -> out.emit(chores, chore), () -> out.emit(mail.changes(), change));
       }
     }
     var rest = new Relay(relay.cell(), relay.map(), backwards, relay.incidents());

@@ -1,6 +1,7 @@
 package meridian.rules;
 
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Replaces an incident, or ends it if the new one has no edges. Like a row, it counts only while
@@ -22,5 +23,11 @@ public record IncidentReport(long map, Incident incident, List<Change> blocks) {
 
   public static IncidentReport ending(long map, long id) {
     return new IncidentReport(map, new Incident(id, "", new long[0], 0, new long[0], 0), List.of());
+  }
+
+  boolean isDeliverable() {
+    return Change.areDeliverable(blocks)
+        && incident.cells().length <= blocks.size()
+        && LongStream.of(incident.cells()).allMatch(Names::isCell);
   }
 }

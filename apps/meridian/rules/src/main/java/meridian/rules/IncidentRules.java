@@ -19,8 +19,8 @@ import java.util.stream.LongStream;
  * The rules that begin and end incidents. They speak only to the served map's cells, which pass
  * each block on to the next map as they do traffic.
  *
- * <p>The next map may have edges that those cells cannot name, so a switch also applies each
- * incident's {@link NextBlocks}. It is put off while an incident needs them and has none.
+ * <p>The next map may bring back vertices that those cells lack, so a switch also applies each
+ * incident's {@link NextBlocks}.
  */
 final class IncidentRules {
   private final Table<Long, Catalog> catalogs;
@@ -30,6 +30,7 @@ final class IncidentRules {
   private final Bag<Long, IncidentReport.Restated> restatements;
   private final Bag<Long, Incident.Deadline> deadlines;
   private final Table<Long, NextBlocks> nextBlocks;
+  private final Bag<Long, Incident.Narrowing> narrowings;
   private final Releasing releasing;
 
   IncidentRules(
@@ -49,6 +50,7 @@ final class IncidentRules {
             .merge(Incident.Deadline::id, (_, later) -> later);
     restatements = rules.bag(IncidentReport.Restated.class, numbers, _ -> Catalog.KEY);
     nextBlocks = rules.table(NextBlocks.class, numbers, _ -> Catalog.KEY, NextBlocks::number);
+    narrowings = rules.bag(Incident.Narrowing.class, numbers, _ -> Catalog.KEY);
   }
 
   void define(Rules rules) {
@@ -76,18 +78,16 @@ final class IncidentRules {
         .with(mail.carried().gather())
         .with(incidents.rows())
         .with(catalogs.slot())
-        .with(nextBlocks.rows())
-        .fire((_, news, all, served, made, out) ->
+        .fire((_, news, all, served, _) ->
             news.stream()
                 .collect(Collectors.groupingBy(Incident.Carried::id))
                 .forEach((id, some) ->
-                    all.find(id)
-                        .ifPresent(it -> {
-                          all.put(follow(it, some, served.get()));
-                          if (needsLoader(it, some, made)) {
-                            out.emit(releasing.steps, new Steer(new Steer.Redefined()));
-                          }
-                        })));
+                    all.find(id).ifPresent(it -> all.put(follow(it, some, served.get())))));
+    rules
+        .rule("narrow incident", narrowings)
+        .with(incidents.rows())
+        .with(catalogs.slot())
+        .fire((narrowing, all, served, _) -> narrow(narrowing, all, served.get()));
     rules
         .rule("apply next blocks", releasing.dueBlocks)
         .with(nextBlocks.rows())
@@ -95,17 +95,14 @@ final class IncidentRules {
         .fire(this::useUpFirst);
   }
 
-  private static boolean needsLoader(
-      Incident it, List<Incident.Carried> news, Rows<NextBlocks> made) {
-    long map =
-        news.stream()
-            .filter(one -> one.cell() == Incident.Carried.NOWHERE)
-            .mapToLong(Incident.Carried::map)
-            .reduce(0, Math::max);
-    return map > 0
-        && made.find(NextBlocks.numberOf(it.id(), it.ends()))
-            .filter(row -> row.map() == map)
-            .isEmpty();
+  private static void narrow(Incident.Narrowing to, Rows<Incident> all, Catalog served) {
+    all.find(to.id())
+        .filter(it -> served.map() == to.map() && !it.wasSentTo(served))
+        .filter(it -> NextBlocks.numberOf(it.id(), it.ends()) == to.number())
+        .ifPresent(it ->
+            all.put(
+                new Incident(
+                    it.id(), it.name(), to.ends(), it.endMillis(), it.cells(), it.nextMap())));
   }
 
   /** Each row has a task of its own, since one may hold a hundred thousand edges. */
@@ -126,7 +123,7 @@ final class IncidentRules {
   }
 
   private void replace(IncidentReport report, Rows<Incident> all, Slot<Catalog> served, Out out) {
-    if (!served.exists() || served.get().map() != report.map()) {
+    if (!served.exists() || served.get().map() != report.map() || !report.isDeliverable()) {
       return;
     }
     Incident next = report.incident();
@@ -158,9 +155,10 @@ final class IncidentRules {
     }
     lift(id, again.holders(), served.get(), out);
     report.blocks().forEach(change -> out.emit(mail.changes(), change));
+    long carriedTo = listed.filter(it -> it.wasSentTo(served.get())).isPresent() ? 0 : report.map();
     List<Incident.Carried> cells =
         LongStream.of(report.incident().cells())
-            .mapToObj(cell -> new Incident.Carried(id, report.map(), cell))
+            .mapToObj(cell -> new Incident.Carried(id, carriedTo, cell))
             .toList();
     listed.ifPresent(it -> all.put(follow(it, cells, served.get())));
   }
@@ -179,7 +177,6 @@ final class IncidentRules {
         LongStream.concat(
                 LongStream.of(it.cells()).filter(cell -> map == it.nextMap() || served.has(cell)),
                 news.stream().mapToLong(Incident.Carried::cell))
-            .filter(cell -> cell != Incident.Carried.NOWHERE)
             .distinct()
             .toArray();
     return new Incident(it.id(), it.name(), it.ends(), it.endMillis(), cells, map);

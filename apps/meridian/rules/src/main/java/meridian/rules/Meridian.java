@@ -118,7 +118,8 @@ public final class Meridian extends MeridianProgram {
                 .neverDiscard("some speeds would never end without it. Retry it"),
             rules.bag(Incident.Carried.class, numbers, _ -> Catalog.KEY),
             rules.bag(Relay.class, cells, relay -> Names.gateKey(relay.cell())).inOrder(),
-            rules.bag(Gates.Receipt.class, cells, receipt -> Names.gateKey(receipt.cell())));
+            rules.bag(Gates.Receipt.class, cells, receipt -> Names.gateKey(receipt.cell())),
+            rules.bag(FarNames.NamesWanted.class, cells, wanted -> Names.key(wanted.home())));
 
     var index =
         new Releasing.Index(
@@ -180,6 +181,7 @@ public final class Meridian extends MeridianProgram {
     releasing.define(rules);
     new IncidentRules(rules, numbers, catalogs, mail, releasing).define(rules);
     rules.table(FeedTime.class, numbers, _ -> Catalog.KEY, FeedTime::kind);
+    rules.table(FeedEnd.class, numbers, FeedEnd::feed);
     rules.table(BuildStart.class, numbers, _ -> Catalog.KEY, BuildStart::map);
     rules.table(Outpost.class, numbers, _ -> Outpost.KEY, Outpost::id);
     rules.table(GrowthClaim.class, numbers, _ -> GrowthClaim.KEY, GrowthClaim::id);
@@ -197,6 +199,7 @@ public final class Meridian extends MeridianProgram {
       slot.get().membersByCell().keySet().forEach(cell -> members.put(cell, new long[0]));
     }
     members.putAll(origin.membersByCell());
+    members.keySet().removeIf(cell -> !Names.isCell(cell));
     members.forEach((cell, here) ->
         out.emit(changes, new Change(cell, new Edit.Members(origin.source(), here))));
     if (origin.members().length == 0) {

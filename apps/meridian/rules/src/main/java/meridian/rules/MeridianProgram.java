@@ -3,7 +3,10 @@ package meridian.rules;
 import blackboard.api.OpenToWriters;
 import blackboard.api.Program;
 
-/** Lets the role {@code write} send what a service sends, and keeps the map itself from it. */
+/**
+ * Lets the role {@code write} send what a service sends, and keeps the map itself from it. A
+ * regional service, which also writes an {@link Outpost}, has a member's key.
+ */
 @OpenToWriters({
   Change.class,
   Edit.Traffic.class,
@@ -13,8 +16,7 @@ import blackboard.api.Program;
   Steer.class,
   Steer.Nothing.class,
   FeedTime.class,
-  BuildStart.class,
-  Outpost.class,
+  FeedEnd.class,
   GrowthClaim.class
 })
 public abstract class MeridianProgram implements Program {}

@@ -25,7 +25,10 @@ public final class MeridianWithDoors extends MeridianProgram {
     var deliveries = rules.bag(Delivery.class, doors, Delivery::door).inOrder();
     rules
         .rule("open door", deliveries)
-        .fire((delivery, out) ->
-            delivery.changes().forEach(change -> out.emit(changes, change.packed())));
+        .fire((delivery, out) -> {
+          if (Change.areDeliverable(delivery.changes())) {
+            delivery.changes().forEach(change -> out.emit(changes, change.packed()));
+          }
+        });
   }
 }

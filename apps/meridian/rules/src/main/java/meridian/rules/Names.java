@@ -34,6 +34,11 @@ public final class Names {
     return (long) number << 16 | level;
   }
 
+  /** Whether a number could be a cell's name, and so has a {@link #key}. */
+  static boolean isCell(long name) {
+    return cellAt(name) == name;
+  }
+
   public static int number(long cell) {
     return (int) (cell >>> 16);
   }

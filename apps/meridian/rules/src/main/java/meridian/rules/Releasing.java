@@ -150,7 +150,7 @@ public final class Releasing {
     dueFlushes = rules.bag(Flush.FlushDue.class, numbers, _ -> Catalog.KEY);
     dueSwitches = rules.bag(Flush.SwitchDue.class, numbers, _ -> Catalog.KEY);
     dueBlocks = rules.bag(NextBlocks.BlocksDue.class, numbers, _ -> Catalog.KEY);
-    gates = new Gates(rules, placing, index.mail());
+    gates = new Gates(rules, placing, index.mail(), chores);
     var dismantlings =
         rules.bag(Dismantler.Dismantling.class, placing.maps(), Dismantler.Dismantling::map);
     dismantler = new Dismantler(dismantlings, rosters, chores, erasures, this::clear);
@@ -193,6 +193,7 @@ public final class Releasing {
         .fire(this::trySwitch);
     defineFlushes(rules);
     gates.define(rules);
+    FarNames.define(rules, index.mail(), index.weights());
     dismantler.define(rules);
     rules.rule("sweep map", sweeps).stage(_ -> LAST_STAGE).with(rosters.rows()).fire(this::sweep);
     rules
@@ -477,11 +478,17 @@ public final class Releasing {
     }
     Weights weights = slot.get();
     long successor = weights.nextMap();
-    if (chore.duty() instanceof Chore.HandOver(Successors next) && next.map() > successor) {
-      slot.set(weights.handedTo(Optional.of(next)));
-      Shape cell = shape.get();
-      Forwarding.handOver(
-          next, cell, weights, new Annotator(notes, cell), index.mail().through(out));
+    if (chore.duty() instanceof Chore.HandOver(Successors given) && given.map() >= successor) {
+      Optional<Successors> names =
+          given.map() > successor
+              ? Optional.of(given)
+              : weights.successors().flatMap(known -> known.with(given));
+      names.ifPresent(next -> {
+        slot.set(weights.handedTo(names));
+        Shape cell = shape.get();
+        Forwarding.handOver(
+            next, cell, weights, new Annotator(notes, cell), index.mail().through(out));
+      });
     } else if (chore.duty() instanceof Chore.LetGo(long map) && map == successor) {
       slot.set(weights.handedTo(Optional.empty()));
     } else if (chore.duty() instanceof Chore.Retire) {

@@ -1,8 +1,12 @@
 package meridian.rules;
 
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The names that the ends of a cell's edges have in the next map.
@@ -14,6 +18,49 @@ import java.util.stream.LongStream;
  *     read back, where it is always one
  */
 public record Successors(long map, long[] vertices, long[] firsts, int[] counts) {
+  /** One vertex's names. It has none if the next map lacks it. */
+  record Name(long vertex, long first, int count) {}
+
+  static Successors of(long map, List<Name> ascending, boolean sameGraph) {
+    return new Successors(
+        map,
+        ascending.stream().mapToLong(Name::vertex).toArray(),
+        ascending.stream().mapToLong(Name::first).toArray(),
+        sameGraph ? new int[0] : ascending.stream().mapToInt(Name::count).toArray());
+  }
+
+  /** Whether it says what becomes of a vertex, even if that is nothing. */
+  boolean knows(long vertex) {
+    return Arrays.binarySearch(vertices, vertex) >= 0;
+  }
+
+  /** These and some further names, unless none of those is news. */
+  Optional<Successors> with(Successors further) {
+    List<Name> news =
+        further
+            .names()
+            .filter(it -> !knows(it.vertex()) && (it.count() > 0 || !isSameGraph()))
+            .toList();
+    if (news.isEmpty()) {
+      return Optional.empty();
+    }
+    List<Name> all =
+        Stream.concat(names(), news.stream())
+            .sorted(Comparator.comparingLong(Name::vertex))
+            .toList();
+    long[] resized =
+        Arrays.stream(firsts, vertices.length, firsts.length)
+            .flatMap(
+                code -> LongStream.of(vertices[(int) (code >> Integer.SIZE)], vertices[(int) code]))
+            .toArray();
+    return Optional.of(of(map, all, isSameGraph()).withResized(resized));
+  }
+
+  private Stream<Name> names() {
+    return IntStream.range(0, vertices.length)
+        .mapToObj(i -> new Name(vertices[i], firsts[i], isSameGraph() ? 1 : counts[i]));
+  }
+
   /** Whether added edges go on too. A new file, in contrast, says which edges there are. */
   public boolean isSameGraph() {
     return counts.length == 0;

@@ -18,7 +18,7 @@ import meridian.rules.IncidentReport;
 /** Makes the blocks of listed incidents for a map, which the mirror's latest run must have. */
 record IncidentBlocks(Mirror mirror, Catalog map) {
   /** Each may lie in a cell of its own, and all those must fit in the loader's heap. */
-  private static final int EDGES_AT_ONCE = 1000;
+  static final int EDGES_AT_ONCE = 1000;
 
   IncidentReport of(long id, long[] ends) {
     List<Change> blocks = new ArrayList<>();

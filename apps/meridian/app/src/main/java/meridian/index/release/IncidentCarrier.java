@@ -2,8 +2,6 @@ package meridian.index.release;
 
 import blackboard.client.Match;
 import blackboard.client.Space;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import meridian.graph.BadInputException;
@@ -20,12 +18,12 @@ final class IncidentCarrier {
   private final Space space;
   private final IncidentBlocks blocks;
   private final Upload upload;
-  private final Set<Long> written = new HashSet<>();
-  private long caughtUpAt = -1;
+  private final Renumbering renumbering;
 
-  IncidentCarrier(Space space, IncidentBlocks blocks, Permit permit) {
+  IncidentCarrier(Space space, Renumbering renumbering, Permit permit) {
     this.space = space;
-    this.blocks = blocks;
+    this.renumbering = renumbering;
+    blocks = new IncidentBlocks(renumbering.mirror(), renumbering.next());
     upload = new Upload(permit::write, 1);
   }
 
@@ -33,7 +31,7 @@ final class IncidentCarrier {
   boolean isNeedless(VertexMatching succession) {
     return space
         .scan(Match.of(Incident.class))
-        .map(Incident::ends)
+        .map(renumbering::keptEnds)
         .filter(ends -> !arePassedOn(ends, succession))
         .flatMap(ends -> IncidentBlocks.inParts(ends, 1).stream())
         .allMatch(edge -> arePassedOn(edge, succession) || hasNothingToClose(edge));
@@ -58,21 +56,16 @@ final class IncidentCarrier {
   }
 
   /**
-   * Feeds need not rest, since the rules put the switch off for a later incident that needs this.
-   *
-   * @param originChanges a count that was read before this call; such an incident raises it
+   * Feeds need not rest: a later incident names only the served map's vertices, whose cells pass it
+   * on.
    */
-  void catchUp(long originChanges) {
-    if (originChanges == caughtUpAt) {
-      return;
-    }
-    caughtUpAt = originChanges;
+  void run() {
     upload.all(
         space
             .scan(Match.of(Incident.class))
-            .filter(it -> written.add(NextBlocks.numberOf(it.id(), it.ends())))
             .map(it ->
-                new IncidentReport.Restated(blocks.of(it.id(), it.ends()), it.ends(), new long[0]))
+                new IncidentReport.Restated(
+                    blocks.of(it.id(), renumbering.keptEnds(it)), it.ends(), new long[0]))
             .map(NextBlocks::new));
   }
 }

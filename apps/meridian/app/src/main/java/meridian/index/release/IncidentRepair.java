@@ -8,39 +8,40 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import meridian.index.load.Upload;
 import meridian.rules.Annotations;
 import meridian.rules.Catalog;
 import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a map's cells close just the edges of the listed incidents. A loss of data may have taken
  * the list back and not the cells, or the reverse, and a failed task may have held a block.
+ *
+ * @param closedEnds which of its edges an incident closes in this map
  */
-record IncidentRepair(Space space, Mirror mirror, Catalog map) {
+record IncidentRepair(
+    Space space, Mirror mirror, Catalog map, Function<Incident, long[]> closedEnds) {
   private static final long[] NO_EDGES = {};
 
   /** The mirror must have seen the map. */
   void run() {
     Map<Long, Set<Long>> holders = cellsByIncident();
-    Map<Long, long[]> listed = edgesByIncident();
+    Map<Long, Incident> listed = incidents();
     Set<Long> due = new TreeSet<>(holders.keySet());
     due.addAll(listed.keySet());
     while (!due.isEmpty()) {
-      Map<Long, long[]> before = listed;
+      Map<Long, Incident> before = listed;
       new Upload(space.async()::write, 1)
           .all(
               due.stream()
-                  .map(id ->
-                      restated(
-                          id,
-                          before.getOrDefault(id, NO_EDGES),
-                          holders.getOrDefault(id, Set.of()))));
+                  .map(id -> restated(id, before.get(id), holders.getOrDefault(id, Set.of()))));
       // The rules pass over an incident that a feed has changed meanwhile.
-      Map<Long, long[]> after = edgesByIncident();
-      due.removeIf(id -> Arrays.equals(before.get(id), after.get(id)));
+      Map<Long, Incident> after = incidents();
+      due.removeIf(id -> Arrays.equals(ends(before.get(id)), ends(after.get(id))));
       listed = after;
     }
   }
@@ -57,16 +58,19 @@ record IncidentRepair(Space space, Mirror mirror, Catalog map) {
     return cells;
   }
 
-  private Map<Long, long[]> edgesByIncident() {
-    return space
-        .scan(Match.of(Incident.class))
-        .collect(Collectors.toMap(Incident::id, Incident::ends));
+  private static long[] ends(@Nullable Incident listed) {
+    return listed == null ? NO_EDGES : listed.ends();
   }
 
-  private IncidentReport.Restated restated(long id, long[] ends, Set<Long> holders) {
+  private Map<Long, Incident> incidents() {
+    return space.scan(Match.of(Incident.class)).collect(Collectors.toMap(Incident::id, it -> it));
+  }
+
+  private IncidentReport.Restated restated(long id, @Nullable Incident listed, Set<Long> holders) {
     return new IncidentReport.Restated(
-        new IncidentBlocks(mirror, map).of(id, ends),
-        ends,
+        new IncidentBlocks(mirror, map)
+            .of(id, listed == null ? NO_EDGES : closedEnds.apply(listed)),
+        ends(listed),
         holders.stream().mapToLong(Long::longValue).toArray());
   }
 }

@@ -45,6 +45,7 @@ import meridian.rules.Dismantler;
 import meridian.rules.FeedTime;
 import meridian.rules.Flush;
 import meridian.rules.Gates;
+import meridian.rules.Incident;
 import meridian.rules.Names;
 import meridian.rules.Overlap;
 import meridian.rules.Places;
@@ -218,7 +219,7 @@ public final class Release {
       boolean hasLostData = read(mirror, DataLoss::affects);
       if (hasLostData) {
         progress.accept("matching the closures to the incidents, after a loss of data");
-        new IncidentRepair(space, mirror, old).run();
+        new IncidentRepair(space, mirror, old, Incident::ends).run();
       }
       VertexMatching succession = match();
       if (!hasNewRules && succession.resizesAnyEdge()) {
@@ -247,16 +248,17 @@ public final class Release {
     } finally {
       beats.shutdownNow();
     }
+    var settlement = new Settlement(space, mirror, old, leftovers, progress);
     try {
       // An old cell that had failed, or was lost, may have passed on a block but not its end.
       if (lacksIncidents || !hasNewRules) {
-        new IncidentRepair(space, mirror, state().served()).run();
+        settlement.repairIncidents();
         space.write(start);
       }
       applySettings();
     } finally {
       origins.wanted(leftovers);
-      new Settlement(space, mirror, old, leftovers, progress).run();
+      settlement.run();
     }
   }
 
@@ -437,9 +439,9 @@ public final class Release {
       boolean hasLostData) {
     // The rules can tell a stranded task from a late write only if it failed after the hand-over.
     space.retryAll();
-    var incidents = new IncidentCarrier(space, new IncidentBlocks(mirror, catalog), permit);
+    var incidents = new IncidentCarrier(space, new Renumbering(mirror, old, catalog), permit);
     if (hasNewRules) {
-      incidents.catchUp(releases(space).originChanges());
+      incidents.run();
     }
     origins.catchUp(next, permit);
     space.write(new Steer(new Steer.Notice(map)));
@@ -452,9 +454,7 @@ public final class Release {
                 () -> origins.catchUp(next, permit),
                 originChanges -> {
                   announceOrder();
-                  if (hasNewRules) {
-                    incidents.catchUp(originChanges);
-                  }
+
                   List<Parked.Task> failed = space.parked(Settlement.MOST_PARKED).tasks();
                   refuseIfFailed(failed, catalog);
                   if (hasLostData

@@ -6,10 +6,12 @@ import blackboard.client.MirrorView;
 import blackboard.client.Parked;
 import blackboard.client.Space;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import meridian.index.MeridianSpace;
 import meridian.index.RoadIndex;
 import meridian.index.Standings;
 import meridian.rules.BuildStart;
@@ -17,6 +19,7 @@ import meridian.rules.Catalog;
 import meridian.rules.Change;
 import meridian.rules.Define;
 import meridian.rules.Erase;
+import meridian.rules.Incident;
 import meridian.rules.Roster;
 import meridian.rules.Standing;
 import meridian.rules.Unreported;
@@ -65,6 +68,9 @@ final class Settlement {
     progress.accept("listing what does not fit the new map");
     reportTraffic();
     leftovers.save();
+    if (MeridianSpace.has(space, Incident.Narrowing.class)) {
+      renumbering(Release.state(mirror).served()).ifPresent(it -> it.narrowIncidents(space));
+    }
     discardFailures();
     space.write(origins().stream().map(one -> new Erase(one.source())).toList());
     var starts = Match.of(BuildStart.class).at(Catalog.KEY);
@@ -72,6 +78,27 @@ final class Settlement {
         .filter(one -> one.map() <= old.map())
         .forEach(one -> space.remove(starts, one.map()));
     space.remove(Match.of(Unreported.class).at(Catalog.KEY), old.map());
+  }
+
+  /** Makes the served map close just what the listed incidents mean. */
+  void repairIncidents() {
+    Catalog served = Release.state(mirror).served();
+    Optional<Renumbering> renumbering = renumbering(served);
+    new IncidentRepair(
+            space,
+            mirror,
+            served,
+            renumbering.isPresent() ? renumbering.get()::keptEnds : Incident::ends)
+        .run();
+  }
+
+  /** Empty if another loader has settled this switch, as it does before it makes the next. */
+  private Optional<Renumbering> renumbering(Catalog served) {
+    return space
+        .scan(Match.of(Unreported.class))
+        .filter(owed -> owed.map() == old.map())
+        .findAny()
+        .map(_ -> new Renumbering(mirror, old, served));
   }
 
   /** Of this map, and any that are left of earlier ones. */
@@ -126,7 +153,7 @@ final class Settlement {
       leftovers.save();
       if (count == 0) {
         // A task that failed just at the switch may hold a block, and is the only sign of that.
-        new IncidentRepair(space, mirror, Release.state(mirror).served()).run();
+        repairIncidents();
       }
       tasks.forEach(task -> space.discardAnyway(task.id()));
       count += tasks.size();

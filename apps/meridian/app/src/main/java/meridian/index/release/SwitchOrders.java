@@ -37,7 +37,7 @@ record SwitchOrders(
       }
       if (++attempts > MOST_ATTEMPTS) {
         throw new BadInputException(
-            "origins, or incidents on edges that the new map lacks, kept changing, so the old map is still served; load again when they rest");
+            "origins kept changing, so the old map is still served; load again when they rest");
       }
       if (isOrdered || copyOrigins.getAsBoolean()) {
         orderedAtOriginChanges = releases.originChanges();

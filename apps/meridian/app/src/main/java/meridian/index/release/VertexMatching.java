@@ -26,7 +26,7 @@ import meridian.rules.Successors;
  */
 final class VertexMatching {
   /** Surveys move a node by metres; an id that turns up much further off names something else. */
-  private static final double FARTHEST_MOVE_METRES = 500;
+  static final double FARTHEST_MOVE_METRES = 500;
 
   /** This much of a change in length makes half a km/h at 100, which feeds round away. */
   private static final double SAME_LENGTH_SHARE = 0.005;
