@@ -27,6 +27,8 @@ import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -40,6 +42,10 @@ public class Topics {
     String name = args[2];
     switch (args[1]) {
       case "produce" -> produce(settings, name);
+      case "compress" -> {
+        settings.put("compression.type", "zstd");
+        produce(settings, name);
+      }
       case "transact" -> transact(settings, name);
       case "dump" -> dump(settings, name, Long.parseLong(args[3]));
       default -> {
@@ -65,6 +71,12 @@ public class Topics {
             System.out.println(sum);
           }
         }
+        case "create-on" ->
+            admin.createTopics(List.of(new NewTopic(name, Map.of(0, List.of(number))))).all().get();
+        case "committed" -> System.out.println(committed(admin, name));
+        case "await-brokers" -> {
+          while (admin.describeCluster().nodes().get().size() < number) Thread.sleep(100);
+        }
         case "delete" -> admin.deleteTopics(List.of(name)).all().get();
         case "empty" -> admin.deleteRecords(all).all().get();
         case "grow" ->
@@ -85,6 +97,17 @@ public class Topics {
                   .map(AclOperation::fromString)
                   .map(it -> new AccessControlEntry("User:test", "*", it, AclPermissionType.ALLOW));
           admin.createAcls(rights.map(it -> new AclBinding(topic, it)).toList()).all().get();
+        }
+        case "await-no-producers" -> {
+          var id = new TopicPartition(name, 0);
+          while (!admin.describeProducers(List.of(id)).partitionResult(id).get().activeProducers().isEmpty()) {
+            Thread.sleep(100);
+          }
+        }
+        case "quota" -> {
+          var client = new ClientQuotaEntity(Map.of(ClientQuotaEntity.CLIENT_ID, name));
+          var rate = new ClientQuotaAlteration.Op("producer_byte_rate", (double) number);
+          admin.alterClientQuotas(List.of(new ClientQuotaAlteration(client, List.of(rate)))).all().get();
         }
         case "setting" -> {
           var topic = new ConfigResource(ConfigResource.Type.TOPIC, name);

@@ -4,9 +4,20 @@ import base64
 import json
 import random
 import signal
+import time
 
 from orders import Orders
-from rig import CLIENT_SETTINGS, OAUTH_LOGIN, Process, Rig, free_ports, require, run, until
+from rig import (
+    CLIENT_SETTINGS,
+    OAUTH_LOGIN,
+    Process,
+    Rig,
+    free_ports,
+    require,
+    run,
+    shifted_clock,
+    until,
+)
 
 
 def deploy(rig: Rig) -> None:
@@ -202,3 +213,32 @@ def lost_progress(rig: Rig) -> None:
     await_sent(3)
     rig.admin("delete", "sink.progress")
     writer.require_refusal("was deleted")
+
+
+def fast_clock(rig: Rig) -> None:
+    orders = Orders(rig, "early")
+    orders.order(10)
+    reader = orders.connector(**shifted_clock("+8h"))
+    orders.await_count(reader, 10)
+    reader.stop()
+
+
+def quota(rig: Rig) -> None:
+    """The first batches take longer than the minute that Kafka usually gives a transaction."""
+    orders = Orders(rig, "throttled")
+    fields = [f"temperatureOfSensor{it}" for it in range(30)]
+    orders.deploy("".join(f", int {it}" for it in fields))
+    command = [rig.home / "blackboard", "write", "Order", "--space", orders.name]
+    filler = rig.spawn("filler", *command, "--cluster", rig.cluster)
+    filler.write(
+        json.dumps({"key": it, "number": it, **dict.fromkeys(fields, 21)}) for it in range(39_000)
+    )
+    filler.finish()
+    orders.admin("quota", 250_000)
+    writer = orders.connector("out", settings=f"client.id={orders.name}")
+    until(
+        "half has left",
+        lambda: writer.require_alive() or time.sleep(5) or orders.count() < 19_500,
+        300,
+    )
+    writer.stop()

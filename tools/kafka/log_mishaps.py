@@ -120,6 +120,21 @@ def transactions(rig: Rig) -> None:
     orders.connector().require_refusal("compaction has deleted")
 
 
+def old_markers(shared: Rig) -> None:
+    """Kafka has forgotten their producer, and could have compacted around them by now."""
+    with shared.apart("forgetful") as rig:
+        rig.start_broker(
+            "producer.id.expiration.ms=5000\nproducer.id.expiration.check.interval.ms=500"
+        )
+        orders = Orders(rig, "markers")
+        orders.admin("configure", 0, "cleanup.policy=compact")
+        orders.order(1)
+        orders.read_until(1)
+        rig.produce(orders.name, ['a\t{"key":1,"number":1}'], "transact")
+        orders.admin("await-no-producers")
+        orders.read_until(2)
+
+
 def emptied_batch(rig: Rig) -> None:
     """Compaction deletes only a producer's lone record, whose empty batch looks like a marker."""
     orders = Orders(rig, "emptied")

@@ -3,16 +3,24 @@
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
+import backlog_mishaps
 import connector_mishaps
 import log_mishaps
 import traffic_mishaps
 from rig import Broken, Rig, require, say
+from stale_broker import stale_broker
 
 Case = Callable[[Rig], None]
 
 CASES_AT_ONCE = 4
 SIDE_BY_SIDE: list[Case] = [
     traffic_mishaps.traffic,
+    stale_broker,
+    backlog_mishaps.large_records,
+    backlog_mishaps.many_partitions,
+    log_mishaps.old_markers,
+    log_mishaps.emptied_batch,
+    connector_mishaps.fast_clock,
     log_mishaps.expiry,
     log_mishaps.remade_topic,
     log_mishaps.compaction,
@@ -35,13 +43,13 @@ SIDE_BY_SIDE: list[Case] = [
 ]
 # These stop the broker.
 ALONE: list[Case] = [log_mishaps.lost_end]
-# These show open bugs, so they are expected to fail. They run only if they are named.
-OPEN: list[Case] = [log_mishaps.emptied_batch, traffic_mishaps.late_successor]
+# These wait for minutes, and run only if they are named.
+SLOW: list[Case] = [connector_mishaps.quota, traffic_mishaps.late_successor]
 
 
 def check_mishaps(rig: Rig, names: str) -> None:
     usual = [case.__name__ for case in SIDE_BY_SIDE + ALONE]
-    known = usual + [case.__name__ for case in OPEN]
+    known = usual + [case.__name__ for case in SLOW]
     wanted = usual if names == "all" else names.split(",")
     require(set(wanted) <= set(known), f"the mishaps are {', '.join(known)}")
 
@@ -51,12 +59,12 @@ def check_mishaps(rig: Rig, names: str) -> None:
         try:
             case(rig)
         except Broken as broken:
-            say(f"{case.__name__}: {'still open' if case in OPEN else 'FAILED'}: {broken}")
-            return case in OPEN
+            say(f"{case.__name__}: FAILED: {broken}")
+            return False
         say(f"{case.__name__}: held")
-        return case not in OPEN
+        return True
 
     with ThreadPoolExecutor(CASES_AT_ONCE) as pool:
-        verdicts = list(pool.map(holds, SIDE_BY_SIDE + OPEN))
+        verdicts = list(pool.map(holds, SIDE_BY_SIDE + SLOW))
     verdicts += map(holds, ALONE)
     require(all(verdicts), "some mishaps did not end as expected")

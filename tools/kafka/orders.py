@@ -15,12 +15,14 @@ public class Orders implements Program {
   record Load(long kilos%(more)s) {}
   record Van(long key, Load load) {}
   record Pair(java.util.Set<Long> ends) {}
+  record Paper(long key, String text) {}
   record Trip(long from, long to) {}
 
   public void define(Rules rules) {
     var keys = rules.hashed(Long.class);
     rules.bag(Order.class, keys, Order::key);
     rules.table(Van.class, keys, Van::key);
+    rules.rule("shred", rules.bag(Paper.class, keys, Paper::key)).fire((paper, out) -> {});
     var pairs = rules.hashed(Pair.class);
     rules.bag(Trip.class, pairs, it -> new Pair(java.util.Set.of(it.from(), it.to())));
   }
@@ -69,7 +71,12 @@ class Orders:
         self.produce({"key": it % 10, "number": it} for it in numbers)
 
     def connector(
-        self, direction: str = "in", kind: str = "Order", *flags: str, settings: str = ""
+        self,
+        direction: str = "in",
+        kind: str = "Order",
+        *flags: str,
+        settings: str = "",
+        **environment: str,
     ) -> Process:
         self.started += 1
         file = self.folder / f"{self.started}.properties"
@@ -78,7 +85,9 @@ class Orders:
         usual |= {"--kafka": self.rig.kafka[1], "--kafka-config": str(file), "--type": kind}
         words = [word for pair in usual.items() if pair[0] not in flags for word in pair]
         command = [self.rig.home / "blackboard", "kafka", direction, "--cluster", self.rig.cluster]
-        return self.rig.spawn(f"{self.name}-{self.started}", *command, *words, *flags)
+        return self.rig.spawn(
+            f"{self.name}-{self.started}", *command, *words, *flags, **environment
+        )
 
     def count(self, kind: str = "Order", *filters: str) -> int:
         return int(self.blackboard("count", kind, *filters))

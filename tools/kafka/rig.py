@@ -1,12 +1,13 @@
 """A real broker and a real cluster on loopback, and the processes that run beside them."""
 
+import contextlib
 import json
 import os
 import signal
 import socket
 import subprocess
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -40,8 +41,8 @@ def say(text: str) -> None:
     print(time.strftime("%H:%M:%S"), text, flush=True)
 
 
-def until(what: str, condition: Callable[[], Any]) -> None:
-    end = time.monotonic() + PATIENCE_SECONDS
+def until(what: str, condition: Callable[[], Any], seconds: int = PATIENCE_SECONDS) -> None:
+    end = time.monotonic() + seconds
     while not condition():
         require(time.monotonic() < end, f"waited in vain until {what}")
         time.sleep(0.1)
@@ -66,16 +67,24 @@ def run(*command: Any) -> str:
     return done.stdout
 
 
+def shifted_clock(offset: str) -> dict[str, str]:
+    """The environment of a process whose wall clock is wrong."""
+    library = run("faketime", "-m", "now", "printenv", "LD_PRELOAD").strip()
+    steady = {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
+    return {"LD_PRELOAD": library, "FAKETIME": offset, **steady}
+
+
 class Process:
     """A command that must run until it is stopped, and that can be started again."""
 
-    def __init__(self, log: Path, command: Iterable[Any]) -> None:
+    def __init__(self, log: Path, command: Iterable[Any], environment: dict[str, str]) -> None:
+        self.environment = environment
         self.log = log
         self.command = [str(it) for it in command]
         self.start()
 
     def start(self) -> None:
-        environment = {"BLACKBOARD_JAVA_OPTS": "-Xmx1g", **os.environ}
+        environment = {"BLACKBOARD_JAVA_OPTS": "-Xmx1g", **os.environ, **self.environment}
         with self.log.open("a") as log:
             self.log_start = log.tell()
             self.child = subprocess.Popen(
@@ -130,12 +139,12 @@ class Rig:
         self.kafka = ["--kafka", f"127.0.0.1:{self.ports[1]}"]
         self.kafka += ["--kafka-config", str(folder / "client.properties")]
 
-    def spawn(self, name: str, *command: Any) -> Process:
-        process = Process(self.folder / f"{name}.log", command)
+    def spawn(self, name: str, *command: Any, **environment: str) -> Process:
+        process = Process(self.folder / f"{name}.log", command, environment)
         self.processes.append(process)
         return process
 
-    def start_broker(self) -> None:
+    def start_broker(self, more_settings: str = "") -> None:
         jars = self.folder / "jars"
         goal = "org.apache.maven.plugins:maven-dependency-plugin:3.8.1:build-classpath"
         run("mvn", "-B", "-q", "-f", HERE / "pom.xml", goal, f"-Dmdep.outputFile={jars}")
@@ -167,13 +176,28 @@ class Rig:
             transaction.state.log.num.partitions=1
             log.cleaner.backoff.ms=500
             group.initial.rebalance.delay.ms=0
+            {more_settings}
             """
         )
-        identity = "YmxhY2tib2FyZC10ZXN0cw"
-        run(*self.java, "kafka.tools.StorageTool", "format", "-t", identity, "-c", settings)
-        self.broker = self.spawn("broker", *self.java, "kafka.Kafka", settings)
+        self.broker = self.spawn_broker(settings)
         run(JDK / "javac", "-cp", jars.read_text(), "-d", self.folder, HERE / "Topics.java")
         self.await_broker()
+
+    def spawn_broker(self, settings: Path) -> Process:
+        identity = "YmxhY2tib2FyZC10ZXN0cw"
+        run(*self.java, "kafka.tools.StorageTool", "format", "-t", identity, "-c", settings)
+        return self.spawn(settings.stem, *self.java, "kafka.Kafka", settings)
+
+    @contextlib.contextmanager
+    def apart(self, name: str) -> Iterator["Rig"]:
+        """The same cluster, for a case that starts brokers of its own."""
+        (self.folder / name).mkdir()
+        rig = Rig(self.home, self.folder / name)
+        rig.cluster = self.cluster
+        try:
+            yield rig
+        finally:
+            rig.kill_processes()
 
     def await_broker(self) -> None:
         until("the broker listens", lambda: self.broker.require_alive() or listens(self.ports[0]))
@@ -229,9 +253,12 @@ class Rig:
         time.sleep(seconds)
         self.blackboard("cluster", "up")
 
-    def close(self) -> None:
+    def kill_processes(self) -> None:
         for process in self.processes:
             process.child.kill()
             process.child.wait()
+
+    def close(self) -> None:
+        self.kill_processes()
         if self.cluster.exists():
             self.blackboard("cluster", "down")

@@ -3,7 +3,7 @@
 import signal
 import time
 
-from rig import Process, Rig, run, say, until
+from rig import Process, Rig, run, say, shifted_clock, until
 from traffic import HTTP, Relay, Traffic
 
 
@@ -17,16 +17,21 @@ def traffic(rig: Rig, takeover_seconds: int = 0) -> None:
     relay = Relay(roads.url)
     backup = rig.folder / "roads.backup"
 
-    def reader(*flags: str) -> Process:
+    def reader(*flags: str, **environment: str) -> Process:
         url = f"http://127.0.0.1:{relay.server_port}"
         command = [roads.meridian, "traffic", "--url", url, *rig.kafka, "--topic", "rows"]
-        return rig.spawn("mishap-traffic", *command, *flags)
+        return rig.spawn("mishap-traffic", *command, *flags, **environment)
 
     def await_weights(weights: dict[int, int]) -> None:
         until(f"the edges weigh {weights}", lambda: roads.observe() or roads.seen == weights)
 
     rig.admin("create", "rows", 1)
     rig.blackboard("backup", backup, "--space", "meridian")
+
+    say("traffic: a reader's clock is hours ahead")
+    follower = reader(**shifted_clock("+8h"))
+    until("it names the clock", lambda: follower.require_alive() or follower.said("ahead of"))
+    follower.stop()
 
     say("traffic: a reader dies before it hears that its row is saved, and another writer follows")
     follower = reader()
@@ -38,7 +43,8 @@ def traffic(rig: Rig, takeover_seconds: int = 0) -> None:
     await_weights({1: 7})
     time.sleep(takeover_seconds)
     rig.produce("rows", ["2\t2,3,6"])
-    follower = reader()
+    # Like a delay, another flag leaves the successor no idempotency key to go by.
+    follower = reader() if takeover_seconds else reader("--add")
     await_weights({1: 7, 2: 6})
 
     say("traffic: the group's offsets expire")

@@ -165,25 +165,6 @@ def grid(name, side, seed=1, drop=0):
     return edges
 
 
-def osm(name, nodes, ways, more=""):
-    """Writes a map of {id: (longitude, latitude)} and {id: (nodes, tags)}."""
-    with open(name, "w") as f:
-        f.write('<osm version="0.6">\n')
-        f.writelines(
-            f'<node id="{i}" lon="{x}" lat="{y}"/>\n' for i, (x, y) in sorted(nodes.items())
-        )
-        for i, (along, tags) in sorted(ways.items()):
-            f.write(
-                f'<way id="{i}">'
-                + "".join(f'<nd ref="{n}"/>' for n in along)
-                + "".join(
-                    f'<tag k="{k}" v="{v}"/>' for k, v in {"highway": "residential", **tags}.items()
-                )
-                + "</way>\n"
-            )
-        f.write(more + "</osm>\n")
-
-
 def at_node(path, body=None, i=0):
     return ok(2 * i - 39, "/v1/spaces/meridian" + path, body and json.dumps(body))
 

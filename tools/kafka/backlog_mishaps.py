@@ -1,0 +1,25 @@
+"""Backlogs that, once unpacked, are several times the heap of the `kafka in` that reads them."""
+
+import json
+import signal
+
+from orders import Orders
+from rig import Rig, until
+
+
+def read_backlog(orders: Orders, count: int, text_bytes: int) -> None:
+    text = "x" * text_bytes
+    lines = (f"{it}\t{json.dumps({'key': it, 'text': text})}" for it in range(count))
+    orders.rig.produce(orders.name, lines, "compress")
+    reader = orders.connector("in", "Paper", BLACKBOARD_JAVA_OPTS="-Xmx128m")
+    watcher = orders.rig.spawn(orders.name, *orders.rig.topics("watch-group", orders.name, count))
+    until("all is read", lambda: reader.require_alive() or watcher.child.poll() == 0, 600)
+    reader.stop(signal.SIGTERM)
+
+
+def large_records(rig: Rig) -> None:
+    read_backlog(Orders(rig, "documents", 48), 4000, 100_000)
+
+
+def many_partitions(rig: Rig) -> None:
+    read_backlog(Orders(rig, "wide", 100), 600_000, 200)
