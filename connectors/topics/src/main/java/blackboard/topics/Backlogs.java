@@ -68,6 +68,10 @@ final class Backlogs {
     return !backlog.isWhole && backlog.entries.size() < mostEntriesEach;
   }
 
+  private boolean isAnyUnread() {
+    return IntStream.range(0, all.size()).anyMatch(this::wantsMore);
+  }
+
   /** How many of a partition's next records overtake no older one of their key. */
   int mayGo(List<Entry> next) {
     // The group may not have heard yet that these are done, and they would feign a circle.
@@ -109,7 +113,7 @@ final class Backlogs {
         boolean isOlder = rival.timestamp < it.timestamp;
         if (rival.timestamp == it.timestamp) {
           if (following == null) following = firstAfter(oldestElsewhere);
-          isOlder = winsTie(rival, it, following.getOrDefault(it.key, never));
+          isOlder = isAnyUnread() || winsTie(rival, it, following.getOrDefault(it.key, never));
         }
         if (isOlder && !isScattered(rival)) break;
       }
@@ -138,7 +142,7 @@ final class Backlogs {
     if (following.partition == other.partition) return true;
     int count = lastCountThatPlaces(one);
     int otherCount = lastCountThatPlaces(other);
-    return count > 0 && otherCount > 0 ? count < otherCount : BY_AGE.compare(one, other) < 0;
+    return (count > 0 && otherCount > 0) ? count < otherCount : BY_AGE.compare(one, other) < 0;
   }
 
   private int lastCountThatPlaces(Entry entry) {
@@ -163,7 +167,7 @@ final class Backlogs {
 
   /** Timestamps that contradict the logs' order can make all wait. The oldest then goes. */
   private boolean mustBreakCircle(Entry head) {
-    if (IntStream.range(0, all.size()).anyMatch(this::wantsMore)) return false;
+    if (isAnyUnread()) return false;
     List<Entry> others =
         all.stream()
             .flatMap(it -> Stream.ofNullable(it.entries.peek()))
