@@ -37,8 +37,9 @@ enum Access {
   static Optional<String> decidingKey(Map<String, String> tags, String direction) {
     for (String mode : KEYS) {
       String directed = mode + ":" + direction;
-      if (tags.containsKey(directed) || tags.containsKey(mode)) {
-        return Optional.of(tags.containsKey(directed) ? directed : mode);
+      String key = tags.containsKey(directed) ? directed : mode;
+      if (tags.containsKey(key) && !("no".equals(tags.get(key)) && Conditions.areTimed(tags))) {
+        return Optional.of(key);
       }
       Optional<String> lanes = lanesKey(tags, mode, direction);
       if (lanes.isPresent() && decides(tags.getOrDefault(lanes.get(), ""))) {

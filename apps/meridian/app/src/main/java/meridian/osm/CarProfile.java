@@ -155,10 +155,12 @@ record CarProfile(Direction forward, Direction backward, boolean ferry, long cro
 
   /** Closed if every lane is. An empty entry leaves its lane as the whole way is. */
   private static Verdict lanes(Map<String, String> tags, String direction) {
-    for (String mode : List.of("hov", "hov:lanes", "hov:lanes:" + direction)) {
-      if (lanesOf(tags, mode).stream().allMatch("designated"::equals)) {
-        return Verdict.closed("that are only for full cars", tags, mode);
-      }
+    Optional<String> byLane = Access.lanesKey(tags, "hov", direction);
+    boolean namesCars = Access.decidingKey(tags, direction).orElse("").startsWith("motor");
+    String hov = byLane.orElse("hov");
+    if ((byLane.isPresent() || !namesCars)
+        && lanesOf(tags, hov).stream().allMatch("designated"::equals)) {
+      return Verdict.closed("that are only for full cars", tags, hov);
     }
     for (String mode : Access.KEYS) {
       Optional<String> key = Access.lanesKey(tags, mode, direction);

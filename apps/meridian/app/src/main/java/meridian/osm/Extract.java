@@ -1,10 +1,13 @@
 package meridian.osm;
 
+import com.carrotsearch.hppc.LongHashSet;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import meridian.graph.BadInputException;
 import meridian.graph.Column;
@@ -29,6 +32,7 @@ final class Extract {
 
   private final Path file;
   private final Report report;
+  private final LongHashSet absentTargets = new LongHashSet();
   private long nodesNamed;
 
   Extract(Path file, Consumer<Elements> scan, Columns columns, Report report, Pace pace) {
@@ -39,6 +43,9 @@ final class Extract {
     first.judgeWaiting();
     roads = first.allRoads.sort();
     restrictions = first.allRestrictions.sort();
+    restrictions.forEach((rule, _) -> {
+      if (rule.isOnly()) absentTargets.addAll(rule.to());
+    });
     pace.mention("sorting the roads' nodes");
     Column named = columns.empty();
     roads.forEach((road, _) -> {
@@ -56,11 +63,21 @@ final class Extract {
             .formatted(file.getFileName(), kind, id));
   }
 
-  private void noteConditions(String kind, Elements.Head head) {
-    for (String name : head.tags().keySet()) {
-      if (name.endsWith(":conditional")
-          && name.matches("(access|motorcar|motor_v|vehicle|oneway|max|restr).*")) {
-        report.leftOut("conditional tags", "%s %d (%s)".formatted(kind, head.id(), name));
+  /** Whether the file has a way that an {@code only_*} restriction leads to. */
+  boolean hasTarget(long way) {
+    return !absentTargets.contains(way);
+  }
+
+  private void noteIgnoredTags(String kind, Elements.Head head) {
+    note("conditional tags", kind, head, (key, _) -> Conditions.concernCars(key));
+    note("limits that cannot be read", kind, head, SizeLimits::isUnreadable);
+  }
+
+  private void note(
+      String what, String kind, Elements.Head head, BiPredicate<String, String> test) {
+    for (Map.Entry<String, String> tag : head.tags().entrySet()) {
+      if (test.test(tag.getKey(), tag.getValue())) {
+        report.leftOut(what, "%s %d (%s)".formatted(kind, head.id(), tag.getKey()));
         return;
       }
     }
@@ -134,7 +151,7 @@ final class Extract {
         report.leftOut("ways " + verdict.why(), "way " + head.id() + " (" + verdict.tag() + ")");
       } else {
         allRoads.add(head, Arrays.hashCode(road.nodes()), road);
-        noteConditions("way", head);
+        noteIgnoredTags("way", head);
       }
     }
 
@@ -143,7 +160,7 @@ final class Extract {
       if (!head.deleted() && head.tags().getOrDefault("type", "").startsWith("restriction")) {
         Restriction.of(head, members, report)
             .ifPresent(rule -> allRestrictions.add(head, members.hashCode(), rule));
-        noteConditions("relation", head);
+        noteIgnoredTags("relation", head);
       }
     }
   }
@@ -170,7 +187,7 @@ final class Extract {
       if (!nodes.accept(place, head, longitude, latitude)) {
         throw ambiguous("node", head.id());
       }
-      noteConditions("node", head);
+      noteIgnoredTags("node", head);
       if (++nodeCount % ELEMENTS_PER_REPORT == 0) {
         pace.mention("read %,d of the roads' %,d nodes".formatted(nodeCount, nodes.ids.count()));
       }
@@ -185,6 +202,7 @@ final class Extract {
 
     @Override
     public void way(Head head, long[] nodes) {
+      absentTargets.remove(head.id());
       if (!roads.reconcile(head, Arrays.hashCode(nodes))) {
         throw ambiguous("way", head.id());
       }

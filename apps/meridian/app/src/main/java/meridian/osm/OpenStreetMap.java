@@ -54,7 +54,7 @@ public final class OpenStreetMap {
     var report = new Report();
     var pace = new Pace(progress, "", 0);
     Consumer<Elements> scan =
-        isPbf(file) ? out -> PbfFile.scan(file, out) : out -> XmlFile.scan(file, out);
+        isPbf(file) ? out -> PbfFile.scan(file, out, report) : out -> XmlFile.scan(file, out);
     var extract = new Extract(file, scan, columns, report, pace);
     pace.mention("ordering the nodes by position");
     var roads = new NumberedRoads(extract, blockSize, columns, report);
@@ -63,7 +63,11 @@ public final class OpenStreetMap {
     SpatialGraph graph = network.graph;
     pace.mention("working out turns");
     Runs bans =
-        Bans.of(PlacedRestriction.byDistrict(extract, roads, columns), network, columns, report);
+        Bans.of(
+            PlacedRestriction.byDistrict(extract, roads, columns, report),
+            network,
+            columns,
+            report);
     roads.discard();
     report.lines().forEach(notes);
     if (graph.edgeCount() == 0) {

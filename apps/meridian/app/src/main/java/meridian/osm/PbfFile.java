@@ -28,13 +28,20 @@ final class PbfFile {
     this.out = out;
   }
 
-  static void scan(Path file, Elements out) {
-    new PbfFile(file, out).scan();
+  static void scan(Path file, Elements out, Report report) {
+    new PbfFile(file, out).scan(report);
   }
 
-  private void scan() {
+  private void scan(Report report) {
     try {
-      PbfBlocks.forEach(file, new Pass()::accept);
+      var pass = new Pass();
+      PbfBlocks.forEach(file, pass::accept);
+      pass.ending
+          .signOfACut()
+          .ifPresent(sign ->
+              report.warn(
+                  "%s %s. If it was cut short, it lacks roads or turn restrictions; compare its checksum with its source's"
+                      .formatted(file.getFileName(), sign)));
     } catch (IOException e) {
       throw InputFiles.unreadable(file, e);
     } catch (BadInputException e) {
@@ -45,11 +52,15 @@ final class PbfFile {
   }
 
   private final class Pass extends BinaryParser {
+    final PbfEnding ending = new PbfEnding();
+
     void accept(MessageLite block) {
       if (block instanceof Osmformat.HeaderBlock header) {
         parse(header);
       } else {
-        parse((Osmformat.PrimitiveBlock) block);
+        var data = (Osmformat.PrimitiveBlock) block;
+        ending.count(data);
+        parse(data);
       }
     }
 

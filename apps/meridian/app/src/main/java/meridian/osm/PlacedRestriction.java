@@ -20,7 +20,7 @@ record PlacedRestriction(
 
   /** Uses up an extract's restrictions. Nodes and ways get a pass each, to need fewer pages. */
   static RecordList<PlacedRestriction> byDistrict(
-      Extract extract, NumberedRoads roads, Columns columns) {
+      Extract extract, NumberedRoads roads, Columns columns, Report report) {
     var withNodes = new RecordList<>(PlacedRestriction.class, columns);
     extract.restrictions.forEach((rule, id) -> {
       List<Integer> via = Arrays.stream(rule.viaNodes()).mapToObj(roads::vertexOf).toList();
@@ -29,7 +29,13 @@ record PlacedRestriction(
     extract.restrictions.discard();
     var placed = new RecordList<>(PlacedRestriction.class, columns);
     for (int index = 0; index < withNodes.size(); index++) {
-      placed.add(withNodes.get(index).withLines(roads));
+      PlacedRestriction next = withNodes.get(index).withLines(roads);
+      if (next.leadsOnlyToClosedWays(extract)) {
+        report.leftOut(
+            "turn restrictions that lead only to ways closed to cars", "relation " + next.id);
+      } else {
+        placed.add(next);
+      }
     }
     withNodes.discard();
     return roads.byDistrict(placed, PlacedRestriction::someVertex, columns);
@@ -41,6 +47,15 @@ record PlacedRestriction(
         .flatMapToLong(Arrays::stream)
         .forEach(way -> found.put(way, roads.vertices(way)));
     return new PlacedRestriction(id, rule, via, found);
+  }
+
+  /** Such a rule is for others, or is older than the roadworks. No car could obey it. */
+  private boolean leadsOnlyToClosedWays(Extract extract) {
+    return rule.isOnly()
+        && rule.to().length > 0
+        && Arrays.stream(rule.to())
+            .allMatch(
+                way -> extract.hasTarget(way) && lines.getOrDefault(way, List.of()).isEmpty());
   }
 
   private int someVertex() {

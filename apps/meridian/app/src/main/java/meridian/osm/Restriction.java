@@ -30,6 +30,7 @@ record Restriction(String kind, long[] from, long[] viaNodes, long[] viaWays, lo
         Arrays.stream(tags.getOrDefault("except", "").split("[;,]", -1))
             .anyMatch(mode -> CARS.contains(mode.strip()));
     if (exempt
+        || Conditions.areTimed(tags)
         || !KEYS.contains(tags.getOrDefault("type", ""))
         || kind.equals("none")
         || kind.endsWith("_on_red")) {

@@ -30,11 +30,11 @@ final class SpeedLimits {
 
   private static final Pattern NUMBER =
       Pattern.compile("(\\d+(?:[.,]\\d+)?) ?(mph|knots|km/h|kmh|kph|kmph)?");
-  private static final Pattern IN_COUNTRY = Pattern.compile("([a-z]{2})(?:-[a-z]+)?:(.+)");
+  private static final Pattern IN_COUNTRY = Pattern.compile("([a-z]{2})(?:-[a-z0-9]+)?:(.+)");
   private static final Pattern ZONE = Pattern.compile("(?:zone:?)?(\\d+)");
   private static final Set<String> COUNTING_MILES = Set.of("gb", "uk", "us");
 
-  /** Limits by kind of road, and the countries that differ by enough to matter. */
+  /** Limits by kind of road, and the countries and regions that differ by enough to matter. */
   private static final Map<String, Double> IMPLIED =
       Map.ofEntries(
           entry("walk", WALK),
@@ -44,13 +44,22 @@ final class SpeedLimits {
           entry("bicycle_road", 30.0),
           entry("cyclestreet", 30.0),
           entry("urban", 50.0),
+          entry("be-bru:urban", 30.0),
+          entry("ar:urban", 40.0),
+          entry("ph:urban", 40.0),
+          entry("za:urban", 60.0),
           entry("by:urban", 60.0),
           entry("ru:urban", 60.0),
           entry("rural", 90.0),
           entry("at:rural", 100.0),
           entry("de:rural", 100.0),
+          entry("za:rural", 100.0),
+          entry("ar:rural", 110.0),
+          entry("be-wal:rural", 90.0),
           entry("be:rural", 70.0),
           entry("se:rural", 70.0),
+          entry("ca-on:rural", 80.0),
+          entry("ph:rural", 80.0),
           entry("ch:rural", 80.0),
           entry("dk:rural", 80.0),
           entry("fi:rural", 80.0),
@@ -58,8 +67,16 @@ final class SpeedLimits {
           entry("nl:rural", 80.0),
           entry("no:rural", 80.0),
           entry("trunk", 100.0),
+          entry("es:trunk", 90.0),
           entry("motorroad", 100.0),
+          entry("expressway", 120.0),
           entry("motorway", 120.0),
+          entry("ph:motorway", 100.0),
+          entry("by:motorway", 110.0),
+          entry("no:motorway", 110.0),
+          entry("ru:motorway", 110.0),
+          entry("gb:motorway", 70 * MILE),
+          entry("uk:motorway", 70 * MILE),
           entry("nsl_restricted", 30 * MILE),
           entry("nsl_single", 60 * MILE),
           entry("nsl_dual", 70 * MILE),
@@ -101,6 +118,8 @@ final class SpeedLimits {
       boolean miles = national.matches() && COUNTING_MILES.contains(national.group(1));
       return Double.parseDouble(zone.group(1)) * (miles ? MILE : 1);
     }
-    return IMPLIED.getOrDefault(text, IMPLIED.getOrDefault(kind, 0.0));
+    String inCountry = national.matches() ? national.group(1) + ":" + kind : kind;
+    return IMPLIED.getOrDefault(
+        text, IMPLIED.getOrDefault(inCountry, IMPLIED.getOrDefault(kind, 0.0)));
   }
 }

@@ -3,14 +3,24 @@ package meridian.osm;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
+import crosby.binary.Osmformat;
+import crosby.binary.file.CompressFlags;
+import crosby.binary.file.FileBlock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import meridian.graph.Graph;
 import meridian.graph.StreetMap;
+import meridian.index.Interpreter;
+import meridian.index.RoadIndex;
+import meridian.index.build.CellTree;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MapFilesTest {
   private static final String ROAD = "<tag k='highway' v='primary'/>";
@@ -83,6 +93,51 @@ class MapFilesTest {
     assertThat(streets.ways().get(streets.owners()[graph.edge(0, 1)]).street().way()).isEqualTo(5);
     assertThat(streets.ways().get(~streets.owners()[graph.edge(2, 1)]).street().way()).isEqualTo(4);
     assertThat(graph.split().hasZones()).isFalse();
+  }
+
+  @Test
+  void whatCannotBeObeyedOrReadBansNothingAndIsCounted() {
+    map.node(4, 1, 1, "")
+        .way(2, "highway=primary,maxheight=3 cubits", 2, 3)
+        .way(3, "highway=construction", 2, 4)
+        .restriction("restriction=only_left_turn", "from:w1 via:n2 to:w3")
+        .restriction("restriction=no_straight_on,hour_on=07:00", "from:w1 via:n2 to:w2");
+    var space = new Interpreter();
+    space.load(map.read(folder), List.of(), CellTree.Sizes.USUAL);
+
+    assertThat(new RoadIndex(space).route(1, 3, true).path()).containsExactly(1, 2, 3);
+    assertThat(map.notes)
+        .contains(
+            "Left out conditional tags: 1, such as relation 2 (hour_on)",
+            "Left out limits that cannot be read: 1, such as way 2 (maxheight)",
+            "Left out turn restrictions that lead only to ways closed to cars: 1, such as relation 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "3, true", "0, true"})
+  void aPbfFileThatSeemsCutBetweenBlocksGetsAWarning(int relations, boolean warns)
+      throws IOException {
+    var nodes = Osmformat.PrimitiveGroup.newBuilder();
+    var last = Osmformat.PrimitiveGroup.newBuilder();
+    for (int id = 1; id <= 3; id++) {
+      nodes.addNodes(Osmformat.Node.newBuilder().setId(id).setLat(0).setLon(id * 10_000L));
+      if (id <= relations) last.addRelations(Osmformat.Relation.newBuilder().setId(id));
+    }
+    var way = Osmformat.Way.newBuilder().setId(1).addKeys(1).addVals(2).addRefs(1).addRefs(1);
+    var words = Osmformat.StringTable.newBuilder();
+    List.of("", "highway", "primary").forEach(it -> words.addS(ByteString.copyFromUtf8(it)));
+    Path file = folder.resolve("map.pbf");
+    try (var out = Files.newOutputStream(file)) {
+      for (var group : List.of(nodes, Osmformat.PrimitiveGroup.newBuilder().addWays(way), last)) {
+        var block =
+            Osmformat.PrimitiveBlock.newBuilder().setStringtable(words).addPrimitivegroup(group);
+        FileBlock.newInstance("OSMData", block.build().toByteString(), null)
+            .writeTo(out, CompressFlags.NONE);
+      }
+    }
+
+    assertThat(OpenStreetMap.read(file, map.notes::add).edgeCount()).isEqualTo(2);
+    assertThat(map.notes).filteredOn(it -> it.contains("cut short")).hasSize(warns ? 1 : 0);
   }
 
   @Test

@@ -42,6 +42,23 @@ class TagsTest {
           access:lanes=no| > OPEN > OPEN
           hov=designated > CLOSED > CLOSED
           hov:lanes=designated|yes > OPEN > OPEN
+          hov=designated,hov:lanes=designated|yes > OPEN > OPEN
+          hov=designated,hov:lanes:forward=designated| > OPEN > CLOSED
+          hov=designated,motor_vehicle=yes > OPEN > OPEN
+          hov=designated,access=yes > CLOSED > CLOSED
+          hov:lanes=designated|designated,motor_vehicle=yes > CLOSED > CLOSED
+          access=no,hour_on=07:00,hour_off=09:00 > OPEN > OPEN
+          access=private,hour_on=07:00 > CLOSED > CLOSED
+          access=private,motorcar=no,hour_on=07:00 > CLOSED > CLOSED
+          maxheight=6'0'' > CLOSED > CLOSED
+          maxheight=6 ft 6 in > CLOSED > CLOSED
+          maxheight=6 ft 7 in > OPEN > OPEN
+          maxheight=6′-2″ > CLOSED > CLOSED
+          maxheight=6.5 feet > CLOSED > CLOSED
+          maxheight=1.8 meters > CLOSED > CLOSED
+          maxweight=3000 lb > CLOSED > CLOSED
+          maxweight=1.5 tons > CLOSED > CLOSED
+          maxweight=1.5T > CLOSED > CLOSED
           hgv=no,motorcycle=no > OPEN > OPEN
           access:conditional=no @ (22:00-06:00) > OPEN > OPEN
           oneway=yes,oneway:motor_vehicle=no > OPEN > OPEN
@@ -95,6 +112,12 @@ class TagsTest {
           maxspeed=DE:zone30 > 30
           maxspeed=DE:zone:20 > 20
           maxspeed=RU:urban > 60
+          maxspeed=BE-BRU:urban > 30
+          zone:traffic=BE-VLG:rural > 70
+          maxspeed=CA-ON:rural > 80
+          maxspeed=FR-75:rural > 80
+          maxspeed=AR:urban > 40
+          maxspeed=ZA:urban > 60
           maxspeed=RO:urban > 50
           maxspeed=DE:living_street > 6
           maxspeed:type=GB:zone20 > 32.2
