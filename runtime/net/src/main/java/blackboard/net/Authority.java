@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Makes a cluster's {@link Credentials}, with the JDK's keytool. */
@@ -31,7 +32,10 @@ public final class Authority {
   public static final String KEY_FILE = "authority.p12";
 
   /** How the name in each of its certificates begins, its own included. */
-  static final String NAME_PREFIX = "CN=Blackboard ";
+  private static final String NAME_PREFIX = "CN=Blackboard ";
+
+  /** The whole name of every authority that it makes. Early releases added no UUID. */
+  static final Pattern OWN_NAME = Pattern.compile(NAME_PREFIX + "ca( [-0-9a-f]{36})?");
 
   private static final int VALID_DAYS = 3650;
 
@@ -93,7 +97,8 @@ public final class Authority {
   private static void requireTrusted(Path key, Path authorities) throws IOException {
     var trusted = new KeyFiles(read(authorities), Optional.empty(), Optional.empty());
     try {
-      var own = KeyFiles.open(Optional.of(read(key))).orElseThrow().chain().getFirst();
+      var own =
+          KeyFiles.open(key.toString(), Optional.of(read(key))).orElseThrow().chain().getFirst();
       if (!trusted.certificates().contains(own)) {
         throw new IOException(
             "%s is the key of an authority that %s does not name; put the current authority's key in its place"

@@ -53,22 +53,33 @@ record KeyFiles(ByteBuffer authorities, Optional<ByteBuffer> member, Optional<By
     return all.stream().map(X509Certificate.class::cast).toList();
   }
 
-  static Optional<CertifiedKey> open(Optional<ByteBuffer> file)
-      throws IOException, GeneralSecurityException {
-    if (file.isEmpty()) return Optional.empty();
+  KeyFiles withHttpsOf(KeyFiles other) {
+    return new KeyFiles(authorities, member, other.https);
+  }
+
+  static Optional<CertifiedKey> open(String name, Optional<ByteBuffer> file)
+      throws KeyStoreException {
+    try {
+      return file.isEmpty() ? Optional.empty() : Optional.of(open(file.get()));
+    } catch (IOException | GeneralSecurityException e) {
+      throw new KeyStoreException(name + " cannot be opened: " + KeyFolder.describe(e), e);
+    }
+  }
+
+  private static CertifiedKey open(ByteBuffer file) throws IOException, GeneralSecurityException {
     char[] password = Credentials.STORE_PASSWORD.toCharArray();
     KeyStore store = KeyStore.getInstance("PKCS12");
-    store.load(in(file.get()), password);
+    store.load(in(file), password);
     // The PKIX manager would derive the store's key from its password again for every handshake.
     KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
     keys.init(store, password);
     for (String alias : Collections.list(store.aliases())) {
       if (store.entryInstanceOf(alias, KeyStore.PrivateKeyEntry.class)) {
         var chain = Stream.of(store.getCertificateChain(alias)).map(X509Certificate.class::cast);
-        return Optional.of(new CertifiedKey(List.of(keys.getKeyManagers()), chain.toList()));
+        return new CertifiedKey(List.of(keys.getKeyManagers()), chain.toList());
       }
     }
-    throw new KeyStoreException("a key store holds no key");
+    throw new KeyStoreException("it holds no key");
   }
 
   static ByteArrayInputStream in(ByteBuffer file) {

@@ -5,6 +5,7 @@ import java.lang.ref.WeakReference;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -23,12 +24,16 @@ final class KeyFolder {
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
   private static final Duration NOTICE = Duration.ofDays(30);
 
+  /** Files that were refused are tried again, since a certificate may have become valid. */
+  private static final int LOOKS_PER_RETRY = 60;
+
   final Path folder;
   private volatile TlsKeys keys;
   private volatile Optional<String> trouble = Optional.empty();
 
   // This object's lock guards the rest.
   private @Nullable KeyFiles lastTried;
+  private int looks;
   private boolean servesHttps;
   private Consumer<String> log = _ -> {};
   private List<String> logged = List.of();
@@ -76,14 +81,14 @@ final class KeyFolder {
     try {
       KeyFiles files = KeyFiles.read(folder);
       lastTried = files;
-      if (!files.equals(tried)) {
-        if (!files.equals(keys.files)) adopt(files);
+      if (!files.equals(tried) || ++looks % LOOKS_PER_RETRY == 0) {
+        adoptEachPart(files);
         trouble = Optional.empty();
       }
     } catch (IOException | GeneralSecurityException | RuntimeException e) {
       trouble =
           Optional.of(
-              "the files in %s cannot be used, so the earlier certificates stay: %s"
+              "a file in %s cannot be used, so the earlier certificates stay: %s"
                   .formatted(folder, describe(e)));
     }
     List<String> warnings = warnings(Instant.now());
@@ -91,15 +96,35 @@ final class KeyFolder {
     logged = warnings;
   }
 
+  /**
+   * The authorities and the member's key must fit each other, and the key for HTTPS stands alone.
+   */
+  private void adoptEachPart(KeyFiles files) throws IOException, GeneralSecurityException {
+    TlsKeys before = keys;
+    try {
+      try {
+        adopt(files.withHttpsOf(keys.files));
+      } finally {
+        adopt(keys.files.withHttpsOf(files));
+      }
+    } finally {
+      if (!keys.equals(before)) log.accept("new connections use the new certificates in " + folder);
+    }
+  }
+
   private void adopt(KeyFiles files) throws IOException, GeneralSecurityException {
+    if (files.equals(keys.files)) return;
     var next = new TlsKeys(files, servesHttps);
+    Instant now = Instant.now();
+    if (next.isHttpsKeyOutOfDate(now) && !keys.isHttpsKeyOutOfDate(now)) {
+      throw new CertificateException(Credentials.HTTPS_FILE + " has expired, or is not yet valid");
+    }
     if (keys.files.member().isPresent()) {
       next.checkMember();
     } else if (servesHttps && files.https().isEmpty()) {
       throw new NoSuchFileException(Credentials.HTTPS_FILE);
     }
     keys = next;
-    log.accept("new connections use the new certificates in " + folder);
   }
 
   List<String> warnings(Instant now) {

@@ -39,10 +39,10 @@ final class TlsKeys {
    */
   TlsKeys(KeyFiles files, boolean servesHttps) throws IOException, GeneralSecurityException {
     this.files = files;
-    member = KeyFiles.open(files.member());
+    member = KeyFiles.open(Credentials.MEMBER_FILE, files.member());
     trust =
         Trust.ofMembers(files.certificates(), member.map(CertifiedKey::chain).orElse(List.of()));
-    web = KeyFiles.open(files.https().filter(_ -> servesHttps));
+    web = KeyFiles.open(Credentials.HTTPS_FILE, files.https().filter(_ -> servesHttps));
     members = context(member, new OnlyMembers(trust));
     if (servesHttps) https = httpsContext();
     member.ifPresent(key -> expiries.put(Credentials.MEMBER_FILE, end(key)));
@@ -75,6 +75,15 @@ final class TlsKeys {
               .formatted(Credentials.MEMBER_FILE, Credentials.AUTHORITY_FILE),
           e);
     }
+  }
+
+  /** Whether the key for HTTPS has expired or is not yet valid, so that clients would refuse it. */
+  boolean isHttpsKeyOutOfDate(Instant now) {
+    return web.map(key -> key.chain().getFirst())
+        .filter(it ->
+            now.isBefore(it.getNotBefore().toInstant())
+                || now.isAfter(it.getNotAfter().toInstant()))
+        .isPresent();
   }
 
   private static Instant end(CertifiedKey key) {

@@ -30,7 +30,7 @@ final class Trust {
 
   private static boolean isOwn(X509Certificate authority, List<X509Certificate> ownChain) {
     var name = authority.getSubjectX500Principal();
-    return name.getName().startsWith(Authority.NAME_PREFIX)
+    return Authority.OWN_NAME.matcher(name.getName()).matches()
         || ownChain.stream().anyMatch(it -> it.getIssuerX500Principal().equals(name));
   }
 

@@ -32,9 +32,10 @@ class TrustTest {
     Authority.issue(ours, List.of());
     ownAuthority = Files.readString(ours.resolve("ca.pem"));
     keytool(
-        "-genkeypair -keystore member.p12 -dname CN=Outside -keyalg EC -ext bc:c -startdate -1d");
-    keytool("-exportcert -keystore member.p12 -rfc -file ca.pem");
-    keytool("-importcert -keystore cacerts -noprompt -file ca.pem");
+        outside,
+        "-genkeypair -keystore member.p12 -dname CN=Blackboard\\20HTTPS,O=Outside -keyalg EC -ext bc:c -startdate -1d");
+    keytool(outside, "-exportcert -keystore member.p12 -rfc -file ca.pem");
+    keytool(outside, "-importcert -keystore cacerts -noprompt -file ca.pem");
     Files.write(ours.resolve("ca.pem"), Files.readAllBytes(outside.resolve("ca.pem")), APPEND);
     Files.writeString(outside.resolve("ca.pem"), ownAuthority, APPEND);
     Authority.writeToken(outside, "no token of this cluster");
@@ -89,12 +90,12 @@ class TrustTest {
     }
   }
 
-  private static void keytool(String arguments) throws IOException {
+  static void keytool(Path folder, String arguments) throws IOException {
     String tool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
     String all = arguments + " -storepass " + Credentials.STORE_PASSWORD;
     Process process =
         new ProcessBuilder(Stream.concat(Stream.of(tool), Stream.of(all.split(" "))).toList())
-            .directory(outside.toFile())
+            .directory(folder.toFile())
             .redirectErrorStream(true)
             .start();
     String said = process.inputReader().readAllAsString();
