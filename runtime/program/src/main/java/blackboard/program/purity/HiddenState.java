@@ -6,22 +6,28 @@ import blackboard.program.bytecode.ValueFlow;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
+import java.lang.classfile.Label;
 import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ArrayStoreInstruction;
+import java.lang.classfile.instruction.BranchInstruction;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LabelTarget;
 import java.lang.classfile.instruction.LineNumber;
 import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.reflect.AccessFlag;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -29,8 +35,8 @@ import java.util.regex.Pattern;
  * Finds tasks that change something which outlives them. <em>Setup</em> code (initializers, {@code
  * define} and what they call) makes the <em>shared</em> objects: static fields, what its lambdas
  * capture, and instances of classes that only it creates. Task code may read those, and may change
- * only what it made itself. A value counts as shared only where that is certain, so some state
- * escapes notice but honest code is not refused.
+ * only what it made itself. A value counts as shared only where that is certain, or where a shared
+ * object is its default, so some state escapes notice but honest code is not refused.
  */
 final class HiddenState {
   static final String ADVICE =
@@ -43,6 +49,12 @@ final class HiddenState {
   private static final Pattern VIEWS =
       Pattern.compile("values|keySet|entrySet|subList|reversed|(sub|head|tail)(Map|Set)");
 
+  /** Methods that give their last argument, or its result, if they have nothing else to give. */
+  private static final Pattern WITH_DEFAULT =
+      Pattern.compile(
+          "java/util/.*\\.(orElse(Get)?|getOrDefault|computeIfAbsent|requireNonNullElse(Get)?)\\(.*"
+              + "|blackboard/api/.*\\.(orElse\\(|get\\(JL).*");
+
   private static final Pattern RUNS_LAMBDAS =
       Pattern.compile(
           "java/lang/Iterable|java/util/(stream/)?\\w*(Stream|Map|List|Set|Collection|Arrays|Optional)");
@@ -51,15 +63,19 @@ final class HiddenState {
       Pattern.compile(
           "accept|apply\\w*|test|run|get|getAs\\w+|compare(To)?|iterator|next|hasNext|equals|hashCode|toString");
 
+  private static final int MOST_DEPTH = 32;
+
   /** A method entered with these argument slots shared. */
   private record Entry(MethodModel method, BitSet shared) {}
 
   private final ProgramCode code;
+  private final Map<Entry, Boolean> returnsShared = new HashMap<>();
   private final Set<MethodModel> setup = new LinkedHashSet<>();
   private final Set<String> setupOnlyClasses = new HashSet<>();
   private final Set<Entry> entered = new HashSet<>();
   private final ArrayDeque<Entry> unread = new ArrayDeque<>();
   private final Set<String> problems = new LinkedHashSet<>();
+  private int depth;
 
   private HiddenState(ProgramCode code) {
     this.code = code;
@@ -144,6 +160,7 @@ final class HiddenState {
 
   private void followTasks() {
     entered.clear();
+    returnsShared.clear();
     for (MethodModel method : setup) {
       List<Instruction> body = ProgramCode.instructions(method);
       for (int i = 0; i < body.size(); i++) {
@@ -160,7 +177,7 @@ final class HiddenState {
       }
     }
     while (!unread.isEmpty()) {
-      read(unread.remove());
+      var _ = readOnce(unread.remove());
     }
   }
 
@@ -182,12 +199,32 @@ final class HiddenState {
     }
   }
 
-  private void read(Entry entry) {
+  /** A call within its own method counts as giving nothing shared, and so does a very deep one. */
+  private boolean readOnce(Entry entry) {
+    if (depth == MOST_DEPTH) return false;
+    if (returnsShared.putIfAbsent(entry, false) == null) {
+      depth++;
+      returnsShared.put(entry, read(entry));
+      depth--;
+    }
+    return returnsShared.getOrDefault(entry, false);
+  }
+
+  /**
+   * Reports what a method changes, and returns whether its result is shared. Where paths join, that
+   * takes a shared value on all of them, or a constant by name on one: code that has a shared
+   * object in a variable may be branching in order to copy it.
+   */
+  private boolean read(Entry entry) {
     ClassModel type = entry.method().parent().orElseThrow();
     var flow = new ValueFlow(entry.shared());
-    // An iterator is the task's own, but what it gives is as shared as its collection.
-    var iterators = new ValueFlow(new BitSet());
+    // An iterator or a lambda is the task's own, but what it gives may be shared.
+    var givers = new ValueFlow(new BitSet());
     int line = 0;
+    boolean isConstant = false;
+    Set<Label> reachedWithConstant = new HashSet<>();
+    Set<Boolean> results = new HashSet<>();
+    boolean returnsConstant = false;
     for (CodeElement element :
         entry.method().code().map(body -> body.elementList()).orElse(List.of())) {
       if (element instanceof LineNumber number) {
@@ -196,14 +233,35 @@ final class HiddenState {
       boolean sharedResult =
           element instanceof Instruction instruction
               && inspect(instruction, flow, ProgramCode.where(type, line));
-      boolean overShared = false;
+      boolean overShared =
+          element instanceof InvokeDynamicInstruction lambda
+              && MemberRef.usedBy(lambda).stream()
+                  .anyMatch(it -> givesShared(it, flow.operands(lambda)));
       if (element instanceof InvokeInstruction call) {
         overShared = call.name().equalsString("iterator") && flow.operands(call).get(0);
-        sharedResult |= call.name().equalsString("next") && iterators.operands(call).get(0);
+        sharedResult |= call.name().equalsString("next") && givers.operands(call).get(0);
+        sharedResult |= hasDefault(MemberRef.of(call.method())) && givers.top().get(0);
+      }
+      if (element instanceof ReturnInstruction) {
+        results.add(flow.top().get(0));
+        returnsConstant |= isConstant;
       }
       flow.step(element, sharedResult);
-      iterators.step(element, overShared);
+      givers.step(element, overShared);
+      switch (element) {
+        case BranchInstruction jump when jump.opcode() == Opcode.GOTO -> {
+          if (isConstant) reachedWithConstant.add(jump.target());
+          isConstant = false;
+        }
+        case Instruction other -> isConstant = sharedResult && other.opcode() == Opcode.GETSTATIC;
+        case LabelTarget target -> {
+          isConstant |= reachedWithConstant.contains(target.label());
+          if (isConstant) flow.markTop(true);
+        }
+        default -> {}
+      }
     }
+    return returnsConstant || results.equals(Set.of(true));
   }
 
   /** Reports what an instruction changes, and returns whether its result is shared. */
@@ -230,18 +288,28 @@ final class HiddenState {
       case InvokeInstruction call -> {
         MemberRef callee = MemberRef.of(call.method());
         follow(callee, call.opcode() == Opcode.INVOKESTATIC, flow.operands(call), where);
-        if (hasBody(callee, Opcode.GETSTATIC, Opcode.ARETURN)) {
-          return true;
-        }
-        boolean getter =
-            inJdk(callee).stream().anyMatch(HiddenState::givesPart)
-                || hasBody(callee, Opcode.ALOAD_0, Opcode.GETFIELD, Opcode.ARETURN);
-        return getter && flow.operands(call).get(0);
+        BitSet shared = flow.operands(call);
+        int last = ValueFlow.argumentSlots(call) - 1;
+        return givesShared(callee, shared)
+            || inJdk(callee).stream()
+                .anyMatch(
+                    it -> (givesPart(it) && shared.get(0)) || (hasDefault(it) && shared.get(last)));
       }
       case InvokeDynamicInstruction lambda -> follow(lambda, flow.operands(lambda), where);
       default -> {}
     }
     return false;
+  }
+
+  private boolean givesShared(MemberRef callee, BitSet shared) {
+    return !callee.descriptor().endsWith(")V")
+        && code.resolve(callee).filter(it -> readOnce(new Entry(it, shared))).isPresent();
+  }
+
+  private static boolean hasDefault(MemberRef method) {
+    return WITH_DEFAULT
+        .matcher(method.owner() + "." + method.name() + method.descriptor())
+        .matches();
   }
 
   private static boolean givesPart(MemberRef method) {
@@ -253,14 +321,6 @@ final class HiddenState {
   /** The method itself if it is not the program's, or else those that it may be inherited as. */
   private List<MemberRef> inJdk(MemberRef method) {
     return code.classes().containsKey(method.owner()) ? code.inherited(method) : List.of(method);
-  }
-
-  private boolean hasBody(MemberRef method, Opcode... opcodes) {
-    List<Opcode> body =
-        code.resolve(method).map(ProgramCode::instructions).orElse(List.of()).stream()
-            .map(Instruction::opcode)
-            .toList();
-    return body.equals(List.of(opcodes));
   }
 
   private void follow(InvokeDynamicInstruction lambda, BitSet captured, String where) {

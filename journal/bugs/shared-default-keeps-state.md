@@ -1,0 +1,15 @@
+# `deploy` accepted a rule that changes a shared default row
+
+**Found by** an outside test of the engine, by a model.
+
+**How it showed.** A rule called `cart.orElse(EMPTY).items().add(item)`. The second user's cart held the first user's tea.
+
+**Cause.** `HiddenState` marked a call's result as shared only if its receiver was.
+
+**Fix.** The mark now passes through the default of `orElse`, `View.get`, `getOrDefault` and their kin, through a lambda that supplies one, through a conditional with a constant in one arm, and through the program's own methods. The last replaces two special cases for getters.
+
+**Cost.** `deploy` refuses a rule that changes such a result only when the row exists, or whose default is an empty array. The rule must copy first. Stored programs are not checked again.
+
+**Test.** `SharedDefaultsTest`. Its 11 forms were all accepted before the fix.
+
+**On the way.** Marking a value that is shared on any one path would refuse `if (c == EMPTY) c = new Cart()`, which is honest. So only a constant that is named in an arm counts. No exact check exists: whether a store ever reaches a shared object is as hard as whether the program halts. A shared list that a task first puts into an object of its own still escapes.

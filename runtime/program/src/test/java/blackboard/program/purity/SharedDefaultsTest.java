@@ -1,0 +1,75 @@
+package blackboard.program.purity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.program.Programs;
+import blackboard.program.Schema;
+import blackboard.program.Sources;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A task may read or copy a constant that stands in for a missing row, but not change it. */
+class SharedDefaultsTest {
+  private static final String MEMBERS =
+      """
+      record Job(long id) {} record Cart(long id, List<Long> items) {}
+      static final Cart EMPTY = new Cart(0, new ArrayList<>());
+      static Cart fresh() { return new Cart(1, new ArrayList<>()); }
+      static Cart same(long wide, Cart c) { return c; }
+      static Cart orEmpty(Slot<Cart> s) { if (s.exists()) return s.get(); return EMPTY; }
+      static Cart own(Cart c) { if (c == EMPTY) return fresh(); return c; }
+      static Cart filled(Cart c) { return c.items().isEmpty() ? fresh() : c; }
+      static Cart deep(int n) { return n == 0 ? fresh() : deep(n - 1); }
+      """;
+
+  @TempDir private Path folder;
+
+  private Schema deploy(String body) {
+    String define =
+        """
+        var ids = p.hashed(Long.class); var carts = p.table(Cart.class, ids, Cart::id);
+        p.rule("r", p.bag(Job.class, ids, Job::id)).with(carts.slot()).fire((j, slot, out) -> {
+          Optional<Cart> maybe = Optional.empty(); View<Cart> view = null; %s });
+        """;
+    return Programs.loadToDeploy(Sources.jar(folder, MEMBERS, define.formatted(body)), null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "slot.orElse(EMPTY)",
+        "view.get(1, EMPTY)",
+        "maybe.orElse(EMPTY)",
+        "maybe.orElseGet(() -> EMPTY)",
+        "new HashMap<Long, Cart>().getOrDefault(1L, EMPTY)",
+        "new HashMap<Long, Cart>().computeIfAbsent(1L, k -> EMPTY)",
+        "Objects.requireNonNullElse(slot.orElse(null), EMPTY)",
+        "slot.exists() ? slot.get() : EMPTY",
+        "!slot.exists() ? EMPTY : slot.get()",
+        "same(1, slot.orElse(EMPTY))",
+        "orEmpty(slot)"
+      })
+  void aChangeIsRefusedAndACopyIsNot(String cart) {
+    assertThatThrownBy(() -> deploy("Cart c = " + cart + "; c.items().add(1L);"))
+        .hasMessageContaining("List.add changes an object from outside the rule");
+    assertThat(deploy("Cart c = " + cart + "; new ArrayList<>(c.items()).add(1L);").rules())
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "if (c == EMPTY) c = fresh();",
+        "c = c == EMPTY ? fresh() : c;",
+        "c = own(c);",
+        "c = filled(c);",
+        "c = deep(3);"
+      })
+  void aDefaultThatIsReplacedFirstIsAccepted(String replace) {
+    assertThat(deploy("Cart c = slot.orElse(EMPTY); " + replace + " c.items().add(1L);").rules())
+        .hasSize(1);
+  }
+}
