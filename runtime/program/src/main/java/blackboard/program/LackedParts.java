@@ -53,6 +53,15 @@ public final class LackedParts {
     return nested.stream().anyMatch(it -> it.field == field && added.hasDataAt(it.place, stored));
   }
 
+  /** The data that {@link #hasDataIn} looks for, or nothing if all of it is defaults. */
+  public List<ByteBuffer> dataIn(int field, byte[] stored) {
+    if (!hasDataIn(field, stored)) return List.of();
+    return nested.stream()
+        .filter(it -> it.field == field)
+        .map(it -> ByteBuffer.wrap(added.field(it.place, stored)))
+        .toList();
+  }
+
   /** The records of a stored tuple that may have data which the program lacks. */
   public Set<String> recordsWithData(byte[] stored) {
     var records = new HashSet<>(nestedRecordsWithData(stored));

@@ -27,6 +27,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Items gain a stamp, and the program is rolled back. No stamp may vanish or change its owner. */
@@ -113,6 +114,31 @@ class RolledBackTasksTest implements Post, Audience {
           items.put(new Shuffling.Item(1, "Dr " + ann.owner(), ann.count() + 1));
         });
     assertThat(outcome.items).containsExactly(ANN, new Item(1, "Dr Ann", 101, BOB.stamp));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 8, true", "7, 0, true", "0, 7, true", "7, 7, false"})
+  void aSwapOfItemsThatLookAlikeIsParkedIfTheirStampsDiffer(long one, long other, boolean parks) {
+    Program program =
+        rules -> {
+          var keys = rules.hashed(Long.class);
+          rules
+              .rule("swap", rules.bag(Shuffling.Box.class, keys, _ -> 0L))
+              .with(rules.table(Shuffling.Shelf.class, keys, _ -> 0L, Shuffling.Shelf::row).rows())
+              .fire((_, shelves, _) -> {
+                var first = shelves.find(0).orElseThrow().item();
+                var second = shelves.find(1).orElseThrow().item();
+                shelves.put(new Shuffling.Shelf(0, 0, second));
+                shelves.put(new Shuffling.Shelf(1, 0, first));
+              });
+        };
+    List<Record> tuples =
+        List.of(
+            new Shelf(0, 0, Optional.of(new Item(0, "Ann", 1, one))),
+            new Shelf(1, 0, Optional.of(new Item(0, "Ann", 1, other))),
+            new Box(0, List.of()));
+
+    assertThat(run(History.of(program, false), tuples).isParked).isEqualTo(parks);
   }
 
   private Outcome change(Consumer<Rows<Shuffling.Item>> body) {

@@ -107,7 +107,9 @@ final class RollbackGuard {
     task.successors.stream()
         .collect(groupingBy(it -> it.type().id()))
         .forEach((_, ofType) -> checkSuccessors(ofType.getFirst().type(), ofType));
-    if (!kept.isEmpty()) checkLookAlikes();
+    if (kept.isEmpty()) return;
+    checkLookAlikes();
+    checkLookAlikesAgree();
   }
 
   private void checkCreated(Created created) {
@@ -203,6 +205,30 @@ final class RollbackGuard {
           for (Record record : tuple.recordsNamed(lacked.recordsWithData(tuple.bytes()))) {
             if (kept.contains(Looks.of(record))) {
               throw passesOn(record.getClass().getSimpleName(), "from", tuple.type());
+            }
+          }
+        });
+  }
+
+  /** Nor may it have come from another successor, or from a field without unknown data. */
+  private void checkLookAlikesAgree() {
+    Map<Looks, List<Object>> origins = new HashMap<>();
+    seen.all()
+        .forEach(tuple -> {
+          LackedParts lacked = tuple.type().lackedParts();
+          List<Part> fields = RecordParts.fieldsOf(tuple.type().codec().decode(tuple.bytes()));
+          for (int i = 0; i < fields.size(); i++) {
+            if (!tuple.type().holdsRecord(i)) continue;
+            List<ByteBuffer> data = lacked == null ? List.of() : lacked.dataIn(i, tuple.bytes());
+            // Data is stored for a whole field, so it compares only where the fields are equal.
+            List<Object> origin =
+                data.isEmpty() ? List.of() : List.of(fields.get(i).content(), data);
+            for (Record record : RecordParts.recordsIn(fields.get(i).value(), withData)) {
+              Looks looks = Looks.of(record);
+              if (kept.contains(looks)
+                  && !origins.computeIfAbsent(looks, _ -> origin).equals(origin)) {
+                throw passesOn(record.getClass().getSimpleName(), "from", tuple.type());
+              }
             }
           }
         });
