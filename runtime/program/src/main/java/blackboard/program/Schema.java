@@ -48,7 +48,7 @@ public final class Schema {
     this.paceMillis = paceMillis;
     this.joiners = List.copyOf(joiners);
     this.program = program;
-    writersLimit = WritersLimit.of(program);
+    writersLimit = WritersLimit.of(program, types);
     this.layout = layout;
     this.types = List.copyOf(types);
     this.placeCodes = Map.copyOf(placeCodes);

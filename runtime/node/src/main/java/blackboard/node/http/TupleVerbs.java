@@ -76,7 +76,7 @@ final class TupleVerbs {
   }
 
   static CompletableFuture<Response> remove(SpaceCall to) {
-    to.requireAdminUnless(limit -> limit.open().contains(to.call().path("type")));
+    to.requireAdminUnless(limit -> limit.openNames().contains(to.call().path("type")));
     long row = to.call().number("at_row", Long.MIN_VALUE, Long.MAX_VALUE).orElse(0);
     return to.once()
         .remove(to.match("at_row"), row)
