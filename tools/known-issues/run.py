@@ -29,8 +29,6 @@ QUICK = [
     "full-run-refuses-takes",
     "lagging-region-refuses-stale",
     "motorway-fork-untold",
-    "regional-speed-zone-misread",
-    "shared-default-keeps-state",
     "watches-share-48-mib",
 ]
 
