@@ -279,7 +279,7 @@ final class Csv {
         IntStream.concat(Arrays.stream(places), IntStream.of(optionalPlace))
             .filter(place -> place >= 0)
             .toArray();
-    if (extrasAllowed && Arrays.stream(known).anyMatch(place -> place >= known.length)) return true;
+    if (Arrays.stream(known).anyMatch(place -> place >= known.length)) return true;
     // An empty cell too many is mostly a stray separator, and a fraction cannot pass for a time.
     int value = places[places.length - 1];
     return separator == ','

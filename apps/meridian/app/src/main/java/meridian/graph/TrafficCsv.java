@@ -22,6 +22,8 @@ public final class TrafficCsv {
   private static final Pattern JOINED_ROWS =
       Pattern.compile("[^,;\\t]*+([,;\\t])(?:(?:(?!\\1).)*+\\1){3}(?:[\\d.,\" ]++$|.*?\\1\\w)");
 
+  private static final Pattern QUOTED = Pattern.compile("\"([^\"]*)\"");
+
   private static final int SEARCHED_BYTES = 1000;
 
   private static final List<String> FROM = List.of("from", "from_node", "from_osm_id", "from_id");
@@ -154,7 +156,11 @@ public final class TrafficCsv {
       if (each == '\n' || each == '\r') return;
     }
     String start = new String(body, 0, Math.min(body.length, SEARCHED_BYTES), UTF_8);
-    if (JOINED_ROWS.matcher(start.replaceAll("\"[^\"]*\"", "text")).lookingAt()) {
+    String unquoted =
+        QUOTED
+            .matcher(start)
+            .replaceAll(cell -> cell.group(1).matches("\\d+([.,]\\d+)?") ? "0" : "text");
+    if (JOINED_ROWS.matcher(unquoted).lookingAt()) {
       throw new BadInputException(
           "the body has the cells of several rows, but no line end; end each row with one, and with curl use --data-binary @FILE, since -d removes them");
     }

@@ -190,6 +190,18 @@ class CsvTest {
   }
 
   @Test
+  void aSplitNoteTurnsNoClosureIntoAWeight() {
+    byte[] text = "from,to,place,weight,source\n1,2,Via Roma, 12,closed,\n".getBytes(UTF_8);
+    assertThatThrownBy(() -> traffic(text)).hasMessageContaining("expected 5 columns");
+  }
+
+  @Test
+  void aQuotedSpeedHidesNoJoinedRows() {
+    assertThatThrownBy(() -> TrafficCsv.refuseJoinedSpeeds("1,2,202,3,\"12,5\"".getBytes(UTF_8)))
+        .hasMessageContaining("no line end");
+  }
+
+  @Test
   void aSplitNoteIsRefusedThoughTheLastCellIsEmpty() {
     assertThatThrownBy(() -> speeds("from;to;note;speed;source/1;2;lanes 1;2;55.5;"))
         .hasMessageContaining("expected 5 columns");
