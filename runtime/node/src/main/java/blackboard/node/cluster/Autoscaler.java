@@ -79,17 +79,20 @@ final class Autoscaler {
     return !moving.isEmpty() && !Set.copyOf(leaderless.get()).containsAll(moving);
   }
 
-  /** Which nodes to give up: always one of the largest zone, so that the zones stay even. */
+  /** Which nodes to give up: always one of the largest zone and host, so that both stay even. */
   static List<Member> spare(List<Member> nodes, int count) {
     List<Member> staying = new ArrayList<>(nodes);
     List<Member> spare = new ArrayList<>();
     while (spare.size() < count) {
       Map<String, Long> zoneSizes =
           staying.stream().collect(groupingBy(member -> member.profile().zone(), counting()));
+      Map<String, Long> hostSizes =
+          staying.stream().collect(groupingBy(member -> member.profile().host(), counting()));
       Member last =
           Collections.max(
               staying,
               Comparator.<Member>comparingLong(m -> zoneSizes.getOrDefault(m.profile().zone(), 0L))
+                  .thenComparingLong(m -> hostSizes.getOrDefault(m.profile().host(), 0L))
                   .thenComparingInt(Member::id));
       staying.remove(last);
       spare.add(last);

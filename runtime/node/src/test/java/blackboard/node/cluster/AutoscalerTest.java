@@ -101,6 +101,16 @@ class AutoscalerTest {
   }
 
   @Test
+  void shrinkingKeepsTheHostsEven() {
+    List<Member> nodes =
+        IntStream.range(0, 6)
+            .mapToObj(n ->
+                new Member(n, new Member.Profile("", "", "h" + n / 2, "", 1, 1), n, true, false))
+            .toList();
+    assertThat(Autoscaler.spare(nodes, 3)).extracting(Member::id).containsExactly(5, 3, 1);
+  }
+
+  @Test
   void shortBurstsChangeNothing() {
     for (int i = 0; i < 20; i++) {
       offer(9, 5000, 2);
