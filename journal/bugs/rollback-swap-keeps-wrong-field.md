@@ -12,4 +12,4 @@
 
 **Test.** `RolledBackTasksTest.aSwapOfItemsThatLookAlikeIsParkedIfTheirStampsDiffer`. Three of its four cases failed before the fix, and the fourth is the control.
 
-**On the way.** Parking every task that meets two look-alikes within one list would park each update of a cart with two teas. Reordering those stays a known issue.
+**On the way.** The first fix passed its test and still failed the script: a row that is overwritten unread did not count as seen. Parking every task that meets two look-alikes within one list would park each update of a cart with two teas. Reordering those stays a known issue.

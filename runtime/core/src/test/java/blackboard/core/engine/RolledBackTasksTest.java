@@ -141,6 +141,40 @@ class RolledBackTasksTest implements Post, Audience {
     assertThat(run(History.of(program, false), tuples).isParked).isEqualTo(parks);
   }
 
+  @Test
+  void soIsAPutOfALookAlikeOverARowThatTheTaskHasNotRead() {
+    Program program =
+        rules -> {
+          var keys = rules.hashed(Long.class);
+          rules
+              .rule("put", rules.bag(Shuffling.Box.class, keys, _ -> 0L))
+              .with(rules.table(Shuffling.Shelf.class, keys, _ -> 0L, Shuffling.Shelf::row).rows())
+              .fire((box, shelves, _) ->
+                  shelves.put(new Shuffling.Shelf(0, 0, Optional.of(box.items().getFirst()))));
+        };
+    List<Record> tuples =
+        List.of(new Shelf(0, 0, Optional.of(ANN)), new Box(0, List.of(new Item(0, "Ann", 100, 0))));
+
+    assertThat(run(History.of(program, false), tuples).isParked).isTrue();
+  }
+
+  /** A known issue: this should be parked, but the list looks unchanged. */
+  @Test
+  void lookAlikesThatChangePlacesInOneListStillLeaveTheirStampsBehind() {
+    Program program =
+        rules -> {
+          var boxes = rules.bag(Shuffling.Box.class, rules.hashed(Long.class), _ -> 0L);
+          rules
+              .rule("reverse", boxes)
+              .when(box -> box.seed() == 0)
+              .fire((box, out) -> out.emit(boxes, new Shuffling.Box(1, box.items().reversed())));
+        };
+    List<Item> items = List.of(ANN, new Item(0, "Ann", 100, 8));
+
+    assertThat(run(History.of(program, false), List.of(new Box(0, items))))
+        .isEqualTo(new Outcome(false, items));
+  }
+
   private Outcome change(Consumer<Rows<Shuffling.Item>> body) {
     Program program =
         rules -> {

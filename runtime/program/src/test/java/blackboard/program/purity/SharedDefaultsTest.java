@@ -33,8 +33,9 @@ class SharedDefaultsTest {
         var ids = p.hashed(Long.class); var carts = p.table(Cart.class, ids, Cart::id);
         p.rule("r", p.bag(Job.class, ids, Job::id)).with(carts.slot()).fire((j, slot, out) -> {
           Optional<Cart> maybe = Optional.empty(); View<Cart> view = null; %s });
-        """;
-    return Programs.loadToDeploy(Sources.jar(folder, MEMBERS, define.formatted(body)), null);
+        """
+            .formatted(body);
+    return Programs.loadToDeploy(Sources.jar(folder, MEMBERS, define), null);
   }
 
   @ParameterizedTest

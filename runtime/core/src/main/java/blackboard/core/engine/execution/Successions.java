@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import blackboard.core.engine.execution.SeenTuples.Place;
 import blackboard.core.engine.scheduling.Task;
 import blackboard.core.engine.tuples.ParcelView;
+import blackboard.program.LackedParts;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import java.util.ArrayList;
@@ -69,6 +70,11 @@ final class Successions {
   private void addRow(Attempt attempt, TableAccess table, long row, @Nullable ParcelView parcel) {
     var place = new Place(table.type, table.high, table.low, row);
     byte[] stored = table.storedBytes(row);
+    // A record that replaces an unread one must not inherit its data for merely looking like it.
+    LackedParts lacked = table.type.lackedParts();
+    if (stored != null && lacked != null && !lacked.nestedRecordsWithData(stored).isEmpty()) {
+      Objects.requireNonNull(attempt.seen).add(place, stored);
+    }
     // After a removal, a different row may be meant as a fresh start as well as a change.
     if (stored != null
         && parcel != null
