@@ -24,7 +24,6 @@ import java.util.stream.Stream;
  * <p>Every read sees one consistent state that includes every write acknowledged before it began.
  */
 public final class Space {
-  private static final int SCAN_PAGE = 10_000;
 
   private final AsyncSpace async;
   private final Executor queries;
@@ -125,18 +124,10 @@ public final class Space {
 
   /** All matches, fetched a page ahead of the stream's reader, who may pause for up to a minute. */
   public <T extends Record> Stream<T> scan(Match<T> match) {
-    record Stretch<T>(List<T> tuples, Optional<CompletableFuture<Page<T>>> next) {}
-    Function<CompletableFuture<Page<T>>, Stretch<T>> receive =
-        coming -> {
-          Page<T> page = Futures.await(coming);
-          return new Stretch<>(
-              page.tuples(), page.next().map(_ -> async.page(match, SCAN_PAGE, page.next())));
-        };
-    return Stream.iterate(
-            Optional.of(receive.apply(async.page(match, SCAN_PAGE, Optional.empty()))),
-            Optional::isPresent,
-            stretch -> stretch.flatMap(Stretch::next).map(receive))
-        .flatMap(stretch -> stretch.orElseThrow().tuples().stream());
+    return new Scan<T>(
+            async.page(match, Scan.PAGE, Optional.empty()),
+            (most, cursor) -> async.page(match, most, cursor))
+        .stream();
   }
 
   /**

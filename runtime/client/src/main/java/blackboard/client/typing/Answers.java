@@ -10,9 +10,12 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
@@ -69,15 +72,18 @@ public record Answers(Class<?> question, Class<?> programs) {
     return switch (foreign) {
       case Optional<?> optional -> optional.map(this::copy);
       case Collection<?> all -> {
-        Collection<@Nullable Object> copy = emptyLike(all);
-        all.forEach(item -> copy.add(own(item)));
+        List<?> items = all.stream().map(this::own).toList();
+        Collection<@Nullable Object> copy = emptyLike(all, items);
+        copy.addAll(items);
         yield copy;
       }
       case Object[] items when !isPrograms(items) ->
           Arrays.stream(items).map(this::own).toArray(length -> Arrays.copyOf(items, length));
       case Map<?, ?> map -> {
-        Map<@Nullable Object, @Nullable Object> copy = emptyLike(map);
-        map.forEach((key, item) -> copy.put(own(key), own(item)));
+        List<?> keys = map.keySet().stream().map(this::own).toList();
+        Map<@Nullable Object, @Nullable Object> copy = emptyLike(map, keys);
+        Iterator<?> values = map.values().iterator();
+        keys.forEach(key -> copy.put(key, own(values.next())));
         yield copy;
       }
       case Map.Entry<?, ?> entry ->
@@ -87,10 +93,11 @@ public record Answers(Class<?> question, Class<?> programs) {
   }
 
   @SuppressWarnings({"JdkObsolete", "unchecked", "rawtypes"}) // The elements' types are not known.
-  private Collection<@Nullable Object> emptyLike(Collection<?> all) {
+  private Collection<@Nullable Object> emptyLike(Collection<?> all, List<?> copies) {
     return switch (all) {
-      case SortedSet<?> sorted -> new TreeSet<>(ownOrder(sorted.comparator()));
-      case PriorityQueue<?> queue -> new PriorityQueue<>(ownOrder(queue.comparator()));
+      case SortedSet<?> sorted -> new TreeSet<>(ownOrder(sorted.comparator(), sorted, copies));
+      case PriorityQueue<?> queue ->
+          new PriorityQueue<>(ownOrder(queue.comparator(), queue, copies));
       case EnumSet<?> set -> EnumSet.noneOf((Class) callersClassOf(set.iterator().next()));
       case Set<?> _ -> new LinkedHashSet<>();
       case Queue<?> _ -> new LinkedList<>();
@@ -99,20 +106,36 @@ public record Answers(Class<?> question, Class<?> programs) {
   }
 
   @SuppressWarnings({"unchecked", "rawtypes"}) // The keys' type is not known.
-  private Map<@Nullable Object, @Nullable Object> emptyLike(Map<?, ?> map) {
+  private Map<@Nullable Object, @Nullable Object> emptyLike(Map<?, ?> map, List<?> copies) {
     return switch (map) {
-      case SortedMap<?, ?> sorted -> new TreeMap<>(ownOrder(sorted.comparator()));
+      case SortedMap<?, ?> sorted ->
+          new TreeMap<>(ownOrder(sorted.comparator(), sorted.keySet(), copies));
       case EnumMap<?, ?> _ -> new EnumMap(callersClassOf(map.keySet().iterator().next()));
       default -> new LinkedHashMap<>();
     };
   }
 
-  /** The program's comparator knows only its own classes, so it is shown those. */
+  /**
+   * A sorted set's members keep their ranks, since its comparator may go by identity, or by a
+   * snapshot that has closed. For the rest, the comparator is shown the program's own classes.
+   */
   @SuppressWarnings("unchecked")
-  private @Nullable Comparator<@Nullable Object> ownOrder(@Nullable Comparator<?> order) {
+  private @Nullable Comparator<@Nullable Object> ownOrder(
+      @Nullable Comparator<?> order, Collection<?> members, List<?> copies) {
     if (order == null) return null;
+    Object[] originals = members.toArray();
+    var ranks = new IdentityHashMap<@Nullable Object, Integer>();
+    for (int i = 0; i < originals.length; i++) ranks.put(copies.get(i), i);
     var back = new Answers(/* question= */ programs, /* programs= */ question);
-    return (a, b) -> ((Comparator<@Nullable Object>) order).compare(back.own(a), back.own(b));
+    return (a, b) -> {
+      Integer one = ranks.get(a);
+      Integer other = ranks.get(b);
+      if (one != null && other != null && members instanceof Set) return one.compareTo(other);
+      return ((Comparator<@Nullable Object>) order)
+          .compare(
+              one == null ? back.own(a) : originals[one],
+              other == null ? back.own(b) : originals[other]);
+    };
   }
 
   private boolean isPrograms(Object value) {

@@ -7,10 +7,10 @@ import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException;
 import blackboard.client.Events;
 import blackboard.client.Match;
-import blackboard.client.Page;
 import blackboard.client.Parked;
 import blackboard.client.Progress;
 import blackboard.client.Saved;
+import blackboard.client.Scan;
 import blackboard.client.Space;
 import blackboard.client.TupleSource;
 import blackboard.client.takes.Handover;
@@ -24,9 +24,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -193,6 +195,9 @@ public final class DataCommands {
       name = "read",
       description = {"Prints the matching tuples of one consistent state.", EXIT})
   public static final class Read extends SpaceCommand {
+    /** Few, since the snapshot is not renewed while a slow pipe holds up the printing. */
+    private static final int PRINTED_AT_ONCE = 500;
+
     @Mixin private Where where;
 
     @Option(names = "--limit", paramLabel = "N", description = "Prints at most this many.")
@@ -204,18 +209,16 @@ public final class DataCommands {
     boolean run(Space space) {
       if (limit < 1) throw new CommandException("--limit must be positive");
       Match<Record> match = where.match();
-      long left = limit;
-      var coming = space.async().firstPage(match, Math.clamp(left, 1, PAGE), wait.time);
-      while (coming != null) {
-        Page<Record> page = coming.join();
-        left -= page.tuples().size();
-        coming =
-            left > 0 && page.next().isPresent()
-                ? space.async().page(match, Math.clamp(left, 1, PAGE), page.next())
-                : null;
-        print(page.tuples());
-      }
-      return left < limit;
+      int most = Math.clamp(limit, 1, PAGE);
+      var scan =
+          new Scan<Record>(
+              space.async().firstPage(match, most, wait.time),
+              (size, cursor) -> space.async().page(match, Math.min(size, most), cursor));
+      Iterator<List<Record>> parts =
+          scan.stream().limit(limit).gather(Gatherers.windowFixed(PRINTED_AT_ONCE)).iterator();
+      boolean hasAny = parts.hasNext();
+      parts.forEachRemaining(this::print);
+      return hasAny;
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,7 +39,12 @@ class QueryAnswersTest {
 
   record Count() {}
 
+  /** Its array makes each copy unequal to it. */
+  record Picture(long id, byte[] pixels) {}
+
   record Sorted() {}
+
+  record Ranked() {}
 
   record Shop() implements Program {
     static List<Object> shapes() {
@@ -77,6 +83,16 @@ class QueryAnswersTest {
                 byId.toArray(),
                 null);
           });
+      rules.query(
+          Ranked.class,
+          (_, _) -> {
+            var scores = new HashMap<Picture, Long>();
+            for (long id = 1; id <= 3; id++) scores.put(new Picture(id, new byte[1]), -id);
+            var ranked =
+                new TreeSet<Picture>(Comparator.comparingLong(it -> scores.getOrDefault(it, 0L)));
+            ranked.addAll(scores.keySet());
+            return ranked;
+          });
       rules.query(Count.class, (_, _) -> 7L);
     }
   }
@@ -103,6 +119,8 @@ class QueryAnswersTest {
       assertThat(sorted.get(3)).isInstanceOf(EnumMap.class).isEqualTo(Map.of(Status.PAID, 1));
       assertThat(sorted.get(4)).isInstanceOf(EnumSet.class).isEqualTo(Set.of(Status.PAID));
       assertThat((Object[]) sorted.get(5)).contains(new Order(1, Status.OPEN));
+      Set<?> ranked = space.query(new Ranked(), Set.class);
+      assertThat(ranked).map(it -> ((Picture) it).id).containsExactly(3L, 2L, 1L);
       assertThat(space.query(new Count(), long.class)).isEqualTo(7);
     }
   }

@@ -10,6 +10,7 @@ import java.lang.management.ManagementFactory;
  */
 final class Watched {
   private static final long UNKNOWN = -1;
+  private static final long LONGEST_SAMPLE_NANOS = 500_000_000;
 
   final Thread thread = Thread.currentThread();
   final Budget budget = new Budget();
@@ -31,6 +32,8 @@ final class Watched {
   long allocatedAtWeighing;
 
   private long startCpuNanos;
+  private long runnableNanos;
+  private long lastSampleNanos;
 
   /** The thread's count from before its piece, or from as early in it as is known. */
   private long startAllocated = UNKNOWN;
@@ -54,9 +57,8 @@ final class Watched {
       startAllocated = running == 0 ? lastAllocated : before;
       return false;
     }
-    // A virtual thread has no clock of its own, so it is held to the wall clock.
     long cpu =
-        thread.isVirtual() ? System.nanoTime() : Clocks.THREAD.getThreadCpuTime(thread.threadId());
+        thread.isVirtual() ? sampledNanos() : Clocks.THREAD.getThreadCpuTime(thread.threadId());
     long allocated = allocatedBy(thread);
     lastAllocated = allocated;
     if (!timed) {
@@ -65,6 +67,19 @@ final class Watched {
     cpuNanos = cpu - startCpuNanos;
     allocatedBytes = allocated - startAllocated;
     return true;
+  }
+
+  /**
+   * A virtual thread has no clock of its own, so it is charged for the times that it is found
+   * runnable. A long gap between two looks means that the whole process was paused.
+   */
+  private long sampledNanos() {
+    long now = System.nanoTime();
+    if (timed && thread.getState() == Thread.State.RUNNABLE) {
+      runnableNanos += Math.min(now - lastSampleNanos, LONGEST_SAMPLE_NANOS);
+    }
+    lastSampleNanos = now;
+    return runnableNanos;
   }
 
   /** The most that a piece on this thread can hold by now, as far as is known. */

@@ -10,6 +10,7 @@ import blackboard.program.Schema;
 import blackboard.program.Sources;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -89,6 +90,23 @@ class BudgetTest {
       Thread.sleep(5);
     }
     assertThat(Budget.pulse()).isGreaterThan(before);
+  }
+
+  @Test
+  void aVirtualThreadIsNotChargedForWaiting() throws Exception {
+    Programs.load(Sources.rule(folder, "", "", ""), null);
+    var wasStopped =
+        new FutureTask<>(() -> {
+          Budget.current().begin();
+          try {
+            Thread.sleep(Budget.CPU_MILLIS + 1000);
+            return Budget.current().isStopped();
+          } finally {
+            Budget.current().end();
+          }
+        });
+    Thread.startVirtualThread(wasStopped);
+    assertThat(wasStopped.get()).isFalse();
   }
 
   @Test
