@@ -36,7 +36,7 @@ Three things keep this from causing harm elsewhere:
 
 ## What is left
 
-As before, a write to a later tier may get an earlier run than one to tier 0.
+A write to a later tier could still get an earlier run than one to tier 0, and a caller that gave up could cross the cut. [The order of writes](the-order-of-writes.md) ends both.
 
 ## What was tried or weighed
 

@@ -76,15 +76,6 @@ def node():
     raise RuntimeError("the node did not start")
 
 
-def cli(*w):
-    r = sp.run(
-        [f"{BIN}/blackboard", *map(str, w)], env=ENV, capture_output=True, text=True, timeout=120
-    )
-    if r.returncode:
-        raise RuntimeError(f"{w}: {r.stdout} {r.stderr}")
-    return r.stdout
-
-
 def deploy(space, records, body, partitions=None):
     return ok(
         "PUT",
@@ -107,10 +98,6 @@ def read(s, t, q=""):
         if not path:
             return rows
     raise RuntimeError("too many pages")
-
-
-def lease(s, t, q="", ms=60000, **k):
-    return ok("POST", f"{s}/tuples/{t}/lease?lease_ms={ms}&{q}", **k)
 
 
 def judge(main):

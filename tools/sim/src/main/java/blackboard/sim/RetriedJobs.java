@@ -46,11 +46,13 @@ final class RetriedJobs {
   private final World world;
   private final Session trial;
   private final Session session;
+  private final boolean inOrder;
   private final Set<Attempt> attempts = new HashSet<>();
   private final Set<Long> done = new HashSet<>();
   private long written;
 
-  private RetriedJobs(World world, Session trial, Session session) {
+  private RetriedJobs(World world, Session trial, Session session, boolean inOrder) {
+    this.inOrder = inOrder;
     this.world = world;
     this.trial = trial;
     this.session = session;
@@ -68,7 +70,7 @@ final class RetriedJobs {
           SpaceSpec spec = session.any().storedSpec();
           Reviser.deployWhenAsked(
               world, () -> needsDeploy.test(spec), () -> clients.upgradeJudged(spec.id(), program));
-          var jobs = new RetriedJobs(world, trial, session);
+          var jobs = new RetriedJobs(world, trial, session, program.inOrder());
           return jobs.work()
               .thenCombine(jobs.work(), Boolean::logicalAnd)
               .thenCompose(_ -> jobs.drain());
@@ -87,18 +89,28 @@ final class RetriedJobs {
   private CompletableFuture<?> attempt() {
     return session
         .lease(Match.of(Job.class), 8, Duration.ofMillis(world.dice().nextInt(10, 300)))
-        .thenCompose(batch ->
-            CompletableFuture.allOf(
-                batch.stream().map(this::completeOrForget).toArray(CompletableFuture<?>[]::new)));
+        .thenCompose(batch -> {
+          checkAttempts(batch);
+          return CompletableFuture.allOf(
+              batch.stream().map(this::completeOrForget).toArray(CompletableFuture<?>[]::new));
+        });
+  }
+
+  /** In order, a job that is leased behind another at its key need not use up its attempt. */
+  private void checkAttempts(List<Leased<Job>> batch) {
+    Set<Long> keys = new HashSet<>();
+    for (Leased<Job> leased : batch) {
+      var attempt = new Attempt(leased.tuple().id(), leased.deliveries());
+      trial.verdict.check(
+          ATOMIC,
+          !attempts.contains(attempt) && attempt.number <= ATTEMPTS,
+          () -> attempt + " is one too many");
+      if (keys.add(leased.tuple().key()) || !inOrder) attempts.add(attempt);
+    }
   }
 
   private CompletableFuture<?> completeOrForget(Leased<Job> leased) {
     long id = leased.tuple().id();
-    var attempt = new Attempt(id, leased.deliveries());
-    trial.verdict.check(
-        ATOMIC,
-        attempts.add(attempt) && attempt.number <= ATTEMPTS,
-        () -> attempt + " is one too many");
     if (world.dice().chance(0.6)) return completedFuture(false);
     return session
         .complete(leased, List.of(new Ended(id, true)))

@@ -206,7 +206,7 @@ class CutsTest {
   }
 
   @Test
-  void aSavedWriteIsRecalledNoSoonerThanItIsAcknowledged() {
+  void aWriteIsRecalledNoSoonerThanItIsAcknowledged() {
     start(Kind.IN_RUNS);
     deafenFor(3 * SECONDS);
     var _ = script.space.freshVersion();
@@ -218,8 +218,8 @@ class CutsTest {
     script.runFor(500 * MILLIS);
 
     assertThat(acknowledged).isNotDone();
-    assertThat(recalled).isNotDone();
-    assertThat(script.await(recalled)).isEqualTo(script.await(acknowledged));
+    assertThatThrownBy(() -> script.await(recalled)).hasMessageContaining("nothing is remembered");
+    assertThat(script.await(acknowledged)).isEqualTo(script.await(write.recall()));
   }
 
   @Test

@@ -11,8 +11,11 @@ import blackboard.client.Leased;
 import blackboard.client.Match;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LeasesInOrderTest {
@@ -88,6 +91,87 @@ class LeasesInOrderTest {
     assertThat(complete(script, second.subList(0, 1))).isEmpty();
     script.await(early);
     assertThat(script.readAll(Status.class)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noLeasePassesATupleThatATakerMayGiveBack(boolean inRuns) {
+    Script script = withThree(inRuns);
+    var take = script.space.takeFor(ANY.at(1L), 1, Optional.empty(), ZERO);
+    var lease = script.space.lease(ANY.at(1L), TERM, TERM);
+    script.await(take).keep(0);
+    assertThat(script.await(lease).orElseThrow().tuple()).isEqualTo(WAITING);
+  }
+
+  record Unordered(boolean inRuns) implements Program {
+    @Override
+    public void define(Rules rules) {
+      if (inRuns) rules.inRuns();
+      rules.bag(Status.class, rules.hashed(Long.class), Status::order);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOrderThatIsDeployedLaterVoidsNoLease(boolean inRuns) {
+    Script script = new Script(3, 1, new Unordered(inRuns));
+    script.await(script.space.write(WAITING, PAID));
+    var held = script.await(script.space.lease(ANY.where("text", "PAID"), 1, TERM, ZERO));
+    var _ = script.deploy(new Orders(inRuns));
+    assertThat(complete(script, held)).isEmpty();
+    assertThat(script.readAll(Status.class)).containsExactly(WAITING);
+  }
+
+  record Abandoned(long order, String text) {}
+
+  record Retried(boolean inRuns, int attempts) implements Program {
+    @Override
+    public void define(Rules rules) {
+      if (inRuns) rules.inRuns();
+      var orders = rules.hashed(Long.class);
+      var abandoned = rules.bag(Abandoned.class, orders, Abandoned::order);
+      rules
+          .bag(Status.class, orders, Status::order)
+          .leasedInOrder()
+          .retry(
+              attempts, Duration.ofMillis(100), abandoned, it -> new Abandoned(it.order, it.text));
+    }
+  }
+
+  enum Ending {
+    RELEASED_TOGETHER,
+    RELEASED_ONE_BY_ONE,
+    RELEASED_BACKWARDS,
+    EXPIRED
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void onlyTheFailingTupleOfABatchUsesUpItsAttempts(Ending ending) {
+    for (var program :
+        List.of(new Retried(false, 1), new Retried(false, 3), new Retried(true, 2))) {
+      Script script = new Script(3, 1, program);
+      script.await(script.space.write(PAID, WAITING, PAID, PAID));
+      for (int attempt = 0; attempt < program.attempts; attempt++) {
+        var batch = script.await(script.space.lease(ANY, 9, Duration.ofSeconds(3), TERM));
+        assertThat(complete(script, batch.subList(0, batch.size() - 3))).isEmpty();
+        List<String> rest = batch.stream().skip(batch.size() - 3).map(Leased::lease).toList();
+        Consumer<String> release =
+            it -> {
+              script.await(script.space.renew(it, ZERO));
+              script.runFor(SECONDS / 4);
+            };
+        switch (ending) {
+          case RELEASED_TOGETHER -> script.await(script.space.renew(rest, ZERO));
+          case RELEASED_ONE_BY_ONE -> rest.forEach(release);
+          case RELEASED_BACKWARDS -> rest.reversed().forEach(release);
+          case EXPIRED -> script.runFor(4 * SECONDS);
+        }
+      }
+      script.runFor(SECONDS);
+      assertThat(script.readAll(Abandoned.class)).containsExactly(new Abandoned(1, "WAITING"));
+      assertThat(lease(script, 9)).extracting(Leased::tuple).containsExactly(PAID, PAID);
+    }
   }
 
   @Test

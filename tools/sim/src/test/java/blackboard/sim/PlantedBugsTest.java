@@ -23,7 +23,6 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Each checker must catch the bug that breaks its promise. The bugs wrap the real partition. */
@@ -187,15 +186,14 @@ class PlantedBugsTest {
       Promise promise,
       Function<World, Simulation.Plan> plans,
       BiFunction<World, Machine, Machine> bug) {
-    long seed =
-        LongStream.rangeClosed(1, MAX_SEEDS)
-            .filter(each -> !run(each, plans, bug).violations(promise).isEmpty())
-            .findFirst()
-            .orElseThrow(() -> new AssertionError("no seed showed that " + promise + " broke"));
-
-    Verdict withoutTheBug = run(seed, plans, (_, machine) -> machine);
-    assertThat(withoutTheBug.passed()).as("%s", withoutTheBug).isTrue();
-    assertThat(withoutTheBug.checked(promise)).isPositive();
+    for (long seed = 1; seed <= MAX_SEEDS; seed++) {
+      if (run(seed, plans, bug).violations(promise).isEmpty()) continue;
+      Verdict withoutTheBug = run(seed, plans, (_, machine) -> machine);
+      assertThat(withoutTheBug.passed()).as("%s", withoutTheBug).isTrue();
+      // Without the bug the history differs, and may have nothing for this checker to judge.
+      if (withoutTheBug.checked(promise) > 0) return;
+    }
+    throw new AssertionError("no seed showed that " + promise + " broke only with the bug");
   }
 
   private static Function<World, Simulation.Plan> drawnWith(Fault fault) {

@@ -7,6 +7,7 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -18,9 +19,27 @@ public final class Chunk {
   /** The version and logical time of the batch that sent it, and its letters. */
   public record Header(long version, long logicalTime, List<Letter> letters) {
     static final List<Letter> DEFERRED = List.of(new Letter.Deferred());
+    static final List<Letter> WRITTEN = List.of(new Letter.Written());
+
+    /** Among other letters, these mark a chunk as awaited. They mean nothing to 0.5.0. */
+    static final List<Letter> AWAITED = List.of(new Letter.Deferred(), new Letter.Deferred());
 
     boolean isDeferred() {
       return letters.equals(DEFERRED);
+    }
+
+    public boolean isWritten() {
+      return letters.equals(WRITTEN);
+    }
+
+    /** Whether the stage in which it was sent may end without it. */
+    boolean isForLater() {
+      return isDeferred() || isWritten();
+    }
+
+    /** Whether a client's answer waits for its acknowledgement. */
+    boolean isAwaited() {
+      return isWritten() || Collections.indexOfSubList(letters, AWAITED) >= 0;
     }
 
     /** Whether its sender may be waiting for an answer. */
@@ -48,7 +67,7 @@ public final class Chunk {
         sent.version >= firstVersion
             ? sent
             : new Header(
-                firstVersion, sent.logicalTime, sent.isDeferred() ? List.of() : sent.letters);
+                firstVersion, sent.logicalTime, sent.isForLater() ? List.of() : sent.letters);
   }
 
   public static byte[] encode(Header header, Output parcels) {

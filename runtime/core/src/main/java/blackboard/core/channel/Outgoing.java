@@ -96,6 +96,10 @@ public final class Outgoing implements OtherLeaders {
     keeping = what;
   }
 
+  public boolean keepsAcknowledgements() {
+    return keeping != Keeping.NOTHING;
+  }
+
   private boolean keeps(Answer answer) {
     return switch (keeping) {
       case NOTHING -> false;

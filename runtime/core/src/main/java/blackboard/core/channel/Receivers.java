@@ -132,7 +132,7 @@ public final class Receivers {
       } else {
         rouse(receiver);
         queue(arrival);
-        return true;
+        return !chunk.header.isWritten();
       }
     } else if (data.sequence() > receiver.held
         && context.clockMillis >= receiver.complainAfterMillis) {
@@ -359,14 +359,16 @@ public final class Receivers {
     unwantedBytes = engine.wantsArrivals() ? 0 : unwantedBytes + arrival.bytes.length;
     intakeMillis = context.clockMillis;
     boolean late = isLate(arrival);
-    ledger.noteAccepted(receiver.from, arrival.sequence, late, chunk.header.isDeferred());
+    ledger.noteAccepted(receiver.from, arrival.sequence, late, chunk.header.isForLater());
     if (late && !engine.schema().inRuns()) {
       // The snapshot of the version that was left needs it, whatever happens to its tuples now.
       context.store.put(Trees.LATE, 0, 0, context.newNumber(), arrival.bytes);
     }
     if (!doorstep.keeps(receiver.from, arrival.sequence, chunk)) {
       context.logicalTime = Math.max(context.logicalTime, chunk.header.logicalTime());
-      if (beforeTasks) {
+      if (chunk.header.isWritten()) {
+        chunk.readParcels(parcel -> engine.emitWritten(parcel, context.partition));
+      } else if (beforeTasks) {
         chunk.readParcels(engine::add);
       } else {
         engine.addAll(chunk.parcels);
@@ -377,7 +379,9 @@ public final class Receivers {
     }
     receiver.accepted++;
     receiver.unacknowledgedBytes += arrival.bytes.length;
-    if (receiver.unacknowledgedBytes >= ackBytes || pressure != Pressure.NONE) {
+    if (receiver.unacknowledgedBytes >= ackBytes
+        || pressure != Pressure.NONE
+        || chunk.header.isAwaited()) {
       acknowledge(receiver, false);
     } else if (beforeTasks && chunk.header.isDeferred()) {
       owedIdleAck.add(receiver);

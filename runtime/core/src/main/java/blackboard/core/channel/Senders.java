@@ -4,19 +4,26 @@ import blackboard.core.engine.Engine;
 import blackboard.core.engine.StagePredictor;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Letter;
+import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.ParcelView;
 import blackboard.core.engine.tuples.Post;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.progress.Due;
+import blackboard.core.progress.Phase;
 import blackboard.core.room.Pressure;
 import blackboard.core.store.Row;
 import blackboard.wire.codec.Output;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>In runs, a chunk that is only for a later stage or tier is <i>deferred</i>. It leaves with the
  * rest of its stage's, and is acknowledged when its receiver's next stage has taken it in.
+ *
+ * <p>A completed lease's outputs travel in an <i>awaited</i> chunk, which is accepted and
+ * acknowledged at once. In runs it is also <i>written</i>: it leaves before its run, and its tuples
+ * wait among the receiver's writes.
  */
 public final class Senders implements Post {
   /** Small enough that a receiver can run a whole chunk's tasks in the batch that accepts it. */
@@ -62,6 +73,10 @@ public final class Senders implements Post {
   private final Set<Sender> patient = new LinkedHashSet<>();
 
   private final Set<Sender> unposted = new LinkedHashSet<>();
+
+  /** By run, the last written chunk of each channel that has one. */
+  private final NavigableMap<Long, Map<Sender, Long>> written = new TreeMap<>();
+
   private @Nullable StagePredictor foresight;
   private long nextPokeMillis = Long.MAX_VALUE;
   private long unacknowledgedParcels;
@@ -89,6 +104,11 @@ public final class Senders implements Post {
     long resentFrom = -1;
     long resentMillis;
 
+    /** The count of chunks up to the last that is awaited. */
+    long awaited;
+
+    long awaitedSinceMillis;
+
     Sender(int to, long sent) {
       this.to = to;
       this.sent = sent;
@@ -114,6 +134,7 @@ public final class Senders implements Post {
           sender.trimmed = sender.acknowledged;
           sender.unacknowledgedBytes += row.bytes().length;
           awaitAck(sender);
+          noteIfAwaited(sender, row.row(), new Chunk(row.bytes()).header);
           return true;
         });
     unacknowledged.forEach(sender -> outgoing.send(sender.to, new Message.Poke(sender.sent)));
@@ -149,6 +170,71 @@ public final class Senders implements Post {
     seal(sender, open(sender));
   }
 
+  /** Makes what has been sent to a partition so far awaited. */
+  public void await(int partition) {
+    Chunk.Header.AWAITED.forEach(letter -> send(partition, letter));
+    endChunk(partition);
+  }
+
+  /** Sends a client's tuples ahead, for a run that has not begun here. */
+  public void sendWritten(int partition, List<Parcel> tuples, long run) {
+    Sender sender = sender(partition);
+    var header = new Chunk.Header(run, context.logicalTime, Chunk.Header.WRITTEN);
+    var parcels = new Output();
+    for (var rest = tuples.iterator(); rest.hasNext(); ) {
+      new ParcelView(rest.next()).write(parcels);
+      if (parcels.size() >= CHUNK_BYTES || !rest.hasNext()) {
+        dispatch(sender, header, parcels);
+      }
+    }
+    setParcels(sender, sender.unacknowledgedParcels + tuples.size());
+  }
+
+  /** What a partition has yet to acknowledge of the awaited chunks, if anything. */
+  public Optional<Due> awaitedFrom(int partition) {
+    return Optional.ofNullable(senders[partition])
+        .filter(sender -> sender.acknowledged < sender.awaited)
+        .map(sender -> new Due(context.partition, partition, sender.awaited));
+  }
+
+  /** For how long a partition has acknowledged nothing, although a chunk is awaited. */
+  public long silentMillis(int partition) {
+    return awaitedFrom(partition).isEmpty()
+        ? 0
+        : context.clockMillis - sender(partition).awaitedSinceMillis;
+  }
+
+  private void noteIfAwaited(Sender sender, long sequence, Chunk.Header header) {
+    if (header.isAwaited()) {
+      if (sender.acknowledged >= sender.awaited) {
+        sender.awaitedSinceMillis = context.clockMillis;
+      }
+      sender.awaited = sequence + 1;
+    }
+    if (header.isWritten()) {
+      written.computeIfAbsent(header.version(), _ -> new LinkedHashMap<>()).put(sender, sequence);
+    }
+  }
+
+  /**
+   * No run counts a written chunk. If one may still be on its way as its run begins, an empty chunk
+   * follows it, which the run does count.
+   */
+  private void followWritten() {
+    Phase phase = ledger.phase();
+    while (!written.isEmpty() && written.firstKey() < phase.nextRun()) {
+      var ofRun = written.pollFirstEntry();
+      ofRun
+          .getValue()
+          .forEach((sender, last) -> {
+            if (ofRun.getKey() == phase.version() && sender.acknowledged <= last) {
+              sender.stage = isInLaterTier(sender.to) ? Engine.NO_STAGE : StagePredictor.AT_ONCE;
+              endChunk(sender.to);
+            }
+          });
+    }
+  }
+
   @Override
   public boolean isFull(int partition) {
     Sender sender = senders[partition];
@@ -171,6 +257,7 @@ public final class Senders implements Post {
   public void beginBatch(boolean withinQuota, @Nullable StagePredictor foresight) {
     hasRoom = withinQuota;
     this.foresight = foresight;
+    followWritten();
   }
 
   /** Whether a receiver has said that it is short of room. */
@@ -228,6 +315,7 @@ public final class Senders implements Post {
       double left = (double) sender.unacknowledgedBytes / Math.max(1, bytesBefore);
       setParcels(sender, (long) (sender.unacknowledgedParcels * left));
       sender.acknowledged = upTo;
+      sender.awaitedSinceMillis = context.clockMillis;
       sender.heardMillis = context.clockMillis;
       untrimmed.add(sender);
       if (upTo == sender.sent && sender.pressure == Pressure.NONE) {
@@ -323,21 +411,27 @@ public final class Senders implements Post {
             ledger.version(),
             context.logicalTime,
             deferred ? Chunk.Header.DEFERRED : sender.letters);
-    byte[] chunk = Chunk.encode(header, parcels);
     sender.lastChunkBytes = Math.min(parcels.size(), CHUNK_BYTES);
-    parcels.reset();
     sender.letters = new ArrayList<>(0);
-    long sequence = sender.sent++;
-    context.store.put(Trees.OUTBOX, sender.to, 0, sequence, chunk);
-    ledger.noteSent(sender.to, sequence, deferred);
+    dispatch(sender, header, parcels);
     if (deferred || isForLaterTier) {
       ledger.noteDue(sender.to, sender.sent, sender.stage);
     }
     sender.stage = Engine.NO_STAGE;
-    sender.unacknowledgedBytes += chunk.length;
     setParcels(sender, sender.unacknowledgedParcels + sender.unsealedParcels);
     sender.unsealedParcels = 0;
-    if (deferred) {
+  }
+
+  /** Puts a chunk into the outbox and on its way, and empties the buffer of its parcels. */
+  private void dispatch(Sender sender, Chunk.Header header, Output parcels) {
+    byte[] chunk = Chunk.encode(header, parcels);
+    parcels.reset();
+    long sequence = sender.sent++;
+    context.store.put(Trees.OUTBOX, sender.to, 0, sequence, chunk);
+    ledger.noteSent(sender.to, sequence, header.isForLater());
+    noteIfAwaited(sender, sequence, header);
+    sender.unacknowledgedBytes += chunk.length;
+    if (header.isDeferred()) {
       defer(sender, chunk.length);
     } else {
       patient.remove(sender);

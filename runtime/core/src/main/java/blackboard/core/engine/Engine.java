@@ -38,6 +38,7 @@ import blackboard.program.Schema;
 import blackboard.wire.codec.Input;
 import blackboard.wire.space.Away;
 import blackboard.wire.space.Reply;
+import blackboard.wire.space.TraceEvent;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -198,8 +199,9 @@ public final class Engine {
     intake.open(parcels);
   }
 
-  /** Sends a tuple to its bag, wherever that is. */
-  public void emit(Parcel parcel, int partition) {
+  /** Sends a client's tuple to its bag, wherever that is. */
+  public void emitWritten(Parcel parcel, int partition) {
+    context.trace(time -> new TraceEvent.Wrote(time, parcel.tuple()));
     if (partition == context.partition) {
       intake.makeWayFor(parcel.type());
       add(parcel);
@@ -298,7 +300,7 @@ public final class Engine {
       case Letter.Pages pages -> reservations.widen(from, pages);
       case Letter.Forget() -> reservations.forget(from);
       case Letter.KeyUsed use -> audience.keyUsed(use);
-      case Letter.Deferred() -> {}
+      case Letter.Deferred _, Letter.Written _ -> {}
     }
   }
 

@@ -93,6 +93,12 @@ final class Batch {
     } while (hasRoom() || (engine.isRunningUnstoredTasks() && hasRoom(overtimeNanos)));
   }
 
+  void runWithoutChunks(Engine engine) {
+    while (hasRoom() && engine.work()) {
+      step();
+    }
+  }
+
   void step() {
     stepsLeft--;
     // A long task may come after any number of quick ones.

@@ -13,9 +13,9 @@ import blackboard.wire.codec.Codec;
 import java.util.Optional;
 
 /**
- * One leader's part in {@link Cuts}. Having made one, it keeps its answers until it hears that the
- * cut has <i>passed</i> every partition. So nothing that a client does in reply can get in front of
- * the cut elsewhere.
+ * One leader's part in {@link Cuts}. Having made one, it keeps its answers, and makes no client's
+ * change, until it hears that the cut has <i>passed</i> every partition. So nothing that a client
+ * does in reply, or after giving up, can get in front of the cut elsewhere.
  *
  * <p>A snapshot merges its late chunks into the state at the cut. So in a free-running space with a
  * merge the leader also <i>stands still</i>: it takes in those chunks, and does nothing else.
@@ -106,6 +106,10 @@ final class Cutting {
   /** The version of a cut is the one after the newest that is closed. */
   private boolean waits() {
     return !hasPassed && torn <= closed;
+  }
+
+  boolean hasPassed() {
+    return hasPassed;
   }
 
   boolean standsStill() {

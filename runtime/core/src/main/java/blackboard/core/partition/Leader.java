@@ -64,6 +64,9 @@ final class Leader {
   /** Whether the last batch has left its effects to be proposed with those of the next. */
   private boolean entryIsOpen;
 
+  /** The last cut that was put off for a batch, in favour of the changes that waited. */
+  private long putOffCut = Signal.NO_CUT;
+
   Leader(
       Group group,
       SpaceSpec spec,
@@ -100,6 +103,14 @@ final class Leader {
       case Message.Poke poke -> receivers.poked(from, poke);
       case Message.Ack ack -> senders.acknowledged(from, ack);
       case Message.Claim _ -> senders.claimed(from);
+      case Message.Progress(Signal.WhichRun asked) -> {
+        parts.runQuestions.hear(from, asked);
+        return;
+      }
+      case Message.Progress(Signal.ThisRun answer) -> {
+        calls.hear(answer);
+        return;
+      }
       case Message.Progress _, Message.Inquiry _, Message.Stand _ -> {}
     }
     tracker.receive(from, mail, bringsWork);
@@ -163,6 +174,9 @@ final class Leader {
     calls.beginBatch();
     boolean awaitsEngine = runNeedsEngine();
     Standing heard = tracker.heard();
+    if (servesBefore(heard.first().cut(), startNanos)) {
+      return endSilentBatch(loaded);
+    }
     Entered entered =
         enterPhase(awaitsEngine ? ledger.standing().withProgramOf(heard.first()) : heard, loaded);
     takeUpProgram(loaded, startNanos);
@@ -173,6 +187,7 @@ final class Leader {
     Engine engine = parts.currentEngine();
     cutting.enter(ledger.phase(), Optional.ofNullable(engine).map(Engine::schema));
     cutting.hear(tracker.passed());
+    parts.runQuestions.answer(cutting.hasPassed());
     calls.giveBackTime();
     if (engine != null) {
       reviewTiers(engine, loaded);
@@ -195,6 +210,33 @@ final class Leader {
       return AT_ONCE;
     }
     return Math.min(dueMillis, Math.min(nextTimeToAct(), cutting.dueMillis()));
+  }
+
+  /**
+   * The next cut may be the first news that the last has passed. The changes that waited for that
+   * get a batch before it, or constant readers would keep them out for good. Returns whether that
+   * batch needs an entry of its own.
+   */
+  private boolean servesBefore(long nextCut, long startNanos) {
+    Engine engine = parts.currentEngine();
+    long cut = ledger.phase().cut();
+    if (engine == null || nextCut <= Math.max(cut, putOffCut) || !calls.awaitsVersion()) {
+      return false;
+    }
+    putOffCut = nextCut;
+    cutting.hear(cut);
+    Batch batch = beginBatch(engine, startNanos);
+    if (parts.isInRuns()) {
+      engine.standStill(() -> calls.serve(engine, batch.mostBytes));
+    } else {
+      calls.serve(engine, batch.mostBytes);
+      batch.runWithoutChunks(engine);
+      engine.endBatch();
+    }
+    calls.giveBackTime();
+    var _ = senders.endBatch();
+    // Writes that wait for a run are in no version yet, so they can share the cut's entry.
+    return !parts.isInRuns();
   }
 
   /**
@@ -254,8 +296,7 @@ final class Leader {
     context.staysJoint = parts.tiering.staysJoint();
   }
 
-  /** Does all that changes tuples in one batch. */
-  private void work(Engine engine, Entered entered, long startNanos) {
+  private Batch beginBatch(Engine engine, long startNanos) {
     Phase phase = ledger.phase();
     boolean inRuns = parts.isInRuns();
     var batch = new Batch(surroundings, context.store, startNanos, parts.pace.spanMillis());
@@ -269,6 +310,12 @@ final class Leader {
         inRuns ? phase.stage() : 0,
         inRuns ? ledger.admittedMillis() : context.clockMillis,
         parts.mayStartTasks());
+    return batch;
+  }
+
+  /** Does all that changes tuples in one batch. */
+  private void work(Engine engine, Entered entered, long startNanos) {
+    Batch batch = beginBatch(engine, startNanos);
     if (parts.mode() == Mode.CUTTING) {
       engine.standStill(() -> {
         calls.endHandovers(engine);
@@ -277,8 +324,10 @@ final class Leader {
       return;
     }
     serveCalls(engine, entered, batch);
-    // An entry that has had its share of tasks leaves with the answers, which need none.
-    if (!entryIsOpen || !outgoing.hasAnswers()) {
+    // An entry that has had its share of tasks leaves with the answers, which need none. Nor may it
+    // take in chunks from beyond the next cut.
+    if (!entryIsOpen
+        || !(outgoing.hasAnswers() || tracker.heard().first().cut() > ledger.phase().cut())) {
       parts.admission.admit(engine, receivers, batch);
       runTasks(engine, entered, batch);
     }
@@ -343,7 +392,9 @@ final class Leader {
 
   /** Gives up on a cut and on takers whose time is over, and returns when the next taker's is. */
   private long endWaits(@Nullable Engine engine) {
-    cutting.tearIfOverdue(engine != null && parts.mode() == Mode.CUTTING && isHeldUp(engine));
+    cutting.tearIfOverdue(
+        calls.awaitsVersion()
+            || (engine != null && parts.mode() == Mode.CUTTING && isHeldUp(engine)));
     calls.giveBackTime();
     if (engine == null) {
       return Long.MAX_VALUE;

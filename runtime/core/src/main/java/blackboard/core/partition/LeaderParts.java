@@ -53,6 +53,7 @@ final class LeaderParts {
   final Tracker tracker;
   final Opening opening;
   final Cutting cutting;
+  final RunQuestions runQuestions;
   final Blockers blockers;
   private final long zeroNanos;
   private @Nullable Engine engine;
@@ -85,7 +86,8 @@ final class LeaderParts {
     receivers = new Receivers(context, ledger, outgoing, pace, admission, channelBytes);
     senders = new Senders(context, ledger, outgoing, receivers, channelBytes);
     calls =
-        new Calls(context, term, ledger, outgoing, surroundings, this::isBacklogged, inspection);
+        new Calls(
+            context, term, ledger, outgoing, senders, surroundings, this::isBacklogged, inspection);
     returns = new Returns(context);
     revisions = new Revisions(context, ledger, surroundings);
     regrouper = new Regrouper(context, ledger, surroundings, room);
@@ -93,6 +95,7 @@ final class LeaderParts {
     tracker = new Tracker(context, ledger, log, outgoing, revisions, term);
     opening = new Opening(context, receivers, tracker::opening);
     cutting = new Cutting(context, outgoing);
+    runQuestions = new RunQuestions(ledger, outgoing);
     blockers = new Blockers(context, ledger, admission, receivers, tracker::question);
   }
 

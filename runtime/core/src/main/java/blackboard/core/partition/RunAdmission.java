@@ -1,5 +1,7 @@
 package blackboard.core.partition;
 
+import static blackboard.core.verbs.Inbox.keyOf;
+
 import blackboard.core.channel.Chunk;
 import blackboard.core.channel.Receivers;
 import blackboard.core.engine.Engine;
@@ -12,6 +14,8 @@ import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.store.Row;
 import blackboard.core.verbs.Edit;
+import blackboard.core.verbs.Inbox;
+import blackboard.wire.FormatLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -30,21 +34,23 @@ final class RunAdmission implements Receivers.Doorstep {
     this.ledger = ledger;
   }
 
-  /** Writes are at key 0. */
-  private static long keyOf(long run) {
-    return run + 1;
-  }
-
   @Override
   public boolean keeps(int from, long sequence, Chunk chunk) {
     long run = chunk.header.version();
-    if (context.isInTier(from) || run < ledger.phase().nextRun()) {
+    boolean isWritten = chunk.header.isWritten();
+    if ((context.isInTier(from) && !isWritten) || run < ledger.phase().nextRun()) {
       return false;
     }
     var parcels = new ArrayList<Parcel>();
     chunk.readParcels(parcels::add);
-    context.store.put(
-        Trees.INBOX, keyOf(run), from, sequence, Edit.CODEC.encode(new Edit.Arrive(parcels)));
+    if (isWritten) {
+      // Its sender may have heard of the level first.
+      context.raiseLevel(FormatLevel.V6);
+      Inbox.file(new Edit.Add(parcels), run, context);
+    } else {
+      context.store.put(
+          Trees.INBOX, keyOf(run), from, sequence, Edit.CODEC.encode(new Edit.Arrive(parcels)));
+    }
     return true;
   }
 

@@ -48,4 +48,15 @@ public sealed interface Signal {
   /** Goes straight to the coordinator of a paced space: this run should not wait for the pace. */
   @Since(5)
   record Hurry(long run) implements Signal {}
+
+  /** Goes straight to the coordinator, from a later tier at which writes wait to be saved. */
+  @Since(6)
+  record WhichRun(long question) implements Signal {}
+
+  /**
+   * Answers {@link WhichRun}. No write had a later run when it was asked, and none that begins from
+   * now on gets an earlier one.
+   */
+  @Since(6)
+  record ThisRun(long question, long run) implements Signal {}
 }

@@ -1,6 +1,7 @@
 package blackboard.core.verbs;
 
 import blackboard.core.channel.Outgoing;
+import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.room.LeadersRoom;
@@ -115,7 +116,7 @@ final class Attempts {
       sessions.record(same.id(), known);
     }
     if (Changes.joinsNextRun(change) || recallsSave(change, known)) {
-      outgoing.acknowledge(call.caller, known);
+      changes.acknowledge(call, known, turn.engine());
     } else {
       outgoing.answer(call.caller, known);
     }
@@ -147,18 +148,24 @@ final class Attempts {
       return ANSWERED;
     }
     if (change instanceof Request.Take && !mayStillTake(call)) {
-      answerOnce(call, change.id(), new Reply.Untaken());
+      answerOnce(call, change.id(), new Reply.Untaken(), turn.engine());
       return ANSWERED;
     }
     if (!turn.admitsRun() && turn.engine().schema().inRuns() && Changes.needsFinishedRun(change)) {
       return awaitRun(call, change, turn);
+    }
+    if (call.heldTooLong) {
+      leases.spare(change, call.earliestMillis);
+    }
+    if (changes.order().holdsBack(call, change, turn.engine().schema().inRuns())) {
+      return new Outcome.AwaitsVersion();
     }
     long before = unchargedBytes();
     Outcome outcome = changes.make(change, turn);
     if (!(outcome instanceof Outcome.Ready(Reply reply))) {
       return outcome;
     }
-    answerOnce(call, change.id(), reply);
+    answerOnce(call, change.id(), reply, turn.engine());
     chargeSince(before);
     return ANSWERED;
   }
@@ -226,7 +233,7 @@ final class Attempts {
     return ANSWERED;
   }
 
-  private void answerOnce(Call call, RequestId id, Reply reply) {
+  private void answerOnce(Call call, RequestId id, Reply reply, Engine engine) {
     byte[] bytes = Outgoing.REPLIES.encode(reply);
     if (call.request instanceof Request.Take take && reply instanceof Reply.Delivered) {
       sessions.recordTaken(take, bytes);
@@ -235,7 +242,7 @@ final class Attempts {
     }
     replyBytes += bytes.length;
     if (Changes.joinsNextRun(call.request)) {
-      outgoing.acknowledge(call.caller, bytes);
+      changes.acknowledge(call, bytes, engine);
     } else {
       outgoing.answer(call.caller, reply, bytes);
     }

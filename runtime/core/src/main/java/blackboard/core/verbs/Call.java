@@ -1,6 +1,7 @@
 package blackboard.core.verbs;
 
 import blackboard.core.machine.Caller;
+import blackboard.core.progress.Signal;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
@@ -32,6 +33,15 @@ final class Call {
 
   /** Whether it has queued for as long as it may. */
   boolean heldTooLong;
+
+  /** The first question about its run that was asked after it came, if it needs an answer. */
+  long question = Signal.NO_QUESTION;
+
+  /** When {@link WriteOrder} began to hold it. */
+  long heldMillis;
+
+  /** Whether it has queued for keys, triggers or a run, or searched in an earlier batch. */
+  boolean hasQueued;
 
   /** What an explain has found in its earlier stretches. */
   List<Reply.Explanation> explained = List.of();

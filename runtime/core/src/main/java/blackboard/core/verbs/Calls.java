@@ -1,6 +1,7 @@
 package blackboard.core.verbs;
 
 import blackboard.core.channel.Outgoing;
+import blackboard.core.channel.Senders;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Audience;
 import blackboard.core.engine.tuples.Context;
@@ -10,6 +11,7 @@ import blackboard.core.engine.tuples.Spot;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.limits.PartitionLimits;
 import blackboard.core.machine.Caller;
+import blackboard.core.progress.Signal;
 import blackboard.core.room.LeadersRoom;
 import blackboard.core.room.LeadersSurroundings;
 import blackboard.wire.space.Reply;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -44,6 +47,8 @@ public final class Calls implements Audience {
   private final Gathering gathering = new Gathering();
   private final HoldingBack holdingBack = new HoldingBack();
   private final Inbox inbox;
+  private final WriteOrder order;
+  private final Deliveries deliveries;
   private final Changes changes;
   private final Dating dating;
   private final Attempts attempts;
@@ -78,6 +83,7 @@ public final class Calls implements Audience {
       long term,
       Ledger ledger,
       Outgoing outgoing,
+      Senders senders,
       LeadersSurroundings surroundings,
       BooleanSupplier isBacklogged,
       Supplier<LeaderInspection> inspection) {
@@ -92,7 +98,9 @@ public final class Calls implements Audience {
     watches = new Watches(context, ledger, outgoing, limits, surroundings.memory());
     LeadersRoom room = surroundings.room();
     var roomCheck = new RoomCheck(context, room, leases);
-    inbox = new Inbox(context.store, limits, room);
+    inbox = new Inbox(context, limits, room);
+    order = new WriteOrder(context, term, ledger, outgoing);
+    deliveries = new Deliveries(context, senders, outgoing);
     var earmarks = new Earmarks(context, this::freed);
     changes =
         new Changes(
@@ -101,6 +109,8 @@ public final class Calls implements Audience {
             surroundings,
             roomCheck,
             inbox,
+            order,
+            deliveries,
             leases,
             earmarks,
             watches,
@@ -219,7 +229,10 @@ public final class Calls implements Audience {
     changes.expireLeases(engine);
     long mostReplyBytes = attempts.replyBytes() + changes.replyAllowance(limits.queueBytes());
     admitting = true;
-    while (waiting.anyForRun() && attempts.replyBytes() < mostReplyBytes) {
+    // One that meets an open handover queues again, for the next run.
+    for (int left = waiting.countForRun();
+        left > 0 && attempts.replyBytes() < mostReplyBytes;
+        left--) {
       goOn(waiting.nextForRun(), engine, Set.of());
     }
     admitting = false;
@@ -245,7 +258,8 @@ public final class Calls implements Audience {
     int before = arrived.size();
     for (long bytes = 0;
         bytes < mostBytes && attempts.replyBytes() < mostReplyBytes && hasDueCall(); ) {
-      bytes += arrived.element().sizeBytes;
+      boolean isFreed = order.hasFreed();
+      bytes += (isFreed ? order.oldest() : arrived.element()).sizeBytes;
       if (bytes > HoldingBack.FREE_BYTES) {
         if (holdsBack) {
           break;
@@ -253,10 +267,12 @@ public final class Calls implements Audience {
         holdingBack.servedMuch(context.clockMillis);
       }
       keepLeases(engine);
-      Call call = arrived.remove();
+      Call call = isFreed ? order.takeOldest() : arrived.remove();
       if (call.request instanceof Request.Explain
           || (call.request instanceof Request.Peek peek && peek.waitMillis() > 0)) {
         waitingForBatchEnd.add(call);
+      } else if (call.hasQueued) {
+        goOn(call, engine, Set.of());
       } else {
         attempt(call, firstLook(engine));
       }
@@ -272,7 +288,8 @@ public final class Calls implements Audience {
 
   /** A lease that stood when the oldest waiting call arrived has not run out yet. */
   private void judgeLeases() {
-    leases.judgeAsOf(arrived.isEmpty() ? context.clockMillis : arrived.element().earliestMillis);
+    long millis = arrived.isEmpty() ? context.clockMillis : arrived.element().earliestMillis;
+    leases.judgeAsOf(order.holdsAny() ? Math.min(millis, order.oldest().earliestMillis) : millis);
   }
 
   /** In runs, tuples return from their leases only as one is admitted. */
@@ -293,8 +310,10 @@ public final class Calls implements Audience {
       attempt(call, firstLook(engine));
     }
     long expiryMillis = leases.endBatch() ? context.clockMillis : Long.MAX_VALUE;
+    Consumer<Call> answer = call -> attempt(call, firstLook(engine));
     long holdMillis =
-        Math.min(expiryMillis, waiting.endHolds(call -> attempt(call, firstLook(engine))));
+        Math.min(expiryMillis, Math.min(waiting.endHolds(answer), order.endBatch(answer)));
+    deliveries.endBatch();
     long servingMillis =
         Math.min(holdMillis, arrived.isEmpty() ? Long.MAX_VALUE : gathering.restEndMillis());
     return Math.min(servingMillis, Math.min(watches.endBatch(), peeks.nextDeadlineMillis()));
@@ -306,9 +325,19 @@ public final class Calls implements Audience {
   }
 
   private boolean hasDueCall() {
-    return !arrived.isEmpty()
-        && (context.clockMillis >= gathering.restEndMillis()
-            || heldBytes > limits.gatheredCallBytes());
+    return order.hasFreed()
+        || (!arrived.isEmpty()
+            && (context.clockMillis >= gathering.restEndMillis()
+                || heldBytes > limits.gatheredCallBytes()));
+  }
+
+  /** Whether any change waits until its version is certain. */
+  public boolean awaitsVersion() {
+    return order.holdsAny();
+  }
+
+  public void hear(Signal.ThisRun answer) {
+    order.hear(answer);
   }
 
   /** For how long the work of a run may be gathered into one entry. */
@@ -355,6 +384,7 @@ public final class Calls implements Audience {
   }
 
   private void goOn(Call call, Engine engine, Set<Spot> held) {
+    call.hasQueued = true;
     attempt(
         call,
         new Turn(engine, held, new Search.Stretch(call.searched, stretchBytes), true, admitting));
@@ -369,6 +399,7 @@ public final class Calls implements Audience {
         heldBytes -= call.sizeBytes;
       }
       case Outcome.AwaitsRun _ -> waiting.addForRun(call);
+      case Outcome.AwaitsVersion _ -> order.hold(call);
       case Outcome.AwaitsKeys(Set<Spot> spots) -> {
         call.overtaken |= call.searched.isPresent();
         if (startQueuing(call)) {

@@ -21,6 +21,7 @@ import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.StoredFields;
 import blackboard.program.TupleType;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.access.Grant;
 import blackboard.wire.access.Need;
 import blackboard.wire.access.Role;
@@ -42,6 +43,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -56,6 +58,8 @@ record Changes(
     Surroundings surroundings,
     RoomCheck room,
     Inbox inbox,
+    WriteOrder order,
+    Deliveries deliveries,
     Leases leases,
     Earmarks earmarks,
     Watches watches,
@@ -244,8 +248,8 @@ record Changes(
 
   private Reply edit(Edit edit, Engine engine) {
     if (engine.schema().inRuns()) {
-      inbox.add(context.newNumber(), edit, engine);
-      return new Reply.Saved(ledger.phase().nextRun());
+      inbox.add(edit, order.run(), engine);
+      return new Reply.Saved(order.run());
     }
     edit.make(context, engine);
     return saved();
@@ -311,25 +315,28 @@ record Changes(
     }
     var tuples = new ArrayList<byte[]>();
     var granted = new ArrayList<Lease>();
-    var deliveries = new ArrayList<Integer>();
+    var counts = new ArrayList<Integer>();
     for (Row row : rows) {
       var spot = new Spot(type.id(), row.high(), row.low());
       tuples.add(row.bytes());
       if (take.leaseMillis() > 0) {
-        granted.add(leases.grant(spot, row.row(), take.leaseMillis(), take.taker().salt()));
-        deliveries.add(Tuples.deliveries(context.store, spot, row.row()) + 1);
+        granted.add(leases.grant(type, spot, row.row(), take.leaseMillis(), take.taker().salt()));
+        counts.add(Tuples.deliveries(context.store, spot, row.row()) + 1);
         turn.engine().setAside(spot);
       } else {
         new Edit.Remove(spot, row.row()).make(context, turn.engine());
       }
     }
-    return new Reply.Delivered(new Reply.Taken(tuples, granted), deliveries, List.of());
+    return new Reply.Delivered(new Reply.Taken(tuples, granted), counts, List.of());
   }
 
   private Reply handOver(RequestId take, TupleType type, List<Row> rows, Engine engine) {
     List<Away> tuples = rows.stream().map(row -> Tuples.away(context.store, type, row)).toList();
     // A pause does not wait for this take, and the next program may see the type's keys whole.
-    boolean holdsKeys = Handovers.holdsKeysOf(type) || ledger.phase().paused();
+    boolean holdsKeys =
+        engine.schema().inRuns()
+            ? type.keepsOrder()
+            : Handovers.holdsKeysOf(type) || ledger.phase().paused();
     var spots = new LinkedHashSet<Spot>();
     for (Row row : rows) {
       var spot = new Spot(type.id(), row.high(), row.low());
@@ -485,12 +492,11 @@ record Changes(
     for (int index : standing.values()) {
       complete.completions().get(index).outputs().forEach(it -> outputs.add(output(engine, it)));
     }
-    if (!context.staysJoint
-        && outputs.stream().anyMatch(it -> context.isInEarlierTier(it.partition()))) {
+    try {
+      requireWayFor(outputs);
+    } catch (Refusal refusal) {
       standing.keySet().forEach(leases::keepForNow);
-      throw new Refusal(
-          Reply.Why.BUSY,
-          "an output lies in an earlier tier, and must wait for the first joint run; try again");
+      throw refusal;
     }
     overtaking.forEach(held -> leases.renew(held, 0));
     lapsed.sort(null);
@@ -503,8 +509,52 @@ record Changes(
         leases.forget(held);
       }
     }
-    Reply saved = consumed.isEmpty() ? saved() : edit(new Edit.Complete(consumed, outputs), engine);
+    Reply saved = consumed.isEmpty() ? saved() : exchange(consumed, outputs, engine);
     return new Ready(lapsed.isEmpty() ? saved : new Reply.Lapsed(lapsed));
+  }
+
+  private void requireWayFor(List<Edit.Output> outputs) {
+    if (!context.staysJoint
+        && outputs.stream().anyMatch(it -> context.isInEarlierTier(it.partition()))) {
+      throw new Refusal(
+          Reply.Why.BUSY,
+          "an output lies in an earlier tier, and must wait for the first joint run; try again");
+    }
+    deliveries.refuseIfSilent(outputs);
+  }
+
+  private Reply exchange(List<Edit.Remove> consumed, List<Edit.Output> outputs, Engine engine) {
+    boolean inRuns = engine.schema().inRuns();
+    if (inRuns && context.level().isAtLeast(FormatLevel.V6)) {
+      return edit(new Edit.Complete(consumed, deliveries.sendAhead(outputs, order.run())), engine);
+    }
+    Reply saved = edit(new Edit.Complete(consumed, outputs), engine);
+    if (!inRuns) {
+      deliveries.await(outputs);
+    }
+    return saved;
+  }
+
+  /** Acknowledges a change, or a repeat of it, once all that it has written is in its place. */
+  void acknowledge(Call call, byte[] reply, Engine engine) {
+    deliveries.acknowledge(call.caller, reply, destinations(call.request, engine));
+  }
+
+  private List<Integer> destinations(Request request, Engine engine) {
+    if (!(request instanceof Request.Complete complete)) {
+      return List.of();
+    }
+    var partitions = new TreeSet<Integer>();
+    for (Request.Completion completion : complete.completions()) {
+      for (Tuple output : completion.outputs()) {
+        try {
+          partitions.add(partitionOf(engine, parcel(engine, output)));
+        } catch (Refusal _) {
+          // Its lease had lapsed, or an earlier program took it, and a deploy has waited for it.
+        }
+      }
+    }
+    return List.copyOf(partitions);
   }
 
   private void admitOutputs() {

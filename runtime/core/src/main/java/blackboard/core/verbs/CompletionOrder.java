@@ -25,7 +25,8 @@ record CompletionOrder(Context context, Leases leases) {
   List<Leases.Held> overtaking(Set<Leases.Held> named, Schema schema) {
     Map<Spot, SortedMap<Long, Leases.Held>> byKey = new LinkedHashMap<>();
     for (Leases.Held held : named) {
-      if (Search.type(schema, held.spot().type()).isLeasedInOrder()) {
+      if (Search.type(schema, held.spot().type()).isLeasedInOrder()
+          && !LeaseMark.UNORDERED.isOn(held.term().token())) {
         byKey.computeIfAbsent(held.spot(), _ -> new TreeMap<>()).put(held.row(), held);
       }
     }

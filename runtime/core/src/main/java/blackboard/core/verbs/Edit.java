@@ -54,10 +54,7 @@ public sealed interface Edit {
     @Override
     public void make(Context context, Engine engine) {
       consumed.forEach(tuple -> tuple.make(context, engine));
-      for (Output output : outputs) {
-        context.trace(time -> new TraceEvent.Wrote(time, output.parcel.tuple()));
-        engine.emit(output.parcel, output.partition);
-      }
+      outputs.forEach(output -> engine.emitWritten(output.parcel, output.partition));
     }
   }
 

@@ -1,18 +1,27 @@
 package blackboard.core.verbs;
 
 import blackboard.core.engine.Engine;
+import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.limits.PartitionLimits;
 import blackboard.core.room.LeadersRoom;
 import blackboard.core.store.Store;
+import blackboard.wire.FormatLevel;
 
 /**
- * Bounds the writes that wait for a run. They wait packed, and a run must let them all in, so what
- * counts is also what they will then take: for small triggers, many times as much.
+ * Stores and bounds the writes that wait for a run. They wait packed, and a run must let them all
+ * in, so what counts is also what they will then take: for small triggers, many times as much.
+ *
+ * <p>Those at key 0 are for the partition's next run. A later tier may be runs behind, so it files
+ * writes under their run, ahead of the chunks that earlier tiers send in it.
  */
-final class Inbox {
+public final class Inbox {
   private static final long UNKNOWN = -1;
 
+  /** In place of the partition that a chunk came from. */
+  private static final long FROM_CLIENTS = -1;
+
+  private final Context context;
   private final Store store;
   private final PartitionLimits limits;
   private final LeadersRoom room;
@@ -20,10 +29,26 @@ final class Inbox {
   /** What the writes for the next run will take beyond their bytes. */
   private long growthBytes = UNKNOWN;
 
-  Inbox(Store store, PartitionLimits limits, LeadersRoom room) {
-    this.store = store;
+  Inbox(Context context, PartitionLimits limits, LeadersRoom room) {
+    this.context = context;
+    this.store = context.store;
     this.limits = limits;
     this.room = room;
+  }
+
+  public static long keyOf(long run) {
+    return run + 1;
+  }
+
+  /** Stores an edit behind all that wait for its run, which must not have begun here. */
+  public static void file(Edit edit, long run, Context context) {
+    boolean byRun = context.tier > 0 && context.level().isAtLeast(FormatLevel.V6);
+    context.store.put(
+        Trees.INBOX,
+        byRun ? keyOf(run) : 0,
+        byRun ? FROM_CLIENTS : 0,
+        context.newNumber(),
+        Edit.CODEC.encode(edit));
   }
 
   boolean isFull() {
@@ -37,13 +62,12 @@ final class Inbox {
   boolean hasRoomForWrites(Engine engine) {
     if (growthBytes == UNKNOWN || store.isEmpty(Trees.INBOX)) {
       growthBytes = 0;
-      store.scanAt(
+      store.scan(
           Trees.INBOX,
-          0,
-          0,
-          0,
           row -> {
-            growthBytes += growthOf(Edit.CODEC.decode(row.bytes()), engine);
+            if (row.high() == 0 || row.low() == FROM_CLIENTS) {
+              growthBytes += growthOf(Edit.CODEC.decode(row.bytes()), engine);
+            }
             return true;
           });
     }
@@ -51,8 +75,8 @@ final class Inbox {
         && (growthBytes <= limits.inboxBytes() / 4 || growthBytes <= room.shareOfFreeBytes());
   }
 
-  void add(long number, Edit edit, Engine engine) {
-    store.put(Trees.INBOX, 0, 0, number, Edit.CODEC.encode(edit));
+  void add(Edit edit, long run, Engine engine) {
+    file(edit, run, context);
     if (growthBytes != UNKNOWN) {
       growthBytes += growthOf(edit, engine);
     }

@@ -35,7 +35,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Leases {
   /** A stored lease. */
-  record Term(long token, long endMillis) {}
+  record Term(long token, long endMillis) {
+    boolean isOf(Lease lease) {
+      return token == lease.token() || token == LeaseMark.BEHIND_FAILURE.on(lease.token());
+    }
+  }
 
   /** A leased tuple. */
   record Held(Spot spot, long row, Term term) {}
@@ -164,8 +168,9 @@ public final class Leases {
     return all;
   }
 
-  Lease grant(Spot spot, long row, long millis, long salt) {
-    long token = Math.max(PAUSE + 1, salt + context.newNumber());
+  Lease grant(TupleType type, Spot spot, long row, long millis, long salt) {
+    long drawn = Math.max(PAUSE + 1, salt + context.newNumber());
+    long token = type.isLeasedInOrder() ? drawn : LeaseMark.UNORDERED.on(drawn);
     begun.add(new Begun(store(spot, row, token, endAfter(millis)), context.clockMillis));
     var position = new Position(new Key(spot.high(), spot.low()), row);
     return new Lease(context.partition, spot.type(), position, token);
@@ -184,7 +189,7 @@ public final class Leases {
     }
     var spot = new Spot(lease.type(), key.high(), key.low());
     Term term = standingTerm(spot, row, asOfMillis);
-    return term == null || term.token != lease.token() ? null : new Held(spot, row, term);
+    return term == null || !term.isOf(lease) ? null : new Held(spot, row, term);
   }
 
   /** Whether a tuple has a lease that its worker may still complete. */
@@ -338,17 +343,58 @@ public final class Leases {
     expiredInBatch++;
     Spot spot = held.spot;
     context.store.remove(Trees.leased(spot.type()), spot.high(), spot.low(), held.row);
-    if (held.term.endMillis != UNDELIVERED && held.term.token != PAUSE) {
+    TupleType type = schema.type(spot.type());
+    Retries retries = type == null ? null : type.retries();
+    boolean sharesAttempt =
+        type != null
+            && retries != null
+            && type.isLeasedInOrder()
+            && !LeaseMark.UNORDERED.isOn(held.term.token);
+    if (held.term.endMillis != UNDELIVERED
+        && held.term.token != PAUSE
+        && !(sharesAttempt && wasBehindAnother(held))) {
+      if (sharesAttempt) {
+        markThoseBehind(held);
+      }
       int count = Tuples.deliveries(context.store, spot, held.row) + 1;
       Tuples.setDeliveries(context.store, spot, held.row, count);
-      TupleType type = schema.type(spot.type());
-      Retries retries = type == null ? null : type.retries();
       if (retries != null && retries.pauseMillis(count) > 0) {
         store(spot, held.row, PAUSE, endAfter(retries.pauseMillis(count)));
         return;
       }
     }
     returned.accept(held);
+  }
+
+  /** Tuples that are leased in order are worked on in order, so only the oldest has failed. */
+  private boolean wasBehindAnother(Held held) {
+    if (LeaseMark.BEHIND_FAILURE.isOn(held.term.token)) {
+      return true;
+    }
+    Spot spot = held.spot;
+    long[] oldest = {held.row};
+    context.store.scanAt(
+        Trees.tuples(spot.type()),
+        spot.high(),
+        spot.low(),
+        0,
+        row -> {
+          oldest[0] = row.row();
+          return stateOf(context.store, spot.type(), row) == Content.Leasing.COMPLETED;
+        });
+    return oldest[0] < held.row;
+  }
+
+  /** The failed tuple may be given up, and gone, before their leases end. */
+  private void markThoseBehind(Held failed) {
+    var behind = new ArrayList<Held>();
+    scan(failed.spot, failed.row + 1, it -> it.spot.equals(failed.spot) && behind.add(it));
+    for (Held it : behind) {
+      if (stands(it.spot, it.row) && !LeaseMark.UNORDERED.isOn(it.term.token)) {
+        byEnd.remove(it);
+        store(it.spot, it.row, LeaseMark.BEHIND_FAILURE.on(it.term.token), it.term.endMillis);
+      }
+    }
   }
 
   /** It may be early, if the lease that was next has ended meanwhile. */

@@ -17,6 +17,9 @@ sealed interface Outcome {
   /** The call must see a finished run. */
   record AwaitsRun() implements Outcome {}
 
+  /** The change must wait until its version is certain. */
+  record AwaitsVersion() implements Outcome {}
+
   /** The call must first queue for these keys. */
   record AwaitsKeys(Set<Spot> spots) implements Outcome {}
 

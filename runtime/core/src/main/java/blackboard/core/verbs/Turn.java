@@ -43,7 +43,7 @@ record Turn(
   /** The wait of a call that touches these keys, if any of them is reserved. */
   Optional<Outcome> need(Set<Spot> spots) {
     return spots.stream().anyMatch(this::isBlocked)
-        ? Optional.of(new Outcome.AwaitsKeys(spots))
+        ? Optional.of(awaiting(spots))
         : Optional.empty();
   }
 
@@ -93,7 +93,7 @@ record Turn(
               return !(isBlocked(spot) && blocked.add(spot));
             });
     if (finds.rows().isEmpty() && !blocked.isEmpty()) {
-      return new Outcome.AwaitsKeys(Set.of(blocked.getFirst()));
+      return awaiting(Set.of(blocked.getFirst()));
     }
     if (finds.rows().isEmpty() && finds.next().isPresent()) {
       return new Outcome.SearchesOn(search, finds.next().get());
@@ -101,7 +101,15 @@ record Turn(
     return then.apply(finds.rows());
   }
 
+  /** In runs only a handover holds a key, and the run that it holds up begins as it ends. */
+  private Outcome awaiting(Set<Spot> spots) {
+    return engine.schema().inRuns() ? new Outcome.AwaitsRun() : new Outcome.AwaitsKeys(spots);
+  }
+
   private boolean isBlocked(Spot spot) {
-    return mayMeetReservations() && engine.isReserved(spot) && !held.contains(spot);
+    if (engine.schema().inRuns()) {
+      return engine.handovers().holdsBeforeRun(spot);
+    }
+    return engine.anyReserved() && engine.isReserved(spot) && !held.contains(spot);
   }
 }

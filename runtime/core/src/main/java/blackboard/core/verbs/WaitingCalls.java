@@ -67,6 +67,10 @@ final class WaitingCalls {
     return !forRun.isEmpty();
   }
 
+  int countForRun() {
+    return forRun.size();
+  }
+
   Call nextForRun() {
     return forRun.removeFirst();
   }

@@ -236,6 +236,9 @@ public final class Matcher {
     }
     paused.arrived(placed);
     changed(type, parcel.high(), parcel.low());
+    if (joins && audience.isListening()) {
+      audience.returned(placed);
+    }
   }
 
   /** Removes a tuple or a row, if it is there. */

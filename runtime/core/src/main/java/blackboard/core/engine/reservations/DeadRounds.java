@@ -58,7 +58,12 @@ public final class DeadRounds {
       Letter letter, List<Long> lent, Schema schema, Consumer<Parcel> salvaged) {
     return switch (letter) {
       case Letter.Reserve _, Letter.Try _, Letter.Spans _, Letter.Pages _, Letter.Grant _ -> false;
-      case Letter.Wake _, Letter.WakeFor _, Letter.NoWake _, Letter.Forget _, Letter.Deferred _ ->
+      case Letter.Wake _,
+          Letter.WakeFor _,
+          Letter.NoWake _,
+          Letter.Forget _,
+          Letter.Deferred _,
+          Letter.Written _ ->
           true;
       case Letter.KeyUsed _ -> true;
       case Letter.Changes some -> lent.contains(some.round());

@@ -17,10 +17,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -89,6 +91,10 @@ public final class Handovers {
   private final Consumer<Parcel> arrive;
   private final Map<Long, Open> open = new LinkedHashMap<>();
   private final Map<Spot, Long> holders = new HashMap<>();
+
+  /** Takes are served in one batch, as a run is admitted, so these need not be stored. */
+  private final Set<Spot> heldBeforeRun = new HashSet<>();
+
   private final ArrayDeque<Turn> turns = new ArrayDeque<>();
   private final List<Open> unproposed = new ArrayList<>();
   private boolean wasHeldUp;
@@ -173,10 +179,18 @@ public final class Handovers {
     long number = context.newNumber();
     long kind = inRuns ? BEFORE_RUN : FREE_RUNNING;
     List<Spot> held = inRuns ? List.of() : List.copyOf(spots);
+    if (inRuns) {
+      heldBeforeRun.addAll(spots);
+    }
     var stored = new Stored(version, type, held, rows, take.session(), take.sequence());
     context.store.put(Trees.RESERVATIONS, TAKERS, kind, number, STORED.encode(stored));
     index(number, kind, stored);
     return number;
+  }
+
+  /** In runs, whether other takes must keep off a key. */
+  public boolean holdsBeforeRun(Spot spot) {
+    return !heldBeforeRun.isEmpty() && heldBeforeRun.contains(spot);
   }
 
   public Optional<Stored> find(long handover) {
@@ -214,6 +228,9 @@ public final class Handovers {
   /** Ends one, if it is open. Whatever goes back must be back by now. */
   public void end(long handover) {
     Open ended = open.remove(handover);
+    if (open.isEmpty()) {
+      heldBeforeRun.clear();
+    }
     if (ended != null) {
       context.store.remove(Trees.RESERVATIONS, TAKERS, ended.kind, handover);
       if (ended.claim != null) {

@@ -7,7 +7,7 @@ public interface Audience {
 
   void arrived(Parcel parcel);
 
-  /** A tuple that was told of before is in its place again. */
+  /** A tuple that was told of before is in its place again, or a merge has changed it. */
   default void returned(Parcel parcel) {}
 
   /** Tuples at a key may no longer be held back by a parked one. */

@@ -1,6 +1,7 @@
 package blackboard.core.engine.tuples;
 
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Since;
 import blackboard.wire.space.Key;
 import java.util.List;
 
@@ -65,6 +66,10 @@ public sealed interface Letter {
 
   /** A chunk's only letter, if its tuples are for a later stage or tier and may wait for that. */
   record Deferred() implements Letter {}
+
+  /** A chunk's only letter, if its tuples are a client's, for the run that its header names. */
+  @Since(6)
+  record Written() implements Letter {}
 
   /** Some of a round's changes, ahead of the {@link Release} that has the rest. */
   record Changes(long round, byte[] changes) implements Letter {}

@@ -1,0 +1,91 @@
+package blackboard.core.verbs;
+
+import blackboard.core.channel.Outgoing;
+import blackboard.core.channel.Senders;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.machine.Caller;
+import blackboard.core.progress.Due;
+import blackboard.wire.space.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Brings completed leases' outputs to other partitions. A completion is acknowledged only once they
+ * are saved there, so that no write or take which begins afterwards can get ahead of them.
+ */
+final class Deliveries {
+  /** Longer than a failover. */
+  private static final long SILENT_MILLIS = 1000;
+
+  private record Pending(Caller caller, byte[] reply, List<Due> dues) {}
+
+  private final Context context;
+  private final Senders senders;
+  private final Outgoing outgoing;
+  private final List<Pending> pending = new ArrayList<>();
+
+  Deliveries(Context context, Senders senders, Outgoing outgoing) {
+    this.context = context;
+    this.senders = senders;
+    this.outgoing = outgoing;
+  }
+
+  /** A completion had better be refused than saved with no acknowledgement in sight. */
+  void refuseIfSilent(List<Edit.Output> outputs) {
+    for (Edit.Output output : outputs) {
+      if (senders.silentMillis(output.partition()) > SILENT_MILLIS) {
+        throw new Refusal(
+            Reply.Why.NOT_YET,
+            "an output belongs to partition %d, which does not answer; see cluster status"
+                .formatted(output.partition()));
+      }
+    }
+  }
+
+  /** For outputs that have just been emitted. */
+  void await(List<Edit.Output> outputs) {
+    elsewhere(outputs).keySet().forEach(senders::await);
+  }
+
+  /** Sends other partitions their outputs for a later run, and returns this one's own. */
+  List<Edit.Output> sendAhead(List<Edit.Output> outputs, long run) {
+    elsewhere(outputs).forEach((to, parcels) -> senders.sendWritten(to, parcels, run));
+    return outputs.stream().filter(it -> it.partition() == context.partition).toList();
+  }
+
+  private Map<Integer, List<Parcel>> elsewhere(List<Edit.Output> outputs) {
+    Map<Integer, List<Parcel>> byPartition = new TreeMap<>();
+    for (Edit.Output output : outputs) {
+      if (output.partition() != context.partition) {
+        byPartition
+            .computeIfAbsent(output.partition(), _ -> new ArrayList<>())
+            .add(output.parcel());
+      }
+    }
+    return byPartition;
+  }
+
+  /** Acknowledges a change once the partitions of its outputs have saved all that is awaited. */
+  void acknowledge(Caller caller, byte[] reply, List<Integer> partitions) {
+    var dues = new ArrayList<Due>();
+    partitions.forEach(to -> senders.awaitedFrom(to).ifPresent(dues::add));
+    if (dues.isEmpty()) {
+      outgoing.acknowledge(caller, reply);
+    } else {
+      pending.add(new Pending(caller, reply, dues));
+    }
+  }
+
+  void endBatch() {
+    pending.removeIf(it -> {
+      boolean isOver = it.caller.isGone() || it.dues.stream().allMatch(senders::isAcknowledged);
+      if (isOver) {
+        outgoing.acknowledge(it.caller, it.reply);
+      }
+      return isOver;
+    });
+  }
+}

@@ -1,0 +1,120 @@
+package blackboard.core.verbs;
+
+import blackboard.core.channel.Outgoing;
+import blackboard.core.engine.tuples.Context;
+import blackboard.core.ledger.Ledger;
+import blackboard.core.progress.Signal;
+import blackboard.wire.FormatLevel;
+import blackboard.wire.space.Reply;
+import blackboard.wire.space.Request;
+import blackboard.wire.space.Timings;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/**
+ * Keeps versions in the order of clients' changes. A change is made only in a version that is no
+ * earlier than any which was given before it began, and no later than any which can still be given.
+ * So the order holds also for a change whose caller gives up before the answer.
+ *
+ * <p>A change therefore waits until its partition's cut has passed the others. A later tier may be
+ * runs behind the first, so there a write also waits until the coordinator has named its run.
+ */
+final class WriteOrder {
+  private static final long ASK_AGAIN_MILLIS = 200;
+
+  private final Context context;
+  private final Ledger ledger;
+  private final Outgoing outgoing;
+  private final ArrayDeque<Call> held = new ArrayDeque<>();
+  private long neededQuestion;
+  private long askedQuestion;
+  private long askedMillis;
+  private long answeredQuestion;
+  private long namedRun = Long.MIN_VALUE;
+
+  WriteOrder(Context context, long term, Ledger ledger, Outgoing outgoing) {
+    this.context = context;
+    this.ledger = ledger;
+    this.outgoing = outgoing;
+    askedQuestion = Signal.beforeQuestionsOf(term);
+  }
+
+  /** Whether a change must wait. Refuses one that has done so for too long. */
+  boolean holdsBack(Call call, Request.Change change, boolean inRuns) {
+    if (!Changes.joinsNextRun(change) && (inRuns || !Changes.needsFinishedRun(change))) {
+      return false;
+    }
+    if (call.question == Signal.NO_QUESTION
+        && context.tier > 0
+        && context.level().isAtLeast(FormatLevel.V6)) {
+      neededQuestion = askedQuestion + 1;
+      call.question = neededQuestion;
+    }
+    if (call.heldTooLong && !mayGo(call)) {
+      throw new Refusal(
+          Reply.Why.NOT_YET,
+          "partition %d waits for another, which may lack its majority; see cluster status"
+              .formatted(context.partition));
+    }
+    return !mayGo(call);
+  }
+
+  private boolean mayGo(Call call) {
+    return !outgoing.keepsAcknowledgements() && call.question <= answeredQuestion;
+  }
+
+  /** The run of a write that is saved now. */
+  long run() {
+    return Math.max(namedRun, ledger.phase().nextRun());
+  }
+
+  void hold(Call call) {
+    call.heldMillis = context.clockMillis;
+    held.add(call);
+  }
+
+  boolean holdsAny() {
+    return !held.isEmpty();
+  }
+
+  boolean hasFreed() {
+    return holdsAny() && mayGo(held.element());
+  }
+
+  Call oldest() {
+    return held.element();
+  }
+
+  Call takeOldest() {
+    return held.remove();
+  }
+
+  void hear(Signal.ThisRun answer) {
+    // A deposed leader may get the answer to its successor's question.
+    if (answer.question() <= askedQuestion) {
+      answeredQuestion = Math.max(answeredQuestion, answer.question());
+      namedRun = Math.max(namedRun, answer.run());
+    }
+  }
+
+  /** Hands over the calls that have waited for too long, and returns when a batch is next due. */
+  long endBatch(Consumer<Call> answer) {
+    while (holdEndMillis() <= context.clockMillis) {
+      oldest().heldTooLong = true;
+      answer.accept(takeOldest());
+    }
+    if (!holdsAny() || neededQuestion <= answeredQuestion) {
+      return holdEndMillis();
+    }
+    if (neededQuestion > askedQuestion || context.clockMillis >= askedMillis + ASK_AGAIN_MILLIS) {
+      askedQuestion = neededQuestion;
+      askedMillis = context.clockMillis;
+      outgoing.signal(0, ledger.phase(), new Signal.WhichRun(askedQuestion));
+    }
+    return Math.min(holdEndMillis(), askedMillis + ASK_AGAIN_MILLIS);
+  }
+
+  private long holdEndMillis() {
+    return holdsAny() && !hasFreed() ? oldest().heldMillis + Timings.HOLD_MILLIS : Long.MAX_VALUE;
+  }
+}
