@@ -28,7 +28,6 @@ QUICK = [
     "drain-loses-partition-zero",
     "full-run-refuses-takes",
     "lagging-region-refuses-stale",
-    "motorway-fork-untold",
     "watches-share-48-mib",
 ]
 

@@ -11,11 +11,20 @@ import java.util.stream.Stream;
  * runs, since doing half of what was asked may consume the wrong tuple or give the wrong route.
  */
 public final class RouteInput {
-  public static final RouteInput NOTHING = new RouteInput(List.of(), false, false);
+  private enum Query {
+    LISTED_NAMES,
+    ANY_NAMES,
+    UNCHECKED
+  }
+
+  public static final RouteInput NOTHING = new RouteInput(List.of(), Query.LISTED_NAMES, false);
   public static final RouteInput BODY = NOTHING.andBody();
 
   /** For a handler that itself refuses the names that it does not know, and for a web page. */
-  public static final RouteInput ANY_PARAMETERS = new RouteInput(List.of(), true, false);
+  public static final RouteInput ANY_PARAMETERS = new RouteInput(List.of(), Query.ANY_NAMES, false);
+
+  /** For another system's API, which has its own rules for repeated and malformed parameters. */
+  public static final RouteInput ANY_QUERY = new RouteInput(List.of(), Query.UNCHECKED, false);
 
   /** What many clients send when they have nothing to say. */
   private static final Set<String> EMPTY_BODIES = Set.of("", "{}", "[]", "null");
@@ -23,12 +32,12 @@ public final class RouteInput {
   private static final int LONGEST_EMPTY_BODY = 16;
 
   private final List<String> names;
-  private final boolean anyName;
+  private final Query query;
   private final boolean body;
 
-  private RouteInput(List<String> names, boolean anyName, boolean body) {
+  private RouteInput(List<String> names, Query query, boolean body) {
     this.names = names;
-    this.anyName = anyName;
+    this.query = query;
     this.body = body;
   }
 
@@ -37,11 +46,11 @@ public final class RouteInput {
   }
 
   public RouteInput and(String... more) {
-    return new RouteInput(Stream.concat(Stream.of(more), names.stream()).toList(), anyName, body);
+    return new RouteInput(Stream.concat(Stream.of(more), names.stream()).toList(), query, body);
   }
 
   public RouteInput andBody() {
-    return new RouteInput(names, anyName, true);
+    return new RouteInput(names, query, true);
   }
 
   void check(Call call) {
@@ -49,9 +58,10 @@ public final class RouteInput {
       throw HttpError.badRequest(
           call.rawPath() + " takes no body; parameters belong in the URL, as in ?name=value");
     }
+    if (query == Query.UNCHECKED) return;
     for (var parameter : call.parameters().entrySet()) {
       String name = parameter.getKey();
-      if (!anyName && !names.contains(name)) {
+      if (query == Query.LISTED_NAMES && !names.contains(name)) {
         throw HttpError.badRequest(
             "%s has no parameter '%s'; it takes %s"
                 .formatted(

@@ -1,7 +1,9 @@
 package meridian.directions;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
+import meridian.directions.Turn.Road;
 import meridian.graph.Street;
 
 /** What a driver is told to do at a turn. */
@@ -67,13 +69,13 @@ public record Maneuver(Type type, Side side) {
   static Optional<Maneuver> at(Turn turn, Street announced) {
     Street before = turn.in().street();
     Street after = turn.out().street();
-    if (after.is(Street.ROUNDABOUT)) {
-      return before.is(Street.ROUNDABOUT) ? Optional.empty() : of(Type.ROUNDABOUT, turn);
-    } else if (before.is(Street.ROUNDABOUT)) {
+    if (turn.out().isRing() && !turn.goesBack()) {
+      return turn.in().isRing() ? Optional.empty() : of(Type.ROUNDABOUT, turn);
+    } else if ((turn.in().isRing() && !turn.out().isRing()) || Roundabouts.isTouched(turn)) {
       return of(Type.EXIT_ROUNDABOUT, turn);
     } else if (before.is(Street.FERRY) != after.is(Street.FERRY)) {
       return of(Type.NOTIFICATION, turn);
-    } else if (Side.of(turn.angle()) == Side.UTURN) {
+    } else if (turn.goesBack()) {
       return of(Type.CONTINUE, turn);
     }
     Optional<Maneuver> chosen = turn.others().isEmpty() ? Optional.empty() : atJunction(turn);
@@ -84,32 +86,45 @@ public record Maneuver(Type type, Side side) {
   private static Optional<Maneuver> atJunction(Turn turn) {
     Street before = turn.in().street();
     Street after = turn.out().street();
-    boolean ahead = Math.abs(turn.angle()) <= SLIGHT_DEGREES;
-    Optional<Turn.Road> rival =
-        turn.others().stream()
-            .filter(road -> road.allowed() && !isMinor(road.street(), after))
-            .min(Comparator.comparingInt(road -> Math.abs(turn.angleTo(road))));
+    boolean ahead = isAhead(turn.out(), turn);
+    List<Road> rivals =
+        turn.choices()
+            .filter(road -> !isDriveway(road.street(), before) || isLane(after))
+            .sorted(turn.straightestFirst())
+            .toList();
     if (ahead && before.is(Street.LINK) && isHighway(after) && !after.is(Street.LINK)) {
-      Optional<Turn.Road> joined = turn.others().stream().filter(Turn.Road::feeds).findFirst();
+      Optional<Road> joined =
+          turn.others().stream().filter(Road::feeds).max(turn.straightestFirst());
       if (joined.isPresent()) {
         return Optional.of(new Maneuver(Type.MERGE, Side.slightly(turn.angleTo(joined.get()))));
       }
     }
-    if (rival.isPresent() && !before.is(Street.LINK) && isHighway(after) && after.is(Street.LINK)) {
+    if (!rivals.isEmpty() && !before.is(Street.LINK) && isHighway(after) && after.is(Street.LINK)) {
       Type ramp = isHighway(before) ? Type.OFF_RAMP : Type.ON_RAMP;
-      return ahead ? beside(rival.get(), ramp, turn) : of(ramp, turn);
+      Road main =
+          rivals.stream()
+              .filter(road -> !road.street().is(Street.LINK))
+              .findFirst()
+              .orElse(rivals.getFirst());
+      return ahead ? among(List.of(main), ramp, turn) : of(ramp, turn);
     }
-    if (!ahead) {
-      return atCorner(turn, rival.isPresent());
+    return ahead ? goingOn(turn, rivals) : atCorner(turn, !rivals.isEmpty());
+  }
+
+  /** Nothing is said only if the route's road is plainly the way on, against every rival. */
+  private static Optional<Maneuver> goingOn(Turn turn, List<Road> rivals) {
+    List<Road> branches =
+        rivals.stream().filter(road -> isAhead(road, turn) || isAsStraight(road, turn)).toList();
+    if (branches.stream().anyMatch(road -> misleads(road, turn))) {
+      return among(branches, Type.FORK, turn);
     }
-    return rival
-        .filter(road -> competes(road, turn))
-        .flatMap(road -> beside(road, Type.FORK, turn));
+    return rivals.stream().anyMatch(road -> misleads(road, turn))
+        ? of(Type.TURN, turn)
+        : Optional.empty();
   }
 
   private static Optional<Maneuver> atCorner(Turn turn, boolean hasRival) {
-    boolean roadEnds =
-        turn.others().stream().allMatch(road -> Math.abs(turn.angleTo(road)) > SLIGHT_DEGREES);
+    boolean roadEnds = turn.others().stream().noneMatch(road -> isAhead(road, turn));
     if (turn.in().street().isSameRoad(turn.out().street())) {
       return roadEnds && !hasRival ? Optional.empty() : of(Type.CONTINUE, turn);
     }
@@ -119,23 +134,50 @@ public record Maneuver(Type type, Side side) {
   }
 
   /** Whether a driver who is told nothing might take this road, in place of the one ahead. */
-  private static boolean competes(Turn.Road rival, Turn turn) {
+  private static boolean misleads(Road rival, Turn turn) {
     Street before = turn.in().street();
-    int own = Math.abs(turn.angle());
-    int other = Math.abs(turn.angleTo(rival));
-    boolean keepsRoad = before.isSameRoad(turn.out().street());
-    if (keepsRoad == before.isSameRoad(rival.street())) {
-      return other < own + PLAINLY_STRAIGHTER_DEGREES;
+    Street taken = turn.out().street();
+    Street other = rival.street();
+    boolean keepsName = before.isSameRoad(taken);
+    boolean leavesRoad =
+        keepsName == before.isSameRoad(other)
+            ? isLesser(taken, before) && isLesser(taken, other)
+            : !keepsName;
+    if (leavesRoad) {
+      // Where a road's two carriageways join, the other one leads back, and not on.
+      return rival.feeds() || turn.bendTo(rival) <= SHARP_DEGREES;
     }
-    return keepsRoad ? other + PLAINLY_STRAIGHTER_DEGREES < own : other <= SLIGHT_DEGREES;
+    boolean isMarkedOff =
+        (keepsName && !before.isSameRoad(other)) || (isHighway(taken) && other.is(Street.LINK));
+    return (isMarkedOff && isLesser(other, before) && isLesser(other, taken))
+        ? turn.bendTo(rival) <= turn.bendTo(turn.out())
+        : isAsStraight(rival, turn);
   }
 
-  /** Nobody takes a driveway for the street, or a slip road for the motorway. */
-  private static boolean isMinor(Street other, Street taken) {
-    boolean isLane = other.kind().compareTo(Street.Kind.SERVICE) >= 0;
-    return isLane
-        ? taken.kind().compareTo(Street.Kind.SERVICE) < 0
-        : other.is(Street.LINK) && isHighway(taken) && !taken.is(Street.LINK);
+  private static boolean isAhead(Road road, Turn turn) {
+    return turn.bendTo(road) <= SLIGHT_DEGREES;
+  }
+
+  private static boolean isAsStraight(Road rival, Turn turn) {
+    return turn.bendTo(rival) < turn.bendTo(turn.out()) + PLAINLY_STRAIGHTER_DEGREES;
+  }
+
+  /** A slip road counts for less than any street, and for more than a lane. */
+  private static boolean isLesser(Street one, Street other) {
+    return Comparator.comparing(Maneuver::isLane)
+            .thenComparing(street -> street.is(Street.LINK))
+            .thenComparing(Street::kind)
+            .compare(one, other)
+        > 0;
+  }
+
+  /** Nobody on a street takes a driveway for the way on. */
+  private static boolean isDriveway(Street other, Street before) {
+    return isLane(other) && !isLane(before) && !before.isSameRoad(other);
+  }
+
+  private static boolean isLane(Street street) {
+    return street.kind().compareTo(Street.Kind.SERVICE) >= 0;
   }
 
   private static boolean isHighway(Street street) {
@@ -146,8 +188,11 @@ public record Maneuver(Type type, Side side) {
     return Optional.of(new Maneuver(type, Side.of(turn.angle())));
   }
 
-  /** Where two roads part, the side is that of the one against the other. */
-  private static Optional<Maneuver> beside(Turn.Road other, Type type, Turn turn) {
-    return Optional.of(new Maneuver(type, Side.slightly(turn.angle() - turn.angleTo(other))));
+  /** Where roads part, the side is that of the one against the others. The middle is straight. */
+  private static Optional<Maneuver> among(List<Road> others, Type type, Turn turn) {
+    boolean hasLeft = others.stream().anyMatch(road -> turn.angleTo(road) <= turn.angle());
+    boolean hasRight = others.stream().anyMatch(road -> turn.angleTo(road) > turn.angle());
+    Side side = !hasLeft ? Side.SLIGHT_LEFT : hasRight ? Side.STRAIGHT : Side.SLIGHT_RIGHT;
+    return Optional.of(new Maneuver(type, side));
   }
 }

@@ -17,7 +17,7 @@ import meridian.index.street.StreetView;
  * @param to where it ends, with the id of the node at or ahead of that point
  * @param vertex one that stands for the first of those nodes
  * @param atNode whether it starts at that node
- * @param live whether traffic has changed its time
+ * @param live whether its time comes from traffic
  */
 public record Piece(
     Located from, Located to, long vertex, boolean atNode, long millis, boolean live) {
@@ -91,7 +91,7 @@ public record Piece(
     Junction junction = streets.junctionAt(vertex);
     return goesNowhere()
         ? streets.at(Snap.node(to.id()))
-        : junction.street(junction.armTo(to.id()));
+        : junction.street(junction.armAlong(to.id()));
   }
 
   public double metres() {

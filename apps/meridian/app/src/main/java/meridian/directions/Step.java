@@ -3,6 +3,7 @@ package meridian.directions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import meridian.directions.Maneuver.Type;
 import meridian.graph.Street;
 import meridian.index.street.StreetView;
 
@@ -11,16 +12,20 @@ import meridian.index.street.StreetView;
  *
  * @param street the one that it leads onto; for a roundabout, that of the exit
  * @param exit which of a roundabout's exits is taken, from 1; otherwise 0
- * @param turns the one at the start of each piece
+ * @param pieces empty on a roundabout that the car enters and leaves at one node
+ * @param turns that of the manoeuvre, and the one at the start of each later piece
  */
 public record Step(
     Maneuver maneuver, Street street, int exit, List<Piece> pieces, List<Turn> turns) {
   /** The first is a departure. The arrival, which drives nothing, is left out. */
   public static List<Step> along(StreetView streets, List<Piece> pieces) {
-    List<Turn> turns = Turn.along(streets, pieces);
+    var lookout = new Lookout(streets);
+    var roundabouts = new Roundabouts(lookout);
+    List<Turn> turns = lookout.along(pieces);
     List<Step> steps = new ArrayList<>();
-    var maneuver = new Maneuver(Maneuver.Type.DEPART, Maneuver.Side.STRAIGHT);
+    var maneuver = new Maneuver(Type.DEPART, Maneuver.Side.STRAIGHT);
     int first = 0;
+    int exit = 0;
     for (int end = 1; end <= turns.size(); end++) {
       Street street = turns.get(first).out().street();
       boolean arrives = end == turns.size();
@@ -28,21 +33,31 @@ public record Step(
       if (next.isEmpty() && !arrives) {
         continue;
       }
-      int exit = maneuver.type() == Maneuver.Type.EXIT_ROUNDABOUT ? steps.getLast().exit : 0;
-      if (maneuver.type() == Maneuver.Type.ROUNDABOUT && !arrives) {
-        street = turns.get(end).out().street();
-        exit = 1 + (int) turns.subList(first + 1, end).stream().filter(Step::passesExit).count();
-      }
-      steps.add(
-          new Step(maneuver, street, exit, pieces.subList(first, end), turns.subList(first, end)));
+      var step =
+          new Step(maneuver, street, exit, pieces.subList(first, end), turns.subList(first, end));
+      steps.add(step);
       maneuver = next.orElse(maneuver);
+      exit = 0;
+      if (!arrives && maneuver.type() == Type.EXIT_ROUNDABOUT) {
+        Turn last = turns.get(end);
+        if (last.in().isRing()) {
+          exit = roundabouts.exit(turns.subList(first, end + 1));
+        } else {
+          exit = roundabouts.exit(last);
+          var entry = new Maneuver(Type.ROUNDABOUT, maneuver.side());
+          steps.add(new Step(entry, street, 0, List.of(), List.of(last)));
+        }
+        steps.add(steps.removeLast().leavingBy(exit, last.out().street()));
+      }
       first = end;
     }
     return steps;
   }
 
-  private static boolean passesExit(Turn turn) {
-    return turn.others().stream()
-        .anyMatch(road -> road.allowed() && !road.street().is(Street.ROUNDABOUT));
+  /** A driver is told of the exit on entering. */
+  private Step leavingBy(int number, Street road) {
+    return maneuver.type() == Type.ROUNDABOUT
+        ? new Step(maneuver, road, number, pieces, turns)
+        : this;
   }
 }

@@ -17,6 +17,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import meridian.graph.BadInputException;
 import meridian.graph.Copy;
+import meridian.graph.Networks;
 import meridian.graph.Origin;
 import meridian.graph.TrafficRow;
 import meridian.index.Route.Detail;
@@ -41,6 +42,7 @@ import meridian.index.region.Far;
 import meridian.index.search.Frontier;
 import meridian.index.search.KeptClimbs;
 import meridian.index.search.LongSearchException;
+import meridian.index.search.MemberSearch;
 import meridian.index.search.Reach;
 import meridian.index.search.Search;
 import meridian.index.search.Terminal;
@@ -381,7 +383,56 @@ public final class RoadIndex {
         best = detail == Detail.NONE ? route : route(Snap.node(member), to, detail);
       }
     }
-    return best.time() < Standings.bound(kept.origin()) ? best : Route.NONE;
+    best = best.time() < Standings.bound(kept.origin()) ? best : Route.NONE;
+    // No member's route to its own network crosses a zone, so there the least cost is the answer.
+    return zones.exist()
+            && kept.origin().isSet()
+            && cheapest.reachable()
+            && !zones.networks(to).meet(Networks.MAIN)
+        ? best.orFaster(fasterThan(best, kept.origin(), kept.origin().members(), to, detail))
+        : best;
+  }
+
+  /** The fastest of some members' own routes, if it beats another and is within the limit. */
+  private Route fasterThan(Route other, Standing origin, long[] members, Snap to, Detail detail) {
+    if (mostWork < Long.MAX_VALUE) {
+      throw new LongSearchException();
+    }
+    Terminal end = new Trips(tables, nodes).terminal(to, Snap.End.FINISH);
+    long bound = other.reachable() ? other.time() : Standings.bound(origin);
+    return new MemberSearch(nodes)
+        .nearest(members, end, zones.networks(to), bound)
+        .map(member -> route(Snap.node(tables.id(member)), to, detail))
+        .orElse(Route.NONE);
+  }
+
+  /** A route from an origin, and the point where it finishes. */
+  public record Arrival(Route route, Snap at) {}
+
+  /** A place on a scrap stays there for the members that roads join to it, and moves for others. */
+  public Arrival route(String origin, TripEnd to, Detail detail) {
+    if (to.nearest().equals(to.onNetwork())) {
+      return new Arrival(route(origin, to.nearest(), detail), to.nearest());
+    }
+    KeptClimbs.Kept kept = tables.climbs().of(origin, this::standing);
+    long[] all =
+        LongStream.concat(
+                LongStream.of(kept.origin().members()),
+                LongStream.of(kept.separateMembers(zones)).map(nodes::start))
+            .toArray();
+    long[] apart = LongStream.of(all).filter(member -> !to.scrapHolds(member)).toArray();
+    if (apart.length == all.length) {
+      return new Arrival(route(origin, to.onNetwork(), detail), to.onNetwork());
+    }
+    Arrays.sort(apart);
+    Route staying = route(origin, to.nearest(), detail);
+    Route moved =
+        apart.length == 0
+            ? Route.NONE
+            : fasterThan(staying, kept.origin(), apart, to.onNetwork(), detail);
+    return moved.reachable()
+        ? new Arrival(moved, to.onNetwork())
+        : new Arrival(staying, to.nearest());
   }
 
   /**
@@ -584,7 +635,7 @@ public final class RoadIndex {
 
   private List<Snap> snaps(SnapQuery query) {
     return isMap()
-        ? new Atlas(tables, catalog.root()).snap(query)
+        ? new Atlas(tables, catalog.root()).snap(nodes, query)
         : nearestVertex(query.longitude(), query.latitude())
             .filter(snap -> snap.metres() <= query.radius())
             .stream()
@@ -605,19 +656,6 @@ public final class RoadIndex {
   public TripEnd tripEnd(long vertex, Snap.End end) {
     var _ = nodes.end(vertex);
     return new TripEnd(new Trips(tables, nodes), Snap.node(vertex), end, Optional::empty);
-  }
-
-  /** Where a trip from an origin to a place finishes. */
-  public Snap finishFor(String origin, TripEnd to) {
-    KeptClimbs.Kept kept = tables.climbs().of(origin, this::standing);
-    Standing standing = kept.origin();
-    long[] others = kept.separateMembers(zones);
-    return to.finishFor(
-        others.length == 0
-            ? standing.members()
-            : LongStream.concat(
-                    LongStream.of(standing.members()), LongStream.of(others).map(nodes::start))
-                .toArray());
   }
 
   /** The edge between two vertices, if it was loaded or is open now. */

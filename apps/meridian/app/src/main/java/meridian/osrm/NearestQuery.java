@@ -48,7 +48,7 @@ public final class NearestQuery implements Query {
               .map(point ->
                   request
                       .waypoint(stop, point.at(), index.streets().at(point))
-                      .between(point.from(), point.to()))
+                      .between(point.behind(), point.ahead()))
               .toList());
     }
     return reply.finish();

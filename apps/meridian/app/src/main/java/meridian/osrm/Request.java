@@ -4,10 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.web.Call;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import meridian.graph.BadInputException;
 import meridian.graph.Numbers;
@@ -32,9 +33,15 @@ public final class Request {
           "min_run",
           "wait_ms");
 
-  /** OSRM ignores the profile's name, so clients send any. These would get a wrong answer. */
-  private static final Set<String> OTHER_PROFILES =
-      Set.of("foot", "walk", "walking", "bike", "bicycle", "cycling", "truck", "hgv");
+  /**
+   * OSRM ignores the profile's name, so clients send any. One with such a stem, or such a word,
+   * would get a wrong answer.
+   */
+  private static final Pattern OTHER_VEHICLE =
+      Pattern.compile(
+          "foot|walk|pedestrian|[bh]ik(e|ing)|cycl(e|ing|ist)|wheelchair|scooter|moped|horse|truck|lorr(y|ies)|hgv"
+              + "|(?<![a-z])(bus|buses|coach|mtb|run|running|train|tram|rail|transit|boat)(?![a-z])",
+          Pattern.CASE_INSENSITIVE);
 
   private static final Pattern POLYLINE = Pattern.compile("polyline(6?)\\((.*)\\)");
 
@@ -50,7 +57,7 @@ public final class Request {
   Request(Call sent, List<String> ownOptions, Refusal offEarth) {
     String path = pathOf(sent);
     String rest = sent.rawTarget().substring(path.length());
-    options = new Options(sent.withQuery(rest.isEmpty() ? "" : rest.substring(1)));
+    options = new Options(withoutRepeats(sent.withQuery(rest.isEmpty() ? "" : rest.substring(1))));
     refuseWhatIsNotServed(ownOptions);
     stops = stops(coordinates(path.substring(path.lastIndexOf('/') + 1)), offEarth);
     withWaypoints = !options.flag("skip_waypoints", false);
@@ -95,8 +102,22 @@ public final class Request {
     return query < 0 ? target : target.substring(0, query);
   }
 
+  /** Clients add their user's options after their own, so the last value counts, as in OSRM. */
+  private static Call withoutRepeats(Call call) {
+    if (call.parameters().values().stream().allMatch(values -> values.size() == 1)) {
+      return call;
+    }
+    return call.withQuery(
+        call.parameters().entrySet().stream()
+            .map(option ->
+                URLEncoder.encode(option.getKey(), UTF_8)
+                    + "="
+                    + URLEncoder.encode(option.getValue().getLast(), UTF_8))
+            .collect(Collectors.joining("&")));
+  }
+
   private void refuseWhatIsNotServed(List<String> ownOptions) {
-    if (OTHER_PROFILES.contains(call().path("profile"))) {
+    if (OTHER_VEHICLE.matcher(call().path("profile")).find()) {
       throw Refusal.INVALID_VALUE.because("Meridian routes only cars; ask for the profile driving");
     }
     for (String name : call().parameters().keySet()) {

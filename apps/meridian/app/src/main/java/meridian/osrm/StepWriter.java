@@ -86,10 +86,11 @@ final class StepWriter {
 
   private void writeStep(Step step) {
     Turn turn = step.turns().getFirst();
-    Located at = step.pieces().getFirst().from();
+    Located at = turn.at();
     boolean departs = step.maneuver().type() == Maneuver.Type.DEPART;
     writeTotals(reply, step.pieces());
-    geometry.write(reply, Geometry.lineOf(step.pieces()));
+    geometry.write(
+        reply, step.pieces().isEmpty() ? List.of(at, at) : Geometry.lineOf(step.pieces()));
     writeStreet(step.street(), turn.out().street());
     writeUnlessEmpty("destinations", step.street().destinations());
     writeUnlessEmpty("exits", step.street().exit());
@@ -105,7 +106,7 @@ final class StepWriter {
       if (i == 0 && departs) {
         writeEnd(at, "out", turn.out().bearing(), turn.out().street());
       } else if (i == 0 || !step.turns().get(i).others().isEmpty()) {
-        writeIntersection(step.pieces().get(i).from(), step.turns().get(i));
+        writeIntersection(step.turns().get(i));
       }
     }
     json.writeEndArray();
@@ -148,7 +149,7 @@ final class StepWriter {
     json.writeEndObject();
   }
 
-  private void writeIntersection(Located at, Turn turn) {
+  private void writeIntersection(Turn turn) {
     // A car that turns round leaves by the road that it came on.
     Turn.Road in = turn.in().bearing() == turn.out().bearing() ? turn.out() : turn.in();
     List<Turn.Road> roads = new ArrayList<>(turn.others());
@@ -158,7 +159,7 @@ final class StepWriter {
     }
     roads.sort(Comparator.comparingInt(Turn.Road::bearing));
     json.writeStartObject();
-    reply.location(at);
+    reply.location(turn.at());
     reply.array("bearings", roads, road -> json.writeNumber(road.bearing()));
     reply.array("entry", roads, road -> json.writeBoolean(road.allowed()));
     json.writeNumberProperty("in", roads.indexOf(in));

@@ -117,6 +117,7 @@ record Stop(
               == (stop.approach == Approach.CURB);
       double toTheRight = stop.metresRightOf(from, bearing);
       return junction.armFrom(to.id()) == Junction.NO_ARM
+          || junction.armTo(to.id()) == Junction.NO_ARM
           || Math.abs(toTheRight) < 0.5
           || (toTheRight < 0) == wantsLeft;
     }

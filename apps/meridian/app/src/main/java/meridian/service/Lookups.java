@@ -83,8 +83,10 @@ final class Lookups {
       to = finish.finishFor(start);
       route = index.route(from, to, detail);
     } else {
-      to = index.finishFor(origin, trip.to().snap(index, Snap.End.FINISH, trip.radius()));
-      route = index.route(origin, to, detail);
+      RoadIndex.Arrival arrival =
+          index.route(origin, trip.to().snap(index, Snap.End.FINISH, trip.radius()), detail);
+      to = arrival.at();
+      route = arrival.route();
     }
     var reply = new RouteReply(run, route, trip.path(), trip.geometry());
     if (trip.hasPosition()) {

@@ -53,7 +53,7 @@ final class OsrmApi {
   }
 
   private static void add(Routes routes, String pattern, Routes.Handler handler) {
-    routes.get(pattern, Need.READ, RouteInput.ANY_PARAMETERS, handler);
+    routes.get(pattern, Need.READ, RouteInput.ANY_QUERY, handler);
   }
 
   private static void refuse(Routes routes, String pattern, HttpError error) {

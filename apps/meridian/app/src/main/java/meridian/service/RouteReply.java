@@ -64,8 +64,10 @@ final class RouteReply {
     length(line.metres());
     if (geometry) {
       json.raw(",\"geometry\":[");
-      for (int i = 0; i < line.size(); i++) {
-        position(json.beforeItem(i), line.longitudes()[i], line.latitudes()[i]);
+      // GeoJSON's lines need two points, even for a trip that goes nowhere.
+      for (int i = 0; i < Math.max(2, line.size()); i++) {
+        int point = Math.min(i, line.size() - 1);
+        position(json.beforeItem(i), line.longitudes()[point], line.latitudes()[point]);
       }
       json.raw(']');
     }

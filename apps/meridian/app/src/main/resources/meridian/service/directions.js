@@ -12,14 +12,14 @@ const COMPASS = [
 
 function action({ maneuver: { type, modifier, exit, bearing_after }, mode }) {
   const side = modifier?.split(" ").at(-1);
-  if (modifier === "uturn") return "Turn round";
+  if (modifier === "uturn" && !exit) return "Turn round";
   switch (type) {
     case "depart":
       return `Go ${COMPASS[Math.round(bearing_after / 45) % 8]}`;
     case "roundabout":
       return exit ? `At the roundabout, take exit ${exit}` : "Join the roundabout";
     case "exit roundabout":
-      return "Leave the roundabout";
+      return exit ? `Leave the roundabout by exit ${exit}` : "Leave the roundabout";
     case "notification":
       return mode === "ferry" ? "Board the ferry" : "Leave the ferry";
     case "fork":
@@ -32,7 +32,7 @@ function action({ maneuver: { type, modifier, exit, bearing_after }, mode }) {
     case "new name":
       return "Go on";
     default:
-      return `Turn ${modifier}`;
+      return modifier === "straight" ? "Go straight" : `Turn ${modifier}`;
   }
 }
 
@@ -52,7 +52,7 @@ const distance = (metres) =>
 export function describeSteps(steps) {
   const told = [];
   for (const step of steps) {
-    if (step.maneuver.type === "exit roundabout" && step.maneuver.exit) {
+    if (step.maneuver.type === "exit roundabout" && told.at(-1).maneuver.type === "roundabout") {
       told.at(-1).distance += step.distance;
     } else {
       told.push({ ...step });

@@ -273,12 +273,8 @@ class FewestZonesTest {
       }
       costs.forEach((member, cost) -> {
         note(Case.NEAREST_MEMBER_CROSSES_MORE, cost.crossings() < route.zoneCrossings());
-        if (cost.time() <= limit && (!route.reachable() || cost.time() < route.time())) {
-          // Only a closure can make members of one network cross different numbers of zones.
-          assertThat(weights.keySet().containsAll(loaded.keySet())).isFalse();
-          assertThat(costs.keySet())
-              .as("%s is nearer to %s", member, to)
-              .anyMatch(it -> costs.get(it).crossings() < cost.crossings() && isJoined(it, member));
+        if (cost.time() <= limit) {
+          assertThat(route.time()).as("from %s to %s", member, to).isBetween(0L, cost.time());
         }
       });
     }

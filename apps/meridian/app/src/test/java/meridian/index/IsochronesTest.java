@@ -76,10 +76,13 @@ class IsochronesTest {
     return (int) Math.round(Earth.shortWay((west + east) * 1000));
   }
 
-  /** A lattice with gaps, one-way streets, zones and closures, and sometimes with open cells. */
+  /**
+   * A lattice with gaps, one-way streets, zones, closures and contraflows, and sometimes with open
+   * cells.
+   */
   private RoadIndex town(int west, SplittableRandom random) {
     var map = new MapText();
-    List<TrafficRow> closures = new ArrayList<>();
+    List<TrafficRow> traffic = new ArrayList<>();
     long way = 0;
     for (int node = 0; node < SIDE * SIDE; node++) {
       map.node(node, longitude(west, node % SIDE) / 1000.0, Math.floorDiv(node, SIDE), "");
@@ -90,7 +93,11 @@ class IsochronesTest {
                   .get(Math.min(3, random.nextInt(10)));
           map.way(++way, "highway=road," + tag, node, other);
           if (random.nextInt(12) == 0) {
-            closures.add(new TrafficRow(node, other, TrafficRow.CLOSED));
+            traffic.add(new TrafficRow(node, other, TrafficRow.CLOSED));
+          }
+          if (tag.equals("oneway=yes") && way % 2 == 0) {
+            traffic.add(new TrafficRow(node, other, TrafficRow.CLOSED));
+            traffic.add(new TrafficRow(other, node, 16_000));
           }
         }
       }
@@ -99,7 +106,7 @@ class IsochronesTest {
     space.load(
         map.read(folder), List.of(), new CellTree.Sizes(6, 2, random.nextInt(3) == 0 ? 8 : 1000));
     var index = new RoadIndex(space);
-    index.traffic(closures).tuples().forEach(space::write);
+    index.traffic(traffic).tuples().forEach(space::write);
     space.runInStages();
     return index;
   }

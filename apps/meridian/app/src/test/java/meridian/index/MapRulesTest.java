@@ -361,7 +361,11 @@ class MapRulesTest {
     space.runInStages();
     assertThat(index.route("depots", 4, true).path()).containsExactly(8, 7, 5, 4);
     TripEnd scrap = index.tripEnd(-21_000, -30_000, Snap.End.FINISH, 10_000).orElseThrow();
-    assertThat(index.route("depots", index.finishFor("depots", scrap), true).path())
+    // From the main network the trip ends at node 1, which is a member too.
+    assertThat(index.route("depots", scrap, Route.Detail.PATH).route().path()).containsExactly(1);
+    space.write(index.define(new Origin("depots", new long[] {4, 5, 8, 20}, OptionalLong.empty())));
+    space.runInStages();
+    assertThat(index.route("depots", scrap, Route.Detail.PATH).route().path())
         .containsExactly(20, 21);
   }
 

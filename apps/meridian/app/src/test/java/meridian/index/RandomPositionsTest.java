@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import meridian.graph.Graph;
 import meridian.graph.Origin;
@@ -59,10 +60,6 @@ class RandomPositionsTest {
       }
       List<TripEnd> starts = town.ends(Snap.End.START);
       for (TripEnd to : town.ends(Snap.End.FINISH)) {
-        boolean served = town.index.route("depots", to.nearest(), false).reachable();
-        assertThat(town.index.finishFor("depots", to))
-            .as("seed %d", seed)
-            .isEqualTo(served ? to.nearest() : to.onNetwork());
         for (TripEnd from : starts) {
           boolean joined = town.index.route(from.nearest(), to.nearest(), false).reachable();
           assertThat(List.of(from.startFor(to), to.finishFor(from)))
@@ -79,6 +76,33 @@ class RandomPositionsTest {
       }
     }
     assertThat(List.of(stayed, moved)).allMatch(count -> count > SEEDS);
+  }
+
+  @Test
+  void aRouteFromAnOriginIsTheFastestOfItsMembersOwn() {
+    int mixed = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var town = new Town(seed, seed % 2 * 0.2);
+      long[] members = LongStream.generate(town::node).limit(8).toArray();
+      long limit = seed % 3 == 0 ? 30_000 : Integer.MAX_VALUE;
+      town.space.write(town.index.define(new Origin("depots", members, OptionalLong.of(limit))));
+      town.closeSome();
+      for (TripEnd to : town.ends(Snap.End.FINISH)) {
+        List<Trip> own =
+            LongStream.of(members)
+                .mapToObj(id -> town.trip(town.index.tripEnd(id, Snap.End.START), to))
+                .map(trip -> new Trip(trip.ends.subList(1, 2), trip.time > limit ? -1 : trip.time))
+                .toList();
+        RoadIndex.Arrival arrival = town.index.route("depots", to, Route.Detail.PATH);
+        assertThat(arrival.route().time())
+            .as("seed %d", seed)
+            .isEqualTo(
+                own.stream().mapToLong(Trip::time).filter(time -> time >= 0).min().orElse(-1));
+        assertThat(own).contains(new Trip(List.of(arrival.at().at()), arrival.route().time()));
+        mixed += own.stream().map(Trip::ends).distinct().count() > 1 ? 1 : 0;
+      }
+    }
+    assertThat(mixed).isGreaterThan(SEEDS / 2);
   }
 
   @Test
@@ -114,6 +138,7 @@ class RandomPositionsTest {
       var town = new Town(seed, 0.1);
       town.closeSome();
       town.closeSome();
+      town.addSegments();
       List<Road> roads = town.index.roads(town.index.bounds().orElseThrow(), 1000);
       for (Snap.End end : Snap.End.values()) {
         for (TripEnd place : town.ends(end).subList(1, PLACES)) {
@@ -222,14 +247,12 @@ class RandomPositionsTest {
       }
     }
 
-    /** Between all pairs of places, and from the depots. */
+    /** Between all pairs of places. */
     List<Trip> trips() {
       List<TripEnd> starts = ends(Snap.End.START);
       List<Trip> trips = new ArrayList<>();
       for (TripEnd finish : ends(Snap.End.FINISH)) {
         starts.forEach(start -> trips.add(trip(start, finish)));
-        Snap to = index.finishFor("depots", finish);
-        trips.add(new Trip(List.of(to.at()), index.route("depots", to, false).time()));
       }
       return trips;
     }

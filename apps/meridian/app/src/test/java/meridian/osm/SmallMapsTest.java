@@ -11,6 +11,7 @@ import meridian.graph.TrafficRow;
 import meridian.index.Interpreter;
 import meridian.index.RoadIndex;
 import meridian.index.build.CellTree;
+import meridian.index.position.RoadFilter;
 import meridian.index.position.Snap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,31 @@ class SmallMapsTest {
         .tuples()
         .forEach(space::write);
     space.runInStages();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"yes,START", "yes,FINISH", "no,START", "no,FINISH"})
+  void aNodeWhoseRoadsAreClosedOrUndergroundCoversNoGround(String tunnel, Snap.End end) {
+    map.way(1, ROAD + ",tunnel=" + tunnel, 1, 2, 3);
+    RoadIndex index = load();
+    if (tunnel.equals("no")) {
+      close(index, 1, 2);
+      close(index, 2, 1);
+    }
+    var areas = index.isochrones(Snap.node(1), end, 60_000).orElseThrow();
+    assertThat(areas.within(60_000).isEmpty()).isTrue();
+  }
+
+  @Test
+  void aCarInAContraflowSnapsToItsStreet() {
+    map.way(1, ONE_WAY, 2, 1).way(2, ROAD, 2, 4, 5, 1);
+    RoadIndex index = load();
+    index.traffic(List.of(new TrafficRow(1, 2, 8000))).tuples().forEach(space::write);
+    close(index, 2, 1);
+    RoadFilter east = RoadFilter.heading(90, 10);
+    Snap car = index.tripEnd(500, 2000, Snap.End.START, 50, east).orElseThrow().nearest();
+    assertThat(car.closed()).isFalse();
+    assertThat(index.route(car, Snap.node(2), false).time()).isEqualTo(4000);
   }
 
   /** A known issue: the car should turn round at the closure, and drive 1, 2, 4, 2, 3. */

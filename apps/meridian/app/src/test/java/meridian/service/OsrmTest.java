@@ -270,6 +270,44 @@ class OsrmTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"car", "Driving", "driving-traffic", "business"})
+  void aProfileThatNamesNoOtherVehicleIsACars(String profile) {
+    assertThat(client.get("/route/v1/" + profile + "/" + TRIP).at("/routes/0"))
+        .isEqualTo(route(TRIP));
+  }
+
+  @Test
+  void theLastValueOfARepeatedOptionCounts() {
+    assertThat(
+            route(TRIP + "?overview=false&wait_ms=0&radiuses=50;%2B50&overview=full&wait_ms=15000"))
+        .isEqualTo(route(TRIP + "?overview=full"));
+  }
+
+  @Test
+  void aLiveSpeedIsMarkedAlthoughItEqualsTheMaps() {
+    String request = "0.001,0.002;0.003,0.002?annotations=true";
+    JsonNode before = route(request);
+    client.post("/v1/speeds", "12,11,25");
+    assertThat(route(request).path("duration")).isEqualTo(before.path("duration"));
+    assertThat(route(request).at("/legs/0/annotation/datasources")).hasToString("[1,0]");
+    client.post("/v1/traffic", "12,11,reset");
+    assertThat(route(request)).isEqualTo(before);
+  }
+
+  @Test
+  void theLineOfATripThatGoesNowhereHasTwoPointsOnBothApis() {
+    assertThat(client.get("/v1/route?from=2&to=2&geometry=true").path("geometry")).hasSize(2);
+    assertThat(route("0.002,0;0.002,0?geometries=geojson").at("/geometry/coordinates")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"90,'[1,2]'", "270,'[2,1]'"})
+  void nearestListsASegmentsNodesInTheOrderOfTheBearing(int bearing, String nodes) {
+    JsonNode found = client.get("/nearest/v1/driving/0.0016,0?bearings=" + bearing + ",20");
+    assertThat(found.at("/waypoints/0/nodes")).hasToString(nodes);
+  }
+
   @Test
   void nearestListsSegmentsByTheirDistance() {
     JsonNode found = client.get("/nearest/v1/driving/0.0016,0.0003?number=2").path("waypoints");
@@ -301,6 +339,9 @@ class OsrmTest {
           /table/v1/driving/0,0;0,0?scale_factor=0 > InvalidOptions
           /route/v1/driving/0,0;0,91 > InvalidValue
           /route/v1/foot/0,0;0,0 > InvalidValue
+          /route/v1/Pedestrian/0,0;0,0 > InvalidValue
+          /table/v1/cycling-regular/0,0;0,0 > InvalidValue
+          /nearest/v1/city_bus/0,0 > InvalidValue
           /route/v1/driving/0,0;0,0?exclude=toll > InvalidValue
           /route/v1/driving/0,0;0,0?waypoints=0 > InvalidValue
           /route/v1/driving/0,0;0,-0.001?radiuses=;100 > NoSegment

@@ -39,6 +39,14 @@ public record EdgeState(long from, long to, int loaded, int live, boolean stated
     return all;
   }
 
+  /** An edge of a cell that routes may use. */
+  public static EdgeState ofOpen(Shape shape, Weights weights, long from, long to) {
+    int slot = shape.slot(from, to);
+    int loaded = shape.edges().loaded()[slot];
+    return new EdgeState(
+        from, to, loaded, weights.edges()[slot], Stated.has(weights.stated(), slot), false);
+  }
+
   /** Whether traffic, and not the map, says what it weighs when it has no closure. */
   public boolean hasLiveWeight() {
     return stated || live != loaded;

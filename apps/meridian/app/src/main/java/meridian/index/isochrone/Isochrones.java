@@ -33,6 +33,7 @@ public final class Isochrones {
     var centre =
         new RoadWalk.Centre(
             at,
+            !place.isNode(),
             new Trips(nodes.tables(), nodes).terminal(place, end),
             zones.networks(place),
             end == Snap.End.START);

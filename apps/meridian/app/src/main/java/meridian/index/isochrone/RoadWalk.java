@@ -14,6 +14,7 @@ import meridian.index.position.RoadFilter;
 import meridian.index.search.Descent;
 import meridian.index.search.SettledCell;
 import meridian.index.search.Terminal;
+import meridian.index.traffic.Segment;
 import meridian.rules.Shape;
 import meridian.rules.Times;
 
@@ -37,9 +38,11 @@ final class RoadWalk implements Descent.Visitor {
   /**
    * The place whose surroundings are shown.
    *
+   * @param isPartway whether it lies along a segment; a node covers ground only by its roads
    * @param forward whether trips start there, and do not end there
    */
-  record Centre(Located at, Terminal terminal, Networks networks, boolean forward) {}
+  record Centre(
+      Located at, boolean isPartway, Terminal terminal, Networks networks, boolean forward) {}
 
   private final Nodes nodes;
   private final Zones zones;
@@ -61,7 +64,7 @@ final class RoadWalk implements Descent.Visitor {
   /** Costs whose times are not below the bound may come out too high. */
   void run(long bound) {
     Terminal terminal = centre.terminal;
-    for (int i = 0; i < terminal.vertices().length; i++) {
+    for (int i = 0; centre.isPartway && i < terminal.vertices().length; i++) {
       canvas.draw(centre.at, 0, spot(terminal.vertices()[i]), terminal.times()[i]);
     }
     if (!terminal.isEmpty()) {
@@ -111,13 +114,16 @@ final class RoadWalk implements Descent.Visitor {
     long headLabel = homes.label(names[head]);
     boolean endsTrips =
         centre.forward ? !Copy.has(headLabel, Copy.BY_DETOUR) : Copy.isStart(tailLabel);
-    if (cell.rows.shape.edges().loaded()[slot] < 0
-        || Copy.has(headLabel, Copy.BY_FERRY)
+    int weight = cell.rows.weights.edges()[slot];
+    boolean isOnGround =
+        cell.rows.shape.edges().loaded()[slot] >= 0
+            ? !Copy.has(headLabel, Copy.BY_FERRY)
+            : weight >= 0 && isContraflow(spots[tail], spots[head]);
+    if (!isOnGround
         || !endsTrips
         || !filter.admits(names[tail], names[head], spots[tail], spots[head])) {
       return;
     }
-    int weight = cell.rows.weights.edges()[slot];
     int near = centre.forward ? tail : head;
     int far = centre.forward ? head : tail;
     long cost = cell.costs[near];
@@ -128,6 +134,12 @@ final class RoadWalk implements Descent.Visitor {
     } else if (!isScrap(tailLabel, headLabel)) {
       canvas.draw(spots[near], Times.NEVER, spots[far], Times.NEVER);
     }
+  }
+
+  /** Whether an added segment is the other direction of a loaded road, and so follows its line. */
+  private boolean isContraflow(Located from, Located to) {
+    Segment back = nodes.segment(to.id(), from.id());
+    return back != null && back.loaded() && !Copy.has(homes.label(back.heads()[0]), Copy.BY_FERRY);
   }
 
   /** A position beside a scrap that has no trip moves to another road, so the scrap hides none. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import meridian.index.EdgeVisitor;
+import meridian.index.Nodes;
 import meridian.index.Road;
 import meridian.index.Tables;
 import meridian.rules.Names;
@@ -82,8 +83,8 @@ public final class Atlas {
   }
 
   /** Points of a map's loaded roads, the nearest first. */
-  public List<Snap> snap(SnapQuery query) {
-    var snapper = new Snapper(tables, query);
+  public List<Snap> snap(Nodes nodes, SnapQuery query) {
+    var snapper = new Snapper(nodes, query);
     snapper.run(root);
     return snapper.best();
   }

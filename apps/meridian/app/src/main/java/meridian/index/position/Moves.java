@@ -58,6 +58,18 @@ public final class Moves {
         && weightOfEdge(tables, edges.tails()[0], edges.heads()[0]) >= 0;
   }
 
+  /** Whether traffic has added a segment that the map lacks, be it open or closed now. */
+  boolean isAdded(long from, long to) {
+    Segment edges = segment(from, to);
+    return !edges.loaded()
+        && edges.tails().length > 0
+        && Adjacency.hasEdge(
+            tables.shape(edges.cell()),
+            tables.weights(edges.cell()),
+            edges.tails()[0],
+            edges.heads()[0]);
+  }
+
   /** The copies that may take a segment. */
   long[] tails(long from, long to) {
     return segment(from, to).tails();

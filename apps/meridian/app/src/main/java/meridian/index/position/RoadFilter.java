@@ -31,7 +31,7 @@ public interface RoadFilter {
     public boolean admits(long tail, long head, Located from, Located to) {
       double bearing =
           Earth.bearing(from.longitude(), from.latitude(), to.longitude(), to.latitude());
-      return Math.abs(Math.IEEEremainder(bearing - degrees, 360)) <= range;
+      return Math.abs(Math.IEEEremainder(bearing - degrees, 360)) <= range && !from.isTwinOf(to);
     }
 
     @Override

@@ -1,9 +1,10 @@
 package meridian.index.position;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import meridian.graph.Copy;
-import meridian.index.Tables;
+import meridian.index.Nodes;
 import meridian.rules.Shape;
 
 /**
@@ -28,14 +29,16 @@ final class Snapper extends OutwardSearch {
   /** One end of an edge. */
   private record Vertex(long name, long label, Located spot) {}
 
+  private final Nodes nodes;
   private final SnapQuery query;
   private final Projection projection;
 
   /** The best first. */
   private final List<Found> found = new ArrayList<>();
 
-  Snapper(Tables tables, SnapQuery query) {
-    super(tables, query.longitude(), query.latitude(), query.radius());
+  Snapper(Nodes nodes, SnapQuery query) {
+    super(nodes.tables(), query.longitude(), query.latitude(), query.radius());
+    this.nodes = nodes;
     this.query = query;
     this.projection = new Projection(query.longitude(), query.latitude());
   }
@@ -43,11 +46,26 @@ final class Snapper extends OutwardSearch {
   List<Snap> best() {
     List<Snap> best = new ArrayList<>(found.size());
     for (Found one : found) {
-      Snap snap = one.snap.with(one.connected, one.hasClosedRoad && !one.hasOpenRoad);
-      boolean isFixed = query.filter().fixesDirection() && one.forward != one.backward;
-      best.add(isFixed ? snap.toward(one.forward ? snap.to() : snap.from()) : snap);
+      Snap snap = one.snap;
+      if (query.filter().fixesDirection() && one.forward != one.backward) {
+        snap = snap.toward(one.forward ? snap.to() : snap.from());
+      }
+      best.add(snap.with(one.connected, one.hasClosedRoad && !one.hasOpenRoad && !isServed(snap)));
     }
     return best;
+  }
+
+  /** Trips also use the roads that no position snaps to: tunnels, ferries and added segments. */
+  private boolean isServed(Snap point) {
+    var moves = new Moves(nodes);
+    if (!point.isNode()) {
+      return moves.isOpen(point.behind(), point.ahead())
+          || (!point.isDirected() && moves.isOpen(point.ahead(), point.behind()));
+    }
+    long node = point.to();
+    return Arrays.stream(moves.neighbours(node))
+        .anyMatch(other ->
+            query.end() == Snap.End.START ? moves.isOpen(node, other) : moves.isOpen(other, node));
   }
 
   @Override
@@ -83,18 +101,39 @@ final class Snapper extends OutwardSearch {
             ? (Copy.isStart(tail.label) || Copy.has(tail.label, Copy.PARTWAY))
                 && !Copy.has(head.label, Copy.NO_WAY_OUT)
             : !Copy.has(tail.label, Copy.NO_WAY_IN);
-    if ((connected || !query.onlyConnected())
-        && query.filter().admits(tail.name, head.name, tail.spot, head.spot)) {
-      // At a node, a start needs an edge that leaves it, and a finish one that leads there.
-      boolean serves = !snap.isNode() || snap.from() == (isStart ? tail : head).spot.id();
-      boolean isOpen = tables.cell(cell.cell()).weights.edges()[slot] >= 0;
-      Found one = rank(snap);
-      one.connected |= connected;
-      one.hasOpenRoad |= serves && isOpen;
-      one.hasClosedRoad |= serves && !isOpen;
-      one.forward |= tail.spot.id() == snap.from();
-      one.backward |= tail.spot.id() == snap.to();
+    if (!connected && query.onlyConnected()) {
+      return;
     }
+    if (admits(tail, head)) {
+      note(snap, tail, head, connected, tables.cell(cell.cell()).weights.edges()[slot] >= 0);
+    }
+    if (query.filter().fixesDirection() && admits(/* tail= */ head, /* head= */ tail)) {
+      considerContraflow(snap, /* tail= */ head, /* head= */ tail, connected);
+    }
+  }
+
+  private boolean admits(Vertex tail, Vertex head) {
+    return query.filter().admits(tail.name, head.name, tail.spot, head.spot);
+  }
+
+  /** A car may face the direction that traffic has added to a one-way road. */
+  private void considerContraflow(Snap snap, Vertex tail, Vertex head, boolean connected) {
+    var moves = new Moves(nodes);
+    if (moves.isAdded(tail.spot.id(), head.spot.id())) {
+      note(snap, tail, head, connected, moves.isOpen(tail.spot.id(), head.spot.id()));
+    }
+  }
+
+  private void note(Snap snap, Vertex tail, Vertex head, boolean connected, boolean isOpen) {
+    // At a node, a start needs an edge that leaves it, and a finish one that leads there.
+    boolean serves =
+        !snap.isNode() || snap.from() == (query.end() == Snap.End.START ? tail : head).spot.id();
+    Found one = rank(snap);
+    one.connected |= connected;
+    one.hasOpenRoad |= serves && isOpen;
+    one.hasClosedRoad |= serves && !isOpen;
+    one.forward |= tail.spot.id() == snap.from();
+    one.backward |= tail.spot.id() == snap.to();
   }
 
   /** The entry for a point. It is not kept if enough others are better. */

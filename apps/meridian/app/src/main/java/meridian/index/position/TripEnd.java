@@ -65,9 +65,9 @@ public final class TripEnd {
     return start.isJoinedTo(this) ? nearest : onNetwork;
   }
 
-  /** Where a trip from any of these vertices to here finishes. */
-  public Snap finishFor(long[] starts) {
-    return scrapHoldsAny(starts) ? nearest : onNetwork;
+  /** Whether a vertex is on its scrap, so that a trip between the two stays there. */
+  public boolean scrapHolds(long vertex) {
+    return Arrays.binarySearch(scrap, vertex) >= 0;
   }
 
   boolean isJoinedTo(TripEnd finish) {
@@ -80,7 +80,7 @@ public final class TripEnd {
 
   private boolean scrapHoldsAny(long[] vertices) {
     for (int i = 0; scrap.length > 0 && i < vertices.length; i++) {
-      if (Arrays.binarySearch(scrap, vertices[i]) >= 0) {
+      if (scrapHolds(vertices[i])) {
         return true;
       }
     }

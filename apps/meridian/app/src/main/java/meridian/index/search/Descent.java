@@ -5,7 +5,7 @@ import meridian.index.CellRows;
 import meridian.index.Nodes;
 import meridian.index.Tables;
 import meridian.index.Zones;
-import meridian.rules.Shape;
+import meridian.rules.Names;
 
 /**
  * Carries the costs of one place down the tree, to the cells that a visitor wants. The start of a
@@ -38,50 +38,56 @@ public final class Descent {
   public void around(Terminal place, boolean forward, Visitor visitor) {
     try (SearchRoom.Loan room = SearchRoom.OF_PROCESS.lend(true)) {
       long most = zones.costBound(bound);
-      begin(Spread.of(tables, place, forward, most, room, new Scratch()), place.cell(), visitor);
+      Spread spread = Spread.of(tables, place, forward, most, room, new Scratch());
+      begin(spread, forward, new Members(new long[] {Names.vertex(place.cell(), 0)}), visitor);
     }
   }
 
   void fromSet(long source, Visitor visitor) {
     try (SearchRoom.Loan room = SearchRoom.OF_PROCESS.lend(true)) {
       long root = nodes.catalog().root();
-      begin(Spread.fromSet(tables, source, root, zones.costBound(bound), room), root, visitor);
+      Spread spread = Spread.fromSet(tables, source, root, zones.costBound(bound), room);
+      begin(spread, true, new Members(new long[0]), visitor);
     }
   }
 
-  private void begin(Spread spread, long placeCell, Visitor visitor) {
-    CellRows root = tables.cell(nodes.catalog().root());
-    descend(SettledCell.root(root, spread, new Scratch()), placeCell, visitor);
+  /** The same from vertices that have no source of their own. */
+  void fromAny(Members starts, Visitor visitor) {
+    try (SearchRoom.Loan room = SearchRoom.OF_PROCESS.lend(true)) {
+      begin(new JointClimb(tables, nodes.catalog().root(), starts, room), true, starts, visitor);
+    }
   }
 
-  private void descend(SettledCell cell, long placeCell, Visitor visitor) {
+  private void begin(Upward upward, boolean forward, Members places, Visitor visitor) {
+    CellRows root = tables.cell(nodes.catalog().root());
+    descend(SettledCell.root(root, upward, forward, new Scratch()), places, visitor);
+  }
+
+  private void descend(SettledCell cell, Members places, Visitor visitor) {
     visitor.visit(cell);
     long[] children = cell.rows.childCells;
     for (int child = 0; child < children.length; child++) {
-      if (visitor.enters(cell, child, isNear(cell, child, placeCell))) {
+      if (visitor.enters(cell, child, isNear(cell, child, places))) {
         if (tables.cellAtHand(children[child]) == null) {
-          tables.prefetchCells(wantedChildren(cell, child, placeCell, visitor));
+          tables.prefetchCells(wantedChildren(cell, child, places, visitor));
         }
-        descend(cell.enter(child, tables.cell(children[child])), placeCell, visitor);
+        descend(cell.enter(child, tables.cell(children[child])), places, visitor);
       }
     }
   }
 
   /** Those from one on that the visitor would enter now. */
-  private long[] wantedChildren(SettledCell cell, int first, long placeCell, Visitor visitor) {
+  private long[] wantedChildren(SettledCell cell, int first, Members places, Visitor visitor) {
     return IntStream.range(first, cell.rows.childCells.length)
-        .filter(child -> visitor.enters(cell, child, isNear(cell, child, placeCell)))
+        .filter(child -> visitor.enters(cell, child, isNear(cell, child, places)))
         .mapToLong(child -> cell.rows.childCells[child])
         .toArray();
   }
 
-  /** The place's own cell is near even if its ancestors' boundaries are not. */
-  private boolean isNear(SettledCell cell, int child, long placeCell) {
-    Shape shape = cell.rows.shape;
-    long[] children = cell.rows.childCells;
-    long firstCell = child == 0 ? shape.site().firstCell() : children[child - 1] + 1;
-    boolean isNear = placeCell >= firstCell && placeCell <= children[child];
-    for (int i = 0; i < shape.children().size(child) && !isNear; i++) {
+  /** A place's own cell is near even if its ancestors' boundaries are not. */
+  private boolean isNear(SettledCell cell, int child, Members places) {
+    boolean isNear = places.anyUnder(cell.rows, child);
+    for (int i = 0; i < cell.rows.shape.children().size(child) && !isNear; i++) {
       isNear = zones.time(cell.costs[cell.onBoundary(child, i)]) < bound;
     }
     return isNear;

@@ -81,7 +81,7 @@ final class OneToMany {
     if (!source.isEmpty()) {
       try (SearchRoom.Loan room = SearchRoom.OF_PROCESS.lend(true)) {
         Spread spread = Spread.of(tables, source, forward, Times.NEVER, room, climbing);
-        visit(root, SettledCell.root(root.rows, spread, settling), source.cell(), found);
+        visit(root, SettledCell.root(root.rows, spread, forward, settling), source.cell(), found);
       }
     }
     var row = ManyToMany.Row.unreached(size, lengths);

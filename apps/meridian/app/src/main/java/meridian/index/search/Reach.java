@@ -1,5 +1,6 @@
 package meridian.index.search;
 
+import java.util.List;
 import java.util.OptionalLong;
 import meridian.graph.Copy;
 import meridian.index.Nodes;
@@ -32,23 +33,36 @@ public final class Reach implements Descent.Visitor {
    */
   public static ReachPage page(
       Nodes nodes, Standing origin, long bound, OptionalLong firstVertex, int most) {
-    ReachList all = list(nodes, origin, bound, firstVertex, most);
-    for (long id : new Zones(nodes).separateMembers(origin)) {
+    var zones = new Zones(nodes);
+    ReachList all = new ReachList(most);
+    for (long[] group : groups(zones, origin)) {
+      all = all.merged(list(nodes, origin, group, bound, firstVertex, most));
+    }
+    for (long id : zones.separateMembers(origin)) {
       var single =
           new Standing(0, origin.name(), new long[] {id}, new long[] {nodes.start(id)}, -1);
-      all = all.merged(list(nodes, single, bound, firstVertex, most));
+      all = all.merged(list(nodes, single, single.members(), bound, firstVertex, most));
     }
     return all.toPage();
   }
 
+  private static List<long[]> groups(Zones zones, Standing origin) {
+    return zones.exist() && origin.isSet()
+        ? new MemberSearch(zones.nodes()).groups(origin.members())
+        : List.of(origin.members());
+  }
+
   private static ReachList list(
-      Nodes nodes, Standing origin, long bound, OptionalLong firstVertex, int most) {
+      Nodes nodes, Standing origin, long[] group, long bound, OptionalLong firstVertex, int most) {
     var reach = new Reach(nodes, origin, bound, most);
     reach.resumeAt = firstVertex.orElse(FROM_THE_START);
-    if (origin.isSet()) {
-      new Descent(nodes, bound).fromSet(origin.source(), reach);
+    var descent = new Descent(nodes, bound);
+    if (group.length == 1) {
+      descent.around(Terminal.of(group[0]), true, reach);
+    } else if (group.length == origin.members().length) {
+      descent.fromSet(origin.source(), reach);
     } else {
-      new Descent(nodes, bound).around(Terminal.of(origin.members()[0]), true, reach);
+      descent.fromAny(new Members(group), reach);
     }
     return reach.reached;
   }

@@ -31,6 +31,9 @@ final class ReachList {
 
   /** What either of two starts reaches, each at the lesser of its times. */
   ReachList merged(ReachList other) {
+    if (ids.isEmpty()) {
+      return other;
+    }
     var both = new ReachList(most);
     int i = 0;
     int j = 0;

@@ -20,7 +20,7 @@ public final class SettledCell {
   private final Scratch scratch;
 
   /** Null if the place is a vertex of the boundary of the first cell that was settled. */
-  private final @Nullable Spread spread;
+  private final @Nullable Upward upward;
 
   private final @Nullable SettledCell parent;
   private final int child;
@@ -30,24 +30,24 @@ public final class SettledCell {
       CellRows rows,
       boolean forward,
       Scratch scratch,
-      @Nullable Spread spread,
+      @Nullable Upward upward,
       @Nullable SettledCell parent,
       int child) {
     this.rows = rows;
     this.forward = forward;
     this.scratch = scratch;
-    this.spread = spread;
+    this.upward = upward;
     this.parent = parent;
     this.child = child;
-    long[] climbed = spread == null ? null : spread.labels(rows);
+    long[] climbed = upward == null ? null : upward.labels(rows);
     costs = rows.open ? Objects.requireNonNull(climbed) : scratch.unreached(rows);
     if (climbed != null && !rows.open) {
       System.arraycopy(climbed, 0, costs, 0, rows.size);
     }
   }
 
-  static SettledCell root(CellRows rows, Spread spread, Scratch scratch) {
-    return new SettledCell(rows, spread.forward, scratch, spread, null, -1).settle();
+  static SettledCell root(CellRows rows, Upward upward, boolean forward, Scratch scratch) {
+    return new SettledCell(rows, forward, scratch, upward, null, -1).settle();
   }
 
   /** For the routes that join one vertex of a closed cell's boundary to its subtree, within it. */
@@ -59,7 +59,7 @@ public final class SettledCell {
 
   /** Settles one of its children, given that one's rows. */
   SettledCell enter(int which, CellRows below) {
-    var cell = new SettledCell(below, forward, scratch, spread, this, which);
+    var cell = new SettledCell(below, forward, scratch, upward, this, which);
     for (int vertex = below.own; vertex < below.size && !below.open; vertex++) {
       cell.costs[vertex] = costs[onBoundary(which, vertex - below.own)];
     }
@@ -112,7 +112,10 @@ public final class SettledCell {
     return least;
   }
 
-  /** The length of the best route between the place and a vertex, which must have one. */
+  /**
+   * The length of the best route between the place and a vertex, which must have one. It needs a
+   * {@link Spread}.
+   */
   double metres(int vertex, Measuring measuring) {
     if (metres == null) {
       metres = Spread.unknownLengths(rows.size);
@@ -124,8 +127,8 @@ public final class SettledCell {
   }
 
   private double measure(int vertex, Measuring measuring) {
-    long[] climbed = spread == null ? null : spread.labels(rows);
-    if (spread != null && climbed != null && climbed[vertex] == costs[vertex]) {
+    long[] climbed = upward == null ? null : upward.labels(rows);
+    if (upward instanceof Spread spread && climbed != null && climbed[vertex] == costs[vertex]) {
       return spread.metres(rows, vertex, measuring);
     }
     if (vertex >= rows.own) {

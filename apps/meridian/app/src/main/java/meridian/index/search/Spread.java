@@ -11,9 +11,8 @@ import org.jspecify.annotations.Nullable;
  * The upward half of every route from one place, or of every route to it: its whole climb, and all
  * the open cells.
  */
-final class Spread {
-  final boolean forward;
-
+final class Spread implements Upward {
+  private final boolean forward;
   private final Climb.@Nullable Step[] stepsByLevel = new Climb.Step[Names.MAX_LEVEL + 1];
   private final double[] @Nullable [] metresByLevel = new double[Names.MAX_LEVEL + 1][];
   private final Climb.Step top;
@@ -55,8 +54,8 @@ final class Spread {
     return new Spread(tables, top, new double[1], true, bound, room);
   }
 
-  /** A cell's labels, which are final in an open cell; null for a closed one off the climb. */
-  long @Nullable [] labels(CellRows rows) {
+  @Override
+  public long @Nullable [] labels(CellRows rows) {
     if (rows.open) {
       return frontier.times(rows.cell);
     }

@@ -48,6 +48,12 @@ public final class Junction {
     return find(node, Streets.IN);
   }
 
+  /** The arm that joins it to a node in either direction, since traffic may add the other. */
+  public int armAlong(long node) {
+    int arm = armTo(node);
+    return arm == NO_ARM ? armFrom(node) : arm;
+  }
+
   private int find(long node, int flag) {
     for (int arm = 0; arm < count; arm++) {
       if (has(arm, flag) && neighbour(arm) == node) {

@@ -5,19 +5,23 @@ import meridian.graph.Copy;
 import meridian.graph.Street;
 import meridian.index.Nodes;
 import meridian.index.Tables;
+import meridian.index.position.Atlas;
+import meridian.index.position.Located;
 import meridian.index.position.RoadFilter;
 import meridian.index.position.Snap;
 import meridian.index.traffic.Segment;
+import meridian.rules.EdgeState;
 import meridian.rules.Names;
 import meridian.rules.Shape;
 import meridian.rules.Streets;
+import meridian.rules.Weights;
 
 /** A map's roads as a driver meets them, at one run. A node is given by its id. */
 public final class StreetView {
   /**
    * A segment's time in milliseconds, or -1 if it is closed or absent.
    *
-   * @param live whether traffic has changed it
+   * @param live whether it comes from traffic, and not from the map
    */
   public record Weight(int millis, boolean live) {
     static final Weight NONE = new Weight(-1, false);
@@ -44,10 +48,14 @@ public final class StreetView {
         Names.index(vertex));
   }
 
+  public Located spot(long node) {
+    return new Atlas(tables, nodes.catalog().root()).spot(nodes.end(node));
+  }
+
   public RoadFilter aboveGround() {
     return (tail, _, _, to) -> {
       Junction junction = junctionAt(tail);
-      return !junction.is(junction.armTo(to.id()), Street.TUNNEL);
+      return !junction.is(junction.armAlong(to.id()), Street.TUNNEL);
     };
   }
 
@@ -85,18 +93,33 @@ public final class StreetView {
   private Weight weightOfEdge(long tail, long head) {
     Shape shape = tables.shape(Names.entry(tail, head));
     int slot = shape.slot(tail, head);
-    int millis = slot < 0 ? -1 : tables.weights(shape.cell()).edges()[slot];
-    return millis < 0 ? Weight.NONE : new Weight(millis, millis != shape.edges().loaded()[slot]);
+    Weights weights = tables.weights(shape.cell());
+    int millis = slot < 0 ? -1 : weights.edges()[slot];
+    return millis < 0
+        ? Weight.NONE
+        : new Weight(millis, EdgeState.ofOpen(shape, weights, tail, head).hasLiveWeight());
   }
 
-  /** Whether restrictions and barriers let a car go on from one loaded segment to the next. */
-  public boolean mayTurn(long from, long via, long to) {
+  /**
+   * Whether restrictions and barriers let a car go on from one loaded segment to the next.
+   *
+   * @param vertex the copy that the car has come to; any other stands for all that it could be at
+   */
+  public boolean mayTurn(long vertex, long from, long via, long to) {
     Segment in = nodes.segment(from, via);
     Segment out = nodes.segment(via, to);
-    return in != null
-        && out != null
-        && Arrays.stream(in.heads())
-            .anyMatch(copy -> Arrays.stream(out.tails()).anyMatch(tail -> tail == copy));
+    if (in == null || out == null) {
+      return false;
+    }
+    boolean isKnown = Arrays.stream(in.heads()).anyMatch(copy -> copy == vertex);
+    return Arrays.stream(isKnown ? new long[] {vertex} : in.heads())
+        .anyMatch(copy -> Arrays.stream(out.tails()).anyMatch(tail -> leadsTo(copy, tail)));
+  }
+
+  /** A car that leaves a zone goes from one of a node's copies to another. */
+  private boolean leadsTo(long copy, long other) {
+    return copy == other
+        || tables.shape(Names.entry(copy, other)).loaded(copy, other) == Weights.CROSSING;
   }
 
   /** A regional service fetches the other regions' cells along a route together. */

@@ -1,0 +1,105 @@
+package meridian.directions;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import meridian.directions.Turn.Road;
+import meridian.graph.Earth;
+import meridian.index.position.Located;
+import meridian.index.position.Pose;
+import meridian.index.street.Junction;
+import meridian.index.street.StreetView;
+
+/**
+ * Finds the roads that a driver sees. Nodes that are {@linkplain Located#isTwinOf twins} are one.
+ */
+record Lookout(StreetView streets) {
+  /** Gives the turn at the start of each piece. At the first there is only the road ahead. */
+  List<Turn> along(List<Piece> pieces) {
+    List<Turn> turns = new ArrayList<>(pieces.size());
+    for (int i = 0; i < pieces.size(); i++) {
+      if (hasBearing(pieces.get(i)) || (turns.isEmpty() && i == pieces.size() - 1)) {
+        Piece first = pieces.get(turns.size());
+        Road out = roadOf(pieces.get(i));
+        Road in = (turns.isEmpty() ? out : turns.getLast().out()).behind();
+        boolean isJunction = !turns.isEmpty() && first.atNode();
+        turns.add(new Turn(first.from(), in, out, isJunction ? others(in, first, out) : List.of()));
+        goOn(turns, pieces.subList(turns.size(), i + 1));
+      }
+    }
+    goOn(turns, pieces.subList(turns.size(), pieces.size()));
+    return turns;
+  }
+
+  /** Of several pieces that start at one spot, only the first has anything to see. */
+  private static void goOn(List<Turn> turns, List<Piece> pieces) {
+    Road road = turns.getLast().out();
+    pieces.forEach(piece -> turns.add(new Turn(piece.from(), road.behind(), road, List.of())));
+  }
+
+  /** The shortest part of a longer segment still has that one's bearing. */
+  private boolean hasBearing(Piece piece) {
+    return !piece.from().isTwinOf(piece.to()) || !areTwins(piece.from().id(), piece.to().id());
+  }
+
+  private boolean areTwins(long node, long other) {
+    return streets.spot(node).isTwinOf(streets.spot(other));
+  }
+
+  private Road roadOf(Piece piece) {
+    long near = piece.from().id();
+    long far = piece.to().id();
+    Junction junction = streets.junctionAt(piece.vertex());
+    int arm = junction.armAlong(far);
+    int bearing =
+        arm == Junction.NO_ARM
+            ? bearing(streets.spot(near), streets.spot(far))
+            : junction.bearing(arm);
+    return new Road(piece.street(streets), near, far, bearing, true, false);
+  }
+
+  private static int bearing(Located from, Located to) {
+    return (int) Earth.bearing(from.longitude(), from.latitude(), to.longitude(), to.latitude());
+  }
+
+  private List<Road> others(Road in, Piece next, Road out) {
+    List<Road> roads = roadsAt(next.vertex(), in.far(), next.from().id(), true, new HashSet<>());
+    roads.removeIf(out::isAlong);
+    return roads;
+  }
+
+  /** The roads at the far end of one's first segment, but for the way back. */
+  List<Road> beyond(Road road) {
+    return roadsAt(Pose.ANY_COPY, road.near(), road.far(), true, new HashSet<>());
+  }
+
+  private List<Road> roadsAt(long copy, long from, long node, boolean mayCome, Set<Long> twins) {
+    twins.add(node);
+    Junction junction = streets.junction(node);
+    List<Road> roads = new ArrayList<>();
+    for (int arm = 0; arm < junction.armCount(); arm++) {
+      long to = junction.neighbour(arm);
+      if (to == from || twins.contains(to)) {
+        continue;
+      }
+      boolean allowed =
+          mayCome
+              && junction.leadsOut(arm)
+              && (!junction.mayRestrictTurns() || streets.mayTurn(copy, from, node, to));
+      if (areTwins(node, to)) {
+        roads.addAll(roadsAt(Pose.ANY_COPY, node, to, allowed, twins));
+      } else {
+        roads.add(
+            new Road(
+                junction.street(arm),
+                node,
+                to,
+                junction.bearing(arm),
+                allowed,
+                junction.leadsIn(arm)));
+      }
+    }
+    return roads;
+  }
+}
