@@ -19,7 +19,7 @@ Nothing stored has changed, so maps that 0.5.0 loaded get these fixes at once.
 
 A stop keeps the memory of restrictions, but begins a new trip for zones. A copy holds both, and the copy with the old memory and a new phase often does not exist.
 Adding those would have needed a new load. So a leg is searched twice where the car has a past. The route of a car without one counts if this car may drive it too.
-The route from the car's own copy counts with one crossing fewer, if it stands in a zone. Both are legal. The second can miss a faster way that leaves the zone and comes back to it.
+The route from the car's own copy counts with one crossing fewer, if it stands in a zone. Both are legal. The second missed [a faster way that leaves the zone and comes back](bugs/slower-leg-in-zone.md).
 
 With `continue_straight=false`, the manual promises that each leg is the fastest between its ends. At a stop on a bollard, that and one legal walk cannot both hold.
 The promise stays. The stops that `waypoints` leaves out lie within a leg, and there the state is kept.

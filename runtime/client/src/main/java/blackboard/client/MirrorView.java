@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -50,30 +52,46 @@ public final class MirrorView {
   private final Mirror mirror;
   private final Reply.Version version;
   private final boolean mayWait;
+  private final Duration patience;
   private final MirrorView hasty;
   private final ViewPin pin;
   private final Map<Class<?>, Object> shared;
   private final AtomicInteger holders;
 
   MirrorView(Mirror mirror, Reply.Version version, MirrorTable.Epoch[] epochs) {
-    this(mirror, version, epochs, true, new ConcurrentHashMap<>(), new AtomicInteger());
-  }
-
-  private MirrorView(
-      Mirror mirror,
-      Reply.Version version,
-      MirrorTable.Epoch[] epochs,
-      boolean mayWait,
-      Map<Class<?>, Object> shared,
-      AtomicInteger holders) {
-    this.holders = holders;
     this.mirror = mirror;
     this.version = version;
     this.epochs = epochs;
+    shared = new ConcurrentHashMap<>();
+    holders = new AtomicInteger();
+    pin = new ViewPin(mirror.space, version.version());
+    patience = Duration.ofMillis(mirror.space.timeoutMillis);
+    mayWait = true;
+    hasty = new MirrorView(this, false, patience);
+  }
+
+  private MirrorView(MirrorView same, boolean mayWait, Duration patience) {
+    mirror = same.mirror;
+    version = same.version;
+    epochs = same.epochs;
+    shared = same.shared;
+    holders = same.holders;
+    pin = same.pin;
+    this.patience = patience;
     this.mayWait = mayWait;
-    this.shared = shared;
-    this.pin = new ViewPin(mirror.space, version.version());
-    this.hasty = mayWait ? new MirrorView(mirror, version, epochs, false, shared, holders) : this;
+    hasty = mayWait ? new MirrorView(this, false, patience) : this;
+  }
+
+  /** The same view, on which a read that has waited so long is refused as {@code UNAVAILABLE}. */
+  @Internal
+  public MirrorView within(Duration wait) {
+    return new MirrorView(this, mayWait, wait);
+  }
+
+  /** How long a read waits for a key that is not cached. The space's timeout also bounds that. */
+  @Internal
+  public Duration patience() {
+    return patience;
   }
 
   /** In a space that works in runs, the run that it ends. */
@@ -181,7 +199,7 @@ public final class MirrorView {
     try {
       return completedFuture(body.apply(hasty));
     } catch (Miss _) {
-      var patient = mayWait ? this : new MirrorView(mirror, version, epochs, true, shared, holders);
+      var patient = mayWait ? this : new MirrorView(this, true, patience);
       return hold(
           CompletableFuture.supplyAsync(
               () -> patient.computeWaiting(body), Thread::startVirtualThread));
@@ -257,7 +275,9 @@ public final class MirrorView {
         if (e.reason() != Reason.EXPIRED || restarts == MAX_RESTARTS) throw e;
         view =
             Futures.await(
-                mirror.atLeast(view.version() + 1, Duration.ofMillis(mirror.space.timeoutMillis)));
+                    mirror.atLeast(
+                        view.version() + 1, Duration.ofMillis(mirror.space.timeoutMillis)))
+                .within(patience);
       }
     }
   }
@@ -275,7 +295,22 @@ public final class MirrorView {
     CompletableFuture<KeyRows<Object>> rows = fetch(index, key);
     if (!mayWait && rows.state() != Future.State.SUCCESS) throw new Miss();
     // Others wait for the same rows, and an interrupt of this reader must not cancel theirs.
-    return Futures.await(rows.copy());
+    return Futures.await(limited(rows.copy()));
+  }
+
+  private <T> CompletableFuture<T> limited(CompletableFuture<T> fetch) {
+    long millis = patience.toMillis();
+    if (millis >= mirror.space.timeoutMillis) return fetch;
+    return fetch
+        .orTimeout(millis, TimeUnit.MILLISECONDS)
+        .exceptionallyCompose(failure ->
+            failedFuture(
+                failure instanceof TimeoutException
+                    ? new Refused(
+                        Reason.UNAVAILABLE,
+                        "a tuple of version %d is not cached, and no replica has sent it within %d ms; retry once the nodes are back"
+                            .formatted(version(), millis))
+                    : failure));
   }
 
   private CompletableFuture<KeyRows<Object>> fetch(int index, Key key) {

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import meridian.directions.Passages.Departure;
 import meridian.directions.Passages.Manner;
 import meridian.index.RoadIndex;
@@ -157,17 +158,19 @@ public final class Itinerary {
   }
 
   private List<Leg> legs(Pose from, Pose to) {
-    List<Leg> legs = legs(from, to, false);
+    List<Leg> legs = legs(from, to, false, List.of());
     return legs.isEmpty() && (from.place().isDirected() || to.place().isDirected())
-        ? legs(from, to, true)
+        ? legs(from, to, true, List.of())
         : legs;
   }
 
   /**
    * A stop keeps a car's memory of restrictions, but begins a new trip for zones. A copy holds
    * both, so the route of a car without a past may be the better one, if this car may take it too.
+   *
+   * @param passed the copies by which it has come here since its stop
    */
-  private List<Leg> legs(Pose from, Pose to, boolean swingsRound) {
+  private List<Leg> legs(Pose from, Pose to, boolean swingsRound, List<Long> passed) {
     List<Leg> legs = new ArrayList<>(2);
     Route route = route(from.withCopy(Pose.ANY_COPY), to, swingsRound);
     if (passages.hasPast(from)) {
@@ -178,11 +181,31 @@ public final class Itinerary {
             .ifPresent(arrival -> legs.add(new Leg(pastless, arrival, swingsRound)));
       }
       route = route(from, to, swingsRound);
+      if (legs.isEmpty()
+          && route.time() > pastless.time()
+          && passages.moves().isInZone(from.copy())) {
+        legs.addAll(legsByNextNode(from, to, passed));
+      }
     }
     if (route.reachable()) {
       legs.add(new Leg(route, to, swingsRound));
     }
     return legs;
+  }
+
+  /**
+   * A search from the car's own copy stays in its zone if it can, though a way out and back may be
+   * faster. So each way on is tried, until the car has left behind the restriction that binds it.
+   */
+  private List<Leg> legsByNextNode(Pose from, Pose to, List<Long> passed) {
+    List<Long> soFar = Stream.concat(passed.stream(), Stream.of(from.copy())).toList();
+    return passages
+        .pastNextNode(from)
+        .filter(next -> !soFar.contains(next.copy()))
+        .flatMap(next -> legs(next, to, false, soFar).stream())
+        .map(rest -> new Leg(passages.leadingTo(from, rest.route), rest.arrival, false))
+        .filter(leg -> passages.moves().crossesOnlyOwnZone(from.copy(), leg.route.path(), to))
+        .toList();
   }
 
   private Route route(Pose from, Pose to, boolean swingsRound) {

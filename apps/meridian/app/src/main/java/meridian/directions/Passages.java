@@ -3,7 +3,9 @@ package meridian.directions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import meridian.index.Route;
 import meridian.index.position.Moves;
 import meridian.index.position.Pose;
 import meridian.index.position.Snap;
@@ -93,6 +95,28 @@ record Passages(Moves moves) {
       pastless = moves.turn(pastless.orElseThrow(), path[i - 2], path[i - 1], path[i]);
     }
     return copy.map(last -> arrival.copy() == Pose.ANY_COPY ? arrival : arrival.withCopy(last));
+  }
+
+  /** The ways in which a car can drive on from the node ahead of it, where it does not stop. */
+  Stream<Pose> pastNextNode(Pose car) {
+    long behind = car.facing().behind();
+    long ahead = car.facing().ahead();
+    Pose there = Pose.driving(Snap.node(ahead), behind, ahead).withCopy(car.copy());
+    boolean mayTurnRound = moves.onward(behind, ahead).isEmpty();
+    return departures(there, !mayTurnRound).stream()
+        .filter(departure -> departure.manner == Manner.WANTED)
+        .map(Departure::pose);
+  }
+
+  /** A car's route, given the one from the node ahead of it. */
+  Route leadingTo(Pose car, Route rest) {
+    long behind = car.facing().behind();
+    int weight = moves.weight(behind, car.facing().ahead());
+    return new Route(
+        Piece.millis(weight, Piece.shareFrom(behind, car.facing()), 1) + rest.time(),
+        LongStream.concat(LongStream.of(behind), Arrays.stream(rest.path())).toArray(),
+        LongStream.concat(LongStream.of(moves.vertex(behind)), Arrays.stream(rest.vertices()))
+            .toArray());
   }
 
   /** Whether the car's copy differs from that of one that starts here. */

@@ -39,6 +39,7 @@ import meridian.index.position.Trips;
 import meridian.index.region.Errand;
 import meridian.index.region.Errands;
 import meridian.index.region.Far;
+import meridian.index.region.RunMissed;
 import meridian.index.search.Frontier;
 import meridian.index.search.KeptClimbs;
 import meridian.index.search.LongSearchException;
@@ -131,9 +132,14 @@ public final class RoadIndex {
     return new RoadIndex(new Tables.Mirrored(view));
   }
 
-  /** The same, but a route that would take long gets a {@link LongSearchException}. */
+  /** The same, but it gets a {@link RunMissed} in place of fetching another region's rows. */
+  public static RoadIndex restartable(MirrorView view) {
+    return new RoadIndex(new Tables.Mirrored(view, true));
+  }
+
+  /** As that, and a route that would take long gets a {@link LongSearchException}. */
   public static RoadIndex brief(MirrorView view) {
-    return new RoadIndex(new Tables.Mirrored(view), Catalog.KEY, Frontier.BRIEF_WORK);
+    return new RoadIndex(new Tables.Mirrored(view, true), Catalog.KEY, Frontier.BRIEF_WORK);
   }
 
   /**
@@ -291,7 +297,7 @@ public final class RoadIndex {
   }
 
   public Route route(long from, long to, boolean path) {
-    if (zones.exist()) {
+    if (zones.exist() || (path && isMap())) {
       return route(Snap.node(from), Snap.node(to), path);
     }
     refuseIfDamaged();

@@ -59,6 +59,11 @@ public interface Tables {
     return null;
   }
 
+  /** Whether their reader begins again at a later run if another region lacks this one. */
+  default boolean mayBeginAgain() {
+    return false;
+  }
+
   /** Null unless these tables are a regional service's. */
   default @Nullable Directory directory(Catalog map) {
     return null;
@@ -132,7 +137,11 @@ public interface Tables {
   }
 
   /** The tables of a cluster, as a mirror has them. */
-  record Mirrored(MirrorView view) implements Tables {
+  record Mirrored(MirrorView view, @Override boolean mayBeginAgain) implements Tables {
+    public Mirrored(MirrorView view) {
+      this(view, false);
+    }
+
     @Override
     public <R extends Record> @Nullable R get(Class<R> table, long key) {
       R lent = view.mayWait() ? Borrowing.row(view, table, key, 0) : null;

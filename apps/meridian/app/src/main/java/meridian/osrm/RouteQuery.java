@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -115,7 +116,10 @@ public final class RouteQuery implements Query {
     List<Snap> points = points(index);
     List<Drive> drives;
     try {
-      drives = Itinerary.through(index, points, this::onward).orElseThrow(() -> noRoute(points));
+      drives =
+          Itinerary.through(index, points, this::onward)
+              .or(() -> byThroughRoads(index, points))
+              .orElseThrow(() -> noRoute(points));
     } catch (Itinerary.TooLongException e) {
       throw Refusal.TOO_BIG.because(String.valueOf(e.getMessage()));
     }
@@ -126,6 +130,21 @@ public final class RouteQuery implements Query {
                 request.stops.get(waypoints[i]),
                 Piece.of(index, drives.subList(waypoints[i - 1], waypoints[i]))))
         .toList();
+  }
+
+  /**
+   * Trips may both end and begin at a point that no one car can pass, such as a bollard on a
+   * one-way street. A stop there moves as one on a scrap does.
+   */
+  private Optional<List<Drive>> byThroughRoads(RoadIndex index, List<Snap> points) {
+    List<Snap> moved = new ArrayList<>(points);
+    for (int stop = 1; stop < points.size() - 1; stop++) {
+      Snap point = points.get(stop);
+      if (point.connected() && !point.closed() && onward(stop) != Onward.AFRESH) {
+        moved.set(stop, request.stops.get(stop).onThroughRoad(index).orElse(point));
+      }
+    }
+    return moved.equals(points) ? Optional.empty() : Itinerary.through(index, moved, this::onward);
   }
 
   private Onward onward(int stop) {

@@ -123,6 +123,7 @@ final class Batches {
     var json = new ByteArrayOutputStream(64 * trips.size());
     json.writeBytes(("{\"run\":" + run + ",\"routes\":[").getBytes(StandardCharsets.UTF_8));
     List<CompletableFuture<Optional<Response>>> elsewhere = List.of();
+    Far far = index.far();
     for (int i = 0; i < trips.size(); i++) {
       if (i % FORWARDED_AT_ONCE == 0) {
         int end = Math.min(trips.size(), i + FORWARDED_AT_ONCE);
@@ -132,7 +133,8 @@ final class Batches {
         json.write(',');
       }
       Lookups.Trip trip = trips.get(i);
-      Optional<Response> forwarded = elsewhere.get(i % FORWARDED_AT_ONCE).join();
+      Optional<Response> forwarded =
+          far == null ? Optional.empty() : far.await(elsewhere.get(i % FORWARDED_AT_ONCE));
       json.writeBytes(forwarded.orElseGet(() -> answer(trip, index, run)).body());
       if (json.size() > MAX_REPLY_BYTES) {
         throw HttpError.tooLarge(

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import meridian.index.region.Errand;
+import meridian.index.region.RunMissed;
 import meridian.index.region.Territory;
 import meridian.rules.IdPage;
 import meridian.rules.Outpost;

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import meridian.index.region.RunMissed;
 import meridian.rules.Outpost;
 import org.jspecify.annotations.Nullable;
 

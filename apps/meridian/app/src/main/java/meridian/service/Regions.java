@@ -218,7 +218,7 @@ final class Regions implements AutoCloseable {
             .map(Response::now)
             .orElseGet(() ->
                 CompletableFuture.supplyAsync(this::latest, helpers)
-                    .thenCompose(latest -> cover.answer(trip, latest))));
+                    .thenCompose(latest -> cover.answer(trip, latest.within(view.patience())))));
   }
 
   /**

@@ -1,15 +1,16 @@
 package meridian.service;
 
 import blackboard.client.MirrorView;
-import blackboard.web.HttpError;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import meridian.index.RoadIndex;
+import meridian.index.region.RunMissed;
 import meridian.index.search.LongSearchException;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,8 @@ final class Searchers implements AutoCloseable {
 
   private final ThreadPoolExecutor threads;
   private final Admission admission;
-  private volatile LongFunction<CompletableFuture<MirrorView>> laterRun = _ -> differentRuns();
+  private volatile LongFunction<CompletableFuture<MirrorView>> laterRun =
+      _ -> new CompletableFuture<>();
 
   /** When all are busy the caller searches after all, so that its {@link Crowding} sees that. */
   Searchers(int count, Admission admission) {
@@ -60,53 +62,53 @@ final class Searchers implements AutoCloseable {
             admitted(
                 v,
                 () ->
-                    lookup.answer(v.mayWait() ? RoadIndex.of(v) : RoadIndex.brief(v), v.version())))
+                    lookup.answer(
+                        v.mayWait() ? RoadIndex.restartable(v) : RoadIndex.brief(v), v.version())))
         .exceptionallyCompose(failure ->
             cause(failure) instanceof LongSearchException
                 ? runAside(view, lookup)
-                : again(failure, lookup, MOST_RESTARTS));
+                : again(failure, view, lookup, MOST_RESTARTS));
   }
 
   /** Begins on one of these. */
   <T> CompletableFuture<T> runAside(MirrorView view, Lookup<T> lookup) {
-    return view.hold(aside(CompletableFuture.completedFuture(view), lookup, MOST_RESTARTS));
+    return aside(view, lookup, MOST_RESTARTS);
   }
 
-  private <T> CompletableFuture<T> aside(
-      CompletableFuture<MirrorView> view, Lookup<T> lookup, int restarts) {
-    return view.thenComposeAsync(same -> inFull(same, lookup), threads)
-        .exceptionallyCompose(failure -> again(failure, lookup, restarts));
+  /** With no restarts left it keeps to its run, and fetches what other regions no longer have. */
+  private <T> CompletableFuture<T> aside(MirrorView view, Lookup<T> lookup, int restarts) {
+    Function<MirrorView, RoadIndex> index = restarts > 0 ? RoadIndex::restartable : RoadIndex::of;
+    return view.hold(
+            CompletableFuture.completedFuture(view)
+                .thenComposeAsync(
+                    _ ->
+                        view.compute(
+                            v -> admitted(v, () -> lookup.answer(index.apply(v), v.version()))),
+                    threads))
+        .exceptionallyCompose(failure -> again(failure, view, lookup, restarts));
   }
 
-  private <T> CompletableFuture<T> again(Throwable failure, Lookup<T> lookup, int restarts) {
-    if (!(cause(failure) instanceof RunMissed missed)) {
+  private <T> CompletableFuture<T> again(
+      Throwable failure, MirrorView view, Lookup<T> lookup, int restarts) {
+    if (!(cause(failure) instanceof RunMissed missed) || restarts == 0) {
       return CompletableFuture.failedFuture(failure);
     }
-    if (restarts == 0) {
-      return differentRuns();
-    }
     // The run is agreed on the network's thread, which must not be the caller that searches.
-    CompletableFuture<MirrorView> later =
-        laterRun
-            .apply(missed.next)
-            .copy()
-            .orTimeout(RESTART_SECONDS, TimeUnit.SECONDS)
-            .exceptionallyCompose(_ -> differentRuns())
-            .thenApplyAsync(same -> same, Thread::startVirtualThread);
-    return aside(later, lookup, restarts - 1);
-  }
-
-  private static <T> CompletableFuture<T> differentRuns() {
-    return CompletableFuture.failedFuture(
-        HttpError.busy("the regions' services are at different runs; retry soon"));
+    return laterRun
+        .apply(missed.next)
+        .copy()
+        .orTimeout(RESTART_SECONDS, TimeUnit.SECONDS)
+        .handleAsync(
+            (later, none) ->
+                none == null
+                    ? aside(later.within(view.patience()), lookup, restarts - 1)
+                    : aside(view, lookup, 0),
+            Thread::startVirtualThread)
+        .thenCompose(answer -> answer);
   }
 
   private static @Nullable Throwable cause(Throwable failure) {
     return failure instanceof CompletionException ? failure.getCause() : failure;
-  }
-
-  private <T> CompletableFuture<T> inFull(MirrorView view, Lookup<T> lookup) {
-    return view.compute(v -> admitted(v, () -> lookup.answer(RoadIndex.of(v), v.version())));
   }
 
   private <T> T admitted(MirrorView view, Supplier<T> search) {

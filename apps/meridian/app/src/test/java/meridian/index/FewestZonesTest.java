@@ -51,18 +51,27 @@ class FewestZonesTest {
         .parallel()
         .forEach(seed -> {
           try {
-            var trial = new TownTrial(seed);
-            trial.check();
-            for (int round = 0; round < 3; round++) {
-              trial.changeTraffic(round > 0);
-              trial.check();
-            }
+            checkTown(seed);
           } catch (IOException | RuntimeException | AssertionError e) {
             throw new AssertionError("seed " + seed, e);
           }
         });
     assertThat(seen).containsOnlyKeys(Case.values());
     assertThat(seen.values()).allMatch(count -> count > TOWNS);
+  }
+
+  @Test
+  void aSegmentThatTakesNoTimeIsNotDrivenThereAndBack() throws IOException {
+    checkTown(1_000_675);
+  }
+
+  private void checkTown(long seed) throws IOException {
+    var trial = new TownTrial(seed);
+    trial.check();
+    for (int round = 0; round < 3; round++) {
+      trial.changeTraffic(round > 0);
+      trial.check();
+    }
   }
 
   private void note(Case what, boolean happened) {
@@ -224,6 +233,19 @@ class FewestZonesTest {
       assertThat(search.costOf(route.path()))
           .as(() -> Arrays.toString(route.path()))
           .isEqualTo(costOf(route));
+      long[] path = route.path();
+      for (int again = 0; again < path.length; again++) {
+        for (int first = 0; first < again; first++) {
+          if (path[first] == path[again]) {
+            LongStream rest = LongStream.of(path).skip(again);
+            assertThat(
+                    search.costOf(
+                        LongStream.concat(LongStream.of(path).limit(first), rest).toArray()))
+                .as("%s without its loop at %d", Arrays.toString(path), path[first])
+                .isNotEqualTo(costOf(route));
+          }
+        }
+      }
     }
 
     Optional<Cost> costOf(Route route) {

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import meridian.directions.Itinerary;
 import meridian.directions.Onward;
 import meridian.graph.Street;
@@ -13,6 +16,8 @@ import meridian.index.RoadIndex;
 import meridian.index.build.CellTree;
 import meridian.index.position.RoadFilter;
 import meridian.index.position.Snap;
+import meridian.index.position.TripEnd;
+import meridian.index.position.TripTable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +74,65 @@ class SmallMapsTest {
     assertThat(Itinerary.through(index, stops, _ -> Onward.STRAIGHT).orElseThrow())
         .map(drive -> drive.route().path())
         .containsExactly(new long[] {1, 2, 4}, new long[] {4, 2, 3});
+  }
+
+  @Test
+  void aCarThatStopsInAZoneOnAViaWayMayLeaveTheZoneAndComeBack() {
+    String zone = ROAD + ",access=destination";
+    map.node(6, 2, 0, "").node(7, 20, 1, "").node(8, 2, 1, "");
+    map.way(1, ROAD, 1, 2)
+        .way(2, zone, 2, 3)
+        .way(3, ONE_WAY, 3, 8)
+        .way(4, ONE_WAY, 3, 4, 8)
+        .way(5, zone, 3, 7, 6, 8)
+        .restriction("restriction=no_right_turn", "from:w1 via:w2 to:w3");
+    RoadIndex index = load();
+    Snap stop = index.snap(1500, 2000, Snap.End.FINISH).orElseThrow();
+    List<Snap> stops = List.of(Snap.node(1), stop, Snap.node(6));
+    assertThat(Itinerary.through(index, stops, _ -> Onward.STRAIGHT).orElseThrow())
+        .map(drive -> drive.route().path())
+        .containsExactly(new long[] {1, 2, 3}, new long[] {2, 3, 4, 8, 6});
+  }
+
+  /** A known issue: each leg is the fastest between its ends, so the two pass the bollard. */
+  @Test
+  void legsThatAreTripsOfTheirOwnStillMeetAtABollard() {
+    map.node(6, 1, 3, "barrier=bollard").way(1, ROAD, 1, 5, 3, 6, 1);
+    List<Snap> stops = List.of(Snap.node(1), Snap.node(6), Snap.node(3));
+    assertThat(Itinerary.through(load(), stops, _ -> Onward.AFRESH).orElseThrow())
+        .as("the bug no longer shows")
+        .map(drive -> drive.route().path())
+        .containsExactly(new long[] {1, 6}, new long[] {6, 3});
+  }
+
+  @Test
+  void aRowOfKerbsidePlacesDrivesTheirRoadOnce() {
+    int length = 100;
+    LongStream.range(0, length).forEach(i -> map.node(10 + i, (double) i, 9, ""));
+    map.way(1, ROAD, LongStream.range(10, 10 + length).toArray());
+    var reads = new AtomicLong();
+    var counted =
+        new Interpreter() {
+          @Override
+          public <R extends Record> @Nullable R get(Class<R> table, long key) {
+            reads.incrementAndGet();
+            return super.get(table, key);
+          }
+        };
+    counted.load(map.read(folder), List.of(), new CellTree.Sizes(16, 4, 1000));
+    var index = new RoadIndex(counted);
+    TripTable table =
+        index.tripTable(eastbound(index, Snap.End.START), eastbound(index, Snap.End.FINISH));
+    reads.set(0);
+    assertThat(table.row(0, true).times()).isSorted().doesNotHaveDuplicates();
+    assertThat(reads).hasValueLessThan(40L * length);
+  }
+
+  private static List<TripEnd> eastbound(RoadIndex index, Snap.End end) {
+    return IntStream.range(0, 90)
+        .mapToObj(i ->
+            index.tripEnd(1000 * i + 500, 9000, end, 50, RoadFilter.heading(90, 10)).orElseThrow())
+        .toList();
   }
 
   private void close(RoadIndex index, long from, long to) {

@@ -63,6 +63,8 @@ class OsrmTest {
     map.way(12, "highway=motorway_link,oneway=yes,destination=Port", 32, 35, 36);
     // The slip road beside this one leads only off the map, and this one comes only from there.
     map.node(38, 10, 2, "").way(14, "highway=road,oneway=yes", 38, 26);
+    map.node(40, 0.5, -3, "barrier=bollard").node(41, 0.5, -4, "").node(42, 3, -4, "");
+    map.way(16, "highway=road,oneway=yes", 42, 41, 40, 42).way(17, "highway=road", 4, 42);
     return map.way(13, "highway=motorway_link,oneway=yes", 35, 37);
   }
 
@@ -129,6 +131,11 @@ class OsrmTest {
           .isCloseTo(
               sum(route.at("/legs/0/annotation/" + total).valueStream().toList()), within(0.1));
     }
+  }
+
+  @Test
+  void aStopAtABollardOnAOneWayStreetMovesToARoadThatCanBePassed() {
+    assertThat(route("0.0035,0;0.0004,-0.0029;0.0035,0").path("legs")).hasSize(2);
   }
 
   @Test

@@ -2,7 +2,6 @@ package meridian.service;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.client.Blackboard;
 import blackboard.client.Mirror;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import meridian.command.ClusterOptions;
 import meridian.index.MeridianSpace;
 import meridian.index.RoadIndex;
+import meridian.index.region.RunMissed;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -105,12 +106,15 @@ class RegionsTest {
   }
 
   /** No service can be made to skip a run, so these lookups only say that one has. */
-  private static void beginAgainAtALaterRun(Path folder, ServiceClient service) {
+  private static void beginAgainAtALaterRun(Path folder, ServiceClient service) throws IOException {
+    var region = Region.parse("2/" + REGIONS, Optional.empty(), 0);
     try (var cluster = Blackboard.connect(folder.resolve("c").toString());
         var searchers = new Searchers(1, new Admission(new Account(1 << 30)));
-        Mirror mirror =
-            MeridianSpace.open(cluster, cluster.find(ClusterOptions.USUAL_SPACE).orElseThrow())
-                .mirror(1 << 20, RoadIndex.TABLES)) {
+        var cold = new Regions(region, Service.Options.privately(true), searchers, () -> false)) {
+      Space space =
+          MeridianSpace.open(cluster, cluster.find(ClusterOptions.USUAL_SPACE).orElseThrow());
+      Mirror mirror = space.mirror(1 << 20, RoadIndex.TABLES);
+      cold.join(cluster.client(), space, mirror);
       searchers.beginAgainAt(run -> mirror.atLeast(run, Duration.ofMinutes(1)));
       MirrorView old = mirror.latest();
       long next = service.post("/v1/traffic", "1,1,5").at("/runs/0").asLong();
@@ -122,14 +126,16 @@ class RegionsTest {
             }
             return run;
           };
-      Searchers.Lookup<Long> always =
-          (_, run) -> {
-            throw new RunMissed(run);
-          };
+      Searchers.Lookup<Optional<String>> always =
+          (index, run) ->
+              Objects.requireNonNull(index.far())
+                  .await(CompletableFuture.failedFuture(new RunMissed(run)));
 
       assertThat(searchers.run(old, once).join()).isGreaterThanOrEqualTo(next);
       assertThat(searchers.runAside(old, once).join()).isGreaterThanOrEqualTo(next);
-      assertThatThrownBy(searchers.run(old, always)::join).hasMessageContaining("different runs");
+      // In the end a lookup does the other region's work itself, as a long job does at once.
+      assertThat(searchers.run(old, always).join()).isEmpty();
+      assertThat(always.answer(RoadIndex.of(mirror.latest()), next)).isEmpty();
     }
   }
 

@@ -12,6 +12,7 @@ import meridian.index.Adjacency;
 import meridian.index.CellRows;
 import meridian.index.Nodes;
 import meridian.index.Tables;
+import meridian.index.search.Terminal;
 import meridian.index.traffic.Segment;
 import meridian.rules.Names;
 import meridian.rules.Times;
@@ -53,9 +54,15 @@ public final class Moves {
   }
 
   public boolean isOpen(long from, long to) {
+    return weight(from, to) >= 0;
+  }
+
+  /** A segment's time, or -1 if it is closed or absent. */
+  public int weight(long from, long to) {
     Segment edges = segment(from, to);
-    return edges.tails().length > 0
-        && weightOfEdge(tables, edges.tails()[0], edges.heads()[0]) >= 0;
+    return edges.tails().length == 0
+        ? -1
+        : weightOfEdge(tables, edges.tails()[0], edges.heads()[0]);
   }
 
   /** Whether traffic has added a segment that the map lacks, be it open or closed now. */
@@ -85,6 +92,20 @@ public final class Moves {
     return segment(from, to).heads()[0];
   }
 
+  public long vertex(long node) {
+    return nodes.end(node);
+  }
+
+  /**
+   * Whether a car in a zone may drive a path from its second node on, and crosses no other zone.
+   */
+  public boolean crossesOnlyOwnZone(long copy, long[] path, Pose end) {
+    return drive(new Car(copy, 0), path, 1)
+        .flatMap(car -> costOnArrival(car, end.withCopy(Pose.ANY_COPY), 0))
+        .filter(cost -> cost < 2 * Times.CROSSING)
+        .isPresent();
+  }
+
   long cell(long from, long to) {
     return segment(from, to).cell();
   }
@@ -103,7 +124,7 @@ public final class Moves {
    * The node that a car must go on to. It is empty where the car may turn round: at a junction, a
    * dead end, a barrier, a closure, or either end of a zone.
    */
-  OptionalLong onward(long previous, long node) {
+  public OptionalLong onward(long previous, long node) {
     long[] others = Arrays.stream(neighbours(node)).filter(id -> id != previous).toArray();
     return others.length == 1
             && isOpen(node, others[0])
@@ -118,7 +139,7 @@ public final class Moves {
   }
 
   /** Whether a car at this copy has come into a zone from an open road. */
-  private boolean isInZone(long copy) {
+  public boolean isInZone(long copy) {
     return Copy.has(tables.label(copy), Copy.FROM_ZONE);
   }
 
@@ -131,7 +152,23 @@ public final class Moves {
     return car;
   }
 
-  private Optional<Car> step(Car car, long from, long to) {
+  /** The car at the first node that it comes to. */
+  Car leaving(Pose pose, Trips.Side side) {
+    return new Car(
+        pose.copy() == Pose.ANY_COPY ? firstHead(side.from(), side.to()) : pose.copy(),
+        side.after());
+  }
+
+  /** The car has been driven to the end of the last segment, which is so much too far. */
+  Optional<Long> costOnArrival(Car car, Pose pose, long spared) {
+    if (pose.copy() != Pose.ANY_COPY && pose.copy() != car.copy) {
+      return Optional.empty();
+    }
+    Snap place = pose.place();
+    return Optional.of(place.isNode() ? costToEnd(car, place.to()) : car.cost - spared);
+  }
+
+  Optional<Car> step(Car car, long from, long to) {
     Segment edges = segment(from, to);
     for (int edge = 0; edge < edges.tails().length; edge++) {
       if (edges.tails()[edge] == car.copy) {
@@ -154,9 +191,22 @@ public final class Moves {
   /**
    * The cost of a trip that ends at the car's node, which may lie beyond the zone that it is in.
    */
-  long costToEnd(Car car, long node) {
+  private long costToEnd(Car car, long node) {
     boolean crosses = isInZone(car.copy) && weightOfEdge(tables, car.copy, nodes.end(node)) < 0;
     return car.cost + (crosses ? Times.CROSSING : 0);
+  }
+
+  /** The least cost at which a car comes to a terminal without leaving its node, if it can. */
+  long costTo(Car car, long node, Terminal end) {
+    long least = outOfZone(car, node).map(out -> costTo(out, node, end)).orElse(Times.NEVER);
+    for (int i = 0; i < end.vertices().length; i++) {
+      long vertex = end.vertices()[i];
+      if (vertex == car.copy
+          || (vertex == nodes.end(node) && weightOfEdge(tables, car.copy, vertex) == 0)) {
+        least = Math.min(least, car.cost + end.times()[i]);
+      }
+    }
+    return least;
   }
 
   /**

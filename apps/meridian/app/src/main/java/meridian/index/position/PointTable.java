@@ -1,11 +1,10 @@
 package meridian.index.position;
 
-import java.util.ArrayList;
+import com.carrotsearch.hppc.IntArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import meridian.graph.Networks;
 import meridian.index.Route;
 import meridian.index.Zones;
@@ -21,7 +20,7 @@ public final class PointTable {
   private final List<Trips.Stop> starts;
   private final List<Trips.Stop> finishes;
   private final ManyToMany search;
-  private final Map<Long, List<Integer>> columnsByNode = new HashMap<>();
+  private final Map<Long, IntArrayList> columnsByNode = new HashMap<>();
   private final @Nullable Networks[] startNetworks;
   private final @Nullable Networks[] finishNetworks;
 
@@ -43,7 +42,7 @@ public final class PointTable {
             trips.nodes(), terminals(starts), terminals(finishes), ManyToMany.MATRIX_BYTES);
     for (int column = 0; column < to.size(); column++) {
       for (long node : nodesBeside(finishes.get(column))) {
-        columnsByNode.computeIfAbsent(node, _ -> new ArrayList<>(1)).add(column);
+        columnsByNode.computeIfAbsent(node, _ -> new IntArrayList(1)).add(column);
       }
     }
     startNetworks = new Networks[from.size()];
@@ -90,20 +89,24 @@ public final class PointTable {
     return ends.stream().map(end -> end.pose().swingingRound()).toList();
   }
 
-  private Set<Integer> columnsBeside(Trips.Stop start) {
-    Set<Integer> columns = new HashSet<>();
+  private int[] columnsBeside(Trips.Stop start) {
+    var columns = new BitSet();
     for (long node : nodesBeside(start)) {
-      columns.addAll(columnsByNode.getOrDefault(node, List.of()));
+      IntArrayList some = columnsByNode.get(node);
+      for (int i = 0; some != null && i < some.size(); i++) {
+        columns.set(some.get(i));
+      }
     }
-    return columns;
+    return columns.stream().toArray();
   }
 
   private TripTable.Row ownRow(int number, boolean lengths) {
     Trips.Stop start = starts.get(number);
     ManyToMany.Row found = search.row(number, lengths);
     long[] costs = found.costs();
+    var directed = new DirectRoutes(trips.nodes(), start, false);
     for (int column : columnsBeside(start)) {
-      Route direct = trips.direct(start, finishes.get(column));
+      Route direct = trips.direct(start, finishes.get(column), directed::to);
       if (direct.reachable() && direct.time() <= costs[column]) {
         costs[column] = direct.time();
         if (lengths) {

@@ -1,10 +1,8 @@
 package meridian.index.position;
 
 import com.carrotsearch.hppc.LongArrayList;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.stream.LongStream;
 
 /**
  * The road that a car must keep to after its start, or before its finish, because it cannot turn
@@ -48,18 +46,32 @@ record Stretch(long[] nodes, boolean joinsRoads) {
     return new Stretch((forward ? nodes : nodes.reverse()).toArray(), joinsRoads);
   }
 
+  /** The first nodes of one stretch, and then those of another from some index on. */
+  record Path(long[] first, int count, long[] rest, int restFrom) {
+    int size() {
+      return count + rest.length - restFrom;
+    }
+
+    long node(int index) {
+      return index < count ? first[index] : rest[restFrom + index - count];
+    }
+  }
+
+  Path upTo(int count) {
+    return new Path(nodes, count, nodes, nodes.length);
+  }
+
   /** The path from this stretch's start to the other's finish, if one runs into the other. */
-  Optional<long[]> into(Stretch finish) {
+  Optional<Path> into(Stretch finish) {
     long[] others = finish.nodes;
-    for (int end = 1; end <= nodes.length; end++) {
-      if (end > Math.min(2, others.length) && endsAlike(nodes, end, others)) {
-        return Optional.of(Arrays.copyOf(nodes, end));
+    for (int end = Math.min(2, others.length) + 1; end <= nodes.length; end++) {
+      if (endsAlike(nodes, end, others)) {
+        return Optional.of(upTo(end));
       }
     }
     for (int end = others.length - 1; end >= Math.min(2, nodes.length); end--) {
       if (endsAlike(others, end, nodes)) {
-        return Optional.of(
-            LongStream.concat(Arrays.stream(nodes), Arrays.stream(others).skip(end)).toArray());
+        return Optional.of(new Path(nodes, nodes.length, others, end));
       }
     }
     return Optional.empty();
@@ -67,7 +79,7 @@ record Stretch(long[] nodes, boolean joinsRoads) {
 
   /** Whether a path's first nodes end with another's last segment, or with its only node. */
   private static boolean endsAlike(long[] path, int count, long[] other) {
-    int shared = Math.min(2, other.length);
-    return Arrays.equals(path, count - shared, count, other, other.length - shared, other.length);
+    return path[count - 1] == other[other.length - 1]
+        && (other.length == 1 || path[count - 2] == other[other.length - 2]);
   }
 }

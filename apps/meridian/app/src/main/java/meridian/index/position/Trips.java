@@ -90,12 +90,17 @@ public record Trips(Tables tables, Nodes nodes) {
 
   /** The route that passes neither terminal, if there is one. */
   Route direct(Stop start, Stop finish) {
+    return direct(start, finish, end -> new DirectRoutes(nodes, start, true).to(end));
+  }
+
+  /** The same, given the start's routes for when either end has a direction. */
+  Route direct(Stop start, Stop finish, Function<Stop, Route> directed) {
     if (start.sides().isEmpty() && start.snap().isAt(finish.snap())) {
       // A trip that goes nowhere needs no open road.
       return through(0, start.snap().share() <= 0.5 ? start.snap().from() : start.snap().to());
     }
     if (start.stretch != null || finish.stretch != null) {
-      return new DirectedEnds(nodes).direct(start, finish);
+      return directed.apply(finish);
     }
     Route best = Route.NONE;
     for (Side one : start.sides()) {
@@ -207,11 +212,12 @@ public record Trips(Tables tables, Nodes nodes) {
   }
 
   /** Adds the nodes that lie between each end and its terminal, and the one beyond the end. */
-  private Route extended(@Nullable Stop start, Route route, Stop finish) {
-    long[] path = route.path();
-    if (path.length == 0) {
-      return route;
+  private Route extended(@Nullable Stop start, Route found, Stop finish) {
+    if (found.path().length == 0) {
+      return found;
     }
+    Route route = nodes.isMap() ? new FreeLoops(nodes).droppedFrom(found, finish.terminal) : found;
+    long[] path = route.path();
     long[] before = start == null ? NO_NODES : beyond(start, Snap.End.START, path[0]);
     long[] after = beyond(finish, Snap.End.FINISH, path[path.length - 1]);
     return before.length + after.length == 0

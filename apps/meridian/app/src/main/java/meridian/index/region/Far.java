@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -190,7 +191,19 @@ public final class Far {
     var found = territory.neighbours.ask(territory.holderOf(plan, cell), run, errand);
     // Under a cell of the top there are other regions to ask, but within a region there are none.
     return () ->
-        found.join().orElseGet(() -> Errands.run(errand, tables, isOfTop(cell) ? this : null));
+        await(found).orElseGet(() -> Errands.run(errand, tables, isOfTop(cell) ? this : null));
+  }
+
+  /** Waits for another service's answer. It is empty if the work is left to this one. */
+  public <T> Optional<T> await(CompletableFuture<Optional<T>> answer) {
+    try {
+      return answer.join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof RunMissed && !tables.mayBeginAgain()) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 
   /** Has the other regions judge their rows, all at once. The rest are left null. */
