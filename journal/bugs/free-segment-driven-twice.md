@@ -5,4 +5,4 @@
 - **Cause.** A search drops loops between vertices. This one came back to its node as another copy, and tied with the path without it.
 - **Fix.** `FreeLoops` drops a loop of no time if the car may drive the rest without it, at the same cost.
 - **Cost.** One pass with a hash table over each path on a map.
-- **Test.** `FewestZonesTest` now tries every path without each of its loops, and always runs the town that showed it.
+- **Test.** `FewestZonesTest` now tries every path without each of its loops, and always runs a town that shows it.

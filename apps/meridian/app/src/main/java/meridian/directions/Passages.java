@@ -91,8 +91,8 @@ record Passages(Moves moves) {
       if (copy.equals(pastless)) {
         return Optional.of(arrival);
       }
-      copy = moves.turn(copy.get(), path[i - 2], path[i - 1], path[i]);
-      pastless = moves.turn(pastless.orElseThrow(), path[i - 2], path[i - 1], path[i]);
+      copy = moves.next(copy.get(), path[i - 1], path[i]);
+      pastless = moves.next(pastless.orElseThrow(), path[i - 1], path[i]);
     }
     return copy.map(last -> arrival.copy() == Pose.ANY_COPY ? arrival : arrival.withCopy(last));
   }

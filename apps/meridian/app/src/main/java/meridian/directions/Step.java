@@ -3,7 +3,6 @@ package meridian.directions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import meridian.directions.Maneuver.Type;
 import meridian.graph.Street;
 import meridian.index.street.StreetView;
 
@@ -23,7 +22,7 @@ public record Step(
     var roundabouts = new Roundabouts(lookout);
     List<Turn> turns = lookout.along(pieces);
     List<Step> steps = new ArrayList<>();
-    var maneuver = new Maneuver(Type.DEPART, Maneuver.Side.STRAIGHT);
+    var maneuver = new Maneuver(Maneuver.Type.DEPART, Maneuver.Side.STRAIGHT);
     int first = 0;
     int exit = 0;
     for (int end = 1; end <= turns.size(); end++) {
@@ -38,13 +37,13 @@ public record Step(
       steps.add(step);
       maneuver = next.orElse(maneuver);
       exit = 0;
-      if (!arrives && maneuver.type() == Type.EXIT_ROUNDABOUT) {
+      if (!arrives && maneuver.type() == Maneuver.Type.EXIT_ROUNDABOUT) {
         Turn last = turns.get(end);
         if (last.in().isRing()) {
           exit = roundabouts.exit(turns.subList(first, end + 1));
         } else {
           exit = roundabouts.exit(last);
-          var entry = new Maneuver(Type.ROUNDABOUT, maneuver.side());
+          var entry = new Maneuver(Maneuver.Type.ROUNDABOUT, maneuver.side());
           steps.add(new Step(entry, street, 0, List.of(), List.of(last)));
         }
         steps.add(steps.removeLast().leavingBy(exit, last.out().street()));
@@ -56,7 +55,7 @@ public record Step(
 
   /** A driver is told of the exit on entering. */
   private Step leavingBy(int number, Street road) {
-    return maneuver.type() == Type.ROUNDABOUT
+    return maneuver.type() == Maneuver.Type.ROUNDABOUT
         ? new Step(maneuver, road, number, pieces, turns)
         : this;
   }

@@ -137,7 +137,7 @@ public interface Tables {
   }
 
   /** The tables of a cluster, as a mirror has them. */
-  record Mirrored(MirrorView view, @Override boolean mayBeginAgain) implements Tables {
+  record Mirrored(MirrorView view, boolean mayBeginAgain) implements Tables {
     public Mirrored(MirrorView view) {
       this(view, false);
     }

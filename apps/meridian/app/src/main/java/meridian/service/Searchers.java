@@ -1,6 +1,7 @@
 package meridian.service;
 
 import blackboard.client.MirrorView;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -96,15 +97,15 @@ final class Searchers implements AutoCloseable {
     // The run is agreed on the network's thread, which must not be the caller that searches.
     return laterRun
         .apply(missed.next)
-        .copy()
+        .thenApply(Optional::of)
         .orTimeout(RESTART_SECONDS, TimeUnit.SECONDS)
-        .handleAsync(
-            (later, none) ->
-                none == null
-                    ? aside(later.within(view.patience()), lookup, restarts - 1)
+        .exceptionally(_ -> Optional.empty())
+        .thenComposeAsync(
+            later ->
+                later.isPresent()
+                    ? aside(later.get().within(view.patience()), lookup, restarts - 1)
                     : aside(view, lookup, 0),
-            Thread::startVirtualThread)
-        .thenCompose(answer -> answer);
+            Thread::startVirtualThread);
   }
 
   private static @Nullable Throwable cause(Throwable failure) {

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import meridian.directions.Maneuver.Side;
-import meridian.directions.Maneuver.Type;
 import meridian.index.Interpreter;
 import meridian.index.RoadIndex;
 import meridian.index.build.CellTree;
@@ -116,7 +115,7 @@ class RandomJunctionsTest {
             .map(Step::maneuver)
             .as("seed %d", seed)
             .isEqualTo(told);
-        Type type = told.isEmpty() ? Type.NEW_NAME : told.getFirst().type();
+        Maneuver.Type type = told.isEmpty() ? Maneuver.Type.NEW_NAME : told.getFirst().type();
         List<Arm> taken =
             switch (type) {
               case NEW_NAME -> unprompted(in, arms);
@@ -129,7 +128,7 @@ class RandomJunctionsTest {
             .as("seed %d: %s from %s among %s", seed, told, in, arms)
             .containsOnly(arm);
         untold += told.isEmpty() && arms.size() > 1 ? 1 : 0;
-        forks += type == Type.FORK ? 1 : 0;
+        forks += type == Maneuver.Type.FORK ? 1 : 0;
       }
     }
     assertThat(List.of(untold, forks)).allMatch(count -> count > SEEDS / 6);
@@ -192,8 +191,8 @@ class RandomJunctionsTest {
               .as("seed %d, from %d", seed, from)
               .map(step -> step.maneuver().type(), Step::exit, step -> step.street().name())
               .containsExactly(
-                  tuple(Type.ROUNDABOUT, exit, "" + to),
-                  tuple(Type.EXIT_ROUNDABOUT, exit, "" + to));
+                  tuple(Maneuver.Type.ROUNDABOUT, exit, "" + to),
+                  tuple(Maneuver.Type.EXIT_ROUNDABOUT, exit, "" + to));
         }
       }
       assertThat(steps(index, 203, 1)).map(Step::exit).containsExactly(1);

@@ -38,13 +38,13 @@ class RandomStopsTest {
 
   @Test
   void aRouteIsOneWalkThatTheTagsAllow() {
-    inTowns(
-        0.25,
-        trial -> {
-          for (int tour = 0; tour < TOURS; tour++) {
-            trial.checkWalk(trial.stops(), tour % 4 == 0 ? Onward.EITHER_WAY : Onward.STRAIGHT);
-          }
-        });
+    inTowns(0.25, Trial::checkWalks);
+  }
+
+  /** This town has a stop before a via way, with a place to turn round that the ban forbids. */
+  @Test
+  void aCarDoesNotTurnRoundOutOfARestrictionAfterAStop() {
+    new Trial(85, 0.25).checkWalks();
   }
 
   @Test
@@ -170,6 +170,12 @@ class RandomStopsTest {
             .as("%s", stops)
             .isBetween(least, most.getAsLong());
         checked++;
+      }
+    }
+
+    void checkWalks() {
+      for (int tour = 0; tour < TOURS; tour++) {
+        checkWalk(stops(), tour % 4 == 0 ? Onward.EITHER_WAY : Onward.STRAIGHT);
       }
     }
 

@@ -53,7 +53,7 @@ class FewestZonesTest {
           try {
             checkTown(seed);
           } catch (IOException | RuntimeException | AssertionError e) {
-            throw new AssertionError("seed " + seed, e);
+            throw new AssertionError("seed " + seed + ": " + e, e);
           }
         });
     assertThat(seen).containsOnlyKeys(Case.values());
@@ -62,7 +62,7 @@ class FewestZonesTest {
 
   @Test
   void aSegmentThatTakesNoTimeIsNotDrivenThereAndBack() throws IOException {
-    checkTown(1_000_675);
+    checkTown(293);
   }
 
   private void checkTown(long seed) throws IOException {

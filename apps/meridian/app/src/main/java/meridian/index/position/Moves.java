@@ -209,16 +209,20 @@ public final class Moves {
     return least;
   }
 
+  /** The copy at the next node, unless the car may not go there. */
+  public Optional<Long> next(long copy, long node, long next) {
+    return step(new Car(copy, 0), node, next).map(Car::copy);
+  }
+
   /**
-   * The copy at the next node, unless a restriction or a barrier forbids the turn. After a
-   * restriction, copies lack the way back in mid-road although nothing forbids it.
+   * The same for a car that has stopped at the node. It may turn round in mid-road, although after
+   * a restriction copies lack that way back.
    */
   public Optional<Long> turn(long copy, long previous, long node, long next) {
-    Optional<Car> car = step(new Car(copy, 0), node, next);
-    if (car.isEmpty() && next == previous && isMidRoad(node)) {
-      car = step(new Car(firstHead(previous, node), 0), node, next);
-    }
-    return car.map(Car::copy);
+    Optional<Long> onward = next(copy, node, next);
+    return (onward.isEmpty() && next == previous && isMidRoad(node))
+        ? next(firstHead(previous, node), node, next)
+        : onward;
   }
 
   private boolean isMidRoad(long node) {
