@@ -271,12 +271,6 @@ def report(*slots):
     return command("cluster", "status", "--cluster", addresses(*slots))[1]
 
 
-def must(*words, **more):
-    code, reply = call(*words, **more)
-    need(code // 100 == 2, "%s: %s %s" % (words[:3], code, reply))
-    return reply
-
-
 def request(method, path, body=None, headers=""):
     text = "" if body is None else json.dumps(body)
     return (

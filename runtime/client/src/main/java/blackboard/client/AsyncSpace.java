@@ -417,8 +417,8 @@ public final class AsyncSpace {
               client
                   .onLoop(() ->
                       open.hints.read(
-                          search, needsSnapshot, waitMillis, timeoutMillis, result::isDone))
-                  .thenCompose(found -> typing.decodeWhole(match, bytesOf(found)))
+                          search, needsSnapshot, waitMillis, timeoutMillis, room, result::isDone))
+                  .thenCompose(found -> typing.decodeWhole(match, bytesOf(found), room))
                   .thenApply(decoded -> decoded.orThrow().stream().findFirst());
           // "None" may be for a key that only the older program computes, and a match of a bag
           // that has since gained a merge.
@@ -444,7 +444,7 @@ public final class AsyncSpace {
                   : open.reads.firstPage(search, most, timeoutMillis, room))
           .thenCompose(slice ->
               typing
-                  .decode(types, match, bytesOf(slice.found()))
+                  .decode(types, match, bytesOf(slice.found()), room)
                   .thenApply(tuples ->
                       new Page<>(
                           slice.version(),
@@ -652,7 +652,7 @@ public final class AsyncSpace {
               () -> Futures.until(wanted, open.watches.poll(from, waitMillis, timeoutMillis, room)))
           .thenCompose(events ->
               typing
-                  .decodeWhole(match, events.tuples())
+                  .decodeWhole(match, events.tuples(), room)
                   .thenApply(
                       all -> new Events<>(all.orThrow(), Tokens.write(events.next(), partitions))));
     });
@@ -741,14 +741,18 @@ public final class AsyncSpace {
 
   /** By partition. */
   public CompletableFuture<List<Stats>> stats() {
-    return client.onLoop(() -> partitions.onAll(this::stats));
+    return client.onLoop(
+        () -> partitions.fanOut(timeoutMillis, () -> partitions.onAll(this::statsOnLoop)));
   }
 
   public CompletableFuture<Stats> stats(int partition) {
-    return client.onLoop(() ->
-        partitions
-            .ask(partition, new Request.GetStats(), Reply.Stats.class, 0, timeoutMillis)
-            .thenApply(Stats::of));
+    return client.onLoop(() -> statsOnLoop(partition));
+  }
+
+  private CompletableFuture<Stats> statsOnLoop(int partition) {
+    return partitions
+        .ask(partition, new Request.GetStats(), Reply.Stats.class, 0, timeoutMillis)
+        .thenApply(Stats::of);
   }
 
   /** By partition, from a fresh snapshot. */

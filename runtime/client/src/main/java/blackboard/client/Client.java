@@ -31,6 +31,7 @@ import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
+import blackboard.wire.memory.Account;
 import blackboard.wire.space.SpaceSpec;
 import blackboard.wire.space.Timings;
 import java.time.Duration;
@@ -65,9 +66,16 @@ public final class Client implements AutoCloseable {
    * @param timeoutMillis how long a call is retried, on top of any wait that it asks for
    * @param silenceMillis how long a node may be silent before it is taken for dead
    * @param pendingBytes the most bytes of writes that may be unfinished at once
+   * @param openReadBytes past so much memory for unanswered reads, searches without a key take
+   *     turns
    */
-  public record Settings(long timeoutMillis, long silenceMillis, long pendingBytes) {
+  public record Settings(
+      long timeoutMillis, long silenceMillis, long pendingBytes, long openReadBytes) {
     public static final Settings DEFAULT = new Settings(Timings.CALL_MILLIS, 1000, 256 << 20);
+
+    public Settings(long timeoutMillis, long silenceMillis, long pendingBytes) {
+      this(timeoutMillis, silenceMillis, pendingBytes, 256 << 20);
+    }
   }
 
   /** How long a name waits for the control group before the nodes themselves are asked. */
@@ -81,6 +89,7 @@ public final class Client implements AutoCloseable {
   public final OpenTakes takes = new OpenTakes();
 
   private final BiFunction<byte[], Layout, Schema> loader;
+  private final Account readsMemory;
   private final NodeConnections links;
   private final MapCache directory;
   private final NameConfirmations confirmations;
@@ -114,6 +123,7 @@ public final class Client implements AutoCloseable {
     this.confirmations =
         new NameConfirmations(
             network, directory, () -> control(new ControlRequest.GetMap(), CONFIRM));
+    this.readsMemory = new Account(settings.openReadBytes());
     this.router = new Router(network, links, directory, confirmations, random);
     this.controlCalls = new ControlCalls(router, directory);
   }
@@ -244,7 +254,9 @@ public final class Client implements AutoCloseable {
   public OpenSpace open(SpaceSpec spec) {
     return spaces.computeIfAbsent(
         spec.id(),
-        _ -> new OpenSpace(this, new Partitions(network, random, router, directory, spec)));
+        _ ->
+            new OpenSpace(
+                this, new Partitions(network, random, router, directory, readsMemory, spec)));
   }
 
   /** What the cluster holds about a space. Only the control group can say that there is none. */

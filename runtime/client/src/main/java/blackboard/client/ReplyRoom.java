@@ -5,12 +5,14 @@ import blackboard.client.BlackboardException.Refused;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;
+import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The memory for one call that a server makes on behalf of another. Pages, polls and queries charge
- * what they fetch before they decode it, and are refused as {@code BUSY} when there is no room.
- * They have changed nothing then, and may be made again.
+ * a guess for what they fetch, and then whatever more their records and text are {@linkplain
+ * #measure measured} to take. Without room they are refused as {@code BUSY}, and may be made again.
  */
 @Internal
 public final class ReplyRoom implements AutoCloseable {
@@ -30,32 +32,76 @@ public final class ReplyRoom implements AutoCloseable {
   /** A call this small is never refused, so reads of a few tuples do not queue behind scans. */
   private static final int FREE_BYTES = 16 << 10;
 
+  private static final int SHORTEST_PAGE_BYTES = 1 << 10;
+  private static final int SHORTENING = 8;
+
   private final @Nullable Account memory;
   private final @Nullable Charge charge;
   private final int pageBytes;
+  private final boolean isShortened;
+
+  /** What was charged before the call began, which a take keeps for its reply. */
+  private long reservedBytes;
+
   private long usedBytes;
-  private boolean refused;
+
+  /**
+   * The part of what is used that was guessed for records and text, and that none has taken yet.
+   */
+  private long guessedBytes;
+
+  private boolean isDense;
+  private int mostTuples;
+  private @Nullable Refused refusal;
   private boolean closed;
 
   /** It uses what is charged already before it charges more. The caller closes the charge. */
   public ReplyRoom(Account memory, Charge charge) {
+    this(memory, charge, PAGE_BYTES);
+  }
+
+  /** The same, with pages of no more than so many stored bytes. */
+  public ReplyRoom(Account memory, Charge charge, int mostPageBytes) {
+    reservedBytes = charge.bytes();
+    isShortened = mostPageBytes < PAGE_BYTES;
     this.memory = memory;
     this.charge = charge;
     // What it could have if it were alone, which is little on a full node.
     long room = memory.freeBytes() + memory.heldBytes(Use.REPLIES);
     room = Math.min(room, memory.readersRoomBytes());
-    pageBytes = Math.clamp(room / (3 * COPIES), LEAST_PAGE_BYTES, PAGE_BYTES);
+    pageBytes =
+        Math.min(mostPageBytes, Math.clamp(room / (3 * COPIES), LEAST_PAGE_BYTES, PAGE_BYTES));
   }
 
   private ReplyRoom(int pageBytes) {
     this.memory = null;
     this.charge = null;
     this.pageBytes = pageBytes;
+    isShortened = false;
   }
 
-  /** Whether a call has failed for lack of room. */
-  public synchronized boolean hasRefused() {
-    return refused;
+  /** Why the call has failed, if that was for lack of room. */
+  public synchronized Optional<Refused> refusal() {
+    return Optional.ofNullable(refusal);
+  }
+
+  /** A size of page with which a refused call may fit, if its tuples took more than was guessed. */
+  public synchronized OptionalInt shorterPage() {
+    return isDense && mostTuples > 1 && pageBytes > SHORTEST_PAGE_BYTES
+        ? OptionalInt.of(pageBytes / SHORTENING)
+        : OptionalInt.empty();
+  }
+
+  /** Whether a usual page has been too much for this call. */
+  public boolean isShortened() {
+    return isShortened;
+  }
+
+  /** Gives back what was reserved, unless the call has begun to use it. It may wait for long. */
+  public synchronized void dropReservation() {
+    if (charge != null && !closed && usedBytes <= FREE_BYTES && charge.bytes() == reservedBytes)
+      charge.close();
+    reservedBytes = 0;
   }
 
   /** What the largest page takes. */
@@ -87,20 +133,53 @@ public final class ReplyRoom implements AutoCloseable {
     return new ReplyRoom(pageBytes);
   }
 
-  /** Charges for tuples that are about to be decoded and written out. */
+  /** Charges a guess for tuples that are about to be decoded and written out. */
   public void takeForTuples(int count, long bytes) {
-    take(COPIES * (bytes + (long) TUPLE_BYTES * count));
+    if (charge == null) return;
+    long copyBytes = bytes + (long) TUPLE_BYTES * count;
+    synchronized (this) {
+      take(COPIES * copyBytes);
+      guessedBytes += (COPIES - 1) * copyBytes;
+    }
+  }
+
+  /** Notes how many tuples the reply is to have. */
+  public void expect(int tuples) {
+    if (charge == null) return;
+    synchronized (this) {
+      mostTuples = Math.max(mostTuples, tuples);
+    }
+  }
+
+  /** Charges for records or text as they are made, as far as no guess has covered them. */
+  public void measure(long bytes) {
+    if (charge == null) return;
+    synchronized (this) {
+      long more = bytes - guessedBytes;
+      guessedBytes = Math.max(0, -more);
+      if (more > 0) {
+        isDense = true;
+        take(more);
+      }
+    }
   }
 
   public void take(long bytes) {
-    if (charge == null) return;
+    if (memory == null || charge == null) return;
     synchronized (this) {
       usedBytes += bytes;
       long more = usedBytes - FREE_BYTES - charge.bytes();
       if (closed || more <= 0 || charge.tryAdd(more) || addIfAlone(charge, more)) return;
-      refused = true;
+      refusal = isAlone(memory, charge.bytes(), more) ? tooLarge() : noRoom();
+      throw refusal;
     }
-    throw noRoom();
+  }
+
+  private Refused tooLarge() {
+    return new Refused(
+        Reason.TOO_LARGE,
+        "as records and JSON this takes over %d MiB, which this node cannot spare; use fewer or smaller tuples, or a node with a larger heap"
+            .formatted(usedBytes >> 20));
   }
 
   public static Refused noRoom() {
@@ -142,7 +221,10 @@ public final class ReplyRoom implements AutoCloseable {
 
   /** Gives back what was set aside for a take, but for what it has brought. */
   public synchronized void settleTake(long broughtBytes) {
-    if (charge != null && !closed) charge.set(Math.max(0, COPIES * broughtBytes - FREE_BYTES));
+    if (charge == null || closed) return;
+    usedBytes = COPIES * broughtBytes;
+    guessedBytes = usedBytes - broughtBytes;
+    charge.set(Math.max(reservedBytes, usedBytes - FREE_BYTES));
   }
 
   /** Charges what a query may allocate before it is weighed. */
@@ -155,19 +237,23 @@ public final class ReplyRoom implements AutoCloseable {
         working.add(bytes);
         return working;
       }
-      refused = true;
+      refusal =
+          new Refused(Reason.BUSY, "other queries have taken the memory for this one; retry soon");
+      throw refusal;
     }
-    throw new Refused(Reason.BUSY, "other queries have taken the memory for this one; retry soon");
   }
 
   /** One tuple may be larger than the room, and must still be readable and takeable. */
   private boolean addIfAlone(Charge own, long more) {
-    boolean isAlone =
-        memory != null
-            && memory.heldBytes(Use.REPLIES) - own.bytes()
-                <= (own.bytes() + more) / 8 + LEAST_PAGE_BYTES
-            && usedBytes <= memory.limitBytes() / 4;
-    if (isAlone) own.add(more);
-    return isAlone;
+    if (memory == null || !isAlone(memory, own.bytes(), more)) return false;
+    long freeBytes = memory.tuplesLimitBytes() - (memory.heldBytes() - own.bytes());
+    // Even a full node has so much, with what is left to its collector.
+    if (usedBytes > Math.max(freeBytes, memory.limitBytes() / 3)) return false;
+    own.add(more);
+    return true;
+  }
+
+  private static boolean isAlone(Account memory, long ownBytes, long more) {
+    return memory.heldBytes(Use.REPLIES) - ownBytes <= (ownBytes + more) / 8 + LEAST_PAGE_BYTES;
   }
 }

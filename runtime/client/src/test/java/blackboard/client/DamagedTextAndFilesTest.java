@@ -11,6 +11,7 @@ import blackboard.client.transport.Partitions;
 import blackboard.client.transport.RouterTest;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.memory.Account;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Lease;
@@ -37,7 +38,7 @@ class DamagedTextAndFilesTest {
   private Partitions partitions() {
     var directory = new MapCache(null, null, List.of("1"), _ -> {});
     directory.learn(RouterTest.map(1, List.of(SPEC)));
-    return new Partitions(null, random, null, directory, SPEC);
+    return new Partitions(null, random, null, directory, new Account(0), SPEC);
   }
 
   @Test

@@ -187,6 +187,11 @@ public final class Call {
     return Optional.ofNullable(request.headers().get(name));
   }
 
+  /** The memory that its headers take. */
+  public int headerBytes() {
+    return Exchange.headerBytes(request);
+  }
+
   public Optional<String> idempotencyKey() {
     Optional<String> key = header("idempotency-key");
     if (key.isPresent() && (key.get().isEmpty() || key.get().length() > MAX_KEY_LENGTH)) {

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Conversation extends ChannelInboundHandlerAdapter {
   private static final int MAX_PIPELINED = 256;
+  private static final int SMALL_BODY_PARTS = 256;
   private static final byte[] EMPTY = {};
   private static final int LINGER_SECONDS = 30;
   private static final int IDLE_SECONDS = 600;
@@ -194,7 +195,9 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     }
     if (bytes.isReadable()) {
       body.writeBytes(ByteBufUtil.getBytes(bytes));
-      if (room.addAndGet(-bytes.readableBytes()) < 0) {
+      // One small body on each connection is little, and may be what settles a lease.
+      boolean isSmall = depth() == 0 && body.size() <= maxBodyBytes / SMALL_BODY_PARTS;
+      if (room.addAndGet(-bytes.readableBytes()) < 0 && !isSmall) {
         refuse(context, head, HttpError.busy("too many writes are in progress; retry soon"), true);
         return;
       }

@@ -47,7 +47,11 @@ final class Exchange {
 
   /** The memory that it takes, apart from its body. */
   int headBytes() {
-    int bytes = OWN_BYTES + request.uri().length();
+    return OWN_BYTES + request.uri().length() + headerBytes(request);
+  }
+
+  static int headerBytes(HttpRequest request) {
+    int bytes = 0;
     for (var headers = request.headers().iteratorCharSequence(); headers.hasNext(); ) {
       var header = headers.next();
       bytes += HEADER_BYTES + header.getKey().length() + header.getValue().length();

@@ -123,6 +123,11 @@ public final class Routes {
     return this;
   }
 
+  /** Each route's method and pattern. */
+  public List<String> names() {
+    return routes.stream().map(it -> it.method() + " " + String.join("/", it.segments())).toList();
+  }
+
   Optional<Keyring> soleCaller() {
     return soleCaller;
   }

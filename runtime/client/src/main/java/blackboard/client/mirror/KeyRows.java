@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyRows<R> implements View<R> {
   private static final int OVERHEAD_BYTES = 200;
-  private static final int ROW_OVERHEAD_BYTES = 64;
+  private static final int ROW_OVERHEAD_BYTES = 16;
 
   /** A smaller row stays in the processor's cache, where it is as quickly encoded whole. */
   private static final int LEAST_SPLIT_BYTES = 16 << 10;
@@ -83,22 +83,34 @@ public final class KeyRows<R> implements View<R> {
       long version,
       List<Reply.Row> fetched,
       @Nullable KeyRows<R> before) {
+    this(key, codec, version, fetched, before, Long.MAX_VALUE);
+  }
+
+  /** The same, but it takes in no further row once it weighs so much. */
+  public KeyRows(
+      Key key,
+      Codec<Object> codec,
+      long version,
+      List<Reply.Row> fetched,
+      @Nullable KeyRows<R> before,
+      long enoughBytes) {
     this.keyHigh = key.high();
     this.keyLow = key.low();
     this.fromVersion = version;
-    this.rows = new long[fetched.size()];
-    this.tuples = new Object[fetched.size()];
+    long[] rows = new long[fetched.size()];
+    Object[] tuples = new Object[fetched.size()];
     Map<Long, byte[]> odd = new HashMap<>();
     boolean allExact = true;
     long weight = OVERHEAD_BYTES;
-    for (int i = 0; i < rows.length; i++) {
+    int i = 0;
+    for (; i < rows.length && (i == 0 || weight < enoughBytes); i++) {
       Reply.Row row = fetched.get(i);
       rows[i] = row.row();
       SplitValue split = before == null ? null : before.patchedApart(row, codec);
       Object tuple = split == null ? null : split.decode();
       if (split != null && tuple != null) {
         tuples[i] = tuple;
-        weight += split.length() + ROW_OVERHEAD_BYTES;
+        weight += split.length() + split.objectBytes() + ROW_OVERHEAD_BYTES;
         continue;
       }
       byte[] bytes = row.bytes();
@@ -116,7 +128,7 @@ public final class KeyRows<R> implements View<R> {
       }
       // Packing is slow, and the rows that are worth it seldom change.
       boolean exact = in.unpackedBytes() == 0 && encodesAs(tuples[i], codec, bytes, length);
-      weight += in.unpackedBytes();
+      weight += in.objectBytes();
       allExact &= exact;
       if (!exact && before != null) {
         odd.put(row.row(), Arrays.copyOf(bytes, length));
@@ -124,6 +136,8 @@ public final class KeyRows<R> implements View<R> {
       }
       weight += length + ROW_OVERHEAD_BYTES;
     }
+    this.rows = i == rows.length ? rows : Arrays.copyOf(rows, i);
+    this.tuples = tuples;
     this.takesPatches = before != null || allExact;
     this.oddBytes = odd.isEmpty() ? Map.of() : odd;
     this.weightBytes = weight;
@@ -167,6 +181,10 @@ public final class KeyRows<R> implements View<R> {
     Output out = scratch.get();
     out.reset();
     return out;
+  }
+
+  public int size() {
+    return rows.length;
   }
 
   public Key key() {

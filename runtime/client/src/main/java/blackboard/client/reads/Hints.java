@@ -3,6 +3,7 @@ package blackboard.client.reads;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
+import blackboard.client.ReplyRoom;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
 import blackboard.client.typing.ResolvedMatch;
@@ -41,6 +42,7 @@ public final class Hints {
 
   private final Partitions partitions;
   private final Reads reads;
+  private final LookingRound rounds;
 
   /**
    * The peeks that are waiting. Waiters for one template share them, so that they cannot pile up.
@@ -56,18 +58,15 @@ public final class Hints {
   public Hints(Partitions partitions, Reads reads) {
     this.partitions = partitions;
     this.reads = reads;
+    rounds = new LookingRound(partitions, reads);
   }
 
   /** A partition that probably has a takeable match now. */
   public CompletableFuture<OptionalInt> look(ResolvedMatch search, long timeoutMillis) {
     if (search.inOnePartition()) return completedFuture(OptionalInt.of(search.first()));
-    if (search.order().isPresent()) {
-      return reads
-          .sample(search, true, timeoutMillis)
-          .thenApply(
-              first -> first.next().stream().mapToInt(Tokens.ScanCursor::partition).findAny());
-    }
-    ArrayDeque<Integer> known = seen.computeIfAbsent(search.identity(), _ -> new ArrayDeque<>());
+    if (search.order().isPresent()) return reads.locate(search, timeoutMillis);
+    ArrayDeque<Integer> known =
+        seen.computeIfAbsent(search.shortIdentity(), _ -> new ArrayDeque<>());
     if (seen.size() > MAX_TEMPLATES) seen.pollFirstEntry();
     if (known.isEmpty()) return lookAtAll(search, known, timeoutMillis);
     int partition = known.removeFirst();
@@ -95,6 +94,16 @@ public final class Hints {
   }
 
   private CompletableFuture<OptionalInt> lookAtAll(
+      ResolvedMatch search, ArrayDeque<Integer> known, long timeoutMillis) {
+    return partitions.fanOut(
+        timeoutMillis,
+        () ->
+            known.isEmpty()
+                ? askAll(search, known, timeoutMillis)
+                : completedFuture(OptionalInt.of(known.removeFirst())));
+  }
+
+  private CompletableFuture<OptionalInt> askAll(
       ResolvedMatch search, ArrayDeque<Integer> known, long timeoutMillis) {
     var result = new CompletableFuture<OptionalInt>();
     List<CompletableFuture<Void>> peeks =
@@ -126,6 +135,7 @@ public final class Hints {
       boolean needsSnapshot,
       long waitMillis,
       long timeoutMillis,
+      ReplyRoom room,
       BooleanSupplier abandoned) {
     long endMillis = partitions.millis() + waitMillis;
     var result = new CompletableFuture<List<Found>>();
@@ -135,9 +145,9 @@ public final class Hints {
         if (abandoned.getAsBoolean()) {
           result.complete(List.of());
         } else if (left <= 0) {
-          Futures.pipe(reads.one(search, needsSnapshot, timeoutMillis), result);
+          Futures.pipe(reads.one(search, needsSnapshot, timeoutMillis, room), result);
         } else if (needsSnapshot) {
-          Futures.then(reads.one(search, true, left + timeoutMillis), result, this::settle);
+          Futures.then(reads.one(search, true, left + timeoutMillis, room), result, this::settle);
         } else if (hint.isPresent()) {
           Futures.then(
               reads.peek(hint.getAsInt(), search, 1, false, 0, left + timeoutMillis),
@@ -164,7 +174,7 @@ public final class Hints {
 
   /** A take found nothing at this partition. */
   public void missed(ResolvedMatch search, int partition) {
-    ArrayDeque<Integer> known = seen.get(search.identity());
+    ArrayDeque<Integer> known = seen.get(search.shortIdentity());
     if (known != null) known.removeIf(each -> each == partition);
   }
 
@@ -172,18 +182,23 @@ public final class Hints {
   public CompletableFuture<OptionalInt> await(
       ResolvedMatch search, boolean takeable, long waitMillis) {
     var result = new CompletableFuture<OptionalInt>();
-    String template = search.identity();
+    String template = search.shortIdentity();
+    boolean mayWait = partitions.mayWaitAt(search.end() - search.first());
+    boolean isCovered = true;
     for (int partition = search.first(); partition < search.end(); partition++) {
       var lookout = new Lookout(template, takeable, partition);
       List<CompletableFuture<OptionalInt>> others = waiters.get(lookout);
       if (others != null) {
         others.removeIf(CompletableFuture::isDone);
         others.add(result);
-      } else {
+      } else if (mayWait) {
         waiters.put(lookout, new ArrayList<>(List.of(result)));
         peek(lookout, search);
+      } else {
+        isCovered = false;
       }
     }
+    if (!isCovered) rounds.add(search, takeable, result);
     partitions.network.schedule(
         Math.min(waitMillis, PEEK_MILLIS), () -> result.complete(OptionalInt.empty()));
     return result;

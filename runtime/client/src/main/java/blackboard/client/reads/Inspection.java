@@ -30,6 +30,9 @@ import java.util.function.ToIntFunction;
 
 /** The verbs that look into a space's tasks rather than at its tuples. */
 public final class Inspection {
+  /** What the largest usual answer takes, as it is encoded and sent. */
+  private static final int ANSWER_BYTES = 16 << 20;
+
   private final OpenSpace open;
   private final Partitions partitions;
   private final long timeoutMillis;
@@ -54,12 +57,18 @@ public final class Inspection {
                 last.isEmpty() ? explainAt(p, search, left) : completedFuture(List.of()));
     return open.client
         .onLoop(() ->
-            Futures.all(search.onEach(p -> explainAt(p, search, 0).thenApply(List::size)))
+            partitions
+                .fanOut(
+                    timeoutMillis,
+                    () ->
+                        Futures.all(
+                            search.onEach(p -> explainAt(p, search, 0).thenApply(List::size))))
                 .thenCompose(counts -> listing.from(search.first(), counts)))
         .thenApply(listed ->
             listed.stream()
                 .map(it -> {
-                  var tuple = Decoding.one(binding, match.resultType, it.item().tuple().bytes());
+                  var tuple =
+                      Decoding.one(binding, match.resultType, it.item().tuple().bytes(), room);
                   return new Explanation<>(
                       tuple.orThrow().getFirst(), it.partition(), it.item().reasons());
                 })
@@ -82,7 +91,11 @@ public final class Inspection {
             (p, left, last) -> parkedAt(p, left, last).thenApply(Reply.ParkedTasks::tasks));
     return open.client.onLoop(() ->
         partitions
-            .onAll(p -> parkedAt(p, 0, Optional.empty()).thenApply(Reply.ParkedTasks::total))
+            .fanOut(
+                timeoutMillis,
+                () ->
+                    partitions.onAll(
+                        p -> parkedAt(p, 0, Optional.empty()).thenApply(Reply.ParkedTasks::total)))
             .thenCompose(counts ->
                 listing
                     .from(0, counts)
@@ -137,14 +150,19 @@ public final class Inspection {
     }
 
     private CompletableFuture<List<Listed<T>>> listAt(int partition, Optional<T> last) {
+      // A partition cannot be told how many bytes to send.
+      long askedBytes = listed.isEmpty() ? Math.min(room.mostBytes(), ANSWER_BYTES) : 0;
+      room.take(askedBytes);
       return fetch
           .apply(partition, most - listed.size(), last)
           .thenCompose(items -> {
+            room.release(askedBytes);
             for (T item : items) {
               if (isFull()) break;
               room.takeForTuples(1, size.applyAsInt(item));
               bytes += size.applyAsInt(item);
               listed.add(new Listed<>(partition, item));
+              room.expect(listed.size());
             }
             return items.isEmpty() || isFull()
                 ? completedFuture(listed)
@@ -172,11 +190,11 @@ public final class Inspection {
         failure.stack());
   }
 
-  private static Record trigger(Types types, Reply.ParkedTask task) {
+  private Record trigger(Types types, Reply.ParkedTask task) {
     if (types.schema.type(task.type()) == null) {
       return new Parked.Unreadable("the program has left this type out");
     }
-    var decoded = Decoding.one(types.bind(task.type()), Record.class, task.trigger().bytes());
+    var decoded = Decoding.one(types.bind(task.type()), Record.class, task.trigger().bytes(), room);
     return decoded.refused().isEmpty()
         ? decoded.tuples().getFirst()
         : new Parked.Unreadable(decoded.error());

@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
@@ -73,6 +74,9 @@ final class QueryRows implements Snapshot, AutoCloseable {
 
   /** All pages but the newest, oldest first. */
   private final ArrayDeque<Page> kept = new ArrayDeque<>();
+
+  /** For the types whose pages have ended early, how many bytes are worth asking for. */
+  private final Map<Integer, Integer> denseTypes = new HashMap<>();
 
   private long keptBytes;
   private @Nullable Page newest;
@@ -151,14 +155,18 @@ final class QueryRows implements Snapshot, AutoCloseable {
     if (closed) throw new IllegalStateException("a large key can be read only within its query");
     retireNewest();
     try {
-      Reply.Fetched reply = source.fetch(type, place.key, from, mostBytes);
+      Reply.Fetched reply =
+          source.fetch(
+              type,
+              place.key,
+              from,
+              Math.min(mostBytes, denseTypes.getOrDefault(type.id(), mostBytes)));
       if (reply.keys().getFirst().isEmpty() && reply.rest().isPresent()) {
         int rowBytes = reply.rest().get().bytes();
         if (rowBytes > pageBytes) takeForLargeRow(2L * rowBytes);
         reply = source.fetch(type, place.key, from, rowBytes);
       }
-      var rows = new KeyRows<>(place.key, type.codec(), version, reply.keys().getFirst(), null);
-      var page = new Page(place, from, rows, reply.rest());
+      Page page = decode(type, place, from, reply);
       pages.computeIfAbsent(place, _ -> new TreeMap<>()).put(from, page);
       newest = page;
       return page;
@@ -166,6 +174,23 @@ final class QueryRows implements Snapshot, AutoCloseable {
       failed.accept(e);
       throw e;
     }
+  }
+
+  /** It ends the page early if the records take far more than their bytes. */
+  private Page decode(TupleType type, Place place, long from, Reply.Fetched reply) {
+    List<Reply.Row> fetched = reply.keys().getFirst();
+    var rows =
+        new KeyRows<>(place.key, type.codec(), version, fetched, null, (COPIES - 2L) * pageBytes);
+    if (rows.size() == fetched.size()) return new Page(place, from, rows, reply.rest());
+    int usedBytes =
+        fetched.stream()
+            .limit(rows.size())
+            .mapToInt(row -> row.bytes().length + ReplyRoom.TUPLE_BYTES)
+            .sum();
+    denseTypes.put(type.id(), usedBytes);
+    Reply.Row next = fetched.get(rows.size());
+    return new Page(
+        place, from, rows, Optional.of(new Reply.NextRow(next.row(), next.bytes().length)));
   }
 
   private void takeForLargeRow(long bytes) {

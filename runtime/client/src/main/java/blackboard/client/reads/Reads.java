@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -49,6 +50,23 @@ public final class Reads {
 
   private static final int AHEAD_BYTES = 2 << 20;
   private static final long AHEAD_MILLIS = 1000;
+
+  /** What a scan is for. */
+  enum Wanted {
+    MATCHES,
+    TAKEABLE,
+    /** Where the first takeable match is. */
+    FIRST_PLACE;
+
+    boolean isTakeable() {
+      return this != MATCHES;
+    }
+
+    /** What to ask a partition for, in place of so many tuples. */
+    int count(int tuples) {
+      return this == FIRST_PLACE ? Request.Scan.FIRST_PLACE : tuples;
+    }
+  }
 
   /** Matches in scan order, with where to go on from. */
   public record Slice(long version, List<Found> found, Optional<Tokens.ScanCursor> next) {}
@@ -143,9 +161,35 @@ public final class Reads {
   /** Reads a fresh snapshot. Most reads are over so soon that they need not pin it. */
   public <T> CompletableFuture<T> onSnapshot(
       int first, int end, long timeoutMillis, LongFunction<CompletableFuture<T>> read) {
+    return onSnapshot(first, end, timeoutMillis, () -> fresh(timeoutMillis), read);
+  }
+
+  /** The same for a read that asks so many of a search's partitions at once. */
+  private <T> CompletableFuture<T> onSnapshot(
+      ResolvedMatch search,
+      int calls,
+      long timeoutMillis,
+      LongFunction<CompletableFuture<T>> read) {
+    return onSnapshot(
+        search.first(),
+        search.end(),
+        timeoutMillis,
+        () ->
+            partitions.beforeFanOut(
+                calls, search.sizeBytes(), timeoutMillis, () -> fresh(timeoutMillis)),
+        read);
+  }
+
+  private <T> CompletableFuture<T> onSnapshot(
+      int first,
+      int end,
+      long timeoutMillis,
+      Supplier<CompletableFuture<Reply.Version>> version,
+      LongFunction<CompletableFuture<T>> read) {
     LongFunction<CompletableFuture<T>> afresh =
         unpinnedMillis ->
-            fresh(timeoutMillis)
+            version
+                .get()
                 .thenCompose(fresh ->
                     new Hold(fresh.version(), first, end, timeoutMillis)
                         .during(unpinnedMillis, () -> read.apply(fresh.version())));
@@ -160,8 +204,8 @@ public final class Reads {
 
   public CompletableFuture<Long> count(ResolvedMatch search, long timeoutMillis) {
     return onSnapshot(
-            search.first(),
-            search.end(),
+            search,
+            search.end() - search.first(),
             timeoutMillis,
             version -> {
               var count = new Request.Count(version, search.filter());
@@ -204,24 +248,43 @@ public final class Reads {
 
   /** One match, or none if it is certain that there is none. */
   CompletableFuture<List<Found>> one(
-      ResolvedMatch search, boolean needsSnapshot, long timeoutMillis) {
+      ResolvedMatch search, boolean needsSnapshot, long timeoutMillis, ReplyRoom room) {
     Supplier<CompletableFuture<List<Found>>> fromSnapshot =
-        () -> sample(search, false, timeoutMillis).thenApply(Slice::found);
+        () ->
+            onSnapshot(
+                    search,
+                    widthOfScan(search),
+                    timeoutMillis,
+                    version ->
+                        scan(
+                            search, Wanted.MATCHES, start(search, version), 1, timeoutMillis, room))
+                .thenApply(Slice::found);
     if (needsSnapshot || !search.inOnePartition()) return fromSnapshot.get();
     return peek(search.first(), search, 1, false, 0, timeoutMillis)
         .thenCompose(found ->
             found.isEmpty() && !search.atLeader() ? fromSnapshot.get() : completedFuture(found));
   }
 
-  /** The first match in a fresh snapshot. The cursor of a takeable one names its partition. */
-  public CompletableFuture<Slice> sample(
-      ResolvedMatch search, boolean takeable, long timeoutMillis) {
+  /** The partition of the first takeable match in a fresh snapshot. No tuple travels. */
+  public CompletableFuture<OptionalInt> locate(ResolvedMatch search, long timeoutMillis) {
     return onSnapshot(
-        search.first(),
-        search.end(),
-        timeoutMillis,
-        version ->
-            scan(search, takeable, start(search, version), 1, timeoutMillis, ReplyRoom.UNBOUNDED));
+            search,
+            widthOfScan(search),
+            timeoutMillis,
+            version ->
+                scan(
+                    search,
+                    Wanted.FIRST_PLACE,
+                    start(search, version),
+                    1,
+                    timeoutMillis,
+                    ReplyRoom.uncharged(LEAST_PART_BYTES)))
+        .thenApply(first -> first.next().stream().mapToInt(Tokens.ScanCursor::partition).findAny());
+  }
+
+  private static int widthOfScan(ResolvedMatch search) {
+    int count = search.end() - search.first();
+    return search.order().isPresent() ? count : Math.min(count, MAX_WINDOW);
   }
 
   /** A page of the takeable matches at one partition, in a version that the caller holds. */
@@ -232,7 +295,7 @@ public final class Reads {
       int most,
       long timeoutMillis) {
     Tokens.ScanCursor cursor = from.orElseGet(() -> start(search, version));
-    return scan(search, true, cursor, most, timeoutMillis, ReplyRoom.UNBOUNDED);
+    return scan(search, Wanted.TAKEABLE, cursor, most, timeoutMillis, ReplyRoom.UNBOUNDED);
   }
 
   /** A page of a version that the caller holds. The caller has room for it already. */
@@ -244,19 +307,20 @@ public final class Reads {
       int mostBytes,
       long timeoutMillis) {
     Tokens.ScanCursor cursor = from.orElseGet(() -> start(search, version));
-    return scan(search, false, cursor, most, timeoutMillis, ReplyRoom.uncharged(mostBytes));
+    return scan(
+        search, Wanted.MATCHES, cursor, most, timeoutMillis, ReplyRoom.uncharged(mostBytes));
   }
 
   private CompletableFuture<Slice> scan(
       ResolvedMatch search,
-      boolean takeable,
+      Wanted kind,
       Tokens.ScanCursor from,
       int most,
       long timeoutMillis,
       ReplyRoom room) {
     return search.order().isPresent()
-        ? new MergingScan(partitions, search, takeable, from, most, timeoutMillis, room).run()
-        : new Scan(search, takeable, from, most, timeoutMillis, room).run();
+        ? new MergingScan(partitions, search, kind, from, most, timeoutMillis, room).run()
+        : new Scan(search, kind, from, most, timeoutMillis, room).run();
   }
 
   public CompletableFuture<Slice> firstPage(
@@ -264,11 +328,11 @@ public final class Reads {
     Supplier<CompletableFuture<Slice>> fromSnapshot =
         () ->
             onSnapshot(
-                search.first(),
-                search.end(),
+                search,
+                widthOfScan(search),
                 timeoutMillis,
                 version -> page(search, start(search, version), most, timeoutMillis, room));
-    if (!search.atLeader()) return fromSnapshot.get();
+    if (!search.atLeader() || room.isShortened()) return fromSnapshot.get();
     return peek(search.first(), search, most + 1, false, 0, timeoutMillis)
         .thenCompose(found ->
             found.size() <= most && bytes(found) < Request.Peek.WHOLE_BYTES
@@ -296,7 +360,8 @@ public final class Reads {
                 Timings.REPIN_MILLIS,
                 () ->
                     early == null || early.isCompletedExceptionally()
-                        ? page(search, from, most, timeoutMillis, room)
+                        ? partitions.fanOut(
+                            timeoutMillis, () -> page(search, from, most, timeoutMillis, room))
                         : early.thenApply(slice -> charged(slice, room)));
     return page.thenApply(slice -> {
       if (slice.next().isPresent()
@@ -316,8 +381,11 @@ public final class Reads {
     // One more than asked for shows whether there is a next page at all.
     CompletableFuture<Slice> page =
         search.order().isPresent()
-            ? new MergingScan(partitions, search, false, from, most, timeoutMillis, room).run()
-            : new Scan(search, false, from, most + 1, timeoutMillis, room).keeping(most).run();
+            ? new MergingScan(partitions, search, Wanted.MATCHES, from, most, timeoutMillis, room)
+                .run()
+            : new Scan(search, Wanted.MATCHES, from, most + 1, timeoutMillis, room)
+                .keeping(most)
+                .run();
     return page.thenCompose(slice ->
         slice.next().isEmpty()
             ? completedFuture(slice)
@@ -395,7 +463,7 @@ public final class Reads {
    */
   private final class Scan {
     private final ResolvedMatch search;
-    private final boolean takeable;
+    private final Wanted kind;
     private final Tokens.ScanCursor from;
     private final int most;
     private final long timeoutMillis;
@@ -412,14 +480,14 @@ public final class Reads {
 
     Scan(
         ResolvedMatch search,
-        boolean takeable,
+        Wanted kind,
         Tokens.ScanCursor from,
         int most,
         long timeoutMillis,
         ReplyRoom room) {
       this.room = room;
       this.search = search;
-      this.takeable = takeable;
+      this.kind = kind;
       this.from = from;
       this.most = most;
       this.kept = most;
@@ -460,9 +528,9 @@ public final class Reads {
           new Request.Scan(
               from.version(),
               search.filter(),
-              takeable,
+              kind.isTakeable(),
               after,
-              wanted,
+              kind.count(wanted),
               partBytes(at),
               at != partition,
               search.fit());

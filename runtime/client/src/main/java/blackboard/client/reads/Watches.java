@@ -42,6 +42,8 @@ public final class Watches {
    */
   private static final long PATIENCE_MILLIS = 1000;
 
+  private static final long ASK_AGAIN_MILLIS = 1000;
+
   public record Events(List<byte[]> tuples, Tokens.WatchCursor next) {}
 
   private record Bookmark(long watch, int partition, long from) {}
@@ -70,26 +72,74 @@ public final class Watches {
             partitions.space, watch, search.filter().type(), search.first(), zeros);
     Function<RequestId, Request.Change> start =
         id -> new Request.StartWatch(id, watch, search.filter());
-    return Futures.all(
-            search.onEach(p -> partitions.change(p, start, Reply.Saved.class, timeoutMillis)))
-        .thenApply(_ -> cursor)
-        .whenComplete((_, failure) -> {
-          if (failure != null) {
-            var _ = stop(cursor, timeoutMillis);
-          }
-        });
+    return partitions.beforeFanOut(
+        zeros.size(),
+        search.sizeBytes(),
+        timeoutMillis,
+        () ->
+            Futures.all(
+                    search.onEach(
+                        p -> partitions.change(p, start, Reply.Saved.class, timeoutMillis)))
+                .thenApply(_ -> cursor)
+                .whenComplete((_, failure) -> {
+                  if (failure != null) {
+                    var _ = stop(cursor, timeoutMillis);
+                  }
+                }));
   }
 
   public CompletableFuture<List<Reply.Saved>> stop(Tokens.WatchCursor cursor, long timeoutMillis) {
     Function<RequestId, Request.Change> stop = id -> new Request.StopWatch(id, cursor.watch());
-    return Futures.all(
-        bookmarks(cursor).stream()
-            .map(bookmark ->
-                partitions.change(bookmark.partition(), stop, Reply.Saved.class, timeoutMillis))
-            .toList());
+    return partitions.beforeFanOut(
+        cursor.from().size(),
+        0,
+        Timings.RETRY_CHANGE_MILLIS,
+        () ->
+            Futures.all(
+                bookmarks(cursor).stream()
+                    .map(bookmark ->
+                        partitions.change(
+                            bookmark.partition(), stop, Reply.Saved.class, timeoutMillis))
+                    .toList()));
   }
 
   public CompletableFuture<Events> poll(
+      Tokens.WatchCursor cursor, long waitMillis, long timeoutMillis, ReplyRoom room) {
+    var result = new CompletableFuture<Events>();
+    pollUntil(cursor, partitions.millis() + waitMillis, timeoutMillis, room, result);
+    return result;
+  }
+
+  /** Without memory for long polls, it asks from time to time. */
+  private void pollUntil(
+      Tokens.WatchCursor cursor,
+      long endMillis,
+      long timeoutMillis,
+      ReplyRoom room,
+      CompletableFuture<Events> result) {
+    if (result.isDone()) return;
+    Futures.pipe(
+        partitions.fanOut(
+            timeoutMillis,
+            () -> {
+              long leftMillis = Math.max(0, endMillis - partitions.millis());
+              if (leftMillis == 0 || partitions.mayWaitAt(cursor.from().size())) {
+                return Futures.until(result, pollNow(cursor, leftMillis, timeoutMillis, room));
+              }
+              return pollNow(cursor, 0, timeoutMillis, room)
+                  .thenCompose(events -> {
+                    if (!events.tuples().isEmpty())
+                      return CompletableFuture.completedFuture(events);
+                    partitions.network.schedule(
+                        Math.min(leftMillis, ASK_AGAIN_MILLIS),
+                        () -> pollUntil(cursor, endMillis, timeoutMillis, room, result));
+                    return result;
+                  });
+            }),
+        result);
+  }
+
+  private CompletableFuture<Events> pollNow(
       Tokens.WatchCursor cursor, long waitMillis, long timeoutMillis, ReplyRoom room) {
     var poll = new Poll(cursor, room);
     if (waitMillis > 0) {
@@ -169,7 +219,7 @@ public final class Watches {
 
     /** All partitions may answer at once, and a server has room for one page. */
     int shareBytes() {
-      return room.pageBytes() / (room.isBounded() ? cursor.from().size() : 1);
+      return Math.max(1, room.pageBytes() / (room.isBounded() ? cursor.from().size() : 1));
     }
 
     void expect(Bookmark bookmark) {

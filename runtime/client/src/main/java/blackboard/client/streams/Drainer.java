@@ -6,6 +6,7 @@ import blackboard.client.AsyncSpace;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
+import blackboard.client.ReplyRoom;
 import blackboard.client.transport.Partitions;
 import blackboard.client.typing.Decoding;
 import blackboard.client.typing.ResolvedMatch;
@@ -114,7 +115,7 @@ public final class Drainer {
   }
 
   private Batch decode(int partition, Reply.Drained reply, Types types) {
-    var decoded = Decoding.now(types, match, reply.tuples());
+    var decoded = Decoding.now(types, match, reply.tuples(), ReplyRoom.UNBOUNDED);
     TupleType type = decoded.type();
     return new Batch(
         partition,

@@ -197,6 +197,12 @@ public final class Handover<T> {
     }
   }
 
+  /** Keeps none, and completes once they are back. */
+  public CompletableFuture<Boolean> keepNone() {
+    keep(0);
+    return ended.copy();
+  }
+
   private BitSet allBut(int count) {
     var rest = new BitSet();
     rest.set(0, takenCount);

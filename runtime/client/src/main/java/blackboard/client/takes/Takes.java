@@ -292,7 +292,7 @@ public record Takes<T extends Record>(
     }
 
     private CompletableFuture<Decoding.Decoded<T>> decode(Taking.Order order, List<byte[]> tuples) {
-      return Futures.guarded(() -> typing.decodeWhole(match, tuples))
+      return Futures.guarded(() -> typing.decodeWhole(match, tuples, space.room))
           .thenApply(it -> losingNothing(it, order, tuples));
     }
 
@@ -334,7 +334,7 @@ public record Takes<T extends Record>(
         List<Types> programs, Taking.Order order, List<byte[]> tuples) {
       return programs.stream()
           .flatMap(program ->
-              PastPrograms.ifAccepted(() -> Decoding.now(program, match, tuples))
+              PastPrograms.ifAccepted(() -> Decoding.now(program, match, tuples, space.room))
                   // Its layout may be from before a field, and not know that the record lacks it.
                   .filter(it ->
                       tuples.stream()
@@ -375,7 +375,8 @@ public record Takes<T extends Record>(
       String why = String.valueOf(Futures.cause(failure).getMessage());
       handover.keep(0);
       return handover.ended.thenApply(_ -> {
-        throw keyed ? new Unknown(Reason.UNAVAILABLE, why) : new Refused(Reason.UNAVAILABLE, why);
+        Reason reason = space.room.refusal().map(Refused::reason).orElse(Reason.UNAVAILABLE);
+        throw keyed ? new Unknown(reason, why) : new Refused(reason, why);
       });
     }
 

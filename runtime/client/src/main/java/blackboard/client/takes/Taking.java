@@ -13,7 +13,6 @@ import blackboard.client.ReplyRoom;
 import blackboard.client.idempotency.Replay;
 import blackboard.client.reads.Hints;
 import blackboard.client.reads.Reads;
-import blackboard.client.reads.Tokens;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
 import blackboard.client.typing.ResolvedMatch;
@@ -267,6 +266,7 @@ final class Taking {
         .look(order.search(), Math.min(left, WAITING_LOOK_MILLIS))
         .exceptionallyCompose(failure ->
             Futures.isRefusal(failure, Reason.UNAVAILABLE)
+                    || Futures.isRefusal(failure, Reason.BUSY)
                 ? CompletableFuture.completedFuture(OptionalInt.empty())
                 : CompletableFuture.failedFuture(failure));
   }
@@ -312,9 +312,9 @@ final class Taking {
     } else {
       // What was passed over may have gone since.
       Futures.then(
-          reads.sample(order.search().whole(), true, order.timeoutMillis()),
+          reads.locate(order.search().whole(), order.timeoutMillis()),
           result,
-          any -> sample(any.found().isEmpty() ? NONE : UNFIT));
+          any -> sample(any.isEmpty() ? NONE : UNFIT));
     }
   }
 
@@ -326,13 +326,13 @@ final class Taking {
 
   private void sample(int otherwise) {
     Futures.then(
-        reads.sample(order.search(), true, order.timeoutMillis()),
+        reads.locate(order.search(), order.timeoutMillis()),
         result,
-        sample -> {
+        partition -> {
           if (isOutdated()) {
             lookUnderNewProgram();
           } else {
-            afterRun(sample.next().map(Tokens.ScanCursor::partition).orElse(otherwise));
+            afterRun(partition.orElse(otherwise));
           }
         });
   }

@@ -7,6 +7,7 @@ import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.Placement;
+import blackboard.wire.memory.Account;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.PartitionTable;
 import blackboard.wire.space.Reply;
@@ -25,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,7 @@ public final class Partitions {
   private final Key session;
   private final Key orderedSession;
   private final CallCoalescer convoy;
+  private final OpenReads openReads;
 
   /** The sequence numbers of changes that have not ended, by partition. */
   private final Map<Integer, TreeSet<Long>> unsettled = new HashMap<>();
@@ -62,7 +65,13 @@ public final class Partitions {
   private volatile int enteredRevision;
 
   public Partitions(
-      Network network, RandomGenerator random, Router router, MapCache directory, SpaceSpec spec) {
+      Network network,
+      RandomGenerator random,
+      Router router,
+      MapCache directory,
+      Account readsMemory,
+      SpaceSpec spec) {
+    openReads = new OpenReads(network, readsMemory);
     this.network = network;
     this.random = random;
     this.router = router;
@@ -104,6 +113,27 @@ public final class Partitions {
 
   public <T> CompletableFuture<List<T>> onAll(IntFunction<CompletableFuture<T>> call) {
     return Futures.all(IntStream.range(0, count).mapToObj(call).toList());
+  }
+
+  /**
+   * Starts reads at many partitions once there is memory for them, or fails as {@code BUSY}. They
+   * must be sent at once, since each is charged as it is sent.
+   */
+  public <T> CompletableFuture<T> fanOut(long timeoutMillis, Supplier<CompletableFuture<T>> reads) {
+    return openReads.inTurn(0, timeoutMillis, reads);
+  }
+
+  /** The same for a step that such reads follow at once. Their memory is set aside until then. */
+  public <T> CompletableFuture<T> beforeFanOut(
+      int calls, long requestBytes, long timeoutMillis, Supplier<CompletableFuture<T>> step) {
+    return calls == 1
+        ? step.get()
+        : openReads.inTurn(OpenReads.bytesOf(calls, requestBytes), timeoutMillis, step);
+  }
+
+  /** Whether there is memory for so many more reads that wait at their leaders. */
+  public boolean mayWaitAt(int partitions) {
+    return openReads.mayWait(partitions);
   }
 
   /** Asks the leader, which may take {@code waitMillis} on top of the timeout. */
@@ -168,16 +198,19 @@ public final class Partitions {
       int partition, Router.Target target, Request request, long waitMillis, long timeoutMillis) {
     byte[] body = REQUESTS.encode(request);
     var group = new Group(space, partition);
-    return router.send(
-        new Router.Errand<>(
-            group,
-            target,
-            _ -> body,
-            REPLIES,
-            reply -> judgeRead(request, reply),
-            Optional.empty(),
-            waitMillis),
-        timeoutMillis);
+    CompletableFuture<Reply> read =
+        router.send(
+            new Router.Errand<>(
+                group,
+                target,
+                _ -> body,
+                REPLIES,
+                reply -> judgeRead(request, reply),
+                Optional.empty(),
+                waitMillis),
+            timeoutMillis);
+    openReads.add(read, body.length, waitMillis > 0 && !(request instanceof Request.FreshVersion));
+    return read;
   }
 
   /** Makes a change under this client's session. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
+import blackboard.client.ReplyRoom;
 import blackboard.program.TupleType;
 import blackboard.program.budget.Budget;
 import blackboard.wire.codec.Output;
@@ -44,18 +45,18 @@ public final class Decoding {
   private Decoding() {}
 
   public static <T extends Record> Decoded<T> one(
-      Types.Binding binding, Class<T> as, byte[] encoded) {
-    return decode(binding, as, List.of(encoded), false);
+      Types.Binding binding, Class<T> as, byte[] encoded, ReplyRoom room) {
+    return decode(binding, as, List.of(encoded), false, room);
   }
 
   public static <T extends Record> Decoded<T> now(
-      Types types, Match<T> match, List<byte[]> encoded) {
-    return decode(types.bind(match), match.resultType, encoded, false);
+      Types types, Match<T> match, List<byte[]> encoded, ReplyRoom room) {
+    return decode(types.bind(match), match.resultType, encoded, false, room);
   }
 
   static <T extends Record> CompletableFuture<Decoded<T>> with(
-      Types types, Match<T> match, List<byte[]> encoded, Executor background) {
-    return start(types, match, encoded, false, background);
+      Types types, Match<T> match, List<byte[]> encoded, ReplyRoom room, Executor background) {
+    return start(types, match, encoded, false, room, background);
   }
 
   /**
@@ -67,12 +68,13 @@ public final class Decoding {
       Match<T> match,
       List<byte[]> encoded,
       Supplier<CompletableFuture<Types>> newest,
+      ReplyRoom room,
       Executor background) {
-    return start(types, match, encoded, true, background)
+    return start(types, match, encoded, true, room, background)
         .thenCompose(first ->
             first.refused().isEmpty() && !first.cutShort()
                 ? completedFuture(first)
-                : newest.get().thenCompose(it -> with(it, match, encoded, background)));
+                : newest.get().thenCompose(it -> with(it, match, encoded, room, background)));
   }
 
   public static String refusal(Types.Binding binding, Throwable why) {
@@ -119,16 +121,22 @@ public final class Decoding {
   }
 
   private static <T extends Record> CompletableFuture<Decoded<T>> start(
-      Types types, Match<T> match, List<byte[]> encoded, boolean measures, Executor background) {
+      Types types,
+      Match<T> match,
+      List<byte[]> encoded,
+      boolean measures,
+      ReplyRoom room,
+      Executor background) {
     Types.Binding binding = types.bind(match);
-    Supplier<Decoded<T>> decode = () -> decode(binding, match.resultType, encoded, measures);
+    Supplier<Decoded<T>> decode = () -> decode(binding, match.resultType, encoded, measures, room);
     return encoded.size() <= FEW_TUPLES
         ? completedFuture(decode.get())
         : CompletableFuture.supplyAsync(decode, background);
   }
 
   private static <T extends Record> Decoded<T> decode(
-      Types.Binding binding, Class<T> as, List<byte[]> encoded, boolean measures) {
+      Types.Binding binding, Class<T> as, List<byte[]> encoded, boolean measures, ReplyRoom room) {
+    room.expect(encoded.size());
     List<T> tuples = new ArrayList<>(encoded.size());
     Set<Integer> refused = new LinkedHashSet<>();
     String error = "";
@@ -138,7 +146,7 @@ public final class Decoding {
     for (int i = 0; i < encoded.size(); i++) {
       byte[] bytes = encoded.get(i);
       try {
-        T tuple = budget.run(() -> binding.decode(bytes, as));
+        T tuple = budget.run(() -> binding.decode(bytes, as, room));
         if (measures) {
           int length =
               budget.run(() -> {
@@ -150,6 +158,7 @@ public final class Decoding {
         }
         tuples.add(tuple);
       } catch (RuntimeException | AssertionError | VirtualMachineError e) {
+        if (room.refusal().isPresent()) throw room.refusal().get();
         refused.add(i);
         error = refusal(binding, e);
       }

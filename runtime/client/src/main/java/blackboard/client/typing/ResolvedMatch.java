@@ -1,10 +1,12 @@
 package blackboard.client.typing;
 
 import blackboard.program.Ordering;
+import blackboard.wire.Digests;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Fit;
 import blackboard.wire.space.Position;
+import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
@@ -30,6 +32,8 @@ public record ResolvedMatch(
     boolean isConstructed,
     Optional<Fit> fit,
     Optional<Ordering> order) {
+  private static final int LONGEST_SHORT_IDENTITY = 256;
+
   ResolvedMatch(
       Filter filter,
       int first,
@@ -72,5 +76,20 @@ public record ResolvedMatch(
   public String identity() {
     return Base64.getEncoder().encodeToString(Codec.of(Filter.class).encode(filter))
         + fit.map(it -> " " + Fit.fingerprint(Codec.of(Fit.class).encode(it))).orElse("");
+  }
+
+  /** The same in a few bytes, however long the template's values are. */
+  public String shortIdentity() {
+    String whole = identity();
+    return whole.length() <= LONGEST_SHORT_IDENTITY
+        ? whole
+        : "#"
+            + Base64.getEncoder()
+                .encodeToString(Digests.sha256().digest(whole.getBytes(StandardCharsets.UTF_8)));
+  }
+
+  /** Roughly the size of a request for this. */
+  public long sizeBytes() {
+    return filter.fields().stream().mapToLong(field -> field.value().length).sum();
   }
 }

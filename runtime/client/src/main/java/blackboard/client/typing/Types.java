@@ -4,6 +4,7 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
 import blackboard.client.Partial;
+import blackboard.client.ReplyRoom;
 import blackboard.client.writes.WriteBatch;
 import blackboard.program.AddedFields;
 import blackboard.program.FieldKinds;
@@ -14,6 +15,7 @@ import blackboard.program.StoredFields;
 import blackboard.program.TupleType;
 import blackboard.program.budget.Budget;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Key;
@@ -45,8 +47,8 @@ public final class Types {
    */
   public record Binding(
       TupleType type, Class<?> recordClass, Codec<Object> codec, StoredFields stored) {
-    <T> T decode(byte[] bytes, Class<T> as) {
-      return as.cast(codec.decode(bytes));
+    <T> T decode(byte[] bytes, Class<T> as, ReplyRoom room) {
+      return as.cast(new Input(bytes).readAll(codec, room::measure));
     }
   }
 

@@ -7,6 +7,7 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
 import blackboard.client.OpenSpace;
+import blackboard.client.ReplyRoom;
 import blackboard.wire.access.Need;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.space.SpaceSpec;
@@ -136,17 +137,17 @@ public record Typing(OpenSpace open, ProgramCopy program) {
   }
 
   public <T extends Record> CompletableFuture<List<T>> decode(
-      Types types, Match<T> match, List<byte[]> encoded) {
-    return Decoding.with(types, match, encoded, open.client.background)
+      Types types, Match<T> match, List<byte[]> encoded, ReplyRoom room) {
+    return Decoding.with(types, match, encoded, room, open.client.background)
         .thenApply(Decoding.Decoded::orThrow);
   }
 
   /** For the verbs that wait, whose tuples a later program than their own may have written. */
   public <T extends Record> CompletableFuture<Decoding.Decoded<T>> decodeWhole(
-      Match<T> match, List<byte[]> encoded) {
+      Match<T> match, List<byte[]> encoded, ReplyRoom room) {
     Types loaded = types();
     if (!followsUpgrades(match) || encoded.isEmpty()) {
-      return Decoding.with(loaded, match, encoded, open.client.background);
+      return Decoding.with(loaded, match, encoded, room, open.client.background);
     }
     int entered = open.partitions.enteredRevision();
     return (entered > loaded.spec.revision() ? atLeast(entered) : completedFuture(loaded))
@@ -156,6 +157,7 @@ public record Typing(OpenSpace open, ProgramCopy program) {
                 match,
                 encoded,
                 () -> newerThan(types, types.bind(match).type().id()),
+                room,
                 open.client.background));
   }
 

@@ -16,6 +16,7 @@ import java.util.Random;
 import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -48,6 +49,21 @@ class KeyRowsTest {
     for (int i = 0; i < marks.length; i++) {
       assertThat(versions.get(i).find(7).orElseThrow().bytes()).isEqualTo(page(marks[i]).bytes());
     }
+  }
+
+  record Show(Map<String, Boolean> seats) {}
+
+  @Test
+  void rowsWeighWhatTheirRecordsTake() {
+    Codec<Object> codec = Codec.ofType(Show.class);
+    var show =
+        new Show(
+            IntStream.range(0, 300).boxed().collect(Collectors.toMap(String::valueOf, _ -> true)));
+    var rows =
+        new KeyRows<Show>(
+            KEY, codec, 0, List.of(new Reply.Row(0, false, codec.encode(show))), null);
+    // An entry of a linked map takes 40 bytes, and a short string 48.
+    assertThat(rows.weightBytes).isBetween(300L * 88, 300L * 120);
   }
 
   record Inner(int[] ints, long[] longs) {}

@@ -79,13 +79,19 @@ public final class Reads {
         scan.after(),
         row -> {
           more[0] = found.size() >= most || replyBytes >= mostBytes || examined++ >= MAX_EXAMINED;
-          if (!more[0]) {
-            lastSeen = row;
-            if (search.matches(state, row)) {
-              found.add(Search.found(row));
-              replyBytes += row.bytes().length;
-            }
+          if (more[0]) {
+            return false;
           }
+          if (search.matches(state, row)) {
+            if (scan.ahead() && !found.isEmpty() && row.bytes().length > scan.mostBytes()) {
+              more[0] = true;
+              return false;
+            }
+            more[0] = scan.most() == Request.Scan.FIRST_PLACE;
+            found.add(more[0] ? new Found(Search.position(row), new byte[0]) : Search.found(row));
+            replyBytes += found.getLast().bytes().length;
+          }
+          lastSeen = row;
           return !more[0];
         });
     if (found.isEmpty()) {

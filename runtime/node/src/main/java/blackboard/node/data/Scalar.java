@@ -6,7 +6,9 @@ import static tools.jackson.core.JsonToken.VALUE_NUMBER_INT;
 import static tools.jackson.core.JsonToken.VALUE_STRING;
 import static tools.jackson.core.JsonToken.VALUE_TRUE;
 
+import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Output;
+import blackboard.wire.codec.PastLimitException;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Duration;
@@ -43,6 +45,8 @@ record Scalar(String demand, Set<JsonToken> tokens, Function<String, @Nullable O
 
   private static final Pattern ZERO = Pattern.compile("[-+]?[0.]+([eE][-+]?\\d+)?");
 
+  private static final int LONGEST_DECIMAL = 10_000;
+
   private static final Map<Class<?>, Scalar> PLAIN = new HashMap<>();
 
   static {
@@ -58,7 +62,7 @@ record Scalar(String demand, Set<JsonToken> tokens, Function<String, @Nullable O
     add("", WHOLE, Long::valueOf, long.class, Long.class);
     add("", NUMBER, text -> ifInRange(Float.valueOf(text), text), float.class, Float.class);
     add("", NUMBER, text -> ifInRange(Double.valueOf(text), text), double.class, Double.class);
-    add(", such as 19.90", NUMBER_OR_TEXT, BigDecimal::new, BigDecimal.class);
+    add(", such as 19.90", NUMBER_OR_TEXT, Scalar::decimal, BigDecimal.class);
     add("", TEXT, text -> text.length() == 1 ? text.charAt(0) : null, char.class, Character.class);
     add("", TEXT, text -> text, String.class);
     add(", such as \"2030-01-31T12:00:00Z\"", TEXT, Scalar::instant, Instant.class);
@@ -81,6 +85,17 @@ record Scalar(String demand, Set<JsonToken> tokens, Function<String, @Nullable O
   private static @Nullable Object ifInRange(Number value, String text) {
     if (!Double.isFinite(value.doubleValue())) return NOT_FINITE.contains(text) ? value : null;
     return (value.doubleValue() == 0 ? ZERO : DECIMAL).matcher(text).matches() ? value : null;
+  }
+
+  /**
+   * A constructor that rounds 1e200000000 takes minutes, and so does reading millions of digits.
+   */
+  private static @Nullable BigDecimal decimal(String text) {
+    try {
+      return text.length() > LONGEST_DECIMAL ? null : Codec.storable(new BigDecimal(text));
+    } catch (PastLimitException e) {
+      throw new JsonMistake(String.valueOf(e.getMessage()));
+    }
   }
 
   /** Java reads a leap second as the second before it. */

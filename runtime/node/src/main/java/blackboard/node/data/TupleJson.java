@@ -14,8 +14,8 @@ import blackboard.program.TupleType;
 import blackboard.program.budget.Budget;
 import blackboard.wire.codec.Codec;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.StringWriter;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -69,9 +70,21 @@ public final class TupleJson {
   private final AsyncSpace space;
   private final JsonMapper mapper;
 
+  private final LongConsumer meter;
+
   public TupleJson(AsyncSpace space) {
+    this(space, mapperOf(space.schema()), _ -> {});
+  }
+
+  private TupleJson(AsyncSpace space, JsonMapper mapper, LongConsumer meter) {
     this.space = space;
-    this.mapper = mapperOf(space.schema());
+    this.mapper = mapper;
+    this.meter = meter;
+  }
+
+  /** The same, but it tells a meter of the memory that what it reads takes. The meter may throw. */
+  public TupleJson metered(LongConsumer newMeter) {
+    return new TupleJson(space, mapper, newMeter);
   }
 
   /**
@@ -82,7 +95,7 @@ public final class TupleJson {
     JsonMapper mapper = mapper();
     try (JsonParser parser = mapper.createParser(mapper.writeValueAsBytes(new Sample(0, "")))) {
       parser.nextToken();
-      var _ = new ValueReader(mapper, parser).value(Sample.class);
+      var _ = new ValueReader(mapper, parser, _ -> {}).value(Sample.class);
     }
   }
 
@@ -114,9 +127,33 @@ public final class TupleJson {
 
   /** Writes a value that may hold the program's records. */
   public byte[] write(Object value) {
-    var bytes = new ByteArrayOutputStream();
+    return write(value, _ -> {});
+  }
+
+  /** The same, and it tells a meter of the memory that the text takes. The meter may throw. */
+  public byte[] write(Object value, LongConsumer textMeter) {
+    var bytes = new MeteredBytes(textMeter);
     write(value, mapper.createGenerator(bytes));
     return bytes.toByteArray();
+  }
+
+  /** The length of a value's text, which is not kept. */
+  public long lengthOf(Object value) {
+    long[] length = {0};
+    var counter =
+        new OutputStream() {
+          @Override
+          public void write(int one) {
+            length[0]++;
+          }
+
+          @Override
+          public void write(byte[] bytes, int offset, int count) {
+            length[0] += count;
+          }
+        };
+    write(value, mapper.createGenerator(counter));
+    return length[0];
   }
 
   /** Writes each value on a line of its own. */
@@ -182,7 +219,7 @@ public final class TupleJson {
       try (JsonParser parser = ShortTexts.FACTORY.createParser(ObjectReadContext.empty(), json)) {
         if (parser.nextToken() != JsonToken.START_OBJECT)
           throw new JsonMistake("it must be a JSON object");
-        var reader = new ValueReader(itsMapper, parser);
+        var reader = new ValueReader(itsMapper, parser, _ -> {});
         Record tuple = programCode(name, () -> reader.tuple(type, required));
         if (parser.nextToken() != null) throw new JsonMistake("it must be one object");
         return tuple;
@@ -295,7 +332,7 @@ public final class TupleJson {
       if (!parser.isExpectedStartObjectToken())
         throw unexpected(parser, "an array of " + name + " objects");
       count[0]++;
-      var reader = new ValueReader(itsMapper, parser);
+      var reader = new ValueReader(itsMapper, parser, meter);
       try {
         each.accept(programCode(name, () -> reader.tuple(type, required)));
       } catch (JsonMistake e) {
@@ -326,7 +363,7 @@ public final class TupleJson {
             query,
             wanted,
             "",
-            () -> parseValue(itsMapper, query, wanted, () -> itsMapper.createParser(given)));
+            () -> parseValue(itsMapper, query, wanted, meter, () -> itsMapper.createParser(given)));
   }
 
   /**
@@ -389,7 +426,7 @@ public final class TupleJson {
         () ->
             scalar != null && scalar.isText()
                 ? scalar.readKey(text)
-                : parseValue(mapper, what, wanted, () -> mapper.createParser(text)));
+                : parseValue(mapper, what, wanted, _ -> {}, () -> mapper.createParser(text)));
   }
 
   /** The text is quoted if a scalar is wrong. */
@@ -410,10 +447,10 @@ public final class TupleJson {
   }
 
   private static Object parseValue(
-      JsonMapper mapper, String what, Type wanted, Supplier<JsonParser> json) {
+      JsonMapper mapper, String what, Type wanted, LongConsumer meter, Supplier<JsonParser> json) {
     try (JsonParser parser = json.get()) {
       if (parser.nextToken() == null) throw new JsonMistake("it is missing");
-      Object value = programCode(what, () -> new ValueReader(mapper, parser).value(wanted));
+      Object value = programCode(what, () -> new ValueReader(mapper, parser, meter).value(wanted));
       if (parser.nextToken() != null) throw new JsonMistake("it must be one value");
       return value;
     } catch (JacksonException e) {

@@ -1,9 +1,11 @@
 package blackboard.node.data;
 
+import blackboard.client.ReplyRoom;
 import blackboard.client.typing.Prefix;
 import blackboard.program.StoredFields;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Defaults;
+import blackboard.wire.codec.ObjectSizes;
 import java.io.StringWriter;
 import java.lang.reflect.Array;
 import java.lang.reflect.ParameterizedType;
@@ -22,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -31,8 +34,10 @@ import tools.jackson.databind.json.JsonMapper;
  * Reads the types that a tuple may hold, each in the one shape that the manual gives it. The
  * library's binding has many more, and guesses between them. Each method begins at its value's
  * first token, and ends at the last.
+ *
+ * @param meter is told of the memory that the values take, and may throw
  */
-record ValueReader(JsonMapper mapper, JsonParser in, Nested nested) {
+record ValueReader(JsonMapper mapper, JsonParser in, LongConsumer meter, Nested nested) {
   private static final Set<Class<?>> OPTIONALS =
       Set.of(Optional.class, OptionalInt.class, OptionalLong.class);
 
@@ -60,8 +65,8 @@ record ValueReader(JsonMapper mapper, JsonParser in, Nested nested) {
     }
   }
 
-  ValueReader(JsonMapper mapper, JsonParser in) {
-    this(mapper, in, new Nested());
+  ValueReader(JsonMapper mapper, JsonParser in, LongConsumer meter) {
+    this(mapper, in, meter, new Nested());
   }
 
   /**
@@ -69,6 +74,7 @@ record ValueReader(JsonMapper mapper, JsonParser in, Nested nested) {
    * that nested records have gained.
    */
   Record tuple(TupleType type, int required) {
+    meter.accept(ObjectSizes.of(type.recordClass()) + ReplyRoom.TUPLE_BYTES);
     RecordShape shape = RecordShape.of(type.recordClass());
     Object[] values = fields(shape, false, field -> nested.places = type.nestedPlaces(field));
     int known = values.length;
@@ -105,13 +111,14 @@ record ValueReader(JsonMapper mapper, JsonParser in, Nested nested) {
       if (!OPTIONALS.contains(raw)) throw new JsonMistake("it cannot be null");
       return Defaults.of(raw).orElseThrow();
     }
+    meter.accept(ObjectSizes.of(raw));
     Scalar scalar = Scalar.of(raw);
     if (scalar != null) return scalar.read(in.currentToken(), in.getString());
     if (raw == OptionalInt.class) return OptionalInt.of((Integer) value(int.class));
     if (raw == OptionalLong.class) return OptionalLong.of((Long) value(long.class));
     if (raw == Optional.class) return Optional.of(content(argument(type, 0)));
-    if (raw == List.class) return list(argument(type, 0));
-    if (raw == Set.class) return new LinkedHashSet<>(list(argument(type, 0)));
+    if (raw == List.class) return list(argument(type, 0), ObjectSizes.ELEMENT);
+    if (raw == Set.class) return new LinkedHashSet<>(list(argument(type, 0), ObjectSizes.ENTRY));
     if (raw == Map.class) return map(raw(argument(type, 0)), argument(type, 1));
     if (raw.isArray()) return array(raw.getComponentType());
     if (raw.isRecord()) return record(raw, false);
@@ -166,11 +173,14 @@ record ValueReader(JsonMapper mapper, JsonParser in, Nested nested) {
     }
   }
 
-  private List<Object> list(Type element) {
+  private List<Object> list(Type element, int bytesEach) {
     expect(JsonToken.START_ARRAY, "an array");
     List<Object> list = new ArrayList<>();
     try {
-      while (in.nextToken() != JsonToken.END_ARRAY) list.add(value(element));
+      while (in.nextToken() != JsonToken.END_ARRAY) {
+        meter.accept(bytesEach);
+        list.add(value(element));
+      }
     } catch (JsonMistake e) {
       throw e.atIndex(list.size());
     }
@@ -188,7 +198,15 @@ record ValueReader(JsonMapper mapper, JsonParser in, Nested nested) {
     int count = 0;
     try {
       for (; in.nextToken() != JsonToken.END_ARRAY; count++) {
-        if (count == Array.getLength(array)) array = resized(array, count, 2 * count);
+        if (count == Array.getLength(array)) {
+          meter.accept(
+              2L
+                  * count
+                  * (element == long.class || element == double.class
+                      ? Long.BYTES
+                      : Integer.BYTES));
+          array = resized(array, count, 2 * count);
+        }
         Array.set(array, count, value(element));
       }
     } catch (JsonMistake e) {
@@ -208,6 +226,7 @@ record ValueReader(JsonMapper mapper, JsonParser in, Nested nested) {
     Scalar keys = Objects.requireNonNull(Scalar.of(keyType));
     Map<Object, Object> map = new LinkedHashMap<>();
     properties(name -> {
+      meter.accept(ObjectSizes.ENTRY);
       // Two names, such as "1" and "01", can spell one key.
       if (map.put(keys.readKey(name), value(valueType)) != null) {
         throw new JsonMistake("the map has this key twice");
@@ -234,13 +253,14 @@ record ValueReader(JsonMapper mapper, JsonParser in, Nested nested) {
     String object = restOfObject();
     try (JsonParser again = reopen(object)) {
       String name = mapper.readTree(object).path(Cases.PROPERTY).asString("");
-      return new ValueReader(mapper, again, nested).recordNamed(sealed, name);
+      return new ValueReader(mapper, again, meter, nested).recordNamed(sealed, name);
     }
   }
 
   private Record recordNamed(Class<?> sealed, String name) {
     Class<?> type = caseNamed(sealed, name);
     if (type.isEnum()) throw new JsonMistake("an enum's constant is [\"Enum\", \"NAME\"]");
+    meter.accept(ObjectSizes.of(type));
     return record(type, true);
   }
 
@@ -268,7 +288,7 @@ record ValueReader(JsonMapper mapper, JsonParser in, Nested nested) {
         again.nextToken();
         again.nextToken();
       }
-      return new ValueReader(mapper, again, nested).value(type);
+      return new ValueReader(mapper, again, meter, nested).value(type);
     }
   }
 

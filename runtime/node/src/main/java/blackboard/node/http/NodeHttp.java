@@ -24,6 +24,7 @@ import blackboard.wire.memory.Account;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -60,6 +61,7 @@ public final class NodeHttp implements AutoCloseable {
   private final Blackboard cluster;
   private final OpenSpaces spaces;
   private final Optional<WebServer.Security> security;
+  private final Routes routes;
   private final WebServer server;
   private volatile Supplier<CompletableFuture<Optional<Diagnosis>>> status =
       () -> CompletableFuture.completedFuture(Optional.empty());
@@ -83,7 +85,8 @@ public final class NodeHttp implements AutoCloseable {
         new Client.Settings(
             TIMEOUT.toMillis(),
             usual.silenceMillis(),
-            Math.min(usual.pendingBytes(), HEAP_BYTES / 16));
+            Math.min(usual.pendingBytes(), HEAP_BYTES / 16),
+            HEAP_BYTES / 16);
     cluster = Blackboard.open(node, credentials, settings);
     spaces = new OpenSpaces(cluster.client());
     security = credentials.map(WebServer.Security::ofCluster);
@@ -93,12 +96,13 @@ public final class NodeHttp implements AutoCloseable {
             token -> Blackboard.open(node, credentials.map(it -> it.withToken(token)), settings),
             mayBlock,
             log);
+    routes = routes(admin);
     try {
       server =
           WebServer.start(
               new WebServer.Options(
                   listen.host(), listen.port(), threads, MAX_BODY_BYTES, security),
-              routes(admin),
+              routes,
               capacity);
     } catch (IOException e) {
       cluster.close();
@@ -131,40 +135,40 @@ public final class NodeHttp implements AutoCloseable {
         .translating(NodeHttp::translate)
         .post(TUPLES, Need.WRITE, RouteInput.BODY, inSpace(TupleVerbs::write))
         .get(TUPLES, Need.READ, TEMPLATE, inSpace(TupleVerbs::read))
-        .delete(TUPLES, Need.WRITE, TEMPLATE, inSpace(TupleVerbs::remove))
-        .post(TUPLES + "/take", Need.WRITE, TEMPLATE, inSpace(TupleVerbs::take))
+        .delete(TUPLES, Need.WRITE, TEMPLATE, makingRoom(TupleVerbs::remove))
+        .post(TUPLES + "/take", Need.WRITE, TEMPLATE, makingRoom(TupleVerbs::take))
         .get(TUPLES + "/count", Need.READ, TEMPLATE, inSpace(TupleVerbs::count))
         .get(TUPLES + "/explain", Need.READ, TEMPLATE, inSpace(TupleVerbs::explain))
-        .post(TUPLES + "/lease", Need.WRITE, TEMPLATE, inSpace(TupleVerbs::lease))
+        .post(TUPLES + "/lease", Need.WRITE, TEMPLATE, makingRoom(TupleVerbs::lease))
         .post(
             SPACE + "/leases/complete",
             Need.WRITE,
             RouteInput.BODY,
-            inSpace(TupleVerbs::completeMany))
+            makingRoom(TupleVerbs::completeMany))
         .post(
             SPACE + "/leases/renew",
             Need.WRITE,
             RouteInput.BODY.and("lease_ms"),
-            inSpace(TupleVerbs::renewMany))
+            makingRoom(TupleVerbs::renewMany))
         .post(
             SPACE + "/leases/release",
             Need.WRITE,
             RouteInput.BODY,
-            inSpace(TupleVerbs::releaseMany))
+            makingRoom(TupleVerbs::releaseMany))
         .post(
             SPACE + "/leases/{lease}/complete",
             Need.WRITE,
             RouteInput.BODY,
-            inSpace(TupleVerbs::complete))
+            makingRoom(TupleVerbs::complete))
         .post(
             SPACE + "/leases/{lease}/renew",
             Need.WRITE,
             RouteInput.parameters("lease_ms"),
-            inSpace(TupleVerbs::renew))
-        .post(SPACE + "/leases/{lease}/release", Need.WRITE, inSpace(TupleVerbs::release))
+            makingRoom(TupleVerbs::renew))
+        .post(SPACE + "/leases/{lease}/release", Need.WRITE, makingRoom(TupleVerbs::release))
         .post(TUPLES + "/watch", Need.READ, TEMPLATE, inSpace(TupleVerbs::watch))
         .get(SPACE + "/watches/{cursor}", Need.READ, WAIT, inSpace(TupleVerbs::poll))
-        .delete(SPACE + "/watches/{cursor}", Need.READ, inSpace(TupleVerbs::unwatch))
+        .delete(SPACE + "/watches/{cursor}", Need.READ, makingRoom(TupleVerbs::unwatch))
         .post(SPACE + "/await", Need.READ, WAIT, inSpace(TupleVerbs::await))
         .post(
             SPACE + "/queries/{query}",
@@ -181,7 +185,7 @@ public final class NodeHttp implements AutoCloseable {
         .post(
             SPACE + "/parked/{task}/discard",
             Need.WRITE,
-            inSpace(to -> TupleVerbs.unpark(to, true)))
+            makingRoom(to -> TupleVerbs.unpark(to, true)))
         .get("/v1/spaces", Need.ANY_TOKEN, admin::list)
         .get(SPACE, Need.MONITOR, inSpace(to -> to.reply(Documents.program(to.space())).now()))
         .put(
@@ -232,9 +236,15 @@ public final class NodeHttp implements AutoCloseable {
   }
 
   private Routes.Handler inSpace(Function<SpaceCall, CompletableFuture<Response>> verb) {
+    return inSpace(verb, false);
+  }
+
+  private Routes.Handler inSpace(
+      Function<SpaceCall, CompletableFuture<Response>> verb, boolean makesRoom) {
     return call ->
         rationing.serve(
             call,
+            makesRoom,
             room ->
                 spaces.use(
                     call.path("space"),
@@ -249,6 +259,11 @@ public final class NodeHttp implements AutoCloseable {
                                     .until(call::isGivenUp, call::isInDoubt),
                                 open.json(),
                                 workers))));
+  }
+
+  /** For a verb that gives tuples up, or settles a take. */
+  private Routes.Handler makingRoom(Function<SpaceCall, CompletableFuture<Response>> verb) {
+    return inSpace(verb, true);
   }
 
   static @Nullable HttpError translate(Throwable failure) {
@@ -310,6 +325,10 @@ public final class NodeHttp implements AutoCloseable {
 
   public void useLateReturnsOf(LongSupplier node) {
     lateReturns = node;
+  }
+
+  List<String> routeNames() {
+    return routes.names();
   }
 
   public String url() {

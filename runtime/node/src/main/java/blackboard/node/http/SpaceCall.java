@@ -131,12 +131,17 @@ record SpaceCall(Call call, AsyncSpace space, TupleJson json, Executor workers) 
     return Response.encodedJson(json.write(document));
   }
 
+  /** A reply whose size the program decides. It is refused if there is no room for it. */
+  Response meteredReply(Object document) {
+    return Response.encodedJson(json.write(document, space.room::measure));
+  }
+
   /** Replies with {@code tuples} and some more fields. */
   CompletableFuture<Response> tuples(List<?> tuples, Map<String, ?> more) {
     Map<String, Object> document = Documents.object("tuples", tuples);
     document.putAll(more);
     return tuples.size() <= FEW_TUPLES
-        ? reply(document).now()
-        : CompletableFuture.supplyAsync(() -> reply(document), workers);
+        ? meteredReply(document).now()
+        : CompletableFuture.supplyAsync(() -> meteredReply(document), workers);
   }
 }

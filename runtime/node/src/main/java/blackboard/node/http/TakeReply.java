@@ -3,6 +3,7 @@ package blackboard.node.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.Leased;
 import blackboard.client.takes.Handover;
@@ -39,7 +40,9 @@ record TakeReply(
         all.size() > 1 && taken.canGiveBack()
             ? CompletableFuture.supplyAsync(this::countFitting, to.workers())
             : completedFuture(all.size());
-    return fitting.thenCompose(count -> send(all.subList(0, count))).exceptionally(this::fail);
+    return fitting
+        .thenCompose(count -> send(all.subList(0, count)))
+        .exceptionallyCompose(this::fail);
   }
 
   private CompletableFuture<Response> send(List<Leased<Record>> part) {
@@ -65,7 +68,7 @@ record TakeReply(
     long bytes = 0;
     for (Record tuple : taken.tuples()) {
       try {
-        bytes += to.json().write(tuple).length;
+        bytes += to.json().lengthOf(tuple);
       } catch (RuntimeException _) {
         break;
       }
@@ -75,11 +78,16 @@ record TakeReply(
     return Math.max(1, count);
   }
 
-  private Response fail(Throwable failure) {
-    taken.keep(0);
+  /** The call may be made again, and must then find the tuples. */
+  private CompletableFuture<Response> fail(Throwable failure) {
     Throwable cause = failure.getCause() == null ? failure : failure.getCause();
-    throw taken.canGiveBack()
-        ? new CompletionException(cause)
-        : new Unknown(Reason.UNAVAILABLE, "the reply could not be made: " + cause.getMessage());
+    Reason reason = to.space().room.refusal().map(Refused::reason).orElse(Reason.UNAVAILABLE);
+    return taken
+        .keepNone()
+        .thenApply(_ -> {
+          throw taken.canGiveBack()
+              ? new CompletionException(cause)
+              : new Unknown(reason, "the reply could not be made: " + cause.getMessage());
+        });
   }
 }

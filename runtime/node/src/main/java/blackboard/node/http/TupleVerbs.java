@@ -4,6 +4,7 @@ import static blackboard.node.data.Documents.object;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import blackboard.client.CompletionSource;
 import blackboard.client.Leased;
 import blackboard.client.Match;
 import blackboard.client.Page;
@@ -34,10 +35,13 @@ final class TupleVerbs {
 
   static CompletableFuture<Response> write(SpaceCall to) {
     String type = to.call().path("type");
+    var meter = new BodyMeter(to.space().room);
     return to.withBody(body ->
             to.once()
                 .writeFrom(
-                    () -> to.allowed(to.json().tuples(type, body)),
+                    () ->
+                        to.allowed(
+                            meter.reading(() -> to.json().metered(meter).tuples(type, body))),
                     to.allowed(to.json().source(type, body))))
         .thenApply(saved ->
             to.reply(object("saved", saved.versions().length, "version", saved.version())));
@@ -120,7 +124,16 @@ final class TupleVerbs {
   static CompletableFuture<Response> completeMany(SpaceCall to) {
     to.requireRightToConsume();
     return expired(
-        to, to.withBody(body -> to.space().completeFrom(LeaseJson.completions(to.json(), body))));
+        to,
+        to.withBody(body ->
+            to.space().completeFrom(metered(to, json -> LeaseJson.completions(json, body)))));
+  }
+
+  private static CompletionSource metered(
+      SpaceCall to, Function<TupleJson, CompletionSource> source) {
+    var meter = new BodyMeter(to.space().room);
+    CompletionSource text = source.apply(to.json().metered(meter));
+    return earlier -> meter.reading(() -> text.under(earlier));
   }
 
   static CompletableFuture<Response> renewMany(SpaceCall to) {
@@ -152,7 +165,9 @@ final class TupleVerbs {
         to,
         to.withBody(body ->
             to.space()
-                .completeOneFrom(LeaseJson.completion(to.json(), to.call().path("lease"), body))));
+                .completeOneFrom(
+                    metered(
+                        to, json -> LeaseJson.completion(json, to.call().path("lease"), body)))));
   }
 
   static CompletableFuture<Response> renew(SpaceCall to) {
@@ -187,9 +202,14 @@ final class TupleVerbs {
     return to.withBody(body ->
             to.space()
                 .queryFrom(
-                    to.json().question(to.call().path("query"), body), Object.class, mayBlock))
+                    to.json()
+                        .metered(to.space().room::take)
+                        .question(to.call().path("query"), body),
+                    Object.class,
+                    mayBlock))
         .thenApplyAsync(
-            answer -> to.reply(object("answer", new TupleJson.Answer(answer))), to.workers());
+            answer -> to.meteredReply(object("answer", new TupleJson.Answer(answer))),
+            to.workers());
   }
 
   static CompletableFuture<Response> explain(SpaceCall to) {
@@ -201,7 +221,7 @@ final class TupleVerbs {
   static CompletableFuture<Response> parked(SpaceCall to) {
     return to.space()
         .parked(to.count("max_tasks", DEFAULT_LISTING))
-        .thenApplyAsync(to::reply, to.workers());
+        .thenApplyAsync(to::meteredReply, to.workers());
   }
 
   static CompletableFuture<Response> unpark(SpaceCall to, boolean discard) {

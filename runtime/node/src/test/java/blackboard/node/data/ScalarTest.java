@@ -22,6 +22,8 @@ class ScalarTest {
     "float, 1e-60",
     "double, -0.001e-400",
     "double, 1d",
+    "java.math.BigDecimal, 1e200000000",
+    "java.math.BigDecimal, 1e-501",
     "double, 0x1p4"
   })
   void textThatWouldBecomeAnotherValueIsRefused(Class<?> type, String text) {

@@ -1,6 +1,7 @@
 package blackboard.wire.codec;
 
 import java.lang.reflect.Type;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,11 @@ public abstract class Codec<T> {
         .computeIfAbsent(
             new TupleShape(fixedWidth, required, exact),
             _ -> RecordCompiler.compile(record, fixedWidth, required, true, exact));
+  }
+
+  /** Gives a decimal back, or throws {@link PastLimitException} if no tuple may hold it. */
+  public static BigDecimal storable(BigDecimal decimal) {
+    return ValueCodec.bounded(decimal);
   }
 
   /** The records and enums of a sealed interface, in the order of their numbers. */

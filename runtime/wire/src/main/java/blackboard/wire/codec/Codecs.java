@@ -131,7 +131,11 @@ final class Codecs {
 
     @Override
     public Object read(Input in) {
-      return in.bool() ? Optional.of(content.read(in)) : Optional.empty();
+      if (!in.bool()) {
+        return Optional.empty();
+      }
+      in.allocates(ObjectSizes.BOX);
+      return Optional.of(content.read(in));
     }
   }
 
@@ -176,6 +180,7 @@ final class Codecs {
       if (count == 0) {
         return List.of();
       }
+      in.allocates(ObjectSizes.LIST + (long) ObjectSizes.ELEMENT * count);
       var list = new ArrayList<>(Math.min(count, 4096));
       for (int i = 0; i < count; i++) {
         int before = in.position();

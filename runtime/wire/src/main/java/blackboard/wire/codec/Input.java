@@ -5,6 +5,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * them can make it allocate more than they could hold.
  */
 public final class Input {
+  private static final int REPORTED_BYTES = 64 << 10;
+
   private byte[] bytes;
   private int position;
   private int end;
@@ -21,6 +24,10 @@ public final class Input {
   long itemsLeft = Long.MAX_VALUE;
 
   long unpackedBytes;
+
+  private long objectBytes;
+  private long reportedBytes;
+  private @Nullable LongConsumer meter;
 
   /** If there is one, it takes the arrays of ints and longs. */
   @Nullable Outline outline;
@@ -73,6 +80,40 @@ public final class Input {
   /** How much more memory than bytes the packed arrays that it has read take. */
   public long unpackedBytes() {
     return unpackedBytes;
+  }
+
+  /** Roughly how much more memory than bytes all that it has read takes. */
+  public long objectBytes() {
+    return objectBytes;
+  }
+
+  /** Decodes a whole value, and tells a meter of its memory as that grows. The meter may throw. */
+  public <T> T readAll(Codec<T> codec, LongConsumer newMeter) {
+    meter = newMeter;
+    newMeter.accept(remaining());
+    T value = codec.readAll(this);
+    newMeter.accept(objectBytes - reportedBytes);
+    return value;
+  }
+
+  /** Decodes bytes that stand for another input's, which counts their objects. */
+  <T> T readAllFor(Input stored, Codec<T> codec) {
+    stored.objectBytes -= remaining();
+    return readAll(codec, stored::allocates);
+  }
+
+  /** Notes memory that is about to be taken, beyond as much as the value's bytes. */
+  void allocates(long more) {
+    objectBytes += more;
+    if (meter != null && objectBytes - reportedBytes > REPORTED_BYTES) {
+      meter.accept(objectBytes - reportedBytes);
+      reportedBytes = objectBytes;
+    }
+  }
+
+  void unpacks(long more) {
+    unpackedBytes += more;
+    allocates(more);
   }
 
   /** Whether an {@link Outline} is being made of these bytes. */

@@ -87,7 +87,7 @@ public final class PackedArrays {
     int at = head.at;
     int base = (int) head.base;
     int[] array = new int[head.count];
-    in.unpackedBytes += (long) head.count * (Integer.BYTES - head.width);
+    in.unpacks((long) head.count * (Integer.BYTES - head.width));
     if (head.width == 1) {
       for (int i = 0; i < array.length; i++) {
         array[i] = base + (bytes[at + i] & 0xff);
@@ -116,7 +116,7 @@ public final class PackedArrays {
   static long[] longs(Input in) {
     var head = new Head(in);
     long[] array = new long[head.count];
-    in.unpackedBytes += (long) head.count * (Long.BYTES - head.width);
+    in.unpacks((long) head.count * (Long.BYTES - head.width));
     for (int i = 0; i < array.length; i++) {
       array[i] = head.base + unsigned(in.array(), head.at + head.width * i, head.width);
     }

@@ -1,5 +1,6 @@
 package blackboard.wire.codec;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
@@ -38,14 +39,17 @@ final class PlainCodec extends Codec<Object> {
 
   private final Kind kind;
 
-  private PlainCodec(Kind kind) {
+  private final int objectBytes;
+
+  private PlainCodec(Kind kind, Class<?> type) {
     this.kind = kind;
+    objectBytes = ObjectSizes.of(type);
   }
 
   static @Nullable PlainCodec find(Class<?> type) {
     for (Kind kind : Kind.values()) {
       if (kind.classes.contains(type)) {
-        return new PlainCodec(kind);
+        return new PlainCodec(kind, type);
       }
     }
     return null;
@@ -120,6 +124,7 @@ final class PlainCodec extends Codec<Object> {
 
   @Override
   public Object read(Input in) {
+    in.allocates(objectBytes);
     return switch (kind) {
       case BOOLEAN -> in.bool();
       case BYTE -> in.fixedByte();
@@ -129,7 +134,13 @@ final class PlainCodec extends Codec<Object> {
       case LONG -> in.varLong();
       case FLOAT -> Float.intBitsToFloat(in.fixedInt());
       case DOUBLE -> Double.longBitsToDouble(in.fixedLong());
-      case STRING -> in.string();
+      case STRING -> {
+        int length = in.count();
+        String text = new String(in.array(), in.skip(length), length, StandardCharsets.UTF_8);
+        // One character past Latin-1 makes each take two bytes.
+        if (text.length() < length) in.allocates(Math.max(0, 2L * text.length() - length));
+        yield text;
+      }
       case OPTIONAL_INT -> in.bool() ? OptionalInt.of(in.varInt()) : OptionalInt.empty();
       case OPTIONAL_LONG -> in.bool() ? OptionalLong.of(in.varLong()) : OptionalLong.empty();
       case BYTES -> in.bytes();

@@ -36,7 +36,7 @@ public final class Rearranged {
   public Object decode(Codec<Object> codec, Input stored) {
     Input in = toInput();
     in.outline = stored.outline;
-    Object value = codec.readAll(in);
+    Object value = in.readAllFor(stored, codec);
     stored.unpackedBytes += in.unpackedBytes;
     return value;
   }

@@ -131,6 +131,9 @@ final class RecordCompiler {
   }
 
   private void read(CodeBuilder code, MethodHandle constructor, int required, boolean skipRest) {
+    code.aload(1)
+        .loadConstant((long) ObjectSizes.of(record))
+        .invokevirtual(INPUT, "allocates", MethodTypeDesc.of(CD_void, ConstantDescs.CD_long));
     load(code, constructor);
     for (int i = 0; i < fields.length; i++) {
       RecordComponent field = fields[i];

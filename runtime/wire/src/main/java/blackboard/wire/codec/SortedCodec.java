@@ -105,7 +105,7 @@ final class SortedCodec extends Codec<Object> {
       return readSet(in);
     }
     var map = new LinkedHashMap<Object, Object>();
-    for (int left = Codecs.ListCodec.count(in); left > 0; left--) {
+    for (int left = count(in); left > 0; left--) {
       Object key = keys.read(in);
       if (map.put(key, values.read(in)) != null) {
         throw new MalformedException("a Map has the key " + key + " twice");
@@ -120,7 +120,7 @@ final class SortedCodec extends Codec<Object> {
    */
   private Set<Object> readSet(Input in) {
     var set = new LinkedHashSet<>();
-    int count = Codecs.ListCodec.count(in);
+    int count = count(in);
     int[] starts = new int[count + 1];
     starts[0] = in.position();
     for (int i = 0; i < count; i++) {
@@ -134,6 +134,12 @@ final class SortedCodec extends Codec<Object> {
               + " with one that does");
     }
     return Collections.unmodifiableSet(set);
+  }
+
+  private static int count(Input in) {
+    int count = Codecs.ListCodec.count(in);
+    in.allocates(ObjectSizes.SET_OR_MAP + (long) ObjectSizes.ENTRY * count);
+    return count;
   }
 
   private static long distinctStretches(byte[] bytes, int[] starts) {

@@ -71,6 +71,7 @@ public final class SplitValue {
   private int intsStart;
 
   private int decodedParts;
+  private long objectBytes;
 
   /** The value's class must be one that {@link #suits}. */
   public SplitValue(Codec<Object> codec, Object value) {
@@ -173,10 +174,16 @@ public final class SplitValue {
     decodedParts = 0;
     try {
       Object value = codec.readAll(in);
+      objectBytes = in.objectBytes();
       return isSameAs(new SplitValue(codec, value)) ? value : null;
     } catch (MalformedException _) {
       return null;
     }
+  }
+
+  /** As {@link Input#objectBytes}, for the value that was last decoded. */
+  public long objectBytes() {
+    return objectBytes;
   }
 
   private boolean isSameAs(SplitValue other) {

@@ -35,8 +35,11 @@ final class ValueCodec extends Codec<Object> {
 
   private final Kind kind;
 
+  private final int objectBytes;
+
   private ValueCodec(Kind kind) {
     this.kind = kind;
+    objectBytes = ObjectSizes.of(kind.type);
   }
 
   static @Nullable ValueCodec find(Class<?> type) {
@@ -78,6 +81,7 @@ final class ValueCodec extends Codec<Object> {
 
   @Override
   public Object read(Input in) {
+    in.allocates(objectBytes);
     try {
       return switch (kind) {
         case INSTANT -> Instant.ofEpochSecond(in.varLong(), in.below(NANOS_PER_SECOND));
@@ -96,7 +100,7 @@ final class ValueCodec extends Codec<Object> {
     }
   }
 
-  private static BigDecimal bounded(BigDecimal decimal) {
+  static BigDecimal bounded(BigDecimal decimal) {
     if (decimal.precision() > MAX_DIGITS || Math.abs((long) decimal.scale()) > MAX_DIGITS) {
       throw new PastLimitException(
           "a BigDecimal's precision and scale are limited to %d, but one has %d and %d"

@@ -343,7 +343,7 @@ public sealed interface Request {
    * Matches after a position. A page may be short, or empty, and still go on: {@link Reply.Page}.
    *
    * @param ahead whether the reader may not need it. Then it gets {@link Reply.TooLarge} if the
-   *     first match alone is over {@code mostBytes}.
+   *     first match alone is over {@code mostBytes}, and the page ends before any other such match.
    */
   record Scan(
       long version,
@@ -355,6 +355,12 @@ public sealed interface Request {
       boolean ahead,
       Optional<Fit> fit)
       implements Read {
+    /**
+     * In place of a count: the first match without its bytes, and with its own cursor as the page's
+     * next. 0.5.0 takes it for 1.
+     */
+    public static final int FIRST_PLACE = 0;
+
     public Scan(long version, Filter filter, boolean takeable, Optional<Position> after, int most) {
       this(version, filter, takeable, after, most, Integer.MAX_VALUE, false, Optional.empty());
     }

@@ -1,0 +1,8 @@
+# Waits without a key ended a node
+
+- **Found by** an outside test under load, by a model.
+- **How it showed.** 1,500 clients each waited for their own tuple in a space of 256 partitions, and the node that they asked, with a heap of 256 MB, ran out of memory.
+- **Cause.** Each opened a call at every partition, and was charged 2 KiB in all.
+- **Fix.** A client charges each open read. Fan-outs take turns, and waiters past the room are looked for in turn. Counts, pages, listings, stats and watches go the same way. See [Measuring what a request takes](../measuring-what-a-request-takes.md).
+- **Cost.** Past the room a waiter learns of its match later, and a search that has had no turn within its timeout gets 429.
+- **Test.** `EveryRouteOnASmallHeapTest`, with its waits.

@@ -1,0 +1,107 @@
+package blackboard.client.transport;
+
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
+import blackboard.wire.Network;
+import blackboard.wire.memory.Account;
+import blackboard.wire.memory.Charge;
+import blackboard.wire.memory.Use;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Bounds the memory of one space's reads that await their answers. A search without a key asks
+ * every partition, so a few requests can make very many. On the loop thread.
+ *
+ * <p>A client's spaces share one account. Each may still have a little when that is full, so that a
+ * space which does not answer stops no other.
+ */
+final class OpenReads {
+  /** A call's futures and timers, and what its partition holds for it. */
+  private static final int CALL_BYTES = 1500;
+
+  /** A request is held as it was encoded, as it arrived, and decoded. */
+  private static final int COPIES = 3;
+
+  private static final int OWN_SHARE = 16;
+
+  /** Other spaces give memory back without a word. */
+  private static final long LOOK_MILLIS = 2;
+
+  private final Network network;
+  private final Account memory;
+  private final Charge brief;
+  private final Charge waiting;
+
+  private final ArrayDeque<CompletableFuture<Boolean>> line = new ArrayDeque<>();
+  private boolean looksAgain;
+
+  /** Brief reads may take the account's limit, and those that wait twice as much. */
+  OpenReads(Network network, Account memory) {
+    this.network = network;
+    this.memory = memory;
+    brief = memory.open(Use.REPLIES);
+    waiting = memory.open(Use.WATCHES);
+  }
+
+  static long bytesOf(int calls, long requestBytes) {
+    return calls * (CALL_BYTES + COPIES * requestBytes);
+  }
+
+  /** Charges for a read until it ends. */
+  void add(CompletableFuture<?> read, int requestBytes, boolean waits) {
+    Charge charge = waits ? waiting : brief;
+    long bytes = bytesOf(1, requestBytes);
+    charge.add(bytes);
+    var _ = read.whenComplete((_, _) -> charge.add(-bytes));
+  }
+
+  /**
+   * Whether so many more reads may wait at leaders. Single ones have room that others cannot take.
+   */
+  boolean mayWait(int calls) {
+    return memory.heldBytes(Use.WATCHES) < memory.limitBytes() * (calls == 1 ? 2 : 1);
+  }
+
+  /** Starts some reads in their turn, with so much set aside until the future is done. */
+  <T> CompletableFuture<T> inTurn(
+      long bytes, long timeoutMillis, Supplier<CompletableFuture<T>> reads) {
+    if (line.isEmpty() && hasRoom()) return holding(bytes, reads);
+    var turn = new CompletableFuture<Boolean>();
+    line.add(turn);
+    network.schedule(
+        timeoutMillis,
+        () ->
+            turn.completeExceptionally(
+                new Refused(
+                    Reason.BUSY,
+                    "too many searches are asking every partition; retry soon, and give the key if you can")));
+    lookLater();
+    return turn.thenCompose(_ -> holding(bytes, reads));
+  }
+
+  private <T> CompletableFuture<T> holding(long bytes, Supplier<CompletableFuture<T>> reads) {
+    if (bytes == 0) return reads.get();
+    brief.add(bytes);
+    return Futures.guarded(reads).whenComplete((_, _) -> brief.add(-bytes));
+  }
+
+  private boolean hasRoom() {
+    return memory.heldBytes(Use.REPLIES) < memory.limitBytes()
+        || brief.bytes() < memory.limitBytes() / OWN_SHARE;
+  }
+
+  private void lookLater() {
+    if (looksAgain) return;
+    looksAgain = true;
+    network.schedule(
+        LOOK_MILLIS,
+        () -> {
+          looksAgain = false;
+          while (!line.isEmpty() && (line.element().isDone() || hasRoom()))
+            line.remove().complete(true);
+          if (!line.isEmpty()) lookLater();
+        });
+  }
+}
