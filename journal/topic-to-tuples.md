@@ -30,7 +30,7 @@ so two at once are harmless. Nothing is fenced, no clock is read, and batches ma
 | Kafka forgets an idle group after seven days. | The space also stores the end of the last whole batch. |
 | A staging cluster uses the same group name, and gets half the partitions. A restored space has no marks. | The group's offsets carry the space's identity, and another is refused. |
 
-Putting the marks in backups would make a restore exact. It was not built: a restore may change the count of partitions, which needs the old placement, as a deploy does.
+Backups [came to hold the marks](bugs/repeat-after-restore.md) only later, since a restore may change the count of partitions, which needs the old placement.
 
 ## Speed
 

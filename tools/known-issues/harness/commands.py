@@ -127,17 +127,6 @@ def call(method, path, body=None, **more):
     return reply
 
 
-def rows(space, kind, query="", node=1):
-    found, path = [], f"{space}/tuples/{kind}?page_size=50000{query}"
-    while path:
-        page = call("GET", path, node=node)
-        found += page["tuples"]
-        path = page.get("next")
-        if path and path.startswith("http"):
-            path = "/" + path.split("/", 3)[3]
-    return found
-
-
 def until(test, seconds, pause=0.3):
     end = time.time() + seconds
     while time.time() < end:

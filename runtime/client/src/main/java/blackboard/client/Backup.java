@@ -4,11 +4,14 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.backup.BackupFile;
 import blackboard.client.backup.Export;
 import blackboard.client.deploy.LostLayouts;
+import blackboard.client.streams.Descent;
 import blackboard.client.transport.Futures;
 import blackboard.net.UsersFiles;
 import blackboard.program.Layout;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.space.Content;
+import blackboard.wire.space.Memo;
 import blackboard.wire.space.SpaceSpec;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -25,8 +28,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Saves one snapshot of a live space: its program, the tuples of every type that it has ever had,
- * those in flight included, which are parked, and how long they have waited. Leases, watches and
- * request ids belong to the space's clients and are not saved.
+ * those in flight included, which are parked, and how long they have waited. From level 6 on it
+ * also has the idempotency keys and the connectors' progress. Leases and watches are not saved.
  */
 public final class Backup {
   /**
@@ -136,11 +139,22 @@ public final class Backup {
               file.add(new BackupFile.Contents(contents));
               count(contents);
             })
+        .thenCompose(_ -> addMemos(file, map))
         .thenApplyAsync(
             _ -> {
               file.add(new BackupFile.End());
               return summary;
             },
+            open.client.background);
+  }
+
+  private CompletableFuture<?> addMemos(BackupFile.Writer file, ClusterMap map) {
+    if (!map.level().isAtLeast(FormatLevel.V6)) return CompletableFuture.completedFuture(false);
+    Export.Reader<Memo> add =
+        (partition, memos) -> file.add(new BackupFile.Memos(partition, memos));
+    return Export.ofMemos(open, version, add)
+        .thenRunAsync(
+            () -> add.read(0, Descent.from(Descent.nameOf(open.partitions))),
             open.client.background);
   }
 

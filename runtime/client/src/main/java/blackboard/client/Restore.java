@@ -9,6 +9,7 @@ import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.client.backup.BackupFile;
 import blackboard.client.backup.BackupParts;
+import blackboard.client.backup.MemoPlaces;
 import blackboard.client.deploy.NodeRoom;
 import blackboard.client.deploy.RevisionWait;
 import blackboard.client.transport.Futures;
@@ -16,10 +17,12 @@ import blackboard.client.transport.KeepAlive;
 import blackboard.client.writes.WriteBatch;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
+import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.space.Content;
+import blackboard.wire.space.Memo;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.SpaceSpec;
@@ -40,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.ToIntFunction;
 
 /**
  * Makes a new space from a {@link Backup}. It is filled under a name that no client can open, with
@@ -48,6 +52,7 @@ import java.util.function.IntFunction;
  */
 public final class Restore {
   private static final System.Logger LOG = System.getLogger(Restore.class.getName());
+  private static final Codec<Memo> MEMOS = Codec.of(Memo.class);
   private static final int PARTS_IN_FLIGHT = 8;
 
   /** A long restore is worth more patience than one call. */
@@ -66,10 +71,17 @@ public final class Restore {
   private final OpenSpace open;
   private final BackupFile.Reader file;
   private final Schema schema;
+  private final MemoPlaces memoPlaces;
   private final ArrayDeque<CompletableFuture<?>> inFlight = new ArrayDeque<>();
   private Backup.Summary summary;
 
-  private Restore(OpenSpace open, BackupFile.Reader file, Schema schema, Backup.Summary nothing) {
+  private Restore(
+      OpenSpace open,
+      BackupFile.Reader file,
+      Schema schema,
+      int formerPartitions,
+      Backup.Summary nothing) {
+    this.memoPlaces = new MemoPlaces(open.partitions, formerPartitions);
     this.client = open.client;
     this.open = open;
     this.file = file;
@@ -164,13 +176,15 @@ public final class Restore {
                       client,
                       spec.id(),
                       () ->
-                          fill(client, spec, file, nothing)
+                          fill(client, spec, file, head.spec().partitions(), nothing)
                               .exceptionallyCompose(failure -> abandon(client, spec, failure))
                               .thenCompose(all -> finish(client, spec).thenApply(_ -> all))));
         });
   }
 
-  /** The clients of 0.4.0, which such a cluster still admits, could misread the tuples. */
+  /**
+   * An earlier release, which such a cluster still admits, could misread the tuples or the program.
+   */
   private static void requireLevel(ClusterMap map, BackupFile.Reader file) {
     if (!map.level().isAtLeast(file.level())) {
       throw new Refused(
@@ -260,13 +274,17 @@ public final class Restore {
   }
 
   private static CompletableFuture<Backup.Summary> fill(
-      Client client, SpaceSpec spec, BackupFile.Reader file, Backup.Summary nothing) {
+      Client client,
+      SpaceSpec spec,
+      BackupFile.Reader file,
+      int formerPartitions,
+      Backup.Summary nothing) {
     return client
         .currentMap()
         .thenCompose(_ -> client.download(spec))
         .thenCompose(schema ->
             client.onLoop(() -> {
-              var restore = new Restore(client.open(spec), file, schema, nothing);
+              var restore = new Restore(client.open(spec), file, schema, formerPartitions, nothing);
               long millis = client.settings.timeoutMillis() + 200L * spec.partitions();
               return RevisionWait.awaitLeaders(restore.open.partitions, millis)
                   .thenCompose(_ -> restore.copyRest());
@@ -316,7 +334,7 @@ public final class Restore {
               if (part instanceof BackupFile.End) return drain(0).thenApply(_ -> summary);
               List<Content> contents = BackupParts.contentsOf(part, schema);
               summary = summary.plus(contents);
-              inFlight.add(send(contents));
+              inFlight.add(part instanceof BackupFile.Memos memos ? send(memos) : send(contents));
               return drain(PARTS_IN_FLIGHT).thenCompose(_ -> copyRest());
             },
             client.background);
@@ -336,12 +354,26 @@ public final class Restore {
       int partition = type.partitionOf(content.position().key(), open.partitions.count);
       byPartition.computeIfAbsent(partition, _ -> new ArrayList<>()).add(content);
     }
+    return send(byPartition, it -> it.bytes().length, Restore::calls);
+  }
+
+  private CompletableFuture<?> send(BackupFile.Memos part) {
+    return send(
+        memoPlaces.byPartition(part),
+        it -> MEMOS.encode(it).length,
+        piece -> List.of(id -> new Request.ImportMemos(id, piece)));
+  }
+
+  private <T> CompletableFuture<?> send(
+      Map<Integer, List<T>> byPartition,
+      ToIntFunction<T> sizeBytes,
+      Function<List<T>, List<Function<RequestId, Request.Change>>> calls) {
     long millis = TIMEOUTS * client.settings.timeoutMillis();
     return client.onLoop(() -> {
       List<CompletableFuture<Long>> sent = new ArrayList<>();
       byPartition.forEach((partition, all) -> {
-        for (List<Content> piece : pieces(all)) {
-          calls(piece).forEach(call -> sent.add(open.writes.inTurn(partition, call, millis)));
+        for (List<T> piece : pieces(all, sizeBytes)) {
+          calls.apply(piece).forEach(call -> sent.add(open.writes.inTurn(partition, call, millis)));
         }
       });
       return Futures.all(sent);
@@ -366,11 +398,11 @@ public final class Restore {
     return calls;
   }
 
-  private static List<List<Content>> pieces(List<Content> contents) {
-    List<List<Content>> pieces = new ArrayList<>();
+  private static <T> List<List<T>> pieces(List<T> contents, ToIntFunction<T> sizeBytes) {
+    List<List<T>> pieces = new ArrayList<>();
     long bytes = WriteBatch.PIECE_BYTES;
-    for (Content content : contents) {
-      int size = content.bytes().length + TUPLE_OVERHEAD_BYTES;
+    for (T content : contents) {
+      int size = sizeBytes.applyAsInt(content) + TUPLE_OVERHEAD_BYTES;
       if (bytes + size > WriteBatch.PIECE_BYTES) {
         pieces.add(new ArrayList<>());
         bytes = 0;

@@ -8,21 +8,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import blackboard.api.Keys;
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.client.Backup;
 import blackboard.client.Leased;
 import blackboard.client.Match;
+import blackboard.client.Restore;
 import blackboard.core.channel.Message;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.limits.Limits;
 import blackboard.core.machine.Machine;
 import blackboard.wire.Group;
 import blackboard.wire.space.Key;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +56,8 @@ class WriteOrderTest {
 
   record Ticket(long key, int number) {}
 
+  record Entry(long id, int rank) {}
+
   record Hop(long key, int left) {}
 
   record Steps(Kind kind) implements Program {
@@ -58,6 +67,7 @@ class WriteOrderTest {
       Keys<Long> keys =
           kind == Kind.IN_TIERS ? rules.inTiers(1, 1).across(KEYS) : rules.ranged(KEYS);
       rules.bag(Job.class, keys, Job::key);
+      rules.bag(Entry.class, rules.ranged(100 * KEYS), Entry::id).index().sortedBy(Entry::rank);
       rules.bag(Ticket.class, keys, Ticket::key).index().on(Ticket::key).sortedBy(Ticket::number);
       rules
           .rule("see", rules.bag(Step.class, keys, Step::key))
@@ -175,7 +185,7 @@ class WriteOrderTest {
   @EnumSource
   void aWriteThatWasGivenUpIsInEverySnapshotThatHasALaterOne(Kind kind) {
     start(kind);
-    deafen(1, 900 * MILLIS);
+    deafen(1, 550 * MILLIS);
     var scan = script.space.readAll(Match.of(Ticket.class));
     script.runFor(150 * MILLIS);
     var hasty = script.space.within(Duration.ofMillis(100));
@@ -231,6 +241,32 @@ class WriteOrderTest {
     script.await(first);
     script.await(hasty.complete(leases.get(1), List.of(new Ticket(3, 1))));
     assertThat(script.readAll(Ticket.class)).hasSize(3);
+  }
+
+  @Test
+  void aTupleThatWasOnItsWayAtABackupStaysYoungerThanItsEquals() {
+    start(Kind.FREE_RUNNING);
+    String lease = lease(0, 1).getFirst().lease();
+    List<Entry> older = LongStream.range(10, 40).mapToObj(id -> new Entry(300 + id, 0)).toList();
+    script.await(script.space.write(older));
+    lost = message -> message instanceof Message.Data;
+    deafen(3, 500 * MILLIS);
+    var _ = script.space.complete(lease, List.of(new Entry(300, 0)));
+    script.runFor(100 * MILLIS);
+    var client = script.clients.operator();
+    var file = new ByteArrayOutputStream();
+    script.await(Backup.save(client, "test", file));
+    script.await(
+        Restore.from(
+            client,
+            new ByteArrayInputStream(file.toByteArray()),
+            Optional.of("copy"),
+            OptionalInt.empty()));
+    var restored =
+        client.space("copy").thenCompose(it -> it.readAll(Match.of(Entry.class).orderBy("rank")));
+    assertThat(script.await(restored))
+        .startsWith(older.toArray(Entry[]::new))
+        .endsWith(new Entry(300, 0));
   }
 
   @Test

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Since;
 import blackboard.wire.space.Content;
+import blackboard.wire.space.Memo;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.SpaceSpec;
 import blackboard.wire.space.Tuple;
@@ -29,8 +31,11 @@ import java.util.zip.CRC32C;
 public final class BackupFile {
   private static final byte[] MARK = "blackboard backup\n".getBytes(UTF_8);
 
+  /** It adds memos, and its program may rely on level 6. */
+  private static final int FORMAT = 5;
+
   /** It has the parts of format 3, but its tuples and its program may rely on level 5. */
-  private static final int FORMAT = 4;
+  private static final int FORMAT_OF_LEVEL_5 = 4;
 
   private static final int FORMAT_OF_LEVEL_4 = 3;
   private static final int FIRST_WITH_REPLICAS = 3;
@@ -39,7 +44,7 @@ public final class BackupFile {
   private static final int BUFFER_BYTES = 1 << 20;
   private static final Codec<Part> PARTS = Codec.of(Part.class);
 
-  /** A file has a head, a count of replicas, contents and an end, in this order. */
+  /** A file has a head, a count of replicas, contents, memos and an end, in this order. */
   public sealed interface Part {}
 
   public record Head(SpaceSpec spec, long version, byte[] jar) implements Part {}
@@ -57,7 +62,15 @@ public final class BackupFile {
 
   public record Replicas(int count) implements Part {}
 
+  @Since(6)
+  public record Memos(int partition, List<Memo> memos) implements Part {}
+
   private BackupFile() {}
+
+  private static int formatOf(FormatLevel level) {
+    if (level.isAtLeast(FormatLevel.V6)) return FORMAT;
+    return level.isAtLeast(FormatLevel.V5) ? FORMAT_OF_LEVEL_5 : FORMAT_OF_LEVEL_4;
+  }
 
   /** Formats 3 and 4 differ in nothing else, so damage could turn one into the other. */
   private static void addFormat(CRC32C checksum, int format) {
@@ -71,7 +84,7 @@ public final class BackupFile {
     private final int format;
 
     public Writer(OutputStream to, FormatLevel level) {
-      format = level.isAtLeast(FormatLevel.V5) ? FORMAT : FORMAT_OF_LEVEL_4;
+      format = formatOf(level);
       addFormat(checksum, format);
       out = new DataOutputStream(new BufferedOutputStream(to, BUFFER_BYTES));
     }
@@ -118,7 +131,11 @@ public final class BackupFile {
 
     /** The least level of a cluster that may hold its space. It is known after the head. */
     public FormatLevel level() {
-      return format > FORMAT_OF_LEVEL_4 ? FormatLevel.V5 : FormatLevel.V4;
+      return switch (format) {
+        case FORMAT -> FormatLevel.V6;
+        case FORMAT_OF_LEVEL_5 -> FormatLevel.V5;
+        default -> FormatLevel.V4;
+      };
     }
 
     /** Comes after the head. Empty if the file is too old to say. */

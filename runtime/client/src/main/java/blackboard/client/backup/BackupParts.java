@@ -37,7 +37,8 @@ public final class BackupParts {
               .toList();
       case BackupFile.WaitingRemoval(int type, Position position) ->
           List.of(new Content.WaitingRemoval(type, position));
-      case BackupFile.Head _, BackupFile.Replicas _, BackupFile.End _ -> List.of();
+      case BackupFile.Head _, BackupFile.Replicas _, BackupFile.Memos _, BackupFile.End _ ->
+          List.of();
     };
   }
 

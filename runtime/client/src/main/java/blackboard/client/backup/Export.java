@@ -7,6 +7,7 @@ import blackboard.client.OpenSpace;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.KeepAlive;
 import blackboard.wire.space.Content;
+import blackboard.wire.space.Memo;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Timings;
@@ -22,24 +23,30 @@ import java.util.stream.Stream;
  * Reads all that a space holds of some types, from several partitions at a time. The reader gets
  * each partition's pages in order, on the client's background threads.
  */
-public final class Export {
+public final class Export<T> {
   private static final int READERS = 8;
   private static final long UNPIN_TIMEOUT_MILLIS = 1000;
 
-  public interface Reader {
-    void read(int partition, List<Content> page);
+  public interface Reader<T> {
+    void read(int partition, List<T> page);
   }
 
-  private interface Pages
-      extends BiFunction<Integer, Optional<Content.Cursor>, CompletableFuture<Reply.Exported>> {}
+  private record Page<T>(List<T> contents, Optional<Content.Cursor> next) {
+    static Page<Content> of(Reply.Exported reply) {
+      return new Page<>(reply.contents(), reply.next());
+    }
+  }
+
+  private interface Pages<T>
+      extends BiFunction<Integer, Optional<Content.Cursor>, CompletableFuture<Page<T>>> {}
 
   private final OpenSpace open;
-  private final Pages pages;
-  private final Reader reader;
+  private final Pages<T> pages;
+  private final Reader<T> reader;
   private final AtomicInteger nextPartition = new AtomicInteger();
   private volatile boolean over;
 
-  private Export(OpenSpace open, Pages pages, Reader reader) {
+  private Export(OpenSpace open, Pages<T> pages, Reader<T> reader) {
     this.open = open;
     this.pages = pages;
     this.reader = reader;
@@ -73,28 +80,45 @@ public final class Export {
   }
 
   public static CompletableFuture<?> ofSnapshot(
-      OpenSpace open, long version, List<Integer> types, Reader reader) {
+      OpenSpace open, long version, List<Integer> types, Reader<Content> reader) {
     long millis = open.client.settings.timeoutMillis();
-    Pages pages =
+    Pages<Content> pages =
         (partition, after) ->
-            open.partitions.read(
-                partition, new Request.Export(version, types, after), Reply.Exported.class, millis);
-    return new Export(open, pages, reader).run();
+            open.partitions
+                .read(
+                    partition,
+                    new Request.Export(version, types, after),
+                    Reply.Exported.class,
+                    millis)
+                .thenApply(Page::of);
+    return new Export<>(open, pages, reader).run();
+  }
+
+  public static CompletableFuture<?> ofMemos(OpenSpace open, long version, Reader<Memo> reader) {
+    long millis = open.client.settings.timeoutMillis();
+    Pages<Memo> pages =
+        (partition, after) ->
+            open.partitions
+                .read(partition, new Request.ExportMemos(version, after), Reply.Memos.class, millis)
+                .thenApply(reply -> new Page<>(reply.memos(), reply.next()));
+    return new Export<>(open, pages, reader).run();
   }
 
   /** Reads a space that is held at a revision, perhaps without what a version had too. */
   public static CompletableFuture<?> ofHeld(
-      OpenSpace open, int revision, long since, List<Integer> types, Reader reader) {
+      OpenSpace open, int revision, long since, List<Integer> types, Reader<Content> reader) {
     long millis = open.client.settings.timeoutMillis();
-    Pages pages =
+    Pages<Content> pages =
         (partition, after) ->
-            open.partitions.ask(
-                partition,
-                new Request.ExportHeld(revision, since, types, after),
-                Reply.Exported.class,
-                0,
-                millis);
-    return new Export(open, pages, reader).run();
+            open.partitions
+                .ask(
+                    partition,
+                    new Request.ExportHeld(revision, since, types, after),
+                    Reply.Exported.class,
+                    0,
+                    millis)
+                .thenApply(Page::of);
+    return new Export<>(open, pages, reader).run();
   }
 
   private CompletableFuture<?> run() {

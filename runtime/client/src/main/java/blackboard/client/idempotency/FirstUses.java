@@ -197,7 +197,7 @@ final class FirstUses {
     return ifKnown(send(Anchor.always(partition), target, new byte[0], Request.Remember.NOBODY));
   }
 
-  private static <T> CompletableFuture<Optional<T>> ifKnown(CompletableFuture<T> answer) {
+  static <T> CompletableFuture<Optional<T>> ifKnown(CompletableFuture<T> answer) {
     return answer
         .thenApply(Optional::of)
         .exceptionallyCompose(failure ->

@@ -127,6 +127,7 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
         first -> {
           boolean isAcrossDeploy = first.call().isAcrossDeployFrom(mine.call());
           if (first.session().equals(mine.session())
+              && !first.isMovedWrite()
               && (!isAcrossDeploy || first.places() == mine.places())) {
             return completedFuture(form);
           }
@@ -174,9 +175,7 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
         lookUp
             .get()
             .thenCompose(seen ->
-                asFirst
-                    .apply(seen.first())
-                    .thenApply(form -> anchorOf(forms, form, seen.first().session())))
+                asFirst.apply(seen.first()).thenApply(form -> anchorOf(forms, form, seen.first())))
             .thenCompose(partition -> anchored(new Anchor(partition, revision), forms, attempt)));
   }
 
@@ -223,7 +222,7 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
     BiFunction<KeyUse, F, CompletableFuture<T>> go =
         (first, form) -> {
           var kept = new Seen(first, seen.lost(), false, seen.homeKnows());
-          return make.apply(replay(kept, anchor, anchorOf(forms, form, first.session())), form);
+          return make.apply(replay(kept, anchor, anchorOf(forms, form, first)), form);
         };
     return asFirst
         .apply(seen.first())
@@ -283,6 +282,12 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
 
   private <F> int anchorOf(Forms<F> forms, F form, Key session) {
     return forms.anchor().apply(form).orElseGet(() -> space.open.partitions.home(session));
+  }
+
+  private <F> int anchorOf(Forms<F> forms, F form, KeyUse first) {
+    return first.hasMoved()
+        ? space.open.partitions.home(first.session())
+        : anchorOf(forms, form, first.session());
   }
 
   /** Enough of a jar's hash to find it among the few in a space's history. */

@@ -10,7 +10,9 @@ import blackboard.client.transport.Futures;
 import blackboard.client.typing.TableKey;
 import blackboard.client.typing.Types;
 import blackboard.client.typing.Typing;
+import blackboard.program.Layout;
 import blackboard.wire.FormatLevel;
+import blackboard.wire.space.Filter;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
@@ -48,11 +50,22 @@ public record IdempotentRemoval(IdempotentCall call, Match<?> key, long row) {
         List.of(program -> TableKey.of(program, key)));
   }
 
+  private CompletableFuture<Long> send(Replay replay, TableKey place) {
+    if (!replay.first().hasMoved()) return remove(replay, place);
+    Filter filter = place.search().filter();
+    Layout.Type table = call.space().schema().layout().types().get(filter.type());
+    int former = table.partitionOf(filter.key().orElseThrow(), replay.first().formerPartitions());
+    return replay
+        .savedBeforeMove(former, 1, replay.left(call.space().timeoutMillis))
+        .thenCompose(
+            saved -> saved.isPresent() ? completedFuture(saved.get()) : remove(replay, place));
+  }
+
   /**
    * The call keeps the key of its first attempt. If a constructor has made that, the removal counts
    * only at a revision that makes the same one.
    */
-  private CompletableFuture<Long> send(Replay replay, TableKey place) {
+  private CompletableFuture<Long> remove(Replay replay, TableKey place) {
     int last = place.lastRevision(call.space());
     if (last == Request.Write.UNFENCED) return request(replay, place, place.removal(row)::apply);
     FormatLevel level = call.space().open.client.level();

@@ -141,8 +141,13 @@ public final class IdempotentWrite implements IdempotentCall.Notes<WriteBatch> {
   private CompletableFuture<Optional<Saved>> recall(KeyUse first) {
     WritePlan plan = first.plan().orElseThrow();
     FirstUses uses = call.uses();
+    int home = call.space().open.partitions.home(first.session());
     return Futures.all(
             Plans.traces(plan).stream()
+                .map(it ->
+                    first.hasMoved()
+                        ? new Trace(home, MovedKeys.sequenceOf(it.partition(), it.sequence()))
+                        : it)
                 .map(it -> uses.replyTo(first.session(), it, false))
                 .toList())
         .thenApply(replies -> {

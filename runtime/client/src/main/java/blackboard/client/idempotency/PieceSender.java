@@ -54,6 +54,11 @@ final class PieceSender {
   }
 
   private CompletableFuture<Long> send(WriteBatch.Piece piece) {
+    if (replay.first().hasMoved()) {
+      return replay
+          .savedBeforeMove(piece.partition, piece.sequence, timeoutMillis)
+          .thenCompose(saved -> saved.isPresent() ? completedFuture(saved.get()) : move(piece));
+    }
     return change(piece, id -> new Request.Write(id, piece.tuples, batch.lastRevision))
         .exceptionallyCompose(failure ->
             Futures.isRefusal(failure, Reason.INVALID) && (mayHaveMoved || hasOtherProgram())

@@ -18,6 +18,7 @@ import blackboard.wire.space.Tuple;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -189,6 +190,19 @@ public final class Replay {
                 Futures.isRefusal(failure, Reason.EXPIRED)
                     ? tooLate(String.valueOf(Futures.cause(failure).getMessage()))
                     : failure));
+  }
+
+  /** For a key that a restore has moved: the version that saved a request before, if any did. */
+  CompletableFuture<Optional<Long>> savedBeforeMove(
+      int formerPartition, long sequence, long timeoutMillis) {
+    return FirstUses.ifKnown(
+        change(
+                MovedKeys.sequenceOf(formerPartition, sequence),
+                home,
+                id -> new Request.Remember(id, new byte[0]),
+                Reply.Saved.class,
+                timeoutMillis)
+            .thenApply(Reply.Saved::version));
   }
 
   private Unknown tooLate(String why) {

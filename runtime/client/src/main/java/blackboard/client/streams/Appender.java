@@ -11,6 +11,7 @@ import blackboard.client.transport.Partitions;
 import blackboard.client.typing.Types;
 import blackboard.client.writes.WriteBatch;
 import blackboard.program.Schema;
+import blackboard.program.TupleType;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Reply;
@@ -19,10 +20,10 @@ import blackboard.wire.space.SourceProgress;
 import blackboard.wire.space.Tuple;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -37,9 +38,24 @@ import java.util.stream.LongStream;
  */
 public final class Appender {
   /**
-   * A partition's marks under another revision, whose program may have placed records elsewhere.
+   * A partition's marks under another revision or before a restore, when records may have been
+   * placed elsewhere.
    */
-  private record Earlier(Types program, long[] ends, long lastEnd) {}
+  private record Earlier(Types program, long[] ends, long lastEnd) {
+    Earlier(Types program, long[] ends) {
+      this(program, ends, Arrays.stream(ends).max().orElseThrow());
+    }
+
+    long endFor(Tuple tuple) {
+      TupleType type = program.bind(tuple.type()).type();
+      return type.placeOf(tuple.bytes())
+          .map(it -> ends[type.partitionOf(it.key(), ends.length)])
+          .orElse(0L);
+    }
+  }
+
+  /** What decides a record's partition. */
+  private record Placing(String program, int partitions) {}
 
   private final AsyncSpace space;
   private final Partitions partitions;
@@ -73,16 +89,11 @@ public final class Appender {
     return askAll()
         .thenCompose(progress -> {
           savedBelow = progress.stream().mapToLong(SourceProgress::savedBelow).max().orElseThrow();
-          Map<Integer, String> programs = new TreeMap<>();
-          progress.stream()
-              .flatMap(it -> it.marks().stream())
-              .filter(it -> it.revision() != types.spec.revision() && it.end() > savedBelow)
-              .forEach(it -> programs.put(it.revision(), it.program()));
           return Futures.all(
-              programs.entrySet().stream()
+              earlierEnds(progress).entrySet().stream()
                   .map(it ->
-                      load(it.getValue())
-                          .thenApply(program -> earlier(it.getKey(), program, progress)))
+                      load(it.getKey().program)
+                          .thenApply(program -> new Earlier(program, it.getValue())))
                   .toList());
         })
         .thenApply(all -> {
@@ -106,17 +117,18 @@ public final class Appender {
                         "a batch was saved in part under a program that the space no longer keeps, so nobody can tell which of its records are missing")));
   }
 
-  private static Earlier earlier(int revision, Types program, List<SourceProgress> progress) {
-    long[] ends =
-        progress.stream()
-            .mapToLong(it ->
-                it.marks().stream()
-                    .filter(mark -> mark.revision() == revision)
-                    .mapToLong(SourceProgress.Mark::end)
-                    .findAny()
-                    .orElse(0))
-            .toArray();
-    return new Earlier(program, ends, Arrays.stream(ends).max().orElseThrow());
+  private Map<Placing, long[]> earlierEnds(List<SourceProgress> progress) {
+    Map<Placing, long[]> all = new LinkedHashMap<>();
+    for (int partition = 0; partition < progress.size(); partition++) {
+      for (SourceProgress.Mark mark : progress.get(partition).marks()) {
+        if (mark.revision() == types.spec.revision() || mark.end() <= savedBelow) continue;
+        int count = mark.isRestored() ? mark.formerPartitions() : progress.size();
+        int at = mark.isRestored() ? mark.formerPartition() : partition;
+        long[] ends = all.computeIfAbsent(new Placing(mark.program(), count), _ -> new long[count]);
+        ends[at] = Math.max(ends[at], mark.end());
+      }
+    }
+    return all;
   }
 
   /** All records before this position were saved when this was opened. */
@@ -167,7 +179,9 @@ public final class Appender {
       for (Earlier it : earlier) {
         if (position < it.lastEnd) {
           Tuple then = it.program.encode(reading.apply(it.program.schema), scratch);
-          if (position < it.ends[it.program.partitionOf(then)]) return;
+          // This refuses a key that is out of range.
+          var _ = it.program.partitionOf(then);
+          if (position < it.endFor(then)) return;
         }
       }
       types.addTo(tuples, reading.apply(types.schema), scratch);

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,8 +64,12 @@ public final class WriteBatch {
   private boolean hasStableCut = true;
 
   public WriteBatch(Types types) {
+    this(types, types.spec.partitions());
+  }
+
+  private WriteBatch(Types types, int partitions) {
     this.types = types;
-    filling = new Piece[types.spec.partitions()];
+    filling = new Piece[partitions];
   }
 
   public void add(int partition, Tuple tuple) {
@@ -109,7 +114,9 @@ public final class WriteBatch {
   /** The same tuples in other pieces. */
   public WriteBatch rearranged(
       IntUnaryOperator partitionOfTuple, BiPredicate<Piece, Tuple> endsBefore) {
-    var other = new WriteBatch(types);
+    // A plan from before a restore may name more partitions than there are.
+    var other =
+        new WriteBatch(types, IntStream.range(0, size()).map(partitionOfTuple).max().orElse(0) + 1);
     other.lastRevision = lastRevision;
     other.hasStableCut = false;
     List<Tuple> tuples = tuples();

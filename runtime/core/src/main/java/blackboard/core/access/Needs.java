@@ -43,6 +43,7 @@ public final class Needs {
               Request.ListParked.class,
               Request.ScanTrace.class,
               Request.Export.class,
+              Request.ExportMemos.class,
               Request.Subscribe.class,
               Request.Amend.class,
               Request.StartWatch.class,
@@ -69,6 +70,7 @@ public final class Needs {
           Set.of(
               Request.Import.class,
               Request.ImportPiece.class,
+              Request.ImportMemos.class,
               Request.ExportHeld.class,
               Request.KeepHold.class,
               Request.Forgo.class,

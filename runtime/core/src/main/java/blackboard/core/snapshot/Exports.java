@@ -14,6 +14,7 @@ import blackboard.core.store.Store;
 import blackboard.core.verbs.Edit;
 import blackboard.core.verbs.Leases;
 import blackboard.core.verbs.Refusal;
+import blackboard.core.verbs.Regrouping;
 import blackboard.core.verbs.Returns;
 import blackboard.core.verbs.Search;
 import blackboard.wire.codec.Codec;
@@ -56,6 +57,7 @@ public final class Exports {
   private final @Nullable Store older;
   private final List<Integer> types;
   private final long clockMillis;
+  private final long nextNumber;
   private final List<Content> contents = new ArrayList<>();
   private long bytes;
   private int unchangedCount;
@@ -67,7 +69,9 @@ public final class Exports {
     this.state = state;
     this.older = older;
     this.types = types;
-    clockMillis = Meta.of(state, 0).clockMillis();
+    Meta meta = Meta.of(state, 0);
+    clockMillis = meta.clockMillis();
+    nextNumber = meta.nextNumber();
   }
 
   public static Reply page(Store snapshot, Request.Export request) {
@@ -251,13 +255,21 @@ public final class Exports {
     contents.add(
         new Content.Stored(
             type,
-            Search.position(row),
+            placeOf(type, row),
             row.bytes(),
             failure.map(it -> new Content.Parked(it.rule(), it.error())),
             arrived == null
                 ? OptionalLong.empty()
                 : OptionalLong.of(clockMillis - MILLIS.decode(arrived)),
             Leases.stateOf(state, type, row)));
+  }
+
+  /** A plain bag's tuple that was on its way gets the number that it would have got next. */
+  private Position placeOf(int type, Row row) {
+    Position place = Search.position(row);
+    return row.row() >= Tuples.FIRST_LATE_ROW && Regrouping.isPlainBag(state, type)
+        ? new Position(place.key(), nextNumber + row.row() - Tuples.FIRST_LATE_ROW)
+        : place;
   }
 
   /**

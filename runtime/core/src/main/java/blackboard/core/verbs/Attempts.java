@@ -73,7 +73,7 @@ final class Attempts {
     try {
       return switch (call.request) {
         case Request.Change change -> change(call, change, turn);
-        case Request.Advance advance -> advance(call, advance);
+        case Request.Advance advance -> advance(call, advance, turn.engine());
         case Request.Explain explain -> explain(call, explain, turn);
         case Request.Peek peek -> peek(call, peek, turn);
         case Request.PollWatch poll -> {
@@ -195,12 +195,13 @@ final class Attempts {
   }
 
   /** A call that has had a step may have taken tuples, and must be able to end. */
-  private Outcome advance(Call call, Request.Advance advance) {
+  private Outcome advance(Call call, Request.Advance advance, Engine engine) {
     if (!sessions.hasStep(advance.session())) {
       roomCheck.admitKeyedReply();
     }
     long before = unchargedBytes();
-    outgoing.answer(call.caller, sessions.advance(advance));
+    Reply latest = sessions.advance(advance);
+    answer(call, latest, Outgoing.REPLIES.encode(latest), engine);
     chargeSince(before);
     return ANSWERED;
   }
@@ -244,7 +245,19 @@ final class Attempts {
     if (Changes.joinsNextRun(call.request)) {
       changes.acknowledge(call, bytes, engine);
     } else {
-      outgoing.answer(call.caller, reply, bytes);
+      answer(call, reply, bytes, engine);
+    }
+  }
+
+  /**
+   * A backup that has a call's effect must have its key's use and its steps too. In runs it does
+   * anyway. Otherwise their answers must wait for a cut, though they tell of no tuple.
+   */
+  private void answer(Call call, Reply reply, byte[] encoded, Engine engine) {
+    if (engine.schema().inRuns()) {
+      outgoing.answer(call.caller, reply, encoded);
+    } else {
+      outgoing.answer(call.caller, encoded);
     }
   }
 

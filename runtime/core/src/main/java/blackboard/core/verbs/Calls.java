@@ -111,6 +111,7 @@ public final class Calls implements Audience {
             inbox,
             order,
             deliveries,
+            sessions,
             leases,
             earmarks,
             watches,

@@ -60,6 +60,7 @@ record Changes(
     Inbox inbox,
     WriteOrder order,
     Deliveries deliveries,
+    Sessions sessions,
     Leases leases,
     Earmarks earmarks,
     Watches watches,
@@ -74,7 +75,8 @@ record Changes(
       case Request.Complete _, Request.Renew _, Request.Withdraw _, Request.EndHandover _ -> false;
       case Request.Write _, Request.Remove _, Request.RemoveUpTo _, Request.Remember _ -> false;
       case Request.StartWatch _, Request.StopWatch _ -> false;
-      case Request.Append _, Request.Import _, Request.ImportPiece _ -> false;
+      case Request.Append _, Request.Import _, Request.ImportPiece _, Request.ImportMemos _ ->
+          false;
     };
   }
 
@@ -102,7 +104,13 @@ record Changes(
     return switch (change) {
       case Request.Write write -> write(write, turn);
       case Request.Append append ->
-          new Sources(context, ledger).append(append, it -> write(it, turn));
+          new Sources(context, ledger)
+              .append(
+                  append,
+                  turn.engine().schema().inRuns()
+                      ? OptionalLong.of(order.run())
+                      : OptionalLong.empty(),
+                  it -> write(it, turn));
       case Request.Remove remove -> remove(remove, turn);
       case Request.RemoveUpTo fenced -> remove(fenced.removal(), turn);
       case Request.Take take -> take(take, turn);
@@ -121,6 +129,10 @@ record Changes(
       }
       case Request.ImportPiece piece -> {
         Imports.addPiece(piece.bytes(), context, ledger.phase(), surroundings);
+        yield new Ready(saved());
+      }
+      case Request.ImportMemos part -> {
+        Imports.addMemos(part.memos(), context, sessions, ledger.phase(), surroundings);
         yield new Ready(saved());
       }
       case Request.Remember remember -> {

@@ -4,17 +4,21 @@ import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Spot;
 import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.store.Row;
+import blackboard.core.store.Store;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.Since;
 import blackboard.wire.space.Filter;
 import blackboard.wire.space.Fit;
 import blackboard.wire.space.Key;
+import blackboard.wire.space.Memo;
 import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -44,6 +48,8 @@ record Drains(Context context, Ledger ledger, Leases leases, Earmarks earmarks) 
   Outcome drain(Request.Drain drain, Turn turn, long allowedBytes) {
     Refusal.requireLevel(context, FormatLevel.V5);
     Leases.requireLeasable(Search.type(turn.engine().schema(), drain.type()));
+    Optional<Outcome> forKeys = settleRestored(drain, turn);
+    if (forKeys.isPresent()) return forKeys.get();
     Latest latest = latest(drain);
     if (latest.isOpen || latest.number > drain.doneBatch()) {
       List<Leases.Held> held = leases.heldBy(drain.holder(), drain.type());
@@ -58,6 +64,54 @@ record Drains(Context context, Ledger ledger, Leases leases, Earmarks earmarks) 
     if (drain.most() <= 0) return reply(drain.doneBatch(), List.of());
     turn.engine().storeArrivals();
     return next(drain, latest, turn, allowedBytes);
+  }
+
+  /**
+   * Consumes what is left of the batch that was open at a backup, if its holder was done with it. A
+   * restore leases nothing, since that holder may never come.
+   */
+  private Optional<Outcome> settleRestored(Request.Drain drain, Turn turn) {
+    Store store = context.store;
+    byte[] stored =
+        store.get(Trees.META, Trees.META_RESTORED_BATCHES, drain.holder(), drain.type());
+    if (stored == null) return Optional.empty();
+    var open = (Memo.Draining) Memos.CODEC.decode(stored);
+    if (open.batch() <= drain.doneBatch()) {
+      List<Edit.Remove> done =
+          open.tuples().stream()
+              .filter(it ->
+                  !Tuples.isAside(store, open.type(), it.key().high(), it.key().low(), it.row()))
+              .map(it ->
+                  new Edit.Remove(new Spot(open.type(), it.key().high(), it.key().low()), it.row()))
+              .toList();
+      Optional<Outcome> wait =
+          turn.need(new LinkedHashSet<>(done.stream().map(Edit.Remove::spot).toList()));
+      if (wait.isPresent()) return wait;
+      done.forEach(it -> it.make(context, turn.engine()));
+    }
+    store.remove(Trees.META, Trees.META_RESTORED_BATCHES, drain.holder(), drain.type());
+    return Optional.empty();
+  }
+
+  static Optional<Memo> memoOf(Row row, Store snapshot) {
+    if (row.high() == Trees.META_RESTORED_BATCHES)
+      return Optional.of(Memos.CODEC.decode(row.bytes()));
+    long holder = row.low();
+    int type = (int) row.row();
+    return Optional.of(LATEST.decode(row.bytes()))
+        .filter(Latest::isOpen)
+        .map(it ->
+            new Memo.Draining(
+                holder, type, it.number, Leases.placesHeldBy(holder, type, snapshot)));
+  }
+
+  static void restore(Memo.Draining open, Store store) {
+    store.put(
+        Trees.META,
+        Trees.META_RESTORED_BATCHES,
+        open.holder(),
+        open.type(),
+        Memos.CODEC.encode(open));
   }
 
   private Outcome next(Request.Drain drain, Latest latest, Turn turn, long allowedBytes) {

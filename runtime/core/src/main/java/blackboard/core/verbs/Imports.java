@@ -14,6 +14,7 @@ import blackboard.program.Layout;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Content;
 import blackboard.wire.space.Key;
+import blackboard.wire.space.Memo;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.TraceEvent;
 import blackboard.wire.space.Tuple;
@@ -55,6 +56,19 @@ final class Imports {
       throw Refusal.invalid("the backup holds a tuple past the limit on size");
     }
     context.store.put(Trees.META, Trees.META_PIECES, 0, context.newNumber(), bytes);
+  }
+
+  static void addMemos(
+      List<Memo> memos, Context context, Sessions sessions, Phase phase, Surroundings node) {
+    var _ = restoredLayout(phase, node);
+    for (Memo memo : memos) {
+      switch (memo) {
+        case Memo.Replied it -> sessions.restore(it);
+        case Memo.Stepped it -> sessions.restore(it);
+        case Memo.Appended it -> Sources.restore(it, context.store);
+        case Memo.Draining it -> Drains.restore(it, context.store);
+      }
+    }
   }
 
   private static Layout restoredLayout(Phase phase, Surroundings node) {
@@ -150,8 +164,8 @@ final class Imports {
   }
 
   /**
-   * A plain bag's rows give the order of arrival, also between keys, so they are kept. A tuple that
-   * was on its way has no number yet, and neither has any in a backup of format 1.
+   * A plain bag's rows give the order of arrival, also between keys, so they are kept. In an older
+   * release's backup, a tuple that was on its way has no number, and in format 1 none has.
    */
   private long numberOf(Parcel parcel) {
     if (parcel.row() < 0 || parcel.row() >= Tuples.FIRST_LATE_ROW || occupant(parcel) != null) {

@@ -80,7 +80,11 @@ public final class Leases {
   private final TreeSet<Held> byEnd =
       new TreeSet<>(
           Comparator.comparingLong((Held held) -> held.term.endMillis)
-              .thenComparingLong(Held::row));
+              .thenComparingLong(Held::row)
+              // After a restore into fewer partitions, tuples at different keys may share a number.
+              .thenComparingLong(held -> held.spot.high())
+              .thenComparingLong(held -> held.spot.low())
+              .thenComparingInt(held -> held.spot.type()));
 
   /** No lease that is missing from the index ends before this. */
   private long unindexedMillis = Long.MAX_VALUE;
@@ -162,9 +166,18 @@ public final class Leases {
 
   /** All that {@link #grantTo} has given a holder, by key and age. */
   List<Held> heldBy(long holder, int type) {
-    var wanted = new Term(holder, IN_BATCH);
-    var all = new ArrayList<Held>();
-    scan(firstSpot(type), 0, held -> !held.term.equals(wanted) || all.add(held));
+    var term = new Term(holder, IN_BATCH);
+    return placesHeldBy(holder, type, context.store).stream()
+        .map(it -> new Held(new Spot(type, it.key().high(), it.key().low()), it.row(), term))
+        .toList();
+  }
+
+  static List<Position> placesHeldBy(long holder, int type, Store store) {
+    byte[] wanted = TERMS.encode(new Term(holder, IN_BATCH));
+    var all = new ArrayList<Position>();
+    store.scan(
+        Trees.leased(type),
+        row -> !Arrays.equals(row.bytes(), wanted) || all.add(Search.position(row)));
     return all;
   }
 

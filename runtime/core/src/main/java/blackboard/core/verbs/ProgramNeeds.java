@@ -48,7 +48,7 @@ final class ProgramNeeds {
                   .allMatch(one -> allows(limit, new Tuple(it.type(), one.bytes()), schema));
       case Request.Renew _, Request.Withdraw _, Request.Remember _ -> true;
       case Request.StartWatch _, Request.StopWatch _ -> true;
-      case Request.Import _, Request.ImportPiece _ -> false;
+      case Request.Import _, Request.ImportPiece _, Request.ImportMemos _ -> false;
     };
   }
 

@@ -109,6 +109,11 @@ public final class Regrouping {
     return noted == null ? 0 : REVISIONS.decode(noted);
   }
 
+  public static boolean isPlainBag(Store store, int type) {
+    byte[] noted = store.get(Trees.META, Trees.META_BAGS, 0, type);
+    return noted != null && !MERGED.decode(noted);
+  }
+
   /**
    * Notes which bags must be regrouped for a program. Its engine may see the store once a call
    * leaves none {@link Regrouped#isUnderWay under way}.

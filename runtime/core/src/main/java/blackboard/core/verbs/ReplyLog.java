@@ -8,6 +8,7 @@ import blackboard.core.store.Store;
 import blackboard.wire.codec.Input;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.Key;
+import blackboard.wire.space.Memo;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.RequestId;
 import java.util.Arrays;
@@ -26,6 +27,10 @@ final class ReplyLog {
   private static final long KEY = Long.MAX_VALUE;
   private static final long FIRST_ROW = Long.MIN_VALUE;
   private static final int LEAST_SLOTS = 16;
+
+  /** A backup drops a larger reply, which a small node would not accept in one call. */
+  private static final int MOST_SAVED_BYTES = 8 << 20;
+
   private static final long HASH_BITS = 0xffff_ffff_0000_0000L;
 
   private static final byte[] DROPPED =
@@ -83,6 +88,17 @@ final class ReplyLog {
   static boolean holdsUse(Row row) {
     int start = replyStart(row);
     return start < row.bytes().length && row.bytes()[start] == REMEMBERED_TAG;
+  }
+
+  static Memo.Replied memoOf(Row row, long ageMillis) {
+    var in = new Input(row.bytes());
+    Key session = readSession(in);
+    long sequence = in.varLong();
+    return new Memo.Replied(
+        session,
+        sequence,
+        ageMillis,
+        in.remaining() > MOST_SAVED_BYTES ? DROPPED : in.raw(in.remaining()));
   }
 
   /** Leaves a row only its time, its id and a refusal. */

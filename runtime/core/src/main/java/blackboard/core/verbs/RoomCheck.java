@@ -42,6 +42,8 @@ record RoomCheck(Context context, LeadersRoom room, Leases leases) {
                   .mapToLong(it -> engine.weights().of(it.type(), it.bytes().length))
                   .sum());
       case Request.ImportPiece piece -> admit(Level.LIMIT, piece.bytes().length);
+      case Request.ImportMemos part ->
+          admit(Level.LIMIT, part.memos().stream().mapToLong(Memos::sizeBytes).sum());
       case Request.Take take when take.leaseMillis() > 0 -> admitLasting();
       case Request.StartWatch _ -> admitLasting();
       case Request.Remove _, Request.RemoveUpTo _ when engine.schema().inRuns() -> admitReply();

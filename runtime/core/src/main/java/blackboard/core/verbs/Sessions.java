@@ -11,6 +11,7 @@ import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.Output;
 import blackboard.wire.space.FirstUse;
 import blackboard.wire.space.Key;
+import blackboard.wire.space.Memo;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
@@ -18,6 +19,7 @@ import blackboard.wire.space.TakeStep;
 import blackboard.wire.space.Timings;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -264,12 +266,52 @@ final class Sessions {
     if (latest == null || latest.number() == proposal.after()) {
       latest = new Reply.Step(proposal.after() + 2, proposal.value());
     }
+    save(session, latest, context.clockMillis + STEP_HEAD_START_MILLIS);
+    return latest;
+  }
+
+  private void save(Key session, Reply.Step latest, long millis) {
     var row = new Output();
-    row.varLong(context.clockMillis + STEP_HEAD_START_MILLIS);
+    row.varLong(millis);
     row.varLong(latest.number());
     row.raw(latest.value());
     store.put(Trees.SESSIONS, session.high(), session.low(), LATEST_STEP, row.toArray());
-    return latest;
+  }
+
+  /** What a backup of a version keeps of a row. No client's own session outlives its space. */
+  static Optional<Memo> memoOf(Row row, long version, long clockMillis) {
+    var in = new Input(row.bytes());
+    long ageMillis = clockMillis - in.varLong();
+    if (ReplyLog.holds(row)) {
+      Memo.Replied memo = ReplyLog.memoOf(row, ageMillis);
+      return holdsAfterRestore(memo.reply(), version) ? Optional.of(memo) : Optional.empty();
+    }
+    return row.row() == LATEST_STEP
+        ? Optional.of(
+            new Memo.Stepped(
+                new Key(row.high(), row.low()), ageMillis, in.varLong(), in.raw(in.remaining())))
+        : Optional.empty();
+  }
+
+  /** A backup has no leases, and no write that waits for a later run. */
+  private static boolean holdsAfterRestore(byte[] reply, long version) {
+    return switch (Outgoing.REPLIES.decode(reply)) {
+      case Reply.Saved saved -> saved.version() <= version;
+      case Reply.Delivered delivered -> delivered.taken().leases().isEmpty();
+      case Reply.Lapsed _ -> false;
+      default -> true;
+    };
+  }
+
+  void restore(Memo.Replied memo) {
+    record(new RequestId(memo.session(), memo.sequence(), 0, 0), memo.reply(), -memo.ageMillis());
+  }
+
+  void restore(Memo.Stepped memo) {
+    save(
+        memo.session(),
+        new Reply.Step(memo.number(), memo.step()),
+        context.clockMillis - memo.ageMillis());
   }
 
   private static boolean isResult(Reply.Step step) {

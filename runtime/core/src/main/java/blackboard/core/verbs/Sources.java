@@ -3,15 +3,23 @@ package blackboard.core.verbs;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.Ledger;
+import blackboard.core.store.Row;
+import blackboard.core.store.Store;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Since;
 import blackboard.wire.space.Key;
+import blackboard.wire.space.Memo;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SourceProgress;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * How far each source has been appended here. Unlike a reply, that is kept for good, so a repeat
@@ -19,13 +27,24 @@ import java.util.stream.IntStream;
  */
 record Sources(Context context, Ledger ledger) {
   private static final Codec<SourceProgress> PROGRESS = Codec.of(SourceProgress.class);
+  private static final Codec<History> HISTORY = Codec.of(History.class);
 
-  /** Makes a write of the tuples that the partition has not had, and notes them if it is saved. */
-  Outcome append(Request.Append append, Function<Request.Write, Outcome> write) {
+  /** A source's progress before each of the runs that its appends wait for, in their order. */
+  @Since(6)
+  record History(List<BeforeRun> runs) {}
+
+  @Since(6)
+  record BeforeRun(long run, SourceProgress progress) {}
+
+  /**
+   * Makes a write of the tuples that the partition has not had, and notes them if it is saved.
+   *
+   * @param run the one that they will wait for, in a space with runs
+   */
+  Outcome append(Request.Append append, OptionalLong run, Function<Request.Write, Outcome> write) {
     check(append);
     Key source = append.source();
-    byte[] stored = context.store.get(Trees.META, Trees.META_SOURCES, source.high(), source.low());
-    SourceProgress before = stored == null ? SourceProgress.NONE : PROGRESS.decode(stored);
+    SourceProgress before = progress(source, context.store);
     long had =
         before.marks().stream()
             .filter(it -> it.revision() == append.revision())
@@ -50,10 +69,64 @@ record Sources(Context context, Ledger ledger) {
     marks.removeIf(it -> it.end() <= savedBelow);
     var after = new SourceProgress(savedBelow, marks);
     if (!after.equals(before)) {
-      context.store.put(
-          Trees.META, Trees.META_SOURCES, source.high(), source.low(), PROGRESS.encode(after));
+      save(source, after, context.store);
+      if (run.isPresent() && context.level().isAtLeast(FormatLevel.V6)) {
+        note(source, new BeforeRun(run.getAsLong(), before));
+      }
     }
     return new Outcome.Ready(new Reply.Appended(after));
+  }
+
+  /** A backup lacks the writes that wait for a run, so it needs the progress without them. */
+  private void note(Key source, BeforeRun latest) {
+    List<BeforeRun> coming = runsAfter(ledger.phase().nextRun() - 1, source, context.store);
+    if (coming.isEmpty() || coming.getLast().run < latest.run) {
+      var history = new History(Stream.concat(coming.stream(), Stream.of(latest)).toList());
+      context.store.put(
+          Trees.META,
+          Trees.META_SOURCES_BEFORE,
+          source.high(),
+          source.low(),
+          HISTORY.encode(history));
+    }
+  }
+
+  private static List<BeforeRun> runsAfter(long version, Key source, Store store) {
+    byte[] stored = store.get(Trees.META, Trees.META_SOURCES_BEFORE, source.high(), source.low());
+    return stored == null
+        ? List.of()
+        : HISTORY.decode(stored).runs.stream().filter(it -> it.run > version).toList();
+  }
+
+  static Optional<Memo> memoOf(Row row, Store snapshot, long version) {
+    var source = new Key(/* high= */ row.low(), /* low= */ row.row());
+    List<BeforeRun> later = runsAfter(version, source, snapshot);
+    SourceProgress progress =
+        later.isEmpty() ? progress(source, snapshot) : later.getFirst().progress;
+    return progress.equals(SourceProgress.NONE)
+        ? Optional.empty()
+        : Optional.of(new Memo.Appended(source, progress));
+  }
+
+  /** Adds one former partition's progress to that of the others. */
+  static void restore(Memo.Appended memo, Store store) {
+    SourceProgress known = progress(memo.source(), store);
+    long savedBelow = Math.max(known.savedBelow(), memo.progress().savedBelow());
+    var marks = Stream.concat(known.marks().stream(), memo.progress().marks().stream());
+    save(
+        memo.source(),
+        new SourceProgress(savedBelow, marks.filter(it -> it.end() > savedBelow).toList()),
+        store);
+  }
+
+  private static SourceProgress progress(Key source, Store store) {
+    byte[] stored = store.get(Trees.META, Trees.META_SOURCES, source.high(), source.low());
+    return stored == null ? SourceProgress.NONE : PROGRESS.decode(stored);
+  }
+
+  private static void save(Key source, SourceProgress progress, Store store) {
+    store.put(
+        Trees.META, Trees.META_SOURCES, source.high(), source.low(), PROGRESS.encode(progress));
   }
 
   private void check(Request.Append append) {

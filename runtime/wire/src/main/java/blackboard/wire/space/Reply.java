@@ -111,6 +111,9 @@ public sealed interface Reply {
 
   record Exported(List<Content> contents, Optional<Content.Cursor> next) implements Reply {}
 
+  @Since(6)
+  record Memos(List<Memo> memos, Optional<Content.Cursor> next) implements Reply {}
+
   record Traced(List<TraceEvent> events, OptionalLong next) implements Reply {}
 
   record Explained(List<Explanation> tuples, int revision) implements Reply {}

@@ -205,6 +205,10 @@ public sealed interface Request {
    */
   record ImportPiece(RequestId id, byte[] bytes) implements Change {}
 
+  /** As {@link Import}, for what a backup remembers of calls. */
+  @Since(6)
+  record ImportMemos(RequestId id, List<Memo> memos) implements Change {}
+
   /**
    * Gets {@link Reply.Remembered}, with the first value that was sent under this id. The same value
    * again renews it. An empty value only asks, and is refused as invalid if there is none.
@@ -398,6 +402,10 @@ public sealed interface Request {
   /** The waiting writes and the tuples of some types, in order. Gets {@link Reply.Exported}. */
   record Export(long version, List<Integer> types, Optional<Content.Cursor> after)
       implements Read {}
+
+  /** What is remembered of the calls that a version includes. Gets {@link Reply.Memos}. */
+  @Since(6)
+  record ExportMemos(long version, Optional<Content.Cursor> after) implements Read {}
 
   /** The trace, if the space keeps one, from this time on. Gets {@link Reply.Traced}. */
   record ScanTrace(long version, long from) implements Read {}

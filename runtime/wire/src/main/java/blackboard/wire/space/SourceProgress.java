@@ -17,5 +17,26 @@ public record SourceProgress(long savedBelow, List<Mark> marks) {
    * The partition has had each record before {@code end} that this revision's program places there.
    */
   @Since(5)
-  public record Mark(int revision, String program, long end) {}
+  public record Mark(int revision, String program, long end) {
+    private static final int PARTITION_BITS = 15;
+
+    /** As a restore stores it. In place of a revision, it then says where it lay in the backup. */
+    public Mark restored(int partition, int partitions) {
+      return isRestored()
+          ? this
+          : new Mark(~(partitions << PARTITION_BITS | partition), program, end);
+    }
+
+    public boolean isRestored() {
+      return revision < 0;
+    }
+
+    public int formerPartition() {
+      return ~revision & ((1 << PARTITION_BITS) - 1);
+    }
+
+    public int formerPartitions() {
+      return ~revision >> PARTITION_BITS;
+    }
+  }
 }

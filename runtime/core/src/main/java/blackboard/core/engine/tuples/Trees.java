@@ -70,6 +70,14 @@ public final class Trees {
   /** Also in {@link #META}, from level 5 on, at (this, holder, type): a drain's latest batch. */
   public static final long META_DRAINS = 81;
 
+  /** Likewise, from level 6 on: the batch that was open at the backup, until its holder is back. */
+  public static final long META_RESTORED_BATCHES = 82;
+
+  /**
+   * Also in {@link #META}, from level 6 on, at (this, a source): its progress before coming runs.
+   */
+  public static final long META_SOURCES_BEFORE = 83;
+
   /**
    * Also in {@link #META}, from level 5 on, at (this, 0, number): a {@link StoredIndex}. The
    * entries of all indexes are the rows of that tree whose keys begin with a negative number.
