@@ -126,6 +126,10 @@ final class Engines implements Audience {
     partitions.get(partition).engine = partitions.get(partition).newEngine();
   }
 
+  void setWallClock(long epochMillis) {
+    partitions.forEach(it -> it.context.wallClock.set(epochMillis, millis));
+  }
+
   long oldestWaitMillis(int partition) {
     return partitions.get(partition).engine.oldestWaitMillis();
   }

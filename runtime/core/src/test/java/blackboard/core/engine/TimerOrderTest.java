@@ -1,5 +1,6 @@
 package blackboard.core.engine;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Rules;
@@ -29,6 +30,11 @@ class TimerOrderTest {
   /** Three rules want it: one at once, one after a second and one after a minute. */
   record Offer(long id, long eagerGate, long gate) {}
 
+  /** Fires at an instant that has passed. */
+  record Late(long key, String name, long epochMillis) {}
+
+  record Plain(long key, String name) {}
+
   record Gate(long id) {}
 
   record Fired(long id, List<String> names) {}
@@ -57,6 +63,10 @@ class TimerOrderTest {
         .with(gates.existing(Offer::gate))
         .with(fired.slot())
         .fire((_, _, log, _) -> note(log, "second"));
+    rules.rule("late", rules.bag(Late.class, ids, Late::key)).at(it -> Instant.ofEpochMilli(it.epochMillis))
+        .with(fired.slot(_ -> HERE)).fire((it, log, _) -> note(log, it.name));
+    rules.rule("plain", rules.bag(Plain.class, ids, Plain::key))
+        .with(fired.slot(_ -> HERE)).fire((it, log, _) -> note(log, it.name));
     rules.rule("eager", offers).with(gates.existing(Offer::eagerGate)).fire((_, _, _) -> {});
   }
 
@@ -125,6 +135,31 @@ class TimerOrderTest {
     stall(10);
     write(new Gate(gate));
     assertThat(fired()).containsExactly("first", "untimed", "last");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 9})
+  void aPastInstantAndAnUntimedTriggerKeepTheirOrderAtTheirKey(int keys) {
+    engines.setWallClock(1_000_000);
+    stall(10);
+    var random = new Random(keys);
+    var triggers = new ArrayList<Record>();
+    for (int i = 0; i < 200; i++) {
+      long key = random.nextInt(keys);
+      triggers.add(random.nextInt(3) == 0 ? new Plain(key, "t" + i) : new Late(key, "t" + i, random.nextInt(1000)));
+    }
+    write(triggers.toArray(Record[]::new));
+    List<String> fired = fired();
+    assertThat(fired).hasSameSizeAs(triggers);
+    for (Record one : triggers) {
+      for (Record other : triggers) {
+        if (one instanceof Late late && other instanceof Plain plain && late.key == plain.key) {
+          assertThat(fired.indexOf(late.name) < fired.indexOf(plain.name))
+              .as("%s fired before %s", late, plain)
+              .isEqualTo(triggers.indexOf(late) < triggers.indexOf(plain));
+        }
+      }
+    }
   }
 
   @Test

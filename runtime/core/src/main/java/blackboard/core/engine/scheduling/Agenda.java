@@ -23,8 +23,8 @@ public final class Agenda {
 
   private final PriorityQueue<Task> ranked = new PriorityQueue<>(Agenda::compare);
 
-  /** The timers of priority 0 that have come due. Only the first competes with other tasks. */
-  private final PriorityQueue<Task> due = new PriorityQueue<>(Postponed.BY_TIME);
+  /** The timers of priority 0 that have come due. */
+  private final DueTimers due = new DueTimers();
 
   private final Context context;
   private final Postponed timers;
@@ -72,10 +72,16 @@ public final class Agenda {
   /** An instant may have passed while its trigger was on its way, and still keeps its turn. */
   public void addNew(Task task) {
     if (task.rule.epochMillis() == null) {
+      due.settleBefore(task);
       add(task);
     } else {
       enable(task, task.enabledMillis);
     }
+  }
+
+  /** For a write that must follow the timers that are due now. */
+  void settleTimers() {
+    due.settle();
   }
 
   /** Readies a blocked task, given the {@link Task#since} of the change that woke it. */

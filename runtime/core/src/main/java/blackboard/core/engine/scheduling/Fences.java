@@ -52,6 +52,7 @@ public final class Fences {
   }
 
   public void add(List<Spot> spots, Runnable job) {
+    agenda.settleTimers();
     fences.add(new Fence(context.newNumber(), new ArrayDeque<>(spots), job));
   }
 
