@@ -54,7 +54,7 @@ class FormatsTest {
     "net.FrameDecoder, VERSION, 3",
     "core.mesh.Handshake, VERSION, 4",
     "client.backup.BackupFile, FORMAT_OF_LEVEL_4, 3",
-    "client.backup.BackupFile, FORMAT, 4"
+    "client.backup.BackupFile, FORMAT_OF_LEVEL_5, 4"
   })
   void releasedLevelsKeepTheirVersions(String owner, String name, int version)
       throws ReflectiveOperationException {

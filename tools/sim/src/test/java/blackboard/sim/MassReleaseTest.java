@@ -1,5 +1,13 @@
 package blackboard.sim;
 
+import java.util.function.Consumer;
+import blackboard.core.machine.Leadership;
+import blackboard.core.machine.Machine;
+import static blackboard.sim.PlantedBugsTest.replace;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import blackboard.wire.FormatLevel;
+import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
@@ -17,6 +25,8 @@ class MassReleaseTest {
 
   record Job(long id) {}
 
+  record Chore(long id) {}
+
   record Go(long id) {}
 
   record Jobs() implements Program {
@@ -24,6 +34,7 @@ class MassReleaseTest {
     public void define(Rules rules) {
       rules.inRuns();
       var ids = rules.hashed(Long.class);
+      rules.rule("chore", rules.bag(Chore.class, ids, Chore::id)).fire((_, _) -> {});
       var go = rules.table(Go.class, ids, Go::id);
       rules
           .rule("work", rules.bag(Job.class, ids, _ -> 0L))
@@ -33,14 +44,45 @@ class MassReleaseTest {
   }
 
   @Test
-  void theNextRunSeesEveryLeaseThatWasReleased() {
-    var script = new Script(1, 1, new Jobs());
+  void noEntryReturnsAllOfThem() {
+    int[] largest = {0};
+    var script = new Script(1, 1, new Jobs(), 1L << 30, (_, machine) -> watchingEntries(machine, entry -> largest[0] = Math.max(largest[0], entry.length)));
+    List<String> leases = leaseAll(script);
+    script.await(script.clients.pause(script.spec, "chore", true));
+    script.runFor(SECONDS);
+    script.await(script.space.write(new Chore(0)));
+    script.runFor(SECONDS);
+    script.await(script.space.renew(leases, Duration.ZERO));
+    largest[0] = 0;
+    script.await(script.clients.pause(script.spec, "chore", false));
+    script.finish();
+    System.out.println("LARGEST "+largest[0]);
+    assertThat(largest[0]).isLessThan(4 * JOBS);
+  }
+
+  private static Machine watchingEntries(Machine machine, Consumer<byte[]> watcher) {
+    return replace(Machine.class, machine, "lead", lead -> {
+      var real = (Leadership) lead[0];
+      Leadership loud = replace(Leadership.class, real, "propose", entry -> watcher.andThen(real::propose).accept((byte[]) entry[0]));
+      machine.lead(replace(Leadership.class, loud, "proposeQuietly", entry -> watcher.andThen(real::proposeQuietly).accept((byte[]) entry[0])));
+    });
+  }
+
+  private static List<String> leaseAll(Script script) {
     script.await(script.space.write(LongStream.range(0, JOBS).mapToObj(Job::new).toList()));
     List<String> leases = new ArrayList<>();
     while (leases.size() < JOBS) {
       var some = script.space.lease(Match.of(Job.class), 9000, Duration.ofHours(1), Duration.ZERO);
       leases.addAll(script.await(some).stream().map(Leased::lease).toList());
     }
+    return leases;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theNextRunSeesEveryLeaseThatWasReleased(boolean isFinalized) {
+    var script = new Script(1, 1, new Jobs(), isFinalized ? FormatLevel.NEWEST : FormatLevel.V5);
+    List<String> leases = leaseAll(script);
     script.await(script.space.write(new Go(0)));
     script.finish();
 

@@ -328,7 +328,7 @@ final class Leader {
     // take in chunks from beyond the next cut.
     if (!entryIsOpen
         || !(outgoing.hasAnswers() || tracker.heard().first().cut() > ledger.phase().cut())) {
-      parts.admission.admit(engine, receivers, batch);
+      parts.admission.admit(engine, calls, receivers, batch);
       runTasks(engine, entered, batch);
     }
     engine.endBatch();

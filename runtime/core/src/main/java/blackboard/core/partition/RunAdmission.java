@@ -1,5 +1,6 @@
 package blackboard.core.partition;
 
+import blackboard.core.verbs.Calls;
 import static blackboard.core.verbs.Inbox.keyOf;
 
 import blackboard.core.channel.Chunk;
@@ -54,12 +55,15 @@ final class RunAdmission implements Receivers.Doorstep {
     return true;
   }
 
-  void admit(Engine engine, Receivers receivers, Batch batch) {
+  void admit(Engine engine, Calls calls, Receivers receivers, Batch batch) {
     if (!acceptOldReleases(engine, receivers, batch)) {
       return;
     }
     Row waiting;
     while (!Handovers.holdsRun(context.store) && (waiting = next()) != null) {
+      if (Inbox.isHoldForReleases(waiting) && calls.returnLeases(engine)) {
+        break;
+      }
       context.store.remove(Trees.INBOX, waiting.high(), waiting.low(), waiting.row());
       Edit.CODEC.decode(waiting.bytes()).make(context, engine);
       batch.step();

@@ -226,8 +226,9 @@ public final class Calls implements Audience {
   public void admitRun(Engine engine) {
     gathering.runAdmitted(context.clockMillis);
     inbox.runAdmitted();
-    judgeLeases();
-    changes.expireLeases(engine);
+    if (returnLeases(engine)) {
+      inbox.holdForReleases();
+    }
     long mostReplyBytes = attempts.replyBytes() + changes.replyAllowance(limits.queueBytes());
     admitting = true;
     // One that meets an open handover queues again, for the next run.
@@ -237,6 +238,13 @@ public final class Calls implements Audience {
       goOn(waiting.nextForRun(), engine, Set.of());
     }
     admitting = false;
+  }
+
+  /** While a run is admitted, returns leased tuples, and says whether any released one is left. */
+  public boolean returnLeases(Engine engine) {
+    judgeLeases();
+    changes.expireLeases(engine);
+    return leases.anyReleased();
   }
 
   /** Hears what takers keep. A version or a run waits for that, so it cannot wait for either. */

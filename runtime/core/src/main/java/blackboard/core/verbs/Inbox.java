@@ -1,5 +1,8 @@
 package blackboard.core.verbs;
 
+import blackboard.core.store.Row;
+import java.util.Arrays;
+import java.util.List;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Trees;
@@ -17,6 +20,7 @@ import blackboard.wire.FormatLevel;
  */
 public final class Inbox {
   private static final long UNKNOWN = -1;
+  private static final byte[] NO_EDIT = Edit.CODEC.encode(new Edit.Complete(List.of(), List.of()));
 
   /** In place of the partition that a chunk came from. */
   private static final long FROM_CLIENTS = -1;
@@ -49,6 +53,15 @@ public final class Inbox {
         byRun ? FROM_CLIENTS : 0,
         context.newNumber(),
         Edit.CODEC.encode(edit));
+  }
+
+  /** Keeps a run from beginning, under any leader, until its released tuples have all returned. */
+  void holdForReleases() {
+    store.put(Trees.INBOX, 0, 0, 0, NO_EDIT);
+  }
+
+  public static boolean isHoldForReleases(Row waiting) {
+    return Arrays.equals(waiting.bytes(), NO_EDIT);
   }
 
   boolean isFull() {

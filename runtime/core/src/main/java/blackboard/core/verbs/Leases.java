@@ -94,6 +94,9 @@ public final class Leases {
 
   private int expiredInBatch;
 
+  /** Where the pass over the released leases has got to, if one is under way. */
+  private @Nullable Held lastReleased;
+
   /** A lease whose term counts from a time at which its worker had not been answered. */
   private record Begun(Held held, long sinceMillis) {}
 
@@ -310,45 +313,44 @@ public final class Leases {
   }
 
   /**
-   * Ends leases that have run out, and tells of each. None that was released is left for later,
-   * since its worker has been told that the tuple is back.
+   * Ends a batch's share of the leases that have run out or were released, and tells of each.
+   *
+   * @param mayLeaveReleased false if all those must end now, since their workers have been told that the tuples are back
    */
-  void expire(Schema schema, Consumer<Held> returned) {
-    Consumer<Held> end = held -> end(held, schema, returned);
-    if (unindexedMillis <= RELEASED) {
-      for (int type = Trees.typeOf(context.store.treeCount()); type >= 0; type--) {
-        endReleased(type, end);
-      }
-      indexAll();
-    }
+  void expire(Schema schema, boolean mayLeaveReleased, Consumer<Held> returned) {
     while (nextEndMillis() <= judgedMillis
-        && (expiredInBatch < MOST_EXPIRED_PER_BATCH || nextEndMillis() <= RELEASED)) {
-      if (firstIndexedMillis() > judgedMillis) {
+        && (expiredInBatch < MOST_EXPIRED_PER_BATCH || (anyReleased() && !mayLeaveReleased))) {
+      if (unindexedMillis <= RELEASED) {
+        List<Held> page = nextReleased();
+        page.forEach(held -> end(held, schema, returned));
+        if (page.isEmpty()) indexAll();
+      } else if (firstIndexedMillis() > judgedMillis) {
         indexAll();
       } else {
-        end.accept(byEnd.first());
+        end(byEnd.first(), schema, returned);
       }
     }
   }
 
-  /** Passes over the leases once. By way of the index, each 32nd of them would take a pass. */
-  private void endReleased(int type, Consumer<Held> end) {
-    Spot from = firstSpot(type);
-    long fromRow = 0;
-    while (true) {
-      List<Held> page = new ArrayList<>();
-      scan(
-          from,
-          fromRow,
-          held -> {
-            if (held.term.endMillis <= RELEASED) page.add(held);
-            return page.size() < FEWEST_INDEXED;
-          });
-      if (page.isEmpty()) return;
-      page.forEach(end);
-      from = page.getLast().spot;
-      fromRow = page.getLast().row;
+  boolean anyReleased() {
+    return nextEndMillis() <= RELEASED;
+  }
+
+  /** A page of one pass over the leases. By way of the index, each 32nd of them would take a pass. */
+  private List<Held> nextReleased() {
+    List<Held> page = new ArrayList<>();
+    Predicate<Held> collect = held -> {
+      if (held.term.endMillis <= RELEASED) page.add(held);
+      return page.size() < FEWEST_INDEXED;
+    };
+    Held last = lastReleased;
+    if (last != null) scan(last.spot, last.row, collect);
+    int type = last == null ? Trees.typeOf(context.store.treeCount()) : last.spot.type() - 1;
+    for (; type >= 0 && page.isEmpty(); type--) {
+      scan(firstSpot(type), 0, collect);
     }
+    lastReleased = page.isEmpty() ? null : page.getLast();
+    return page;
   }
 
   private void end(Held held, Schema schema, Consumer<Held> returned) {
