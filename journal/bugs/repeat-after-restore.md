@@ -8,6 +8,6 @@
   - In a free-running space, the answer to a key's use or a step now waits for a cut. Otherwise a backup could have a take without the step that leads to its reply.
   - With another count of partitions, `MovedKeys` brings all of a session to its home. A repeat looks up each piece there, and writes a missing one as it would after a deploy.
   - An open batch is restored as a list, not as leases, since its holder may never come.
-- **Considered.** Saving the writes that wait for a run would have spared the filter, but each replica freezes its inbox at another moment.
+- **Considered.** Saving the writes that wait for a run would have spared the filter, but each replica freezes its inbox at another moment. A connector takes its group over only with `--restored`, since the original of a copy may still be using it.
 - **Cost.** Backup format 5, which a cluster below level 6 refuses. A backup grows by the keys of the last 16 minutes.
-- **Test.** `RepeatsAfterRestoreTest` takes backups amid writes, takes and appends, and restores them into several counts of partitions.
+- **Test.** `RepeatsAfterRestoreTest` takes backups amid writes, takes and appends, and restores them into several counts of partitions. `tools/kafka/run.py --mishaps resumed_restore` uses a real broker.

@@ -143,6 +143,36 @@ def restore(rig: Rig) -> None:
     orders.connector().require_refusal("Use another --group")
 
 
+def resumed_restore(rig: Rig) -> None:
+    """Both connectors go on from where a backup ends, though their groups had come further."""
+    orders = Orders(rig, "resumed", 2)
+    rig.admin("create", "resumed-out", 1)
+    outward = "out", "Order", "--topic", "resumed-out", "--group", "resumed-out"
+
+    def send_all(*flags: str) -> None:
+        sending = orders.connector(*outward, *flags)
+        until("all are sent", lambda: sending.require_alive() or orders.count() == 0)
+        sending.stop(signal.SIGTERM)
+
+    orders.connector("in", "Order", "--restored").require_refusal("was not restored")
+    orders.order(10)
+    orders.read_until(10)
+    send_all()
+    orders.blackboard("backup", orders.folder / "backup")
+    orders.order(20)
+    orders.read_until(20)
+    orders.blackboard("drop")
+    rig.blackboard("restore", orders.folder / "backup", "--partitions", 3)
+    reader = orders.connector("in", "Order", "--restored")
+    orders.await_count(reader, 20)
+    reader.stop(signal.SIGTERM)
+    require(orders.count() == 20, "records from before the backup were read again")
+    send_all("--restored")
+    orders.order(10)
+    orders.read_until(10)
+    send_all()
+
+
 def rivals(rig: Rig) -> None:
     """Two connections get their first partitions of one group together."""
     orders = Orders(rig, "late", 0)

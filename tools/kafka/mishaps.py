@@ -32,6 +32,7 @@ SIDE_BY_SIDE: list[Case] = [
     connector_mishaps.deploy,
     connector_mishaps.older_record,
     connector_mishaps.restore,
+    connector_mishaps.resumed_restore,
     connector_mishaps.rivals,
     connector_mishaps.new_protocol,
     connector_mishaps.no_connection,

@@ -1,14 +1,35 @@
 package blackboard.kafka;
 
 import blackboard.client.AsyncSpace;
+import blackboard.client.streams.Descent;
+import java.util.Optional;
 
-/** A tuple type and a topic, and the group whose processes connect them. */
-record Connection(AsyncSpace space, String type, String topic, String group) {
-  /**
-   * It differs for a space that has the same name after a drop or a restore, or in another cluster.
-   */
+/**
+ * A tuple type and a topic, and the group whose processes connect them.
+ *
+ * @param isRestored whether the space takes the group over from one that it was restored in place
+ *     of
+ */
+record Connection(AsyncSpace space, String type, String topic, String group, boolean isRestored) {
   String identity() {
-    return "%s of space %d in cluster %x, with the topic %s"
-        .formatted(type, space.open.partitions.space, space.open.partitions.cluster(), topic);
+    return beforeSpace() + Descent.nameOf(space.open.partitions) + afterSpace();
+  }
+
+  boolean succeeds(String identity) {
+    return formerSpaceIn(identity).isPresent();
+  }
+
+  Optional<String> formerSpaceIn(String identity) {
+    return Optional.of(identity)
+        .filter(it -> isRestored && it.startsWith(beforeSpace()) && it.endsWith(afterSpace()))
+        .map(it -> it.substring(beforeSpace().length(), it.length() - afterSpace().length()));
+  }
+
+  private String beforeSpace() {
+    return type + " of ";
+  }
+
+  private String afterSpace() {
+    return ", with the topic " + topic;
   }
 }

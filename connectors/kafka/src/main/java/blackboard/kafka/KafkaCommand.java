@@ -2,10 +2,13 @@ package blackboard.kafka;
 
 import blackboard.client.AsyncSpace;
 import blackboard.client.Blackboard;
+import blackboard.client.streams.Descent;
 import blackboard.client.streams.Streams;
+import blackboard.client.transport.Futures;
 import blackboard.net.Fatal;
 import blackboard.node.Main;
 import blackboard.node.command.ClusterOption;
+import blackboard.node.command.CommandException;
 import blackboard.node.command.SpaceOption;
 import blackboard.topics.Brokers;
 import blackboard.topics.RejectedTopic;
@@ -38,18 +41,31 @@ public final class KafkaCommand {
     @Option(names = "--type", required = true, paramLabel = "TYPE", description = "The tuple type.")
     private String type = "";
 
+    @Option(
+        names = "--restored",
+        description = "Go on from the progress that the space's backup holds.")
+    private boolean restored;
+
     int connect(String direction, TopicOptions kafka, BiConsumer<Connection, Brokers> run)
         throws IOException {
       Fatal.arm("blackboard");
       try (Blackboard connected = cluster.connect()) {
         AsyncSpace opened = connected.space(space.name()).async();
         Streams.requireLevel(opened);
+        if (restored && !Futures.await(Descent.isFrom(Descent.ANY_SPACE, opened))) {
+          throw new CommandException(
+              "the space was not restored from a backup that holds connectors' progress. Leave out --restored, and use another --group");
+        }
         String usual =
             String.join(
                 "-", "blackboard", space.name(), opened.type(type).name(), direction, kafka.topic);
         var connection =
             new Connection(
-                opened, type, kafka.topic, kafka.groupOr(usual.replaceAll("[^\\w.-]", "_")));
+                opened,
+                type,
+                kafka.topic,
+                kafka.groupOr(usual.replaceAll("[^\\w.-]", "_")),
+                restored);
         Brokers.use(kafka, brokers -> run.accept(connection, brokers));
         return 0;
       }

@@ -64,6 +64,11 @@ final class LaneSender {
 
   /** Returns once the lane is revoked, and has left nothing leased. */
   void run() {
+    if (connection.isRestored() && !sent.isEmpty()) {
+      // The numbers that it has inherited become its own.
+      commit(
+          sent.entrySet().stream().map(it -> progress.record(it.getKey(), it.getValue())).toList());
+    }
     for (int it = lane.id.partition();
         it < connection.space().spec().partitions();
         it += ProgressTopic.LANES) {

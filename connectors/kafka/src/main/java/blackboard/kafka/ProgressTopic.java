@@ -2,6 +2,10 @@ package blackboard.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import blackboard.client.BlackboardException;
+import blackboard.client.BlackboardException.Reason;
+import blackboard.client.streams.Descent;
+import blackboard.client.transport.Futures;
 import blackboard.node.command.CommandException;
 import blackboard.topics.Brokers;
 import blackboard.topics.OwnedPartition;
@@ -24,12 +28,14 @@ final class ProgressTopic {
   private static final String FOR = " for ";
 
   final String name;
+  private final Connection connection;
   private final StateTopic topic;
   private final Brokers.Shape shape;
   private final String keyEnd;
 
   /** Creates the topic if it is missing. */
   ProgressTopic(Connection connection, Brokers brokers) {
+    this.connection = connection;
     name = connection.group() + ".progress";
     topic = new StateTopic(brokers, name, LANES, connection.topic());
     keyEnd = FOR + connection.identity();
@@ -65,15 +71,43 @@ final class ProgressTopic {
         Long.toString(batch).getBytes(UTF_8));
   }
 
-  /** Gives each partition's last batch. The lane's earlier transactions must have ended. */
+  /**
+   * Gives each partition's last batch. A restored space goes on from those of its originals. The
+   * lane's earlier transactions must have ended.
+   */
   Map<Integer, Long> read(OwnedPartition lane) {
     Map<Integer, Long> sent = new HashMap<>();
+    Map<String, Map<Integer, Long>> byFormerSpace = new HashMap<>();
     topic.read(
         lane.id.partition(),
         (partition, rest, value) -> {
           if (rest.equals(keyEnd)) sent.put(partition, Long.parseLong(value));
+          else
+            connection
+                .formerSpaceIn(rest.replaceFirst(FOR, ""))
+                .ifPresent(it ->
+                    byFormerSpace
+                        .computeIfAbsent(it, _ -> new HashMap<>())
+                        .put(partition, Long.parseLong(value)));
         });
+    Map<Integer, Long> all = new HashMap<>();
+    byFormerSpace.forEach((space, batches) -> {
+      if (isOriginal(space, lane))
+        batches.forEach((partition, batch) -> all.merge(partition, batch, Math::max));
+    });
+    all.putAll(sent);
     lane.requireOwned();
-    return sent;
+    return all;
+  }
+
+  private boolean isOriginal(String space, OwnedPartition lane) {
+    while (true) {
+      try {
+        return Futures.await(Descent.isFrom(space, connection.space()));
+      } catch (BlackboardException e) {
+        if (e.reason() == Reason.NOT_FOUND || e.reason() == Reason.FORBIDDEN) throw e;
+        lane.retryAfter(e.getMessage());
+      }
+    }
   }
 }

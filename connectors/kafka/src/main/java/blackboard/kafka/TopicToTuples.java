@@ -51,6 +51,7 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
     }
 
     void run(Source source) {
+      partition.succeed(connection::succeeds);
       boolean isBag = connection.space().type(connection.type()).isBag();
       var cursor =
           Cursor.open(

@@ -67,7 +67,7 @@ public final class Cursor {
     var resumption =
         new Resumption(
             partition.id.partition(),
-            partition.inherited,
+            partition.inherited.filter(it -> it.isOperators() || it.purpose().equals(purpose)),
             own,
             Optional.ofNullable(bookmarks.get(0)));
     var log =

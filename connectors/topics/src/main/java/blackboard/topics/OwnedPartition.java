@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -50,6 +51,7 @@ public final class OwnedPartition {
   private final Notices notices;
   private final ArrayDeque<ConsumerRecord<byte[], byte[]>> waiting = new ArrayDeque<>();
   private String purpose = "";
+  private Predicate<String> isFormerPurpose = _ -> false;
   private volatile int batchBytes;
   private long waitingBytes;
   private long repeatEnd;
@@ -83,6 +85,13 @@ public final class OwnedPartition {
     doneOffset = inherited.map(GroupNote::offset).orElse(0L);
   }
 
+  /**
+   * Lets a restored space take the group over from these purposes. It must come before any claim.
+   */
+  public void succeed(Predicate<String> formerPurposes) {
+    isFormerPurpose = formerPurposes;
+  }
+
   /** Notes what the group is for. Sharing it with another purpose would split the records. */
   public void claim(String purpose) {
     serve(purpose);
@@ -105,7 +114,7 @@ public final class OwnedPartition {
 
   /** Stops a worker whose group is known to have served something else. */
   public void requireSame(String served, String wanted) {
-    if (!served.equals(wanted)) {
+    if (!served.equals(wanted) && !isFormerPurpose.test(served)) {
       throw new KafkaException(
           "the group %s has served %s, and this is %s. Use another --group; after a restore or a loss, see docs/kafka.md"
               .formatted(group, served, wanted));

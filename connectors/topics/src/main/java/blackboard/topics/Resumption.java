@@ -32,6 +32,9 @@ record Resumption(
       long done = Math.max(notedOffset(), savedBelow.applyAsLong(log.topicId));
       return Optional.of(new Bookmark(start, done, done, null, 0, false));
     }
+    if (!last.start().purpose().equals(purpose)) {
+      return Optional.of(afterRestore(last, purpose, log, savedBelow));
+    }
     long done = Math.max(last.done(), savedBelow.applyAsLong(last.start().log()));
     return Optional.of(
         new Bookmark(
@@ -41,6 +44,17 @@ record Resumption(
             last.witness(),
             last.settledPartitions(),
             !isIntact(last, log)));
+  }
+
+  /** A restored space goes on from where its backup ended, however far the group had come. */
+  private static Bookmark afterRestore(
+      Bookmark last, String purpose, Log log, ToLongFunction<String> savedBelow) {
+    Start was = last.start();
+    long done = savedBelow.applyAsLong(was.log());
+    boolean mayPredateLoss = done == 0 && !was.log().equals(log.topicId);
+    var start =
+        new Start(purpose, log.topicId, was.log(), was.resets() + 1, was.partitions(), was.end());
+    return new Bookmark(start, done, done, null, 0, mayPredateLoss || !isIntact(last, log));
   }
 
   private boolean wasAddedAfterReset(Log log) {

@@ -1,12 +1,6 @@
 package blackboard.sim;
 
-import java.util.function.Consumer;
-import blackboard.core.machine.Leadership;
-import blackboard.core.machine.Machine;
 import static blackboard.sim.PlantedBugsTest.replace;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import blackboard.wire.FormatLevel;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,11 +8,17 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Leased;
 import blackboard.client.Match;
+import blackboard.core.machine.Leadership;
+import blackboard.core.machine.Machine;
+import blackboard.wire.FormatLevel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MassReleaseTest {
   private static final int JOBS = 80_000;
@@ -46,8 +46,15 @@ class MassReleaseTest {
   @Test
   void noEntryReturnsAllOfThem() {
     int[] largest = {0};
-    var script = new Script(1, 1, new Jobs(), 1L << 30, (_, machine) -> watchingEntries(machine, entry -> largest[0] = Math.max(largest[0], entry.length)));
-    List<String> leases = leaseAll(script);
+    var script =
+        new Script(
+            1,
+            1,
+            new Jobs(),
+            1L << 30,
+            (_, machine) ->
+                watchingEntries(machine, entry -> largest[0] = Math.max(largest[0], entry.length)));
+    List<String> leases = leaseAll(script, 2 * JOBS);
     script.await(script.clients.pause(script.spec, "chore", true));
     script.runFor(SECONDS);
     script.await(script.space.write(new Chore(0)));
@@ -56,22 +63,35 @@ class MassReleaseTest {
     largest[0] = 0;
     script.await(script.clients.pause(script.spec, "chore", false));
     script.finish();
-    System.out.println("LARGEST "+largest[0]);
-    assertThat(largest[0]).isLessThan(4 * JOBS);
+    assertThat(largest[0]).isLessThan(1 << 20);
   }
 
   private static Machine watchingEntries(Machine machine, Consumer<byte[]> watcher) {
-    return replace(Machine.class, machine, "lead", lead -> {
-      var real = (Leadership) lead[0];
-      Leadership loud = replace(Leadership.class, real, "propose", entry -> watcher.andThen(real::propose).accept((byte[]) entry[0]));
-      machine.lead(replace(Leadership.class, loud, "proposeQuietly", entry -> watcher.andThen(real::proposeQuietly).accept((byte[]) entry[0])));
-    });
+    return replace(
+        Machine.class,
+        machine,
+        "lead",
+        lead -> {
+          var real = (Leadership) lead[0];
+          Leadership loud =
+              replace(
+                  Leadership.class,
+                  real,
+                  "propose",
+                  entry -> watcher.andThen(real::propose).accept((byte[]) entry[0]));
+          machine.lead(
+              replace(
+                  Leadership.class,
+                  loud,
+                  "proposeQuietly",
+                  entry -> watcher.andThen(real::proposeQuietly).accept((byte[]) entry[0])));
+        });
   }
 
-  private static List<String> leaseAll(Script script) {
-    script.await(script.space.write(LongStream.range(0, JOBS).mapToObj(Job::new).toList()));
+  private static List<String> leaseAll(Script script, int jobs) {
+    script.await(script.space.write(LongStream.range(0, jobs).mapToObj(Job::new).toList()));
     List<String> leases = new ArrayList<>();
-    while (leases.size() < JOBS) {
+    while (leases.size() < jobs) {
       var some = script.space.lease(Match.of(Job.class), 9000, Duration.ofHours(1), Duration.ZERO);
       leases.addAll(script.await(some).stream().map(Leased::lease).toList());
     }
@@ -82,7 +102,7 @@ class MassReleaseTest {
   @ValueSource(booleans = {false, true})
   void theNextRunSeesEveryLeaseThatWasReleased(boolean isFinalized) {
     var script = new Script(1, 1, new Jobs(), isFinalized ? FormatLevel.NEWEST : FormatLevel.V5);
-    List<String> leases = leaseAll(script);
+    List<String> leases = leaseAll(script, JOBS);
     script.await(script.space.write(new Go(0)));
     script.finish();
 

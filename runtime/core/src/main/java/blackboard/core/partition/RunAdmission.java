@@ -1,6 +1,5 @@
 package blackboard.core.partition;
 
-import blackboard.core.verbs.Calls;
 import static blackboard.core.verbs.Inbox.keyOf;
 
 import blackboard.core.channel.Chunk;
@@ -14,6 +13,7 @@ import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.store.Row;
+import blackboard.core.verbs.Calls;
 import blackboard.core.verbs.Edit;
 import blackboard.core.verbs.Inbox;
 import blackboard.wire.FormatLevel;

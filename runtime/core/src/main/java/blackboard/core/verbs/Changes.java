@@ -189,7 +189,8 @@ record Changes(
   void expireLeases(Engine engine) {
     // A leader of 0.5.0 would begin the run without the rest.
     boolean mayTakeBatches = engine.schema().inRuns() && context.level().isAtLeast(FormatLevel.V6);
-    leases.expire(engine.schema(), mayTakeBatches, held -> returned(engine, held.spot(), held.row()));
+    leases.expire(
+        engine.schema(), mayTakeBatches, held -> returned(engine, held.spot(), held.row()));
   }
 
   private Outcome write(Request.Write write, Turn turn) {

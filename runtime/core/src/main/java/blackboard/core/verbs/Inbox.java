@@ -1,15 +1,15 @@
 package blackboard.core.verbs;
 
-import blackboard.core.store.Row;
-import java.util.Arrays;
-import java.util.List;
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.limits.PartitionLimits;
 import blackboard.core.room.LeadersRoom;
+import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.wire.FormatLevel;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * Stores and bounds the writes that wait for a run. They wait packed, and a run must let them all

@@ -315,7 +315,8 @@ public final class Leases {
   /**
    * Ends a batch's share of the leases that have run out or were released, and tells of each.
    *
-   * @param mayLeaveReleased false if all those must end now, since their workers have been told that the tuples are back
+   * @param mayLeaveReleased false if all those must end now, since their workers have been told
+   *     that the tuples are back
    */
   void expire(Schema schema, boolean mayLeaveReleased, Consumer<Held> returned) {
     while (nextEndMillis() <= judgedMillis
@@ -336,13 +337,16 @@ public final class Leases {
     return nextEndMillis() <= RELEASED;
   }
 
-  /** A page of one pass over the leases. By way of the index, each 32nd of them would take a pass. */
+  /**
+   * A page of one pass over the leases. By way of the index, each 32nd of them would take a pass.
+   */
   private List<Held> nextReleased() {
     List<Held> page = new ArrayList<>();
-    Predicate<Held> collect = held -> {
-      if (held.term.endMillis <= RELEASED) page.add(held);
-      return page.size() < FEWEST_INDEXED;
-    };
+    Predicate<Held> collect =
+        held -> {
+          if (held.term.endMillis <= RELEASED) page.add(held);
+          return page.size() < FEWEST_INDEXED;
+        };
     Held last = lastReleased;
     if (last != null) scan(last.spot, last.row, collect);
     int type = last == null ? Trees.typeOf(context.store.treeCount()) : last.spot.type() - 1;

@@ -1,11 +1,11 @@
 package blackboard.core.engine;
 
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Rules;
 import blackboard.api.Slot;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -63,10 +63,15 @@ class TimerOrderTest {
         .with(gates.existing(Offer::gate))
         .with(fired.slot())
         .fire((_, _, log, _) -> note(log, "second"));
-    rules.rule("late", rules.bag(Late.class, ids, Late::key)).at(it -> Instant.ofEpochMilli(it.epochMillis))
-        .with(fired.slot(_ -> HERE)).fire((it, log, _) -> note(log, it.name));
-    rules.rule("plain", rules.bag(Plain.class, ids, Plain::key))
-        .with(fired.slot(_ -> HERE)).fire((it, log, _) -> note(log, it.name));
+    rules
+        .rule("late", rules.bag(Late.class, ids, Late::key))
+        .at(it -> Instant.ofEpochMilli(it.epochMillis))
+        .with(fired.slot(_ -> HERE))
+        .fire((it, log, _) -> note(log, it.name));
+    rules
+        .rule("plain", rules.bag(Plain.class, ids, Plain::key))
+        .with(fired.slot(_ -> HERE))
+        .fire((it, log, _) -> note(log, it.name));
     rules.rule("eager", offers).with(gates.existing(Offer::eagerGate)).fire((_, _, _) -> {});
   }
 
@@ -146,7 +151,10 @@ class TimerOrderTest {
     var triggers = new ArrayList<Record>();
     for (int i = 0; i < 200; i++) {
       long key = random.nextInt(keys);
-      triggers.add(random.nextInt(3) == 0 ? new Plain(key, "t" + i) : new Late(key, "t" + i, random.nextInt(1000)));
+      triggers.add(
+          random.nextInt(3) == 0
+              ? new Plain(key, "t" + i)
+              : new Late(key, "t" + i, random.nextInt(1000)));
     }
     write(triggers.toArray(Record[]::new));
     List<String> fired = fired();
