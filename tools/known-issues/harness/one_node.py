@@ -118,13 +118,6 @@ def judge(main):
     os._exit(verdict)
 
 
-def finish(s):
-    r = ok("POST", f"{s}/await?wait_ms=60000")
-    if not r["finished"]:
-        raise RuntimeError(f"not finished: {r}")
-    return r
-
-
 def parked(s):
     return ok("GET", f"{s}/parked?max_tasks=1000")["tasks"]
 
