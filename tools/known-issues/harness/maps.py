@@ -179,13 +179,6 @@ def legs(*stops, options="", at=0):
     return reply["routes"][0]["legs"]
 
 
-def told(leg):
-    return [
-        " ".join(str(s["maneuver"][k]) for k in ("type", "modifier", "exit") if k in s["maneuver"])
-        for s in leg["steps"]
-    ]
-
-
 def judge(main):
     """Exits with 1 if main returns true, 0 if false, and 2 if it throws."""
     work = tempfile.mkdtemp()

@@ -198,8 +198,11 @@ class TakesAcrossUpgradesTest {
     assertThat(Depot.failureOf(script, script.space.lease(strict, MINUTE, Duration.ZERO)))
         .isInstanceOf(Refused.class);
     assertThat(Depot.failureOf(script, script.space.once("k").take(strict)))
-        .isInstanceOf(Unknown.class);
-    assertThat(script.await(script.space.once("k").take(Match.of(Plain.Job.class))))
+        .isInstanceOf(Refused.class);
+    writeAmounts();
+    assertThat(script.await(script.space.once("batch").take(strict, 100, Duration.ZERO)))
+        .hasSize(2);
+    assertThat(script.await(script.space.take(Match.of(Plain.Job.class))))
         .contains(new Plain.Job(1, 0));
   }
 

@@ -58,6 +58,8 @@ class WriteOrderTest {
 
   record Entry(long id, int rank) {}
 
+  record Call(long key, Ticket ticket) {}
+
   record Hop(long key, int left) {}
 
   record Steps(Kind kind) implements Program {
@@ -68,7 +70,11 @@ class WriteOrderTest {
           kind == Kind.IN_TIERS ? rules.inTiers(1, 1).across(KEYS) : rules.ranged(KEYS);
       rules.bag(Job.class, keys, Job::key);
       rules.bag(Entry.class, rules.ranged(100 * KEYS), Entry::id).index().sortedBy(Entry::rank);
-      rules.bag(Ticket.class, keys, Ticket::key).index().on(Ticket::key).sortedBy(Ticket::number);
+      var tickets = rules.bag(Ticket.class, keys, Ticket::key);
+      rules
+          .rule("call", rules.bag(Call.class, keys, Call::key))
+          .fire((call, out) -> out.emit(tickets, call.ticket));
+      tickets.index().on(Ticket::key).sortedBy(Ticket::number);
       rules
           .rule("see", rules.bag(Step.class, keys, Step::key))
           .with(rules.table(Seen.class, keys, Seen::key).slot())
@@ -267,6 +273,29 @@ class WriteOrderTest {
     assertThat(script.await(restored))
         .startsWith(older.toArray(Entry[]::new))
         .endsWith(new Entry(300, 0));
+  }
+
+  /** An open bug. */
+  @Test
+  void theOutputOfACompletionThatWasGivenUpStillFollowsALaterWrite() {
+    start(Kind.FREE_RUNNING);
+    String lease = lease(0, 1).getFirst().lease();
+    deafen(3, 5 * SECONDS);
+    var hasty = script.space.within(Duration.ofSeconds(1));
+    assertThatThrownBy(() -> script.await(hasty.complete(lease, List.of(new Step(3, 1)))));
+    script.await(script.space.write(new Step(3, 2)));
+    script.finish();
+    assertThat(script.readAll(Seen.class)).containsExactly(new Seen(3, List.of(2, 1)));
+  }
+
+  @Test
+  void anOrderedTakeGetsTheOutputOfATaskThatHasConsumedAConfirmedWrite() {
+    start(Kind.FREE_RUNNING);
+    script.await(script.space.write(new Ticket(3, 9)));
+    deafen(3, 500 * MILLIS);
+    script.await(script.space.write(new Call(0, new Ticket(3, 1))));
+    var first = Match.of(Ticket.class).where("key", 3L).orderBy("number");
+    assertThat(script.await(script.space.take(first))).contains(new Ticket(3, 1));
   }
 
   @Test

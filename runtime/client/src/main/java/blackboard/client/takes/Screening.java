@@ -1,12 +1,21 @@
 package blackboard.client.takes;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import blackboard.client.AsyncSpace;
+import blackboard.client.Match;
 import blackboard.client.OpenSpace;
+import blackboard.client.transport.Futures;
 import blackboard.client.typing.Decoding;
+import blackboard.client.typing.Types;
+import blackboard.client.typing.Typing;
+import blackboard.program.Layout;
+import blackboard.wire.codec.PlainRecords;
 import blackboard.wire.space.Fit;
 import blackboard.wire.space.Found;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
+import blackboard.wire.space.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -14,10 +23,15 @@ import java.util.stream.IntStream;
 
 /**
  * Tries the caller's record on a partition's next matches before any is taken. What a call takes
- * under an idempotency key cannot go back, and no partition knows which constants its enums lack.
+ * under an idempotency key cannot go back, and no partition knows what that record refuses.
+ *
+ * <p>If it lacks an enum's constant, the take names the tuples that were seen to fit. Takers that
+ * name tuples get in each other's way, so for a constructor it only passes over the refused ones.
  */
 record Screening(
     OpenSpace space,
+    Typing typing,
+    Match<?> match,
     Function<List<byte[]>, CompletableFuture<? extends Decoding.Decoded<?>>> decode) {
   /** Other takers may get some of those that were looked at. */
   private static final int SPARE_TUPLES = 16;
@@ -27,38 +41,78 @@ record Screening(
   /** A take that named no tuple at all could get any. */
   private static final Found NO_TUPLE = new Found(new Position(new Key(0, 0), -1), new byte[0]);
 
-  /** With the reason for one of the refused. */
-  record Verdict(List<Found> fitting, List<Found> refused, String why) {
-    Fit fit(int fields) {
-      return Fit.only(fields, fitting.isEmpty() ? List.of(NO_TUPLE) : fitting);
+  /**
+   * What a take may get.
+   *
+   * @param only empty if it may get any tuple that was not refused
+   * @param why the reason for one of the refused
+   * @param lastRevision a later one may have a constant that the record lacks
+   */
+  record Verdict(List<Found> only, List<Found> refused, String why, int lastRevision) {
+    static Verdict naming(List<Found> fitting, List<Found> refused, String why) {
+      return new Verdict(
+          fitting.isEmpty() ? List.of(NO_TUPLE) : fitting,
+          refused,
+          why,
+          Request.Taker.ANY_REVISION);
+    }
+
+    Fit fit(Fit otherwise) {
+      return only.isEmpty() ? otherwise : Fit.only(otherwise.fields(), only);
     }
   }
 
   /** It never fails, since a repeat must still ask for what its first attempt took. */
   CompletableFuture<Verdict> of(int partition, Taking.Order order) {
-    int spare = Math.min(SPARE_TUPLES + order.fit().refusedCount(), MOST_SPARE_TUPLES);
-    return space
-        .reads
-        .peek(
-            partition,
-            order.search(),
-            Math.min(order.most() + spare, AsyncSpace.MAX_PAGE),
-            true,
-            0,
-            order.timeoutMillis() / 2)
-        .thenCompose(this::judge)
-        .exceptionally(_ -> new Verdict(List.of(), List.of(), ""))
+    return Futures.guarded(
+            () -> {
+              boolean holdsEnum = typing.types().bind(match).type().holdsEnum();
+              return holdsEnum
+                  ? typing
+                      .atLeast(space.partitions.enteredRevision())
+                      .thenComposeAsync(
+                          it -> of(partition, order, it, it.spec.revision()),
+                          space.partitions.network)
+                  : of(partition, order, typing.types(), Request.Taker.ANY_REVISION);
+            })
+        .exceptionally(_ -> Verdict.naming(List.of(), List.of(), ""))
         .whenCompleteAsync((_, _) -> {}, space.partitions.network);
   }
 
-  private CompletableFuture<Verdict> judge(List<Found> found) {
-    return decode
-        .apply(found.stream().map(Found::bytes).toList())
-        .thenApply(decoded ->
-            new Verdict(
-                fitting(found, decoded),
-                decoded.refused().stream().map(found::get).toList(),
-                decoded.error() + "; it stays in the space"));
+  private CompletableFuture<Verdict> of(
+      int partition, Taking.Order order, Types types, int lastRevision) {
+    Types.Binding binding = types.bind(match);
+    Layout.Type stored = types.schema.layout().types().get(binding.type().id());
+    boolean lacksConstant =
+        binding.type().holdsEnum() && !stored.startsWith(binding.stored().all());
+    var any = new Verdict(List.of(), List.of(), "", lastRevision);
+    if (!lacksConstant && PlainRecords.arePlain(binding.recordClass())) return completedFuture(any);
+    boolean expectsRefusals = lacksConstant || order.fit().refusedCount() > 0;
+    int spare =
+        expectsRefusals
+            ? Math.min(SPARE_TUPLES + order.fit().refusedCount(), MOST_SPARE_TUPLES)
+            : 0;
+    int most = Math.min(order.most() + spare, AsyncSpace.MAX_PAGE);
+    return space
+        .reads
+        .peek(partition, order.search(), most, true, 0, order.timeoutMillis() / 2)
+        .thenCompose(found ->
+            decode
+                .apply(found.stream().map(Found::bytes).toList())
+                .thenApply(decoded ->
+                    expectsRefusals || found.isEmpty() || !decoded.refused().isEmpty()
+                        ? judge(found, decoded, order)
+                        : any));
+  }
+
+  /** In an order, a take that named several could pass over what has replaced the first. */
+  private static Verdict judge(List<Found> found, Decoding.Decoded<?> decoded, Taking.Order order) {
+    return Verdict.naming(
+        fitting(found, decoded).stream()
+            .limit(order.search().order().isPresent() ? 1 : found.size())
+            .toList(),
+        decoded.refused().stream().map(found::get).toList(),
+        decoded.error() + "; it stays in the space");
   }
 
   static List<Found> fitting(List<Found> found, Decoding.Decoded<?> decoded) {

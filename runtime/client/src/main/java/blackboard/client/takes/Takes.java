@@ -22,7 +22,6 @@ import blackboard.client.typing.ResolvedMatch;
 import blackboard.client.typing.Types;
 import blackboard.client.typing.Typing;
 import blackboard.program.AddedFields;
-import blackboard.program.Layout;
 import blackboard.program.TupleType;
 import blackboard.wire.space.Fit;
 import blackboard.wire.space.Found;
@@ -155,7 +154,7 @@ public record Takes<T extends Record>(
         new Fit(fields),
         Optional.empty(),
         types.schema.inRuns(),
-        types.needsSnapshot(match),
+        Taking.Order.needsSnapshot(types, match, search),
         AsyncSpace.millis(wait),
         space.timeoutMillis);
   }
@@ -264,24 +263,24 @@ public record Takes<T extends Record>(
       orderedMillis = space.open.partitions.millis();
       Optional<Screening> screening =
           replay
-              .filter(_ -> mayLackConstants())
-              .map(_ -> new Screening(space.open, tuples -> decode(order, tuples)));
+              .filter(_ -> !typing.followsUpgrades(match))
+              .map(_ -> new Screening(space.open, typing, match, tuples -> decode(order, tuples)));
       return new Taking(space.open, order, replay, space.room, caller)
           .screenedBy(screening)
+          .leavingTo(left -> giveBack(order, left))
           .run(this::update);
     }
 
-    /**
-     * The client may not have heard of a deploy yet. But a tuple that keeps changing is never taken
-     * as it was seen, so there it must know.
-     */
-    private boolean mayLackConstants() {
-      if (typing.followsUpgrades(match)) return false;
-      Types.Binding binding = types.bind(match);
-      Layout.Type stored = types.schema.layout().types().get(binding.type().id());
-      return stored.kind() == Layout.Kind.BAG
-          ? binding.type().holdsEnum()
-          : !stored.startsWith(binding.stored().all());
+    /** For an attempt that the call has left behind. */
+    private void giveBack(Taking.Order order, CompletableFuture<Taking.Outcome> left) {
+      space.open.client.takes.start(
+          new CompletableFuture<>(),
+          () ->
+              left.thenCompose(outcome -> {
+                Handover<T> unwanted = handover(order, outcome);
+                unwanted.keep(0);
+                return unwanted.ended;
+              }));
     }
 
     private CompletableFuture<Taking.Order> update(Taking.Order order) {

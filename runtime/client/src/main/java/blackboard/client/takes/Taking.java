@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,9 @@ final class Taking {
   private static final long WAITING_LOOK_MILLIS = 1000;
   private static final long ROOM_MILLIS = 10;
 
+  /** Longer than a failover. */
+  private static final long MOVE_ON_MILLIS = 2000;
+
   /** A task can make a tuple that is more than a small node accepts in one call. */
   private static final int LARGE_TUPLE_BYTES = 1 << 20;
 
@@ -77,6 +81,16 @@ final class Taking {
       boolean needsSnapshot,
       long waitMillis,
       long timeoutMillis) {
+    /** At a key, too, the first in an order may be a task's output that is still on its way. */
+    static boolean needsSnapshot(Types types, Match<?> match, ResolvedMatch search) {
+      return types.needsSnapshot(match)
+          || (search.order().isPresent()
+              && search.inOnePartition()
+              && !search.atLeader()
+              && types.spec.partitions() > 1
+              && !types.schema.rules().isEmpty());
+    }
+
     /** The rest of the call, which passes over some more tuples. */
     Order without(List<Found> tuples, String why, long waitedMillis) {
       Fit narrower = fit.without(tuples, waitedMillis < waitMillis);
@@ -136,7 +150,7 @@ final class Taking {
           fit,
           refusal,
           inRuns,
-          types.needsSnapshot(match),
+          needsSnapshot(types, match, whole),
           waitMillis,
           timeoutMillis);
     }
@@ -191,7 +205,9 @@ final class Taking {
   private Order order;
   private Function<Order, CompletableFuture<Order>> update = CompletableFuture::completedFuture;
   private Optional<Screening> screening = Optional.empty();
+  private Optional<Consumer<CompletableFuture<Outcome>>> giveBack = Optional.empty();
   private int checkedRevision;
+  private int screenedRevision = Request.Taker.ANY_REVISION;
   private boolean needsRun;
 
   /** Whether the latest step is known, and is this attempt's own. */
@@ -230,6 +246,12 @@ final class Taking {
 
   Taking screenedBy(Optional<Screening> given) {
     screening = given;
+    return this;
+  }
+
+  /** Lets it leave a silent partition for another. The consumer must return what that one gives. */
+  Taking leavingTo(Consumer<CompletableFuture<Outcome>> given) {
+    giveBack = Optional.of(given);
     return this;
   }
 
@@ -417,7 +439,8 @@ final class Taking {
         verdict -> {
           if (!verdict.refused().isEmpty())
             order = order.without(verdict.refused(), verdict.why(), 0);
-          take(partition, verdict.fit(order.fit().fields()), missed);
+          screenedRevision = verdict.lastRevision();
+          take(partition, verdict.fit(order.fit()), missed);
         });
   }
 
@@ -437,10 +460,13 @@ final class Taking {
   private void take(int partition, Fit fit, int mostBytes, Runnable missed) {
     long patienceMillis = Partitions.patience(patience());
     long endMillis = partitions.millis() + patienceMillis;
+    var awaited = new CompletableFuture<Reply>();
     Function<RequestId, Request.Change> take =
         id -> {
+          if (awaited.isCancelled()) return new Request.Withdraw(id);
           underWay = new Sent(partition, id);
-          if (caller.isDone() || isMisread()) return new Request.Withdraw(id);
+          if (caller.isDone() || isMisread() || partitions.enteredRevision() > screenedRevision)
+            return new Request.Withdraw(id);
           var taker =
               new Request.Taker(
                   chooser,
@@ -451,18 +477,29 @@ final class Taking {
                   endMillis - partitions.millis(),
                   order.fit().fields() == Fit.ALL_FIELDS || order.search().isConstructed()
                       ? Math.max(order.revision(), partitions.enteredRevision())
-                      : Request.Taker.ANY_REVISION);
+                      : screenedRevision);
           return new Request.Take(
               id, order.search().filter(), order.most(), order.leaseMillis(), taker);
         };
+    CompletableFuture<Reply> sending =
+        replay.isPresent()
+            ? replay.get().change(stepNumber + 1, partition, take, Reply.class, patienceMillis)
+            : partitions
+                .change(partition, take, Reply.class, patienceMillis)
+                .exceptionallyCompose(
+                    failure -> awaited.isCancelled() ? awaited : failAndLearnOutcome(failure));
+    Futures.when(sending, awaited::complete, awaited::completeExceptionally);
+    if (replay.isEmpty()
+        && !order.needsSnapshot()
+        && !order.search().inOnePartition()
+        && order.search().order().isEmpty()) {
+      giveBack.ifPresent(
+          it -> moveOnIfSilent(partition, awaited, sent -> it.accept(outcomeAfter(sending, sent))));
+    }
     Futures.then(
-        partitions.attend(
-            partition,
-            replay.isPresent()
-                ? replay.get().change(stepNumber + 1, partition, take, Reply.class, patienceMillis)
-                : partitions
-                    .change(partition, take, Reply.class, patienceMillis)
-                    .exceptionallyCompose(this::failAndLearnOutcome)),
+        partitions
+            .attend(partition, awaited)
+            .exceptionallyCompose(_ -> awaited.isCancelled() ? new CompletableFuture<>() : awaited),
         result,
         reply -> {
           Sent sent = underWay;
@@ -483,13 +520,51 @@ final class Taking {
           } else if (outcome(partition, reply).tuples().isEmpty()) {
             hints.missed(order.search(), partition);
             missed.run();
-          } else if (sent != null && handsOverLargeTuple(reply)) {
-            var kept = partitions.keepReply(partition, sent.id());
-            result.complete(new Outcome(partition, reply, Optional.of(kept)));
           } else {
-            result.complete(outcome(partition, reply));
+            result.complete(sent == null ? outcome(partition, reply) : outcome(sent, reply));
           }
         });
+  }
+
+  /** Cancels an attempt that goes unanswered while another partition has a match. */
+  private void moveOnIfSilent(
+      int partition, CompletableFuture<Reply> awaited, Consumer<Sent> leave) {
+    // Once it is answered, the timer keeps neither this call nor its tuples.
+    CompletableFuture<Boolean> silence = partitions.pause(MOVE_ON_MILLIS);
+    var _ = awaited.whenComplete((_, _) -> silence.cancel(false));
+    var _ =
+        silence
+            .thenCompose(_ -> {
+              hints.missed(order.search(), partition);
+              return hints.look(order.search(), WAITING_LOOK_MILLIS);
+            })
+            .exceptionally(_ -> OptionalInt.empty())
+            .thenAccept(other -> {
+              if (awaited.isDone() || caller.isDone()) return;
+              if (other.orElse(partition) == partition) {
+                moveOnIfSilent(partition, awaited, leave);
+                return;
+              }
+              Sent sent = underWay;
+              underWay = null;
+              awaited.cancel(false);
+              room.settleTake(0);
+              if (sent != null) leave.accept(sent);
+              propose(other.getAsInt());
+            });
+  }
+
+  private CompletableFuture<Outcome> outcomeAfter(CompletableFuture<Reply> attempt, Sent sent) {
+    return attempt
+        .exceptionallyCompose(_ -> partitions.learnOutcome(sent.partition(), sent.id()))
+        .thenApply(reply -> outcome(sent, reply));
+  }
+
+  private Outcome outcome(Sent sent, Reply reply) {
+    return handsOverLargeTuple(reply)
+        ? new Outcome(
+            sent.partition(), reply, Optional.of(partitions.keepReply(sent.partition(), sent.id())))
+        : outcome(sent.partition(), reply);
   }
 
   private static boolean handsOverLargeTuple(Reply reply) {

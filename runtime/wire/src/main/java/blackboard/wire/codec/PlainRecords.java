@@ -21,10 +21,11 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Tells the types whose decoding leaves their arrays alone. A record's constructor may sort or
- * clamp an array in place, so one that stores an element or calls any method is not trusted.
+ * Tells the types whose decoding leaves their arrays alone, and refuses no value. A record's
+ * constructor may sort or clamp an array in place, so one that stores an element or calls any
+ * method is not trusted.
  */
-final class PlainRecords {
+public final class PlainRecords {
   private static final ClassValue<Boolean> KEEP_ARRAYS =
       new ClassValue<>() {
         @Override
@@ -35,7 +36,7 @@ final class PlainRecords {
 
   private PlainRecords() {}
 
-  static boolean keepArrays(Class<?> type) {
+  public static boolean arePlain(Class<?> type) {
     return KEEP_ARRAYS.get(type);
   }
 

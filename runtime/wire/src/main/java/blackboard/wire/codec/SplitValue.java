@@ -82,7 +82,7 @@ public final class SplitValue {
 
   /** Whether the values of a class can share arrays, since decoding never changes one. */
   public static boolean suits(Class<?> type) {
-    return PlainRecords.keepArrays(type);
+    return PlainRecords.arePlain(type);
   }
 
   /** The length of the whole encoding. */

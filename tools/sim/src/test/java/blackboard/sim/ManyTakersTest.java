@@ -1,0 +1,85 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.Match;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ManyTakersTest {
+  private static final Match<Job> ANY = Match.of(Job.class);
+
+  enum Kind {
+    USUAL
+  }
+
+  record Job(long key, long rank, Kind kind) {}
+
+  record Jobs() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.hashed(Long.class);
+      var jobs = rules.bag(Job.class, keys, Job::key);
+      jobs.index().sortedBy(Job::rank);
+      rules
+          .rule("renew", jobs)
+          .when(job -> job.rank == 0)
+          .after(Duration.ofMillis(2))
+          .fire((job, out) -> out.emit(jobs, job));
+    }
+  }
+
+  private static List<Job> jobs(long from, long end) {
+    return LongStream.range(from, end).mapToObj(it -> new Job(it, it, Kind.USUAL)).toList();
+  }
+
+  @Test
+  void aKeyedTakeGetsTheFirstInAnOrderAlthoughATaskKeepsReplacingIt() {
+    var script = new Script(3, 1, new Jobs());
+    script.await(script.space.write(jobs(1, 20)));
+    for (int i = 0; i < 10; i++) {
+      script.await(script.space.write(jobs(0, 1)));
+      assertThat(script.await(script.space.once("k" + i).take(ANY.orderBy("rank"))))
+          .map(Job::rank)
+          .contains(0L);
+    }
+  }
+
+  @Test
+  void keyedTakersDoNotTakeTurns() {
+    var script = new Script(3, 1, new Jobs());
+    script.await(script.space.write(jobs(1, 601)));
+    var takes = jobs(1, 601).stream().map(it -> script.space.once("k" + it).take(ANY)).toList();
+    script.runFor(SECONDS);
+    assertThat(takes).allMatch(it -> it.isDone() && it.join().isPresent());
+  }
+
+  @Test
+  void takesLeaveALostPartitionAndLoseNothingThere() {
+    var script = new Script(5, 10, new Jobs());
+    script.await(script.space.write(jobs(1, 1001)));
+    List<CompletableFuture<Optional<Job>>> takes = new ArrayList<>();
+    List<SimNode> doomed = script.cluster.nodes().subList(3, 5);
+    for (int i = 0; i < 300; i++) {
+      takes.add(script.space.take(ANY, Duration.ofSeconds(30)));
+      script.runFor(MILLIS);
+      if (i == 200) doomed.forEach(SimNode::kill);
+    }
+    script.runFor(8 * SECONDS);
+    assertThat(takes).allMatch(CompletableFuture::isDone);
+    doomed.forEach(SimNode::start);
+    script.runFor(10 * SECONDS);
+    var all = new ArrayList<>(script.readAll(Job.class));
+    takes.forEach(it -> all.add(it.join().orElseThrow()));
+    assertThat(all).containsExactlyInAnyOrderElementsOf(jobs(1, 1001));
+  }
+}
