@@ -38,7 +38,7 @@ final class DueTimers extends AbstractQueue<Task> {
   }
 
   private static int hashOfKey(Task task) {
-    return (int) ((task.high + 31 * task.low) * 0x9E3779B97F4A7C15L >>> (Long.SIZE - HASH_BITS));
+    return (int) (((task.high + 31 * task.low) * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - HASH_BITS));
   }
 
   @Override
