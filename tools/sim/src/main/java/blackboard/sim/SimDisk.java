@@ -71,6 +71,7 @@ final class SimDisk {
   private final TreeMap<String, Content> durableNames = new TreeMap<>();
   private final List<Naming> unsyncedNamings = new ArrayList<>();
   private byte[] witness = new byte[0];
+  private byte[] replacedWitness = new byte[0];
   private long capacityBytes = ROOMY_BYTES;
   private boolean failNextSync;
 
@@ -126,6 +127,7 @@ final class SimDisk {
   }
 
   void loseWitness() {
+    replacedWitness = new byte[0];
     witness = new byte[0];
   }
 
@@ -141,6 +143,13 @@ final class SimDisk {
     unsyncedNamings.clear();
     durableNames.clear();
     durableNames.putAll(names);
+  }
+
+  /** Puts a copy in the folder's place, on a machine that still has the folder's witness. */
+  void restoreBesideWitness(Map<String, byte[]> copy) {
+    restore(copy);
+    replacedWitness = witness;
+    witness = new byte[0];
   }
 
   /** A folder that no node is using, with the witness that it had. */
@@ -291,7 +300,7 @@ final class SimDisk {
 
     @Override
     public byte[] readReplacedWitness() {
-      return new byte[0];
+      return replacedWitness.clone();
     }
 
     @Override
@@ -303,6 +312,7 @@ final class SimDisk {
     public void writeWitness(byte[] bytes) {
       step.run();
       witness = bytes.clone();
+      replacedWitness = new byte[0];
     }
   }
 

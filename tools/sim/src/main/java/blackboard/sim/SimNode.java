@@ -269,6 +269,7 @@ final class SimNode {
             new NodeConfig(
                 toldItsId ? id : 0,
                 create,
+                acceptsLoss,
                 sizes.firstLevel(),
                 create || lacksJoin ? List.of() : others,
                 address(),

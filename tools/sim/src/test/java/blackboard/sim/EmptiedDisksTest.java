@@ -5,6 +5,7 @@ import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Match;
+import blackboard.core.agent.SavedMap;
 import blackboard.core.health.Health;
 import blackboard.core.health.LossAcceptance;
 import blackboard.core.health.Removal;
@@ -164,6 +165,103 @@ class EmptiedDisksTest {
     Script script = putBackOldCopies(true);
     assertAllWait(script);
     assertGoesOnFromTheThird(script);
+  }
+
+  /** Each bit of the case is one more thing that happens between the copying and the return. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7})
+  void nothingThatHappensMeanwhileHidesTheAgeOfCopies(int events) {
+    boolean hasLaterSpace = (events & 1) != 0;
+    int startsAlone = (events & 2) != 0 ? 2 * events : 0;
+    boolean stopsCleanly = (events & 4) != 0;
+    Script script = unaudited(3);
+    List<SimNode> copied = script.cluster.nodes().subList(0, 2);
+    List<SimDisk.Folder> copies = new ArrayList<>();
+    script.runFor(10 * SECONDS);
+    for (SimNode node : copied) {
+      if (stopsCleanly) {
+        node.terminate(true);
+        script.runFor(5 * SECONDS);
+      }
+      node.cutPower();
+      copies.add(node.disk.folder());
+      node.start();
+      script.runFor(10 * SECONDS);
+    }
+    if (hasLaterSpace) {
+      script.await(script.clients.create("later", new TreeSum(false), 1, false));
+    }
+    writeBehindTheThird(script);
+    copied.forEach(SimNode::kill);
+    for (SimNode node : copied) {
+      node.disk.exchange(copies.removeFirst());
+      startAlone(script, node, startsAlone);
+    }
+    script.cluster.nodes().forEach(SimNode::start);
+
+    assertAllWait(script);
+    assertGoesOnFromTheThird(script);
+  }
+
+  /** The map names folders that began empty, so only the third node's logs show the loss. */
+  @Test
+  void restartsDoNotHideThatOtherFoldersWereFilledInTheirPlace() {
+    Script script = unaudited(3);
+    List<SimNode> replaced = script.cluster.nodes().subList(0, 2);
+    List<SimDisk.Folder> left = new ArrayList<>();
+    script.runFor(10 * SECONDS);
+    for (SimNode node : replaced) {
+      left.add(new SimDisk.Folder(restartOn(EMPTY, script, node.id()).files(), new byte[0]));
+      script.runFor(10 * SECONDS);
+    }
+    writeBehindTheThird(script);
+    replaced.forEach(SimNode::kill);
+    for (SimNode node : replaced) {
+      node.disk.exchange(left.removeFirst());
+      startAlone(script, node, 3);
+    }
+    script.cluster.nodes().forEach(SimNode::start);
+
+    assertAllWait(script);
+  }
+
+  private static void startAlone(Script script, SimNode node, int times) {
+    for (int i = 0; i < times; i++) {
+      node.start();
+      script.runFor(SECONDS);
+      node.cutPower();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoneCopyFromBeforeARebootWaitsUntilItsLossIsAccepted(boolean byFlag) {
+    Script script = unaudited(1);
+    SimNode lone = script.cluster.node(1);
+    write(script, 0, 10);
+    lone.cutPower();
+    Map<String, byte[]> copy = lone.disk.copy();
+    lone.start();
+    write(script, 10, 20);
+    lone.kill();
+    lone.disk.restoreBesideWitness(copy);
+    assertThat(SavedMap.noteFinalLoss(folderOf(lone), false)).isPresent();
+
+    startAlone(script, lone, 1);
+    lone.start();
+    script.runFor(30 * SECONDS);
+    assertThat(script.health().groups()).allMatch(it -> it.problem().contains("accept-data-loss"));
+
+    if (byFlag) {
+      lone.kill();
+      lone.acceptsLoss = true;
+      lone.start();
+      script.runFor(10 * SECONDS);
+    } else {
+      recover(script);
+    }
+    assertThat(keys(script)).isEqualTo(range(0, 10));
+    assertThat(eras(script)).containsOnly(1L);
   }
 
   /** This shows a known issue: the disks are just as a power cut might have left them. */

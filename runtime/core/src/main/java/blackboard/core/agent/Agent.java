@@ -196,6 +196,9 @@ public final class Agent implements Owner {
     if (dismissed) {
       return;
     }
+    if (incarnation.isReplacedIn(map)) {
+      incarnation = LostReplicas.noteReplacement(parts, incarnation, map, replicas::beginAmnesia);
+    }
     incarnation = incarnation.seenIn(map.version());
     host.reviewPeers();
     parts.events().grants(grants());
@@ -214,7 +217,9 @@ public final class Agent implements Owner {
     joinIfNeeded();
   }
 
-  /** The parts of a map that this node acts on, or needs in order to find the others. */
+  /**
+   * The parts of a map that this node acts on, or needs to find the others and judge their folders.
+   */
   private List<Object> concerns(ClusterMap map) {
     List<Object> concerns = new ArrayList<>();
     map.spaces()
@@ -223,10 +228,11 @@ public final class Agent implements Owner {
       if (placement.holds(self) || replicas.isOpen(group) || group.equals(Group.CONTROL)) {
         concerns.add(group);
         concerns.add(placement);
-        placement.holders().forEach(node -> concerns.add(map.member(node).map(Member::address)));
+        placement.holders().forEach(node -> concerns.add(map.member(node).map(Member::profile)));
       }
     });
     concerns.add(map.member(self).map(Member::draining));
+    concerns.add(map.member(self).map(it -> it.profile().boot()));
     concerns.add(map.roll().removals());
     concerns.add(map.level());
     concerns.add(map.tokens());
@@ -241,6 +247,15 @@ public final class Agent implements Owner {
     saving = true;
     beatsUnsaved = 0;
     ClusterMap map = map();
+    if (parts.storage().mayLackReplicas()) {
+      // A restart takes the saved map for this folder's own, so the loss must be on disk first.
+      parts.storage().sync(() -> write(map));
+    } else {
+      write(map);
+    }
+  }
+
+  private void write(ClusterMap map) {
     SavedMap.write(
         parts.storage(),
         map,
@@ -347,6 +362,11 @@ public final class Agent implements Owner {
       yieldsTo(peer.node());
     }
     return verdict;
+  }
+
+  @Override
+  public boolean isUnawareOfItsAge(Incarnation peer) {
+    return peer.isReplacedIn(map());
   }
 
   @Override

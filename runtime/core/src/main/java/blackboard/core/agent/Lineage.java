@@ -1,5 +1,9 @@
 package blackboard.core.agent;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import blackboard.core.host.Host;
 import blackboard.core.log.FolderNote;
 import blackboard.core.log.GroupLog;
@@ -13,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Knows which of a node's unsure replicas are <i>intact</i>: they have lost nothing since they were
@@ -27,10 +32,17 @@ public final class Lineage {
   @Since(5)
   record Descent(Group group, long bootId, long sureBootId) {}
 
+  /**
+   * The last of a group's descents is its present one. Any before it give every other boot id that
+   * the replica has had since it was sure, the sure one too. 0.5.0 passes over those.
+   */
   @Since(5)
   record Descents(List<Descent> all) {}
 
   private static final long NEVER_SURE = 0;
+
+  /** Every segment of the log repeats the note, so restarts in a loop must not swell it. */
+  private static final int MOST_BOOT_IDS = 8;
 
   private static final FolderNote<Descents> NOTE = new FolderNote<>(-4, Codec.of(Descents.class));
 
@@ -40,10 +52,19 @@ public final class Lineage {
   /** Reads a folder that has just been opened. */
   public Lineage(Storage storage) {
     this.storage = storage;
-    NOTE.read(storage).ifPresent(saved -> saved.all().forEach(it -> descents.put(it.group(), it)));
+    List<Descent> saved = NOTE.read(storage).map(Descents::all).orElse(List.of());
+    saved.forEach(it -> descents.put(it.group(), it));
     for (Group group : Host.stored(storage)) {
       GroupLog log = storage.group(group);
       log.beforeReboot().ifPresent(before -> descend(log, before));
+    }
+    Map<Group, List<Long>> bootIds =
+        saved.stream().collect(groupingBy(Descent::group, mapping(Descent::bootId, toList())));
+    for (Descent it : intact()) {
+      List<Long> earlier = bootIds.getOrDefault(it.group(), List.of());
+      if (earlier.contains(it.sureBootId())) {
+        storage.group(it.group()).recallBootIds(earlier);
+      }
     }
   }
 
@@ -118,7 +139,16 @@ public final class Lineage {
     if (intact.isEmpty()) {
       NOTE.delete(storage);
     } else {
-      NOTE.write(storage, new Descents(intact));
+      NOTE.write(storage, new Descents(intact.stream().flatMap(this::withEarlier).toList()));
     }
+  }
+
+  private Stream<Descent> withEarlier(Descent last) {
+    List<Long> own = storage.group(last.group()).ownBootIds();
+    Stream<Descent> earlier =
+        own.stream()
+            .filter(id -> id != last.bootId() && own.size() <= MOST_BOOT_IDS)
+            .map(id -> new Descent(last.group(), id, last.sureBootId()));
+    return Stream.concat(earlier, Stream.of(last));
   }
 }

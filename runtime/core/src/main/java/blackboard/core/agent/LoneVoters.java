@@ -28,7 +28,8 @@ import java.util.TreeSet;
  * that it is the only voter: the group may have grown since. Such a replica waits long enough for
  * running peers to dial it, and then until those and the nodes that it was told to join have
  * answered, and for good if one of them knows of later voters. Those nodes may hold nothing of the
- * group, so it also fetches a map as new as theirs, and hears the holders which that names.
+ * group, so it also fetches a map as new as theirs, and hears the holders which that names. If none
+ * knows better but the folder is known to be old, it waits for an operator to accept that.
  */
 final class LoneVoters {
   /**
@@ -43,6 +44,7 @@ final class LoneVoters {
   private final Host host;
   private final MapFeed feed;
   private final long callMillis;
+  private final boolean acceptsLoss;
   private final Set<String> unheard = new TreeSet<>();
   private final Set<String> beingAsked = new TreeSet<>();
 
@@ -67,6 +69,7 @@ final class LoneVoters {
     this.network = network;
     this.host = host;
     callMillis = config.tuning().callMillis();
+    acceptsLoss = config.acceptsLoss();
     unheard.addAll(config.join());
     unheard.remove(config.address());
     listening = !host.stored().isEmpty();
@@ -86,7 +89,7 @@ final class LoneVoters {
     }
   }
 
-  /** Call it in the turn in which the replica opens. */
+  /** Call it in the turn in which the replica opens, or is found to be old. */
   void opened(Group group) {
     if (isLone(group)) {
       held.add(group);
@@ -130,10 +133,14 @@ final class LoneVoters {
             && placement.isPresent()
             && unheardHolders(group).isEmpty()
             && !isOutgrown(group);
+    Losses losses = host.losses(group).orElseThrow();
+    if (safe && acceptsLoss && losses.hasLostAlone()) {
+      losses.acceptLossOf(List.of(), host.status(group).orElseThrow().term());
+    }
+    safe &= !losses.hasLostAlone();
     if (safe && (isSettledAlone(group) || hasAcceptedLoss(group))) {
       Placement at = placement.orElseThrow();
-      host.losses(group)
-          .ifPresent(it -> it.goOnAlone(at.epoch(), at.replicas(), at.settledEpoch()));
+      losses.goOnAlone(at.epoch(), at.replicas(), at.settledEpoch());
     }
     host.allowLeadingAlone(group, safe);
     return safe;

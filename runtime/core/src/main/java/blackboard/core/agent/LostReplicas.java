@@ -1,8 +1,14 @@
 package blackboard.core.agent;
 
+import blackboard.core.host.Host;
+import blackboard.core.log.BootIds;
 import blackboard.core.log.Storage;
+import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.Incarnation;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Tells a replica that was lost with its folder, or with the end of its log, from one that has yet
@@ -11,6 +17,29 @@ import java.util.List;
  */
 final class LostReplicas {
   private LostReplicas() {}
+
+  /**
+   * Acts on a map which says that another folder has run in this one's place. That may have had
+   * more replicas. If one of the two is a copy of the other, it has also carried on all of these.
+   * One that began empty has not, so a mislaid folder that is found again keeps its worth.
+   *
+   * @return the incarnation, to which that is no longer news
+   */
+  static Incarnation noteReplacement(
+      NodeParts parts, Incarnation self, ClusterMap map, Consumer<Group> beginAmnesia) {
+    Storage storage = parts.storage();
+    long other = map.member(self.node()).orElseThrow().profile().boot();
+    storage.setMayLackReplicas(true);
+    if (BootIds.areRelated(other, storage.bootId())) {
+      parts.events().log("this data folder is an old copy: the node has run on another since");
+      Host.stored(storage).forEach(beginAmnesia);
+    }
+    Incarnation aware =
+        new SavedIncarnation(self, false)
+            .restarted(self.address(), storage.bootId(), Optional.of(map));
+    new SavedIncarnation(aware, false).write(storage);
+    return aware;
+  }
 
   /**
    * Makes amnesic the replicas that a map places on the node, if the folder may have lost them. The

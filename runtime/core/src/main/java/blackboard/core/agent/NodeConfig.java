@@ -10,6 +10,7 @@ import java.util.List;
  *
  * @param id 0 to take the data folder's, or else to be given one
  * @param create whether an empty data folder starts a new cluster
+ * @param acceptsLoss whether to go on from a folder that has lost what no peer can give back
  * @param firstLevel that of the cluster, if this node creates it
  * @param join addresses of other nodes, for an empty data folder or when all known ones fail
  * @param address where others reach this node, as {@code host:port}
@@ -20,6 +21,7 @@ import java.util.List;
 public record NodeConfig(
     int id,
     boolean create,
+    boolean acceptsLoss,
     FormatLevel firstLevel,
     List<String> join,
     String address,

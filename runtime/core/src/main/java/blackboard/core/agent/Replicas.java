@@ -184,6 +184,11 @@ final class Replicas {
     return replica;
   }
 
+  void beginAmnesia(Group group) {
+    host.beginAmnesia(group);
+    loneVoters.opened(group);
+  }
+
   void calledBy(String peer) {
     loneVoters.calledBy(peer);
   }

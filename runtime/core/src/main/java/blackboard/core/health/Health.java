@@ -425,7 +425,9 @@ public record Health(
                 ? "lost with every replica; restore backups into a new cluster"
                 : "lost with every replica; drop the space and restore it from a backup";
       } else if (awaited.isEmpty()
-          && (heir.isPresent() || Amnesia.mayHideCommits(amnesic, voters))) {
+          && (heir.isPresent()
+              || Amnesia.mayHideCommits(amnesic, voters)
+              || amnesic.containsAll(voters))) {
         needsLossAccepted = true;
         problem = heir.isPresent() ? outdated(bestNode) : forgotten(amnesic, bestNode);
       } else if (heir.isEmpty()) {
@@ -481,7 +483,7 @@ public record Health(
   }
 
   private static String forgotten(List<Integer> amnesic, int bestNode) {
-    return ("no leader: %s restarted on empty or damaged disks, so saved data may be lost; start"
+    return ("no leader: %s restarted on empty or damaged disks, or on old copies, so saved data may be lost; start"
             + " them on their own data folders, or run 'cluster accept-data-loss' to go on from"
             + " the copy on node %d")
         .formatted(name(amnesic), bestNode);

@@ -220,6 +220,16 @@ public final class Host implements Network.Receiver {
     return replica != null && replica.headroom.isOutgrown();
   }
 
+  /** See {@link Raft#beginAmnesia}. The replica need not be open. */
+  public void beginAmnesia(Group group) {
+    Replica replica = replica(group);
+    if (replica == null) {
+      storage.group(group).startUnsure(true);
+    } else {
+      replica.raft.beginAmnesia();
+    }
+  }
+
   /** See {@link Raft#reinstate}. */
   public void reinstate(Group group, long sureBootId) {
     withReplica(group, replica -> replica.raft.reinstate(sureBootId));

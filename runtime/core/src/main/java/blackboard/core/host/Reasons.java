@@ -22,7 +22,9 @@ public final class Reasons {
   /** Why a replica knows of no leader, given the voters that it cannot hear from. */
   static String leaderless(Raft raft, List<Integer> missing) {
     int voterCount = raft.members().voters().size();
-    if (raft.isAmnesic()) {
+    boolean goesOnAlone =
+        raft.members().all().size() == 1 && raft.holdsAlone() && !raft.losses().hasLostAlone();
+    if (raft.isAmnesic() && !goesOnAlone) {
       return AMNESIC;
     }
     if (voterCount == 0) {

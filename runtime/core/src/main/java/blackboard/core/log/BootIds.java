@@ -12,7 +12,24 @@ public final class BootIds {
   private BootIds() {}
 
   public static long markAmnesia(long bootId) {
-    return (AMNESIA << RANDOM_BITS) | (bootId & ((1L << RANDOM_BITS) - 1));
+    return withTop(AMNESIA, bootId);
+  }
+
+  /**
+   * A folder's next boot id. It keeps the top bits of the last, which so tell a folder and all its
+   * copies from one that began empty in their place.
+   */
+  static long inherit(long last, long drawn) {
+    return last == 0 ? drawn : withTop(last >>> RANDOM_BITS, drawn);
+  }
+
+  /** Whether two folders' boot ids go back to the same empty folder. */
+  public static boolean areRelated(long one, long other) {
+    return one != 0 && other != 0 && one >>> RANDOM_BITS == other >>> RANDOM_BITS;
+  }
+
+  private static long withTop(long top, long bootId) {
+    return (top << RANDOM_BITS) | (bootId & ((1L << RANDOM_BITS) - 1));
   }
 
   /** The mark means nothing once the replica is sure again. */

@@ -3,10 +3,10 @@ package blackboard.core.log;
 import blackboard.core.machine.Image;
 import blackboard.wire.Group;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
@@ -47,7 +47,7 @@ public final class GroupLog {
   /**
    * Its boot ids since it was sure. It is empty if some are unknown, or a loss is known already.
    */
-  private final Set<Long> ownBootIds = new HashSet<>();
+  private final Set<Long> ownBootIds = new TreeSet<>();
 
   private boolean removed;
 
@@ -101,6 +101,17 @@ public final class GroupLog {
    */
   public boolean isAnotherFolders(long namedBootId) {
     return namedBootId != 0 && !ownBootIds.isEmpty() && !ownBootIds.contains(namedBootId);
+  }
+
+  /** Its boot ids since it was sure, or none if some are unknown. */
+  public List<Long> ownBootIds() {
+    return List.copyOf(ownBootIds);
+  }
+
+  /** Takes in all the boot ids that earlier starts have given it since it was sure. */
+  public void recallBootIds(List<Long> earlier) {
+    ownBootIds.addAll(earlier);
+    ownBootIds.add(bootId);
   }
 
   /** Takes a new boot id, under which it is not sure. */

@@ -80,7 +80,7 @@ public final class Recovery {
     groups.values().forEach(this::checkWhole);
     isOldCopy =
         Witness.decode(disk.readReplacedWitness())
-            .filter(it -> it.bootId() == bootId && it.position() > endPosition)
+            .filter(it -> BootIds.areRelated(it.bootId(), bootId) && it.position() > endPosition)
             .isPresent();
     if (isOldCopy) {
       loseEnd("it is a copy that lacks what this node has written since");

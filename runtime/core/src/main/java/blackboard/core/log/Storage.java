@@ -90,7 +90,10 @@ public final class Storage implements AutoCloseable {
     this.shelf = new Shelf(disk);
     this.room = new DiskRoom(disk, chores, options);
     this.doubt = recovered.doubt();
-    this.bootId = doubt.isEmpty() ? recovered.bootId() : newBootId(false);
+    this.bootId =
+        doubt.isEmpty()
+            ? recovered.bootId()
+            : BootIds.inherit(recovered.bootId(), newBootId(false));
     this.identity = recovered.identity();
     this.nextFreeSpaceNanos = loop.nanos();
     this.nextCheckpointNanos = loop.nanos();

@@ -8,8 +8,8 @@ import java.util.Optional;
  * How far a node's log has got, as kept outside its folder. Releases up to 0.5.0 wrote only the
  * mark, and the rest is then 0.
  *
- * @param bootId the folder's. Under one boot id the log only grows, so a copy that has this one and
- *     ends before the position is old.
+ * @param bootId the folder's. A log only grows, so a copy that has a related one and ends before
+ *     the position is old.
  */
 record Witness(Mark end, long bootId, long position) {
   private static final int MARK_BYTES = Integer.BYTES + 2 * Long.BYTES;

@@ -501,6 +501,9 @@ public final class Links implements Detours.Direct {
         refuse(from, "the node at " + address + " is another incarnation of node " + self);
       } else if (hello.from().node() == self || hello.from().node() <= 0) {
         refuse(from, "no other node can have id " + hello.from().node());
+      } else if (peers.isUnawareOfItsAge(hello.from())) {
+        // Its votes would count as those of a folder that has lost nothing.
+        refuse(from, "it has a newer map, which this node must fetch first");
       } else if (link(hello.from().node()).answersElsewhere(hello)) {
         refuse(from, link(hello.from().node()) + " still answers, so no other can have its id");
       } else {

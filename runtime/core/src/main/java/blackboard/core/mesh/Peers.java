@@ -29,6 +29,11 @@ public interface Peers {
     return new Verdict(Standing.MEMBER, incarnation(), 0);
   }
 
+  /** Whether a peer has yet to learn from the map that its folder may be an old one. */
+  default boolean isUnawareOfItsAge(Incarnation peer) {
+    return false;
+  }
+
   /** A peer says that this node is no member. */
   default void heed(Verdict verdict) {}
 

@@ -103,9 +103,21 @@ public final class Losses {
     return raft.lacksCommitted() && (memory.hasFloor() || log.lastIndex() > 0);
   }
 
+  /** Whether it is the only voter and has lost entries, and no operator has accepted that yet. */
+  public boolean hasLostAlone() {
+    return raft.isAmnesic()
+        && raft.members().voters().equals(List.of(raft.self))
+        && raft.members().bootIdOf(raft.self) != log.bootId()
+        && !hasBegunEra();
+  }
+
+  private boolean hasBegunEra() {
+    return Eras.of(raft.term()) > Eras.of(log.term(log.lastIndex()));
+  }
+
   /** Whether its log has been cut back, and an operator has accepted that since it last grew. */
   public boolean hasAcceptedLoss() {
-    return isCutBack() && Eras.of(raft.term()) > Eras.of(log.term(log.lastIndex()));
+    return isCutBack() && hasBegunEra();
   }
 
   /**

@@ -516,12 +516,17 @@ public final class Raft {
    */
   void doubtUnlessNamed(long namedBootId) {
     if (log.isAnotherFolders(namedBootId)) {
-      log.beginAmnesia();
-      resign();
+      beginAmnesia();
     } else if (log.sure() && Seat.isSupplanted(log.bootId(), namedBootId)) {
       log.doubt();
       resign();
     }
+  }
+
+  /** Starts again as a replica that is known to have lost entries. */
+  public void beginAmnesia() {
+    log.beginAmnesia();
+    resign();
   }
 
   void truncateAfter(long index) {

@@ -346,6 +346,7 @@ public final class RunningNode implements AutoCloseable {
     return new NodeConfig(
         settings.id(),
         settings.create(),
+        settings.acceptLoss(),
         settings.firstLevel(),
         settings.join().stream().map(Address::toString).toList(),
         advertised.toString(),

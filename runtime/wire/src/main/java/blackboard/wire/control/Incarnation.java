@@ -18,6 +18,12 @@ public record Incarnation(int node, long since, String address, List<Long> boots
     return new Incarnation(node, since, address, boots, Math.max(mapVersion, version));
   }
 
+  /** Whether a map that it has yet to see says that another folder has run in its place. */
+  public boolean isReplacedIn(ClusterMap map) {
+    return map.version() > mapVersion
+        && map.member(node).filter(it -> !boots.contains(it.profile().boot())).isPresent();
+  }
+
   public Standing standingIn(ClusterMap map) {
     Optional<Member> member = map.member(node).filter(_ -> map.roll().since(node) == since);
     // Removed nodes may have gone on among themselves, so their version says nothing.
