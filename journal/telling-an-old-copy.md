@@ -21,6 +21,8 @@ An unrelated one in the map says only that the folder may lack whole replicas.
 - **"The copy will see the newer map in time."** An election is faster than the search for a map, and the copy's own announcement overwrites the evidence.
   So the peer that has the map refuses the copy's link until the copy has fetched it. Maps travel on connections of their own.
 - **"The survivor has the newer map."** It saved such a change only within 30 beats. Two of seven generated cases killed it before that. A partner's new boot id is now saved at once.
+- **"A folder's last eight boot ids are enough."** A storm cut all power twenty times. An early announcement committed only afterwards, and seven sound folders took themselves for copies.
+  A folder now keeps up to 64 until the map has its last, and concludes nothing from a full list.
 
 ## What cannot be told
 

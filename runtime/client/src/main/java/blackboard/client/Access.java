@@ -107,7 +107,7 @@ public record Access(Client client) {
   private void ask(Member member, long version, CompletableFuture<Boolean> knows) {
     var _ =
         client
-            .node(member.address(), new NodeRequest.GetSecurity())
+            .node(member, new NodeRequest.GetSecurity())
             .whenCompleteAsync(
                 (reply, _) -> {
                   if (reply instanceof NodeReply.Security told && told.savedVersion() >= version) {

@@ -1,4 +1,5 @@
 package blackboard.client;
+import blackboard.wire.control.Member;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -341,13 +342,22 @@ public final class Client implements AutoCloseable {
     return result;
   }
 
-  /** Calls one node, and once more if a new way to it is found. */
+  /** Calls one node, and once more if a new way to it is found. No other node can answer for it. */
+  public CompletableFuture<NodeReply> node(Member member, NodeRequest request) {
+    return node(member.id(), member.address(), request);
+  }
+
+  /** The same for whichever node has an address. */
   public CompletableFuture<NodeReply> node(String address, NodeRequest request) {
+    return node(NodeConnections.ANY_NODE, address, request);
+  }
+
+  private CompletableFuture<NodeReply> node(int node, String address, NodeRequest request) {
     byte[] body = Codec.of(NodeRequest.class).encode(request);
     return onLoop(() -> {
       var outcome = new CompletableFuture<NodeConnections.Outcome>();
       long deadlineNanos = network.nanos() + settings.timeoutMillis() * 1_000_000;
-      links.callByAnyWay(
+      links.callByAnyWay(node,
           address,
           call -> new Envelope.ToNode(call, links.cluster(), body),
           deadlineNanos,

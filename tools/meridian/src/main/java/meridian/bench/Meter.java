@@ -112,7 +112,7 @@ public final class Meter {
 
   private CompletableFuture<Void> readNode(Client client, Member node, boolean first) {
     return client
-        .node(node.address(), new NodeRequest.GetStatus())
+        .node(node, new NodeRequest.GetStatus())
         .thenAccept(reply -> {
           if (reply instanceof NodeReply.Status(var status)) {
             nodeSeconds.read(node.address(), (double) status.cpuNanos() / 1e9, first);

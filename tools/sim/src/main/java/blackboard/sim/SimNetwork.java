@@ -46,6 +46,7 @@ final class SimNetwork {
   private final Weather weather;
   private final Coverage coverage;
   private final Map<String, Listener> listeners = new HashMap<>();
+  private final Map<String, String> misdirected = new HashMap<>();
   private final Set<String> withoutPower = new HashSet<>();
   private final Map<Direction, Cut> cuts = new HashMap<>();
   private final List<Direction> narrowed = new ArrayList<>();
@@ -64,6 +65,11 @@ final class SimNetwork {
     this.dice = dice;
     this.weather = weather;
     this.coverage = coverage;
+  }
+
+  /** Has new connections to one address reach another, as a stale name would. */
+  void misdirect(String address, String to) {
+    misdirected.put(address, to);
   }
 
   void listen(SimProcess process, Receiver receiver) {
@@ -399,7 +405,7 @@ final class SimNetwork {
     }
 
     @Nullable End accept() {
-      Listener listener = listeners.get(remote);
+      Listener listener = listeners.get(misdirected.getOrDefault(remote, remote));
       if (listener != null && !closed) {
         peer = new End(listener.process, process.address(), listener.receiver);
         peer.peer = this;

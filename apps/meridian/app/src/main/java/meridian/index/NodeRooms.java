@@ -53,7 +53,7 @@ public final class NodeRooms {
 
   public static CompletableFuture<Optional<NodeStatus>> status(Client client, Member member) {
     return client
-        .node(member.address(), new NodeRequest.GetStatus())
+        .node(member, new NodeRequest.GetStatus())
         .handle((reply, _) ->
             reply instanceof NodeReply.Status(NodeStatus status)
                 ? Optional.of(status)

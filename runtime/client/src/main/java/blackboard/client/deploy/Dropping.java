@@ -113,7 +113,7 @@ public final class Dropping {
         awaited.stream()
             .map(member ->
                 client
-                    .node(member.address(), new NodeRequest.GetStatus())
+                    .node(member, new NodeRequest.GetStatus())
                     .thenAccept(reply -> {
                       if (isRid(reply, member, map, remains)) rid.add(member.id());
                       if (awaited(map, remains).isEmpty()) next.complete(true);

@@ -151,7 +151,7 @@ public final class NodeRoom {
             .filter(member -> map.isUp(member.id()))
             .map(member ->
                 client
-                    .node(member.address(), request)
+                    .node(member, request)
                     .handle((reply, _) -> {
                       if (reply != null) judge.accept(member.id(), reply);
                       return true;

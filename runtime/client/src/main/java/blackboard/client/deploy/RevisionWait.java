@@ -99,7 +99,7 @@ public final class RevisionWait {
     return holders(client, spec)
         .thenCompose(nodes -> {
           CompletableFuture<?> tried = completedFuture(true);
-          for (List<String> some : nodes.stream().gather(Gatherers.windowFixed(atOnce)).toList()) {
+          for (List<Member> some : nodes.stream().gather(Gatherers.windowFixed(atOnce)).toList()) {
             tried = tried.thenCompose(_ -> tryOn(client, some, jar, layout));
           }
           return tried;
@@ -113,7 +113,7 @@ public final class RevisionWait {
         client,
         map.members().stream()
             .filter(Member::up)
-            .map(Member::address)
+            
             .limit(USUALLY_TRYING)
             .toList(),
         jar,
@@ -121,7 +121,7 @@ public final class RevisionWait {
   }
 
   private static CompletableFuture<?> tryOn(
-      Client client, List<String> nodes, byte[] jar, byte[] layout) {
+      Client client, List<Member> nodes, byte[] jar, byte[] layout) {
     var request = new NodeRequest.TryProgram(jar, layout);
     return Futures.all(nodes.stream().map(it -> ask(client, it, request)).toList())
         .thenAccept(replies -> {
@@ -134,7 +134,7 @@ public final class RevisionWait {
         });
   }
 
-  private static CompletableFuture<List<String>> holders(Client client, SpaceSpec spec) {
+  private static CompletableFuture<List<Member>> holders(Client client, SpaceSpec spec) {
     return client
         .currentMap()
         .thenApply(map ->
@@ -145,15 +145,15 @@ public final class RevisionWait {
                 .distinct()
                 .flatMap(node -> map.member(node).stream())
                 .filter(Member::up)
-                .map(Member::address)
+                
                 .toList());
   }
 
   /** A node that has fallen silent must not hold up a deploy for long. */
   private static CompletableFuture<Optional<NodeReply>> ask(
-      Client client, String address, NodeRequest request) {
+      Client client, Member node, NodeRequest request) {
     CompletableFuture<Optional<NodeReply>> answer =
-        client.node(address, request).handle((reply, _) -> Optional.ofNullable(reply));
+        client.node(node, request).handle((reply, _) -> Optional.ofNullable(reply));
     return client.onLoop(() -> {
       client.network.schedule(NODE_MILLIS, () -> answer.complete(Optional.empty()));
       return answer;
@@ -161,8 +161,8 @@ public final class RevisionWait {
   }
 
   private static CompletableFuture<Optional<Boolean>> failsToLoad(
-      Client client, String address, SpaceSpec spec) {
-    return ask(client, address, new NodeRequest.GetStatus())
+      Client client, Member node, SpaceSpec spec) {
+    return ask(client, node, new NodeRequest.GetStatus())
         .thenApply(reply ->
             reply.orElse(null) instanceof NodeReply.Status(var status)
                 ? Optional.of(

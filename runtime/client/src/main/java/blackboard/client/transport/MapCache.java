@@ -107,8 +107,7 @@ public final class MapCache {
     int asked = source;
     lastAsked = asked;
     List<String> addresses = addresses();
-    ask(
-        addresses.get(Math.floorMod(asked, addresses.size())),
+    ask(NodeConnections.ANY_NODE, addresses.get(Math.floorMod(asked, addresses.size())),
         failure -> {
           if (failure.isPresent() && source == asked) source++;
           then.accept(failure);
@@ -122,8 +121,8 @@ public final class MapCache {
     var result = new CompletableFuture<Boolean>();
     List<Boolean> answered = new ArrayList<>();
     for (int i = 0; i < polled; i++) {
-      ask(
-          members.get(i * members.size() / polled).address(),
+      Member member = members.get(i * members.size() / polled);
+ ask(member.id(), member.address(),
           failure -> {
             answered.add(failure.isEmpty());
             boolean most = 2 * Collections.frequency(answered, true) > polled;
@@ -133,10 +132,10 @@ public final class MapCache {
     return result;
   }
 
-  private void ask(String address, Consumer<Optional<String>> then) {
+  private void ask(int node, String address, Consumer<Optional<String>> then) {
     long have = map.map(ClusterMap::version).orElse(0L);
     byte[] body = Codec.of(NodeRequest.class).encode(new NodeRequest.GetMap(have));
-    links.call(
+    links.call(node,
         address,
         call -> new Envelope.ToNode(call, links.cluster(), body),
         network.nanos() + ANSWER_NANOS,

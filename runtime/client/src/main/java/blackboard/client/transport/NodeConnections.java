@@ -1,4 +1,6 @@
 package blackboard.client.transport;
+import java.util.Arrays;
+import blackboard.wire.control.NodeReply;
 
 import blackboard.wire.Envelope;
 import blackboard.wire.Network;
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * to a node that is down is then known not to have been sent. While a node that is wanted does not
  * answer, {@link ClientDetours} looks for another way to it. A node of another cluster counts as
  * down.
+ *
+ * <p>An address can pass to another node, so the first ping asks who answers there. A call that is
+ * meant for another is not sent.
  */
 public final class NodeConnections {
   /** How a call ended. */
@@ -95,12 +100,24 @@ public final class NodeConnections {
   static final byte[] NOTHING_NEWER =
       Codec.of(NodeRequest.class).encode(new NodeRequest.GetMap(Long.MAX_VALUE));
 
+  /** Its answer is the only one that names the node, and that every token may have. */
+  private static final byte[] WHO_ANSWERS =
+      Codec.of(NodeRequest.class).encode(new NodeRequest.GetStatus());
+
+  private static final byte[] NOBODY_YET = Codec.of(NodeReply.class).encode(new NodeReply.Refused(NodeReply.NOT_JOINED));
+
+  /** In place of an id, for a call that is meant for whoever has the address. */
+  public static final int ANY_NODE = 0;
+
+  /** How often a name that leads to the wrong node is looked up again. */
+  private static final long REDIAL_NANOS = 1_000_000_000;
+
   /** A way is chosen by a ping of several packets, since a link may pass only small ones. */
   private static final byte[] LARGE_ECHO =
       Codec.of(NodeRequest.class).encode(new NodeRequest.Echo(new byte[12 << 10]));
 
   private static final class Open {
-    final Envelope envelope;
+    final int node; final Envelope envelope;
     final long deadlineNanos;
     final Consumer<Outcome> then;
     final @Nullable Impatience impatience;
@@ -110,12 +127,11 @@ public final class NodeConnections {
     /** The link's count of sent bytes, at this call's end. */
     long sentBytes;
 
-    Open(
-        Envelope envelope,
+    Open(int node, Envelope envelope,
         long deadlineNanos,
         Consumer<Outcome> then,
         @Nullable Impatience impatience) {
-      this.envelope = envelope;
+      this.node = node; this.envelope = envelope;
       this.deadlineNanos = deadlineNanos;
       this.then = then;
       this.impatience = impatience;
@@ -192,17 +208,14 @@ public final class NodeConnections {
   }
 
   /** Sends one call. {@code then} runs once, and never before this returns. */
-  void call(
-      String address, LongFunction<Envelope> envelope, long deadlineNanos, Consumer<Outcome> then) {
-    call(address, envelope, deadlineNanos, then, null);
+  void call(int node, String address, LongFunction<Envelope> envelope, long deadlineNanos, Consumer<Outcome> then) { call(node, address, envelope, deadlineNanos, then, null);
   }
 
   /**
    * If the node falls silent, {@code impatience} hears of it and the call stays open, instead of
    * being lost.
    */
-  void call(
-      String address,
+  void call(int node, String address,
       LongFunction<Envelope> envelope,
       long deadlineNanos,
       Consumer<Outcome> then,
@@ -214,31 +227,26 @@ public final class NodeConnections {
     }
     Link link = links.computeIfAbsent(address, Link::new);
     link.revive();
-    if (closed || link.failure != null) {
-      var lost = new Lost(false, link.failure == null ? "the client is closed" : link.failure);
+    String obstacle = link.leadsAstray(node) ? link.whoIsThere() : link.failure;
+    if (closed || obstacle != null) {
+      var lost = new Lost(false, obstacle == null ? "the client is closed" : obstacle);
       network.execute(() -> then.accept(lost));
       return;
     }
     long number = ++lastCall;
-    link.add(number, new Open(envelope.apply(number), deadlineNanos, then, impatience));
+    link.add(number, new Open(node, envelope.apply(number), deadlineNanos, then, impatience));
   }
 
   /** For a call that no other node can answer: if it is lost, other ways are tried first. */
-  public void callByAnyWay(
-      String address, LongFunction<Envelope> envelope, long deadlineNanos, Consumer<Outcome> then) {
-    call(
-        address,
-        envelope,
-        deadlineNanos,
-        first -> {
+  public void callByAnyWay(int node, String address, LongFunction<Envelope> envelope, long deadlineNanos, Consumer<Outcome> then) {
+    call(node, address, envelope, deadlineNanos, first -> {
           Link link = links.get(address);
           if (!(first instanceof Lost) || link == null) {
             then.accept(first);
             return;
           }
           link.afterSearch(() -> {
-            if (link.proven && link.failure == null) {
-              call(address, envelope, deadlineNanos, then);
+            if (link.connection != null && link.failure == null) { call(node, address, envelope, deadlineNanos, then);
             } else {
               then.accept(first);
             }
@@ -260,9 +268,8 @@ public final class NodeConnections {
   }
 
   /** Whether a node is worth calling. Asking about one that is not starts to probe it. */
-  public boolean isLively(String address) {
-    Link link = links.get(address);
-    if (link == null) return true;
+  public boolean isLively(int node, String address) { Link link = links.get(address); if (link == null) return true;
+    if (link.leadsAstray(node)) return false;
     if (link.failure == null) return link.silentTicks < pingTicks + HASTY_TICKS;
     link.revive();
     return false;
@@ -308,6 +315,12 @@ public final class NodeConnections {
     private ClientDetours.@Nullable Search search;
     private int detourTicks;
     private boolean proven;
+
+    /** Who answers on this connection, once that is known. */
+    private int node = ANY_NODE;
+
+    private boolean isAnotherWanted;
+
     private boolean pinging;
     private int silentTicks;
     private int idleTicks;
@@ -358,8 +371,9 @@ public final class NodeConnections {
       disconnect();
       connection = other;
       way = through;
-      keepTicking();
-      heard(other);
+      failure = null;
+      endSearch();
+      greet(other);
       for (Open call : sent) call.then.accept(new Lost(true, "its connection was replaced"));
     }
 
@@ -392,12 +406,34 @@ public final class NodeConnections {
     private void reopenIfDue() {
       if (connection != null || closed) return;
       if (failure != null && network.nanos() - openedNanos < REOPEN_NANOS) return;
-      openedNanos = network.nanos();
       connection = network.connect(address, this);
       connection.discardOnClose();
-      connection.send(ping(NOTHING_NEWER));
+      greet(connection);
+    }
+
+    private void greet(Network.Connection fresh) {
+      openedNanos = network.nanos();
+      fresh.send(ping(WHO_ANSWERS));
       pinging = true;
       keepTicking();
+    }
+
+    /** Whether another node answers than the one that is wanted. If so, it will dial again. */
+    boolean leadsAstray(int wanted) {
+      boolean isAstray = wanted != ANY_NODE && node != ANY_NODE && wanted != node;
+      isAnotherWanted |= isAstray;
+      return isAstray;
+    }
+
+    String whoIsThere() {
+      return "node " + node + " has its address";
+    }
+
+    /** The map may have two members at one address, and the one that is there must keep its link. */
+    private boolean shouldDialAgain() {
+      return isAnotherWanted
+          && network.nanos() - openedNanos >= REDIAL_NANOS
+          && members.stream().noneMatch(it -> it.id() == node && it.address().equals(address));
     }
 
     void add(long number, Open call) {
@@ -423,6 +459,13 @@ public final class NodeConnections {
       } catch (MalformedException e) {
         fail("it does not speak this client's protocol: " + e.getMessage());
         return;
+      }
+      if (!proven && envelope instanceof Envelope.Answer answer) {
+        if (Arrays.equals(answer.body(), NOBODY_YET)) {
+          fail(NodeReply.NOT_JOINED);
+          return;
+        }
+        node = NodeReply.senderOf(answer.body()).orElse(ANY_NODE);
       }
       if (!(envelope instanceof Envelope.Stranger || envelope instanceof Envelope.Barred)) {
         heard(from);
@@ -461,7 +504,11 @@ public final class NodeConnections {
       endSearch();
       if (!proven) {
         proven = true;
+        List<Open> astray = open.values().stream().filter(it -> leadsAstray(it.node)).toList();
+        open.values().removeIf(it -> leadsAstray(it.node));
         for (Open held : open.values()) send(held, from);
+        var lost = new Lost(false, whoIsThere());
+        for (Open call : astray) network.execute(() -> call.then.accept(lost));
       }
     }
 
@@ -483,6 +530,10 @@ public final class NodeConnections {
 
     void tick() {
       if (connection == null) return;
+      if (shouldDialAgain()) {
+        fail(whoIsThere());
+        return;
+      }
       keepTicking();
       if (way != ClientDetours.DIRECT
           && idleTicks < HOMING_TICKS
@@ -553,7 +604,7 @@ public final class NodeConnections {
       Network.Connection old = connection;
       connection = null;
       way = ClientDetours.DIRECT;
-      proven = false;
+      proven = false; node = ANY_NODE; isAnotherWanted = false;
       pinging = false;
       silentTicks = 0;
       queuedBytes = 0;

@@ -159,9 +159,7 @@ public final class Router {
   }
 
   private void ping(String address, long deadlineNanos, Consumer<NodeConnections.Outcome> then) {
-    links.call(
-        address,
-        call -> new Envelope.ToNode(call, links.cluster(), NodeConnections.NOTHING_NEWER),
+    links.call(NodeConnections.ANY_NODE, address, call -> new Envelope.ToNode(call, links.cluster(), NodeConnections.NOTHING_NEWER),
         deadlineNanos,
         then);
   }
@@ -296,7 +294,7 @@ public final class Router {
             @Override
             public boolean review() {
               if (!maySend(triesSoFar)) return false;
-              if (!links.isLively(address)) awaitSuccessor(node);
+              if (!links.isLively(node, address)) awaitSuccessor(node);
               return true;
             }
           });
@@ -320,8 +318,7 @@ public final class Router {
       askedAddress = address;
       Copy copy = new Copy();
       latest = copy;
-      links.call(
-          address,
+      links.call(node, address,
           call ->
               toLeader
                   ? new Envelope.ToLeader(call, links.cluster(), errand.group(), body)
@@ -478,7 +475,7 @@ public final class Router {
     }
 
     private boolean isLively(ClusterMap map, int node) {
-      return map.member(node).map(member -> links.isLively(member.address())).orElse(false);
+      return map.member(node).map(member -> links.isLively(node, member.address())).orElse(false);
     }
 
     private void heard(int node, NodeConnections.Outcome outcome) {

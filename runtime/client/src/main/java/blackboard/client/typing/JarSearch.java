@@ -72,13 +72,13 @@ public final class JarSearch {
   private void askNode(CompletableFuture<Boolean> turnOver) {
     Member node =
         unasked.stream()
-            .filter(it -> it.up() && links.isLively(it.address()))
+            .filter(it -> it.up() && links.isLively(it.id(), it.address()))
             .findFirst()
             .orElse(unasked.getFirst());
     unasked.remove(node);
     var _ =
         client
-            .node(node.address(), new NodeRequest.GetJar(program))
+            .node(node, new NodeRequest.GetJar(program))
             .whenComplete((reply, _) -> {
               if (reply instanceof NodeReply.Jar(byte[] jar)) result.complete(jar);
               turnOver.complete(true);

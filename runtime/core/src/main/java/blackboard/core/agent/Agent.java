@@ -1,4 +1,5 @@
 package blackboard.core.agent;
+import blackboard.core.log.BootIds;
 
 import blackboard.core.control.MapHistory;
 import blackboard.core.control.Tree;
@@ -540,7 +541,12 @@ public final class Agent implements Owner {
       case NodeRequest.TryProgram trial -> programs.tryToLoad(caller, trial);
       case NodeRequest.Reserve room -> answer(caller, meter.overload.reserve(room, host::wake));
       case NodeRequest.Follow follow -> follow(caller, follow);
-      case NodeRequest.Introduce question -> answer(caller, verdict(question, incarnation, map()));
+      case NodeRequest.Introduce question -> {
+        answer(caller, verdict(question, incarnation, map()));
+        if (question.cluster() == map().cluster() && standsInFor(question.from())) {
+          stop(Standing.SUPERSEDED);
+        }
+      }
       case NodeRequest.WantLead(int node, List<Group> groups) -> {
         replicas.transferLeads(node, groups);
         answer(caller, new NodeReply.Noted());
@@ -578,6 +584,16 @@ public final class Agent implements Owner {
         parts.storage().sync(() -> answer(caller, new NodeReply.Status(status())));
       }
     }
+  }
+
+  /** Whether this node began empty in the place of one that still has the folder in the map. */
+  private boolean standsInFor(Incarnation other) {
+    long listed = map().member(self).map(it -> it.profile().boot()).orElse(0L);
+    return other.node() == self
+        && other.standingIn(map()) == Standing.MEMBER
+        && !other.boots().isEmpty()
+        && BootIds.areRelated(listed, other.boots().getLast())
+        && !BootIds.areRelated(listed, parts.storage().bootId());
   }
 
   private void follow(Caller caller, NodeRequest.Follow follow) {

@@ -1,4 +1,7 @@
 package blackboard.core.agent;
+import blackboard.wire.control.NodeRequest;
+import blackboard.wire.control.NodeReply;
+import java.util.OptionalInt;
 
 import blackboard.wire.Envelope;
 import blackboard.wire.Network;
@@ -14,9 +17,16 @@ public final class DirectCall implements Network.Receiver {
   private static final Codec<Envelope> ENVELOPES = Codec.of(Envelope.class);
 
   private final Consumer<Optional<byte[]>> then;
+  private final Envelope.ToNode request;
+
+  /** The node that must first show that it is the one which answers. */
+  private OptionalInt unproven;
+
   private boolean over;
 
-  private DirectCall(Consumer<Optional<byte[]>> then) {
+  private DirectCall(OptionalInt node, Envelope.ToNode request, Consumer<Optional<byte[]>> then) {
+    this.unproven = node;
+    this.request = request;
     this.then = then;
   }
 
@@ -27,16 +37,42 @@ public final class DirectCall implements Network.Receiver {
       Envelope.ToNode request,
       long timeoutMillis,
       Consumer<Optional<byte[]>> then) {
-    DirectCall call = new DirectCall(then);
+    make(network, OptionalInt.empty(), address, request, timeoutMillis, then);
+  }
+
+  /** The same, but if a node is named, any other that has its address gets no call. */
+  public static void make(
+      Network network,
+      OptionalInt node,
+      String address,
+      Envelope.ToNode request,
+      long timeoutMillis,
+      Consumer<Optional<byte[]>> then) {
+    var call = new DirectCall(node, request, then);
     Network.Connection connection = network.connect(address, call);
-    connection.send(
-        ENVELOPES.encode(new Envelope.ToNode(Speaks.CALL, request.cluster(), request.body())));
+    call.sendNext(connection);
     network.schedule(timeoutMillis, () -> call.finish(connection, Optional.empty()));
+  }
+
+  private void sendNext(Network.Connection connection) {
+    byte[] body =
+        unproven.isPresent()
+            ? Codec.of(NodeRequest.class).encode(new NodeRequest.GetStatus())
+            : request.body();
+    connection.send(ENVELOPES.encode(new Envelope.ToNode(Speaks.CALL, request.cluster(), body)));
   }
 
   @Override
   public void frame(Network.Connection from, ByteBuffer frame) {
-    finish(from, bodyOf(frame));
+    Optional<byte[]> body = bodyOf(frame);
+    if (unproven.isEmpty()) {
+      finish(from, body);
+    } else if (!over && body.map(NodeReply::senderOf).filter(unproven::equals).isPresent()) {
+      unproven = OptionalInt.empty();
+      sendNext(from);
+    } else {
+      finish(from, Optional.empty());
+    }
   }
 
   private static Optional<byte[]> bodyOf(ByteBuffer frame) {

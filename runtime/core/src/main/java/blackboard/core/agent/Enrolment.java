@@ -280,7 +280,7 @@ public final class Enrolment {
     }
     // The node that this one waits to join may itself wait to hear that it holds nothing.
     return request instanceof NodeRequest.GetStatus && attempts > 0
-        ? Optional.of(new NodeReply.Refused("it has not joined a cluster yet"))
+        ? Optional.of(new NodeReply.Refused(NodeReply.NOT_JOINED))
         : Optional.empty();
   }
 
@@ -332,6 +332,31 @@ public final class Enrolment {
       retry(seed + " has an old map");
       return;
     }
+    map.members().stream()
+        .filter(it -> config.id() == 0 ? it.address().equals(config.address()) : it.id() == config.id())
+        .filter(it -> !map.roll().isRemoved(it.id()))
+        .findFirst()
+        .ifPresentOrElse(
+            member ->
+                RollCall.seek(
+                    admitted(member.id(), map),
+                    map,
+                    config,
+                    parts,
+                    found -> applyUnlessTaken(seed, map, found)),
+            () -> apply(seed, map));
+  }
+
+  /** The member whose place it would take may only have moved to another address. */
+  private void applyUnlessTaken(String seed, ClusterMap map, Optional<Incarnation> holder) {
+    if (!closed) {
+      holder.ifPresentOrElse(
+          it -> retry("node %d is running at %s, so no other can have its id".formatted(it.node(), it.address())),
+          () -> apply(seed, map));
+    }
+  }
+
+  private void apply(String seed, ClusterMap map) {
     Optional<Member> place =
         map.members().stream()
             .filter(member -> member.address().equals(config.address()))
@@ -364,8 +389,7 @@ public final class Enrolment {
 
   /** The control group may be waiting for the very member that this machine is to replace. */
   private void replaceOrRetry(String seed, ClusterMap map, String refusal) {
-    Optional<Member> replaced = map.member(config.id());
-    if (replaced.isEmpty() || refusals < PATIENT_REFUSALS) {
+    if (map.member(config.id()).isEmpty() || refusals < PATIENT_REFUSALS) {
       retry(refusal);
       return;
     }
@@ -376,25 +400,9 @@ public final class Enrolment {
         reply -> {
           // A control group that can answer decides, so that the map disowns the old folder first.
           if (reply.orElse(null) instanceof NodeReply.Forwarded(ControlReply.Refused _)) {
-            replaceIfSilent(replaced.get(), map, refusal);
-          } else {
-            retry(refusal);
-          }
-        });
-  }
-
-  private void replaceIfSilent(Member replaced, ClusterMap map, String refusal) {
-    var question = new NodeRequest.Introduce(map.cluster(), admitted(config.id(), map));
-    ask(
-        replaced.address(),
-        map.cluster(),
-        question,
-        reply -> {
-          if (reply.orElse(null) instanceof NodeReply.Verdict verdict
-              && verdict.judge().node() == config.id()) {
-            retry(refusal);
-          } else {
             adopt(config.id(), map);
+          } else {
+            retry(refusal);
           }
         });
   }

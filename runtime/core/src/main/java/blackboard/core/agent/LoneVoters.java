@@ -53,7 +53,9 @@ final class LoneVoters {
 
   private final Set<Group> held = new TreeSet<>();
   private final Set<String> callers = new TreeSet<>();
-  private final Set<String> answered = new TreeSet<>();
+  
+/** The addresses at which a process answers that is no member yet. */
+ private final Set<String> vacant = new TreeSet<>();
 
   /** The nodes that have answered, at whatever address, or that an operator has given up. */
   private final Set<Integer> settled = new TreeSet<>();
@@ -166,7 +168,7 @@ final class LoneVoters {
     return map.placement(group).map(Placement::holders).orElse(List.of()).stream()
         .filter(node -> node != self && !settled.contains(node) && !learners.contains(node))
         .flatMap(node -> map.member(node).map(Member::address).stream())
-        .filter(address -> !answered.contains(address))
+        .filter(address -> !vacant.contains(address))
         .toList();
   }
 
@@ -182,11 +184,7 @@ final class LoneVoters {
       for (NodeStatus.Replica replica : status.replicas()) {
         Map<Integer, Long> epochs =
             votersHeardOf.computeIfAbsent(replica.group(), _ -> new TreeMap<>());
-        replica.voters().forEach(voter -> epochs.merge(voter, replica.targetEpoch(), Math::max));
-      }
-    }
-    if (reply.isPresent()) {
-      answered.add(address);
+        replica.voters().forEach(voter -> epochs.merge(voter, replica.targetEpoch(), Math::max)); } } else if (reply.isPresent()) { vacant.add(address); } if (reply.isPresent()) {
       unheard.remove(address);
       if (awaited().isEmpty()) {
         beat();

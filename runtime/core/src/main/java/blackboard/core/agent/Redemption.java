@@ -1,4 +1,5 @@
 package blackboard.core.agent;
+import java.util.OptionalInt;
 
 import blackboard.core.log.Identity;
 import blackboard.wire.Envelope;
@@ -55,8 +56,7 @@ public final class Redemption {
     Identity self = parts.storage().identity().orElseThrow();
     var request = new NodeRequest.RedeemStopToken(self.node(), pledge.token(), claim);
     DirectCall.make(
-        parts.network(),
-        agent.get().flatMap(it -> it.address(pledge.keeper())).orElse(pledge.address()),
+        parts.network(), OptionalInt.of(pledge.keeper()), agent.get().flatMap(it -> it.address(pledge.keeper())).orElse(pledge.address()),
         new Envelope.ToNode(1, self.cluster(), Codec.of(NodeRequest.class).encode(request)),
         timeoutMillis,
         body -> {

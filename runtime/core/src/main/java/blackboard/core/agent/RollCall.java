@@ -1,4 +1,6 @@
 package blackboard.core.agent;
+import java.util.function.Predicate;
+import blackboard.wire.control.NodeReply.Verdict;
 
 import blackboard.wire.Envelope;
 import blackboard.wire.codec.Codec;
@@ -25,29 +27,30 @@ final class RollCall {
   /** In a large cluster, all of whose nodes may be starting. */
   private static final int MOST_ASKED = 6;
 
-  private final ClusterMap map;
-  private final Consumer<Standing> then;
-  private final Set<String> awaited;
-
-  private RollCall(ClusterMap map, Set<String> awaited, Consumer<Standing> then) {
-    this.map = map;
-    this.awaited = awaited;
-    this.then = then;
-  }
+  private RollCall() {}
 
   /** Hands on the first objection, or else that the node is a member for all that anyone knows. */
   static void make(
-      Incarnation self,
-      ClusterMap map,
-      NodeConfig config,
-      NodeParts parts,
-      Consumer<Standing> then) {
+      Incarnation self, ClusterMap map, NodeConfig config, NodeParts parts, Consumer<Standing> then) {
+    ask(self, map, config, parts, it -> it.dismisses(map),
+        found -> then.accept(found.map(Verdict::standing).orElse(Standing.MEMBER)));
+  }
+
+  /** Looks for another process that has the id which this one would take. */
+  static void seek(
+      Incarnation claim, ClusterMap map, NodeConfig config, NodeParts parts, Consumer<Optional<Incarnation>> then) {
+    ask(claim, map, config, parts, it -> it.judge().node() == claim.node() && it.judge().standingIn(map) == Standing.MEMBER,
+        found -> then.accept(found.map(Verdict::judge)));
+  }
+
+  private static void ask(
+      Incarnation self, ClusterMap map, NodeConfig config, NodeParts parts, Predicate<Verdict> decides, Consumer<Optional<Verdict>> then) {
     List<String> asked = whomToAsk(self.node(), map, config, parts);
     if (asked.isEmpty()) {
-      then.accept(Standing.MEMBER);
+      then.accept(Optional.empty());
       return;
     }
-    var call = new RollCall(map, new TreeSet<>(asked), then);
+    Set<String> awaited = new TreeSet<>(asked);
     byte[] question =
         Codec.of(NodeRequest.class).encode(new NodeRequest.Introduce(map.cluster(), self));
     for (String address : asked) {
@@ -56,11 +59,22 @@ final class RollCall {
           address,
           new Envelope.ToNode(1, map.cluster(), question),
           config.tuning().callMillis(),
-          body -> call.heard(address, body.map(Codec.of(NodeReply.class)::decode)));
+          body -> {
+            if (!awaited.remove(address)) {
+              return;
+            }
+            if (body.map(Codec.of(NodeReply.class)::decode).orElse(null) instanceof Verdict verdict
+                && decides.test(verdict)) {
+              awaited.clear();
+              then.accept(Optional.of(verdict));
+            } else if (awaited.isEmpty()) {
+              then.accept(Optional.empty());
+            }
+          });
     }
   }
 
-  /** Those who share a group with it come first, since they are told of a removal. */
+  /** First its own address in the map, and then its partners, since they are told of a removal. */
   private static List<String> whomToAsk(
       int self, ClusterMap map, NodeConfig config, NodeParts parts) {
     Set<Integer> partners = PartnerSurvey.partnersOf(self, map);
@@ -68,6 +82,7 @@ final class RollCall {
     members.removeIf(member -> member.id() == self);
     Collections.shuffle(members, parts.random());
     Set<String> addresses = new LinkedHashSet<>();
+    map.member(self).ifPresent(it -> addresses.add(it.address()));
     members.stream()
         .filter(it -> partners.contains(it.id()))
         .forEach(it -> addresses.add(it.address()));
@@ -79,15 +94,4 @@ final class RollCall {
         .toList();
   }
 
-  private void heard(String address, Optional<NodeReply> reply) {
-    if (!awaited.remove(address)) {
-      return;
-    }
-    if (reply.orElse(null) instanceof NodeReply.Verdict verdict && verdict.dismisses(map)) {
-      awaited.clear();
-      then.accept(verdict.standing());
-    } else if (awaited.isEmpty()) {
-      then.accept(Standing.MEMBER);
-    }
-  }
 }

@@ -73,11 +73,12 @@ record SavedIncarnation(Incarnation self, boolean ended) {
   /** The same stay, in a process that has just started. */
   Incarnation restarted(String address, long boot, Optional<ClusterMap> saved) {
     var boots = new LinkedHashSet<>(self.boots());
-    saved
-        .flatMap(map -> map.member(self.node()))
-        .ifPresent(it -> boots.addLast(it.profile().boot()));
+    Optional<Long> listed = saved.flatMap(map -> map.member(self.node())).map(it -> it.profile().boot());
+    // Until the map has the last, any of them may wait in the control group's log.
+    boolean isUpToDate = !boots.isEmpty() && listed.equals(Optional.of(boots.getLast()));
+    listed.ifPresent(boots::addLast);
     boots.addLast(boot);
-    while (boots.size() > BOOTS_KEPT) {
+    while (boots.size() > (isUpToDate ? BOOTS_KEPT : Incarnation.MOST_BOOTS)) {
       boots.removeFirst();
     }
     return new Incarnation(

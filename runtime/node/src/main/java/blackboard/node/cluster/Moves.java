@@ -1,4 +1,5 @@
 package blackboard.node.cluster;
+import java.util.Objects;
 
 import blackboard.core.health.Health;
 import blackboard.core.health.LossAcceptance;
@@ -311,8 +312,9 @@ final class Moves {
   }
 
   private NodeReply ask(Health health, int node, NodeRequest request) {
-    String address = health.map().member(node).orElseThrow().address();
-    return probe.node(address, request, 10_000).join().orElseThrow(() -> unanswered(node));
+    // Without a control group, the map cannot follow a node to a new address.
+    String address = Objects.requireNonNull(health.nodes().get(node)).self().address();
+    return probe.member(node, address, request, 10_000).join().orElseThrow(() -> unanswered(node));
   }
 
   private static CommandException unanswered(int node) {

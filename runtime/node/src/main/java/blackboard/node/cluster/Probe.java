@@ -1,4 +1,5 @@
 package blackboard.node.cluster;
+import java.util.OptionalInt;
 
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
@@ -105,16 +106,21 @@ final class Probe implements AutoCloseable {
     return connection.client();
   }
 
-  private CompletableFuture<Optional<byte[]>> call(
-      String address, Envelope.ToNode request, long millis) {
+  private CompletableFuture<Optional<byte[]>> call(OptionalInt node, String address, Envelope.ToNode request, long millis) {
     var answer = new CompletableFuture<Optional<byte[]>>();
     NioNetwork network = network();
-    network.execute(() -> DirectCall.make(network, address, request, millis, answer::complete));
+    network.execute(() -> DirectCall.make(network, node, address, request, millis, answer::complete));
     return answer.completeOnTimeout(Optional.empty(), millis, TimeUnit.MILLISECONDS);
   }
 
   CompletableFuture<Optional<NodeReply>> node(String address, NodeRequest request, long millis) {
     return node(cluster(), address, request, millis);
+  }
+
+  /** Another node at the address counts as silence. */
+  CompletableFuture<Optional<NodeReply>> member(
+      int id, String address, NodeRequest request, long millis) {
+    return node(cluster(), OptionalInt.of(id), address, request, millis);
   }
 
   List<String> seeds() {
@@ -127,8 +133,13 @@ final class Probe implements AutoCloseable {
 
   private CompletableFuture<Optional<NodeReply>> node(
       long meant, String address, NodeRequest request, long millis) {
+    return node(meant, OptionalInt.empty(), address, request, millis);
+  }
+
+  private CompletableFuture<Optional<NodeReply>> node(
+      long meant, OptionalInt id, String address, NodeRequest request, long millis) {
     var envelope = new Envelope.ToNode(1, meant, Codec.of(NodeRequest.class).encode(request));
-    return call(address, envelope, millis).thenApply(b -> b.map(Codec.of(NodeReply.class)::decode));
+    return call(id, address, envelope, millis).thenApply(b -> b.map(Codec.of(NodeReply.class)::decode));
   }
 
   /** What each of these nodes reads and writes, if it answers, by id. */
@@ -171,7 +182,7 @@ final class Probe implements AutoCloseable {
     for (Member member : members) {
       awaitTurn(open);
       var call =
-          node(member.address(), request, millis)
+          member(member.id(), member.address(), request, millis)
               .thenAccept(
                   reply -> reply.ifPresent(it -> answers.put(member.id(), reading.apply(it))));
       calls.add(call);

@@ -1,4 +1,5 @@
 package blackboard.node.http;
+import blackboard.wire.control.Member;
 
 import static blackboard.node.data.Documents.object;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -130,7 +131,7 @@ final class Monitoring {
                     .map(NodeStatus.Replica::leader)
                     .distinct()
                     .flatMap(leader -> map.member(leader).stream())
-                    .map(leader -> diagnose(client, leader.address()))
+                    .map(leader -> diagnose(client, leader))
                     .toList()))
         .thenApply(leaders -> {
           Set<Group> current =
@@ -170,10 +171,9 @@ final class Monitoring {
             workers);
   }
 
-  static CompletableFuture<Optional<Diagnosis>> diagnose(Client client, String address) {
-    return Diagnosis.ask(request ->
+  static CompletableFuture<Optional<Diagnosis>> diagnose(Client client, Member member) { return Diagnosis.ask(request ->
         client
-            .node(address, request)
+            .node(member, request)
             .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
             .handle((reply, _) -> Optional.ofNullable(reply)));
   }

@@ -70,7 +70,7 @@ final class Survey {
   private CompletableFuture<Boolean> askInTurn(Queue<Member> unasked, Queue<Diagnosis> answers) {
     Member member = unasked.poll();
     if (member == null) return CompletableFuture.completedFuture(true);
-    return Monitoring.diagnose(client, member.address())
+    return Monitoring.diagnose(client, member)
         .thenComposeAsync(
             answer -> {
               answer.ifPresent(answers::add);

@@ -38,9 +38,10 @@ class ReadinessTest {
               () -> completedFuture(view.get()),
               () -> completedFuture(Optional.empty()),
               Runnable::run);
-      do {
+      var third = cluster.health().orElseThrow().map().member(3).orElseThrow();
+ do {
         Thread.sleep(50);
-        view.set(Monitoring.diagnose(connection.client(), cluster.address(3)).join());
+        view.set(Monitoring.diagnose(connection.client(), third).join());
       } while (monitoring.readiness().handle((_, failure) -> failure != null).join());
 
       cluster.kill(3);

@@ -14,6 +14,9 @@ import java.util.Optional;
  * @param mapVersion a version in which it has seen that it is this member
  */
 public record Incarnation(int node, long since, String address, List<Long> boots, long mapVersion) {
+  /** A list of this length may lack some boot id that a map has yet to name. */
+  public static final int MOST_BOOTS = 64;
+
   public Incarnation seenIn(long version) {
     return new Incarnation(node, since, address, boots, Math.max(mapVersion, version));
   }
@@ -21,7 +24,7 @@ public record Incarnation(int node, long since, String address, List<Long> boots
   /** Whether a map that it has yet to see says that another folder has run in its place. */
   public boolean isReplacedIn(ClusterMap map) {
     return map.version() > mapVersion
-        && map.member(node).filter(it -> !boots.contains(it.profile().boot())).isPresent();
+        && boots.size() < MOST_BOOTS && map.member(node).filter(it -> !boots.contains(it.profile().boot())).isPresent();
   }
 
   public Standing standingIn(ClusterMap map) {

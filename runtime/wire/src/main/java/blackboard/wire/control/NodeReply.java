@@ -1,4 +1,7 @@
 package blackboard.wire.control;
+import blackboard.wire.codec.MalformedException;
+import blackboard.wire.codec.Codec;
+import java.util.OptionalInt;
 
 import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
@@ -128,6 +131,20 @@ public sealed interface NodeReply {
   /** The time by which the node fires rules with {@code at}. */
   @Since(value = 6, anyLevel = true)
   record WallClock(long epochMillis) implements NodeReply {}
+
+  /** What a node says in place of a status while it waits to join. Clients know it by its words. */
+  String NOT_JOINED = "it has not joined a cluster yet";
+
+  /** The node that has sent an encoded reply, if that is a status. */
+  static OptionalInt senderOf(byte[] reply) {
+    try {
+      return Codec.of(NodeReply.class).decode(reply) instanceof Status(NodeStatus status)
+          ? OptionalInt.of(status.node())
+          : OptionalInt.empty();
+    } catch (MalformedException _) {
+      return OptionalInt.empty();
+    }
+  }
 
   /** The caller's map after this reply, if the reply makes it newer. */
   default Optional<ClusterMap> advance(Optional<ClusterMap> had) {
