@@ -12,5 +12,5 @@
   - if its majority is removed, it first moves to its survivors alone. That fences what lost moves made, and such a replica starts again empty once a leader addresses it as a learner.
 - **Considered.** Raising every epoch in the leap itself. Groups would take back the removed nodes as learners before the removal was recorded, and an interrupted command would never be finished.
 - **Cost.** A byte in each `Append`, and one more kind of report. After such a removal a group makes one more move. Nothing changes in a cluster whose control group has never gone back.
-- **Open.** If lost moves gave the removed nodes a partition's majority, its last replica waits for nodes that are no members, and `cluster remove` cannot name them. The replica is kept; the space must be restored from a backup.
+- **Later.** If lost moves gave the removed nodes a partition's majority, [no command freed its last replica](heir-ahead-of-the-map.md).
 - **Test.** `LostMovesTest`: 9 of its 12 cases fail without the fix. It was not run on real processes.

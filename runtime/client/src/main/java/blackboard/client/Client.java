@@ -1,5 +1,4 @@
 package blackboard.client;
-import blackboard.wire.control.Member;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -30,6 +29,7 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
+import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.memory.Account;
@@ -357,7 +357,8 @@ public final class Client implements AutoCloseable {
     return onLoop(() -> {
       var outcome = new CompletableFuture<NodeConnections.Outcome>();
       long deadlineNanos = network.nanos() + settings.timeoutMillis() * 1_000_000;
-      links.callByAnyWay(node,
+      links.callByAnyWay(
+          node,
           address,
           call -> new Envelope.ToNode(call, links.cluster(), body),
           deadlineNanos,

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -98,6 +99,32 @@ class LostMovesTest {
     if (nodes == 5) {
       writeAndCount(script, script.space, 4);
     }
+  }
+
+  @Test
+  void aLastReplicaThatIsAheadOfTheMapGoesOnAlone() {
+    Script script = AcceptedLossTest.unaudited(3, 1, new TreeSum(false));
+    for (int i = 0; i < 3; i++) {
+      script.cluster.add().isAudited = false;
+    }
+    script.runFor(15 * SECONDS);
+    SpaceSpec spec = onlySpaceAwayFrom(script, List.of(1, 2, 3));
+    AsyncSpace space = script.await(script.clients.operator().space(spec.name()));
+    writeAndCount(script, space, 1);
+    script.runFor(35 * SECONDS);
+    script.cluster.node(3).kill();
+    script.runFor(10 * SECONDS);
+    drain(script, 5);
+    drain(script, 6);
+    assertThat(script.placement(new Group(spec.id(), 0)).holders()).containsOnly(1, 2, 4);
+    Stream.of(1, 2, 4).map(script.cluster::node).forEach(SimNode::kill);
+    lose(script, List.of(1, 2), List.of(3));
+    script.runFor(15 * SECONDS);
+    script.cluster.node(4).start();
+    script.runFor(10 * SECONDS);
+
+    AcceptedLossTest.tell(script, List.of(5, 6));
+    writeAndCount(script, space, 2);
   }
 
   private static SpaceSpec onlySpaceAwayFrom(Script script, List<Integer> nodes) {

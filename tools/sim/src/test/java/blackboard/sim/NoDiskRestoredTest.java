@@ -15,6 +15,7 @@ import blackboard.wire.control.NodeRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +88,33 @@ class NoDiskRestoredTest {
 
     removeWithoutRisk(script);
     assertThat(script.readAll(Note.class)).hasSize(4);
+  }
+
+  @Test
+  void theWordCoversAVoterThatHasAbstained() {
+    Script script = Script.withLog(1, new TreeSum(false), 256 << 20, 1 << 20);
+    SimNode small = script.cluster.node(1);
+    small.kill();
+    script.runFor(35 * SECONDS);
+    for (int key = 0; key < 200; key++) {
+      script.await(script.space.write(new Note(key, script.world.dice().longs(7000).toArray())));
+    }
+    small.setHeapBytes(8 << 20);
+    small.start();
+    script.runFor(10 * SECONDS);
+    script.cluster.node(2).cutPower();
+    script.cluster.node(2).start();
+    script.runFor(20 * SECONDS);
+    script.cluster.node(3).destroy();
+    small.kill();
+    small.setHeapBytes(256 << 20);
+    small.start();
+    script.runFor(10 * SECONDS);
+    assertThat(script.health().problems())
+        .anyMatch(it -> it.contains("because node 1") && it.contains("--no-disk-restored"));
+
+    removeWithoutRisk(script);
+    assertThat(script.readAll(Note.class)).hasSize(200);
   }
 
   private static void removeWithoutRisk(Script script) {

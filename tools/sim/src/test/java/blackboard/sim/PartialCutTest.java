@@ -57,12 +57,8 @@ class PartialCutTest {
     assertThat(script.moves()).as("nobody is taken for dead").isEmpty();
   }
 
-  /**
-   * The write is expected to fail, since consensus takes no detour. Once it succeeds, close
-   * journal/bugs/even-voters-split-by-cut.md.
-   */
   @Test
-  void fourVotersThatAreSplitInHalvesWaitThoughAnotherNodeReachesBoth() {
+  void fourVotersThatAreSplitInHalvesGoOnThroughANodeThatReachesBoth() {
     Script script = new Script(5, 1, new TreeSum(false));
     script.await(script.clients.change(new ControlRequest.Replicate(1, script.spec.id(), 5)));
     script.runFor(5 * SECONDS);
@@ -82,10 +78,7 @@ class PartialCutTest {
     Runnable back = script.world.network().cut(all.subList(2, 4), all.subList(0, 2));
     script.runFor(SECONDS);
 
-    var write = script.space.within(Duration.ofSeconds(20)).write(script.onePerPartition());
-    assertThat(Depot.failureOf(script, write)).hasMessageContaining("is not available");
-    assertThat(script.health().groups().getLast().voters()).containsOnly(1, 2, 3, 4);
-    assertThat(bridge.isRunning()).isTrue();
+    script.await(script.space.within(Duration.ofSeconds(20)).write(script.onePerPartition()));
 
     out.run();
     back.run();

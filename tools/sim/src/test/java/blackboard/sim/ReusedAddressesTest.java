@@ -4,21 +4,20 @@ import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.core.agent.DirectCall;
+import blackboard.sim.TreeSum.Note;
 import blackboard.wire.Envelope;
+import blackboard.wire.codec.Codec;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import blackboard.sim.TreeSum.Note;
-import blackboard.wire.codec.Codec;
 
 /** An address is never taken for the node that once had it. */
 class ReusedAddressesTest {
@@ -54,15 +53,25 @@ class ReusedAddressesTest {
     script.runFor(10 * SECONDS);
 
     var question = new NodeRequest.GetLevels();
-    var call = new Envelope.ToNode(1, script.clusterId(), Codec.of(NodeRequest.class).encode(question));
+    var call =
+        new Envelope.ToNode(
+            1, moved.map().orElseThrow().cluster(), Codec.of(NodeRequest.class).encode(question));
     SimProcess caller = script.cluster.node(1).process();
     for (Member member : moved.map().orElseThrow().members()) {
       Optional<NodeReply> reply =
-          script.await(script.clients.operator().node(member, question).handle((it, _) -> Optional.ofNullable(it)));
+          script.await(
+              script
+                  .clients
+                  .operator()
+                  .node(member, question)
+                  .handle((it, _) -> Optional.ofNullable(it)));
       var direct = new CompletableFuture<Optional<byte[]>>();
-      caller.execute(() -> DirectCall.make(caller, OptionalInt.of(member.id()), member.address(), call, 1000, direct::complete));
+      caller.execute(() ->
+          DirectCall.make(
+              caller, OptionalInt.of(member.id()), member.address(), call, 1000, direct::complete));
 
-      assertThat(List.of(reply.isPresent(), script.await(direct).isPresent())).containsOnly(member.id() != 3);
+      assertThat(List.of(reply.isPresent(), script.await(direct).isPresent()))
+          .containsOnly(member.id() != 3);
     }
   }
 
@@ -74,15 +83,16 @@ class ReusedAddressesTest {
     script.await(script.space.write(script.onePerPartition()));
     script.cluster.node(2).kill();
     script.cluster.node(2).moveTo(SimNode.addressOf(3));
-    SimNode emptied = script.cluster.node(3);
-    emptied.cutPower();
-    emptied.disk.restore(Map.of());
+    script.cluster.node(3).kill();
+    SimNode emptied = new SimNode(4, script.cluster, script.world);
+    emptied.isSpare = true;
+    emptied.isAudited = false;
     emptied.moveTo(SimNode.addressOf(2));
     emptied.noteId(2);
     List<String> reasons = new ArrayList<>();
     emptied.whenItGivesUp = reasons::add;
 
-    List<SimNode> nodes = script.cluster.nodes();
+    List<SimNode> nodes = List.of(script.cluster.node(1), script.cluster.node(2), emptied);
     for (int number : List.of(first, second, third)) {
       nodes.get(number - 1).start();
       script.runFor(15 * SECONDS);

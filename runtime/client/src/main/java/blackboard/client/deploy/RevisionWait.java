@@ -111,11 +111,7 @@ public final class RevisionWait {
       Client client, ClusterMap map, byte[] jar, byte[] layout) {
     return tryOn(
         client,
-        map.members().stream()
-            .filter(Member::up)
-            
-            .limit(USUALLY_TRYING)
-            .toList(),
+        map.members().stream().filter(Member::up).limit(USUALLY_TRYING).toList(),
         jar,
         layout);
   }
@@ -145,7 +141,6 @@ public final class RevisionWait {
                 .distinct()
                 .flatMap(node -> map.member(node).stream())
                 .filter(Member::up)
-                
                 .toList());
   }
 

@@ -56,7 +56,8 @@ final class LeaderSearch {
       Member member = map.member(node).orElse(null);
       if (member == null || node == vacancy.silentNode) continue;
       inquiry.unanswered++;
-      links.call(node,
+      links.call(
+          node,
           member.address(),
           call ->
               new Envelope.WhoSucceeds(call, links.cluster(), vacancy.group, vacancy.silentNode),

@@ -107,7 +107,9 @@ public final class MapCache {
     int asked = source;
     lastAsked = asked;
     List<String> addresses = addresses();
-    ask(NodeConnections.ANY_NODE, addresses.get(Math.floorMod(asked, addresses.size())),
+    ask(
+        NodeConnections.ANY_NODE,
+        addresses.get(Math.floorMod(asked, addresses.size())),
         failure -> {
           if (failure.isPresent() && source == asked) source++;
           then.accept(failure);
@@ -122,7 +124,9 @@ public final class MapCache {
     List<Boolean> answered = new ArrayList<>();
     for (int i = 0; i < polled; i++) {
       Member member = members.get(i * members.size() / polled);
- ask(member.id(), member.address(),
+      ask(
+          member.id(),
+          member.address(),
           failure -> {
             answered.add(failure.isEmpty());
             boolean most = 2 * Collections.frequency(answered, true) > polled;
@@ -135,7 +139,8 @@ public final class MapCache {
   private void ask(int node, String address, Consumer<Optional<String>> then) {
     long have = map.map(ClusterMap::version).orElse(0L);
     byte[] body = Codec.of(NodeRequest.class).encode(new NodeRequest.GetMap(have));
-    links.call(node,
+    links.call(
+        node,
         address,
         call -> new Envelope.ToNode(call, links.cluster(), body),
         network.nanos() + ANSWER_NANOS,

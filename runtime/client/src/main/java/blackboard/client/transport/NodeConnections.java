@@ -1,6 +1,4 @@
 package blackboard.client.transport;
-import java.util.Arrays;
-import blackboard.wire.control.NodeReply;
 
 import blackboard.wire.Envelope;
 import blackboard.wire.Network;
@@ -9,8 +7,10 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
+import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -104,7 +104,8 @@ public final class NodeConnections {
   private static final byte[] WHO_ANSWERS =
       Codec.of(NodeRequest.class).encode(new NodeRequest.GetStatus());
 
-  private static final byte[] NOBODY_YET = Codec.of(NodeReply.class).encode(new NodeReply.Refused(NodeReply.NOT_JOINED));
+  private static final byte[] NOBODY_YET =
+      Codec.of(NodeReply.class).encode(new NodeReply.Refused(NodeReply.NOT_JOINED));
 
   /** In place of an id, for a call that is meant for whoever has the address. */
   public static final int ANY_NODE = 0;
@@ -117,7 +118,8 @@ public final class NodeConnections {
       Codec.of(NodeRequest.class).encode(new NodeRequest.Echo(new byte[12 << 10]));
 
   private static final class Open {
-    final int node; final Envelope envelope;
+    final int node;
+    final Envelope envelope;
     final long deadlineNanos;
     final Consumer<Outcome> then;
     final @Nullable Impatience impatience;
@@ -127,11 +129,14 @@ public final class NodeConnections {
     /** The link's count of sent bytes, at this call's end. */
     long sentBytes;
 
-    Open(int node, Envelope envelope,
+    Open(
+        int node,
+        Envelope envelope,
         long deadlineNanos,
         Consumer<Outcome> then,
         @Nullable Impatience impatience) {
-      this.node = node; this.envelope = envelope;
+      this.node = node;
+      this.envelope = envelope;
       this.deadlineNanos = deadlineNanos;
       this.then = then;
       this.impatience = impatience;
@@ -208,14 +213,22 @@ public final class NodeConnections {
   }
 
   /** Sends one call. {@code then} runs once, and never before this returns. */
-  void call(int node, String address, LongFunction<Envelope> envelope, long deadlineNanos, Consumer<Outcome> then) { call(node, address, envelope, deadlineNanos, then, null);
+  void call(
+      int node,
+      String address,
+      LongFunction<Envelope> envelope,
+      long deadlineNanos,
+      Consumer<Outcome> then) {
+    call(node, address, envelope, deadlineNanos, then, null);
   }
 
   /**
    * If the node falls silent, {@code impatience} hears of it and the call stays open, instead of
    * being lost.
    */
-  void call(int node, String address,
+  void call(
+      int node,
+      String address,
       LongFunction<Envelope> envelope,
       long deadlineNanos,
       Consumer<Outcome> then,
@@ -238,15 +251,26 @@ public final class NodeConnections {
   }
 
   /** For a call that no other node can answer: if it is lost, other ways are tried first. */
-  public void callByAnyWay(int node, String address, LongFunction<Envelope> envelope, long deadlineNanos, Consumer<Outcome> then) {
-    call(node, address, envelope, deadlineNanos, first -> {
+  public void callByAnyWay(
+      int node,
+      String address,
+      LongFunction<Envelope> envelope,
+      long deadlineNanos,
+      Consumer<Outcome> then) {
+    call(
+        node,
+        address,
+        envelope,
+        deadlineNanos,
+        first -> {
           Link link = links.get(address);
           if (!(first instanceof Lost) || link == null) {
             then.accept(first);
             return;
           }
           link.afterSearch(() -> {
-            if (link.connection != null && link.failure == null) { call(node, address, envelope, deadlineNanos, then);
+            if (link.connection != null && link.failure == null) {
+              call(node, address, envelope, deadlineNanos, then);
             } else {
               then.accept(first);
             }
@@ -268,7 +292,9 @@ public final class NodeConnections {
   }
 
   /** Whether a node is worth calling. Asking about one that is not starts to probe it. */
-  public boolean isLively(int node, String address) { Link link = links.get(address); if (link == null) return true;
+  public boolean isLively(int node, String address) {
+    Link link = links.get(address);
+    if (link == null) return true;
     if (link.leadsAstray(node)) return false;
     if (link.failure == null) return link.silentTicks < pingTicks + HASTY_TICKS;
     link.revive();
@@ -429,7 +455,9 @@ public final class NodeConnections {
       return "node " + node + " has its address";
     }
 
-    /** The map may have two members at one address, and the one that is there must keep its link. */
+    /**
+     * The map may have two members at one address, and the one that is there must keep its link.
+     */
     private boolean shouldDialAgain() {
       return isAnotherWanted
           && network.nanos() - openedNanos >= REDIAL_NANOS
@@ -604,7 +632,9 @@ public final class NodeConnections {
       Network.Connection old = connection;
       connection = null;
       way = ClientDetours.DIRECT;
-      proven = false; node = ANY_NODE; isAnotherWanted = false;
+      proven = false;
+      node = ANY_NODE;
+      isAnotherWanted = false;
       pinging = false;
       silentTicks = 0;
       queuedBytes = 0;

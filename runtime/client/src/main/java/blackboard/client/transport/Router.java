@@ -159,7 +159,10 @@ public final class Router {
   }
 
   private void ping(String address, long deadlineNanos, Consumer<NodeConnections.Outcome> then) {
-    links.call(NodeConnections.ANY_NODE, address, call -> new Envelope.ToNode(call, links.cluster(), NodeConnections.NOTHING_NEWER),
+    links.call(
+        NodeConnections.ANY_NODE,
+        address,
+        call -> new Envelope.ToNode(call, links.cluster(), NodeConnections.NOTHING_NEWER),
         deadlineNanos,
         then);
   }
@@ -318,7 +321,9 @@ public final class Router {
       askedAddress = address;
       Copy copy = new Copy();
       latest = copy;
-      links.call(node, address,
+      links.call(
+          node,
+          address,
           call ->
               toLeader
                   ? new Envelope.ToLeader(call, links.cluster(), errand.group(), body)

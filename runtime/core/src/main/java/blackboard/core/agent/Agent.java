@@ -1,5 +1,4 @@
 package blackboard.core.agent;
-import blackboard.core.log.BootIds;
 
 import blackboard.core.control.MapHistory;
 import blackboard.core.control.Tree;
@@ -7,6 +6,7 @@ import blackboard.core.host.Host;
 import blackboard.core.host.Owner;
 import blackboard.core.host.Processor;
 import blackboard.core.host.Threads;
+import blackboard.core.log.BootIds;
 import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Caller;
 import blackboard.wire.Envelope;
@@ -121,9 +121,7 @@ public final class Agent implements Owner {
   }
 
   public void start() {
-    if (level().isAtLeast(FormatLevel.V5)) {
-      lineage.save();
-    }
+    saveLineage();
     draining = map().member(self).map(Member::draining).orElse(false);
     jars.want(saved);
     match(saved);
@@ -138,6 +136,12 @@ public final class Agent implements Owner {
           joinIfNeeded();
         });
     parts.network().schedule(1 + parts.random().nextLong(config.tuning().beatMillis()), this::beat);
+  }
+
+  private void saveLineage() {
+    if (level().isAtLeast(FormatLevel.V5)) {
+      lineage.save();
+    }
   }
 
   /** Hands over what this node leads and may leave a {@link Pledge}, within a few seconds. */
@@ -568,7 +572,8 @@ public final class Agent implements Owner {
       case NodeRequest.GetWaiting _, NodeRequest.Create _ ->
           answer(caller, Creation.KNOWS_A_CLUSTER);
       case NodeRequest.Abstain plea -> {
-        if (!caller.isClient() && host.abstain(plea)) {
+        if (!caller.isClient() && lineage.abstain(plea.group(), () -> host.abstain(plea))) {
+          saveLineage();
           parts.storage().sync(() -> answer(caller, new NodeReply.Noted()));
         } else {
           answer(caller, new NodeReply.Refused("node " + self + " does not abstain"));

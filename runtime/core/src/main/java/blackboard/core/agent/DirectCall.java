@@ -1,15 +1,15 @@
 package blackboard.core.agent;
-import blackboard.wire.control.NodeRequest;
-import blackboard.wire.control.NodeReply;
-import java.util.OptionalInt;
 
 import blackboard.wire.Envelope;
 import blackboard.wire.Network;
 import blackboard.wire.Speaks;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
+import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeRequest;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /** One call made as a client would, to an address whose node may be unknown. */

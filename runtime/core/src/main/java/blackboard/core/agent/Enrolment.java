@@ -333,7 +333,8 @@ public final class Enrolment {
       return;
     }
     map.members().stream()
-        .filter(it -> config.id() == 0 ? it.address().equals(config.address()) : it.id() == config.id())
+        .filter(
+            it -> config.id() == 0 ? it.address().equals(config.address()) : it.id() == config.id())
         .filter(it -> !map.roll().isRemoved(it.id()))
         .findFirst()
         .ifPresentOrElse(
@@ -351,7 +352,10 @@ public final class Enrolment {
   private void applyUnlessTaken(String seed, ClusterMap map, Optional<Incarnation> holder) {
     if (!closed) {
       holder.ifPresentOrElse(
-          it -> retry("node %d is running at %s, so no other can have its id".formatted(it.node(), it.address())),
+          it ->
+              retry(
+                  "node %d is running at %s, so no other can have its id"
+                      .formatted(it.node(), it.address())),
           () -> apply(seed, map));
     }
   }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -115,6 +116,20 @@ public final class Lineage {
     var before = new GroupLog.Boot(log.bootId(), log.sure());
     log.doubt();
     descend(log, before);
+  }
+
+  /**
+   * Keeps a replica intact if it abstains, and says whether it did. No token may cover it then, as
+   * the group commits without it.
+   */
+  boolean abstain(Group group, BooleanSupplier abstention) {
+    boolean wasIntact =
+        storage.holds(group) && (storage.group(group).sure() || intactGroups().contains(group));
+    boolean abstains = abstention.getAsBoolean();
+    if (abstains && wasIntact) {
+      descents.put(group, new Descent(group, storage.group(group).bootId(), NEVER_SURE));
+    }
+    return abstains;
   }
 
   List<Descent> intact() {

@@ -53,9 +53,9 @@ final class LoneVoters {
 
   private final Set<Group> held = new TreeSet<>();
   private final Set<String> callers = new TreeSet<>();
-  
-/** The addresses at which a process answers that is no member yet. */
- private final Set<String> vacant = new TreeSet<>();
+
+  /** The addresses at which a process answers that is no member yet. */
+  private final Set<String> vacant = new TreeSet<>();
 
   /** The nodes that have answered, at whatever address, or that an operator has given up. */
   private final Set<Integer> settled = new TreeSet<>();
@@ -184,7 +184,12 @@ final class LoneVoters {
       for (NodeStatus.Replica replica : status.replicas()) {
         Map<Integer, Long> epochs =
             votersHeardOf.computeIfAbsent(replica.group(), _ -> new TreeMap<>());
-        replica.voters().forEach(voter -> epochs.merge(voter, replica.targetEpoch(), Math::max)); } } else if (reply.isPresent()) { vacant.add(address); } if (reply.isPresent()) {
+        replica.voters().forEach(voter -> epochs.merge(voter, replica.targetEpoch(), Math::max));
+      }
+    } else if (reply.isPresent()) {
+      vacant.add(address);
+    }
+    if (reply.isPresent()) {
       unheard.remove(address);
       if (awaited().isEmpty()) {
         beat();

@@ -1,5 +1,4 @@
 package blackboard.core.agent;
-import java.util.OptionalInt;
 
 import blackboard.core.log.Identity;
 import blackboard.wire.Envelope;
@@ -8,6 +7,7 @@ import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -56,7 +56,9 @@ public final class Redemption {
     Identity self = parts.storage().identity().orElseThrow();
     var request = new NodeRequest.RedeemStopToken(self.node(), pledge.token(), claim);
     DirectCall.make(
-        parts.network(), OptionalInt.of(pledge.keeper()), agent.get().flatMap(it -> it.address(pledge.keeper())).orElse(pledge.address()),
+        parts.network(),
+        OptionalInt.of(pledge.keeper()),
+        agent.get().flatMap(it -> it.address(pledge.keeper())).orElse(pledge.address()),
         new Envelope.ToNode(1, self.cluster(), Codec.of(NodeRequest.class).encode(request)),
         timeoutMillis,
         body -> {

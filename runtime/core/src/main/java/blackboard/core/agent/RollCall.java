@@ -1,6 +1,4 @@
 package blackboard.core.agent;
-import java.util.function.Predicate;
-import blackboard.wire.control.NodeReply.Verdict;
 
 import blackboard.wire.Envelope;
 import blackboard.wire.codec.Codec;
@@ -8,6 +6,7 @@ import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
+import blackboard.wire.control.NodeReply.Verdict;
 import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.Standing;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * A restarted node's question whether it is still a member, asked before it opens a replica. It
@@ -31,20 +31,43 @@ final class RollCall {
 
   /** Hands on the first objection, or else that the node is a member for all that anyone knows. */
   static void make(
-      Incarnation self, ClusterMap map, NodeConfig config, NodeParts parts, Consumer<Standing> then) {
-    ask(self, map, config, parts, it -> it.dismisses(map),
+      Incarnation self,
+      ClusterMap map,
+      NodeConfig config,
+      NodeParts parts,
+      Consumer<Standing> then) {
+    ask(
+        self,
+        map,
+        config,
+        parts,
+        it -> it.dismisses(map),
         found -> then.accept(found.map(Verdict::standing).orElse(Standing.MEMBER)));
   }
 
   /** Looks for another process that has the id which this one would take. */
   static void seek(
-      Incarnation claim, ClusterMap map, NodeConfig config, NodeParts parts, Consumer<Optional<Incarnation>> then) {
-    ask(claim, map, config, parts, it -> it.judge().node() == claim.node() && it.judge().standingIn(map) == Standing.MEMBER,
+      Incarnation claim,
+      ClusterMap map,
+      NodeConfig config,
+      NodeParts parts,
+      Consumer<Optional<Incarnation>> then) {
+    ask(
+        claim,
+        map,
+        config,
+        parts,
+        it -> it.judge().node() == claim.node() && it.judge().standingIn(map) == Standing.MEMBER,
         found -> then.accept(found.map(Verdict::judge)));
   }
 
   private static void ask(
-      Incarnation self, ClusterMap map, NodeConfig config, NodeParts parts, Predicate<Verdict> decides, Consumer<Optional<Verdict>> then) {
+      Incarnation self,
+      ClusterMap map,
+      NodeConfig config,
+      NodeParts parts,
+      Predicate<Verdict> decides,
+      Consumer<Optional<Verdict>> then) {
     List<String> asked = whomToAsk(self.node(), map, config, parts);
     if (asked.isEmpty()) {
       then.accept(Optional.empty());
@@ -93,5 +116,4 @@ final class RollCall {
         .limit(config.tuning().isLarge(map) ? MOST_ASKED : Integer.MAX_VALUE)
         .toList();
   }
-
 }

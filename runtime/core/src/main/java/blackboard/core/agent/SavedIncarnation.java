@@ -73,7 +73,8 @@ record SavedIncarnation(Incarnation self, boolean ended) {
   /** The same stay, in a process that has just started. */
   Incarnation restarted(String address, long boot, Optional<ClusterMap> saved) {
     var boots = new LinkedHashSet<>(self.boots());
-    Optional<Long> listed = saved.flatMap(map -> map.member(self.node())).map(it -> it.profile().boot());
+    Optional<Long> listed =
+        saved.flatMap(map -> map.member(self.node())).map(it -> it.profile().boot());
     // Until the map has the last, any of them may wait in the control group's log.
     boolean isUpToDate = !boots.isEmpty() && listed.equals(Optional.of(boots.getLast()));
     listed.ifPresent(boots::addLast);

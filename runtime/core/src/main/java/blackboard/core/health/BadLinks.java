@@ -44,6 +44,14 @@ public record BadLinks(List<Seen> all) {
     return new BadLinks(all);
   }
 
+  /** The nodes that cannot reach this one, or be reached by it. */
+  Stream<Integer> cutFrom(int node) {
+    return all.stream()
+        .filter(link -> link.state.equals("cut") && link.touches(node))
+        .flatMap(Seen::ends)
+        .filter(end -> end != node);
+  }
+
   /** How many pairs of nodes have one. */
   public long count() {
     return all.stream().map(link -> link.ends().sorted().toList()).distinct().count();

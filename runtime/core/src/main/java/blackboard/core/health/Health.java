@@ -1,5 +1,6 @@
 package blackboard.core.health;
 
+import blackboard.core.control.LostMoves;
 import blackboard.core.control.ReplicaSpread;
 import blackboard.core.host.GroupStatus;
 import blackboard.core.host.Reasons;
@@ -20,6 +21,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -172,6 +174,7 @@ public record Health(
                 placement,
                 replicas.getOrDefault(group, new TreeMap<>()),
                 stalled,
+                nodes.keySet(),
                 wanted.computeIfAbsent(
                     group.space(), space -> ReplicaSpread.replicasWanted(map, space)))));
     return new Health(map, nodes, groups, Map.of());
@@ -241,9 +244,18 @@ public record Health(
   /** The groups that would lose their majority of current replicas if these nodes stopped. */
   public List<Group> strandedWithout(Collection<Integer> stopped) {
     return groups.stream()
-        .filter(it -> it.voters().stream().anyMatch(stopped::contains) && !it.survives(stopped))
+        .filter(it -> it.voters().stream().anyMatch(stopped::contains) && !survives(it, stopped))
         .map(GroupHealth::group)
         .toList();
+  }
+
+  /** Whether, without these nodes, some current voter would have working links to a majority. */
+  public boolean survives(GroupHealth group, Collection<Integer> stopped) {
+    BadLinks links = badLinks();
+    return group.current().stream()
+        .filter(node -> !stopped.contains(node))
+        .anyMatch(
+            node -> group.survives(Stream.concat(stopped.stream(), links.cutFrom(node)).toList()));
   }
 
   /** The nodes that are too slow to lead. */
@@ -358,6 +370,7 @@ public record Health(
       Placement placement,
       TreeMap<Integer, NodeStatus.Replica> replicas,
       List<Integer> stalled,
+      Set<Integer> running,
       int wanted) {
     // The leader of the latest term knows best; without one, the log that would win an election.
     int bestNode =
@@ -404,7 +417,16 @@ public record Health(
     String problem = "";
     if (leader == 0 || 2 * missing.size() >= voters.size()) {
       leader = 0;
-      if (best != null && isOutdated(best, placement, sure, map)) {
+      // A node opens no replica that only a lost move has given it.
+      IntPredicate neverVotes =
+          node ->
+              map.member(node).isEmpty()
+                  || (running.contains(node)
+                      && !stalled.contains(node)
+                      && !answering.contains(node)
+                      && !placement.holds(node)
+                      && LostMoves.mayHaveMoved(placement, map));
+      if (best != null && isOutdated(best, placement, sure, neverVotes)) {
         heir = Optional.of(new NodeRequest.Heir(bestNode, placement));
       }
       List<Integer> awaited =
@@ -463,16 +485,16 @@ public record Health(
 
   /**
    * Whether a log's voters can elect nobody, however many of them start: it has missed a move that
-   * the map has seen finished, or it needs a voter that the cluster no longer has.
+   * the map has seen finished, or it needs a voter that will never have a replica.
    */
   private static boolean isOutdated(
-      NodeStatus.Replica log, Placement placement, List<Integer> sure, ClusterMap map) {
+      NodeStatus.Replica log, Placement placement, List<Integer> sure, IntPredicate neverVotes) {
     List<Integer> voters = log.voters();
     return log.targetEpoch() < placement.settledEpoch()
         || log.reason().equals(Reasons.MISSED_MOVE)
         || (log.targetEpoch() == placement.settledEpoch()
             && !(placement.holders().containsAll(voters) && log.learners().isEmpty()))
-        || (voters.stream().anyMatch(node -> map.member(node).isEmpty())
+        || (voters.stream().anyMatch(neverVotes::test)
             && 2 * voters.stream().filter(sure::contains).count() <= voters.size());
   }
 
@@ -500,13 +522,14 @@ public record Health(
   }
 
   private static String waitingFor(List<Integer> missing, List<Integer> unsure) {
-    return "no leader: waiting for %s%s; start %s, or run 'cluster remove' for one that is gone for good"
+    return "no leader: waiting for %s%s; start %s, or run 'cluster remove' for one that is gone for good%s"
         .formatted(
             name(missing),
             unsure.isEmpty()
                 ? ""
                 : ", because " + name(unsure) + " restarted on a disk that may be out of date",
-            missing.size() == 1 ? "it" : "them");
+            missing.size() == 1 ? "it" : "them",
+            unsure.isEmpty() ? "" : ", with --no-disk-restored unless a disk was restored");
   }
 
   /** As in "node 4" or "nodes 4, 9". */

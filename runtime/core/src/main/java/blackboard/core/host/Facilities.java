@@ -2,6 +2,7 @@ package blackboard.core.host;
 
 import blackboard.core.limits.Limits;
 import blackboard.core.log.Storage;
+import blackboard.core.mesh.Detours;
 import blackboard.core.mesh.Links;
 import blackboard.core.mesh.Loop;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,6 +26,7 @@ record Facilities(
     Storage storage,
     Owner owner,
     Links links,
+    Detours detours,
     LeaderRouter router,
     Checkup checkup,
     AtomicLong waitingBytes,

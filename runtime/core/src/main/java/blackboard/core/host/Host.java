@@ -113,6 +113,7 @@ public final class Host implements Network.Receiver {
             storage,
             owner,
             links,
+            detours,
             router,
             new Checkup(loop, links, storage, owner),
             new AtomicLong(),
@@ -428,7 +429,9 @@ public final class Host implements Network.Receiver {
       case Post post -> router.receive(post);
       case Relayed relayed -> router.passOn(relayed);
       case PeerMessage.Detoured detoured -> {
-        if (owner.address(detoured.from()).isPresent() && detours.receive(from, detoured)) {
+        if (owner.address(detoured.from()).isPresent()
+            && detours.receive(from, detoured)
+            && isWelcome(detoured)) {
           receive(detoured.from(), detoured.message());
         }
       }
@@ -456,6 +459,16 @@ public final class Host implements Network.Receiver {
       }
       case Enveloped(Envelope envelope) -> calls.receive(from, envelope);
     }
+  }
+
+  private boolean isWelcome(PeerMessage.Detoured detoured) {
+    if (!(detoured.message() instanceof ForReplica message)) {
+      return true;
+    }
+    Replica replica = replica(message.group());
+    return replica != null
+        && !links.hasRefused(detoured.from())
+        && replica.bypasses.admit(detoured.from(), replica.raft);
   }
 
   private void flushAtEndOfTurn(Replica replica) {
@@ -516,6 +529,7 @@ public final class Host implements Network.Receiver {
     room.forgetSum();
     account();
     replicas.forEach(Replica::keepLogForFollowers);
+    replicas.forEach(replica -> replica.bypasses.review(replica));
     replicas.forEach(Replica::reviewRoom);
     for (GroupLog due : storage.dueForCheckpoint()) {
       withReplica(due.group(), Replica::checkpoint);

@@ -48,6 +48,7 @@ final class Replica implements Environment {
   final Group group;
   private final StoredLog log;
   final Raft raft;
+  final Bypasses bypasses;
   final Actor actor;
   final ReplicaGate gate;
   private final Feed feed;
@@ -81,6 +82,7 @@ final class Replica implements Environment {
     limits = shared.limits();
     links = shared.links();
     owner = shared.owner();
+    bypasses = new Bypasses(shared);
     group = stored.group();
     log = new StoredLog(shared.storage(), stored);
     Members base = stored.checkpoint().map(Replica::membersOf).orElse(founders);
@@ -149,7 +151,7 @@ final class Replica implements Environment {
 
   /** A leader that answers by a detour keeps its other followers, so no election will succeed. */
   private boolean isOnlyCutFromLastLeader() {
-    return !reachable(lastLeader) && shared.router().reaches(lastLeader);
+    return !links.reachable(lastLeader) && shared.router().reaches(lastLeader);
   }
 
   /** Whether this replica must find out if the node dies, or may need its vote without delay. */
@@ -175,7 +177,7 @@ final class Replica implements Environment {
     boolean fits = holds.sizeBytes() <= Math.max(roomBytes, owner.storedBytes(group));
     headroom.hear(holds.index(), holds.sizeBytes(), fits, holds.index() > log.lastIndex());
     if (headroom.wantsImage()) {
-      links.send(leader, new PeerMessage.WantsImage(group));
+      bypasses.send(leader, new PeerMessage.WantsImage(group));
     }
   }
 
@@ -183,7 +185,7 @@ final class Replica implements Environment {
     if (!headroom.admits(message, log.lastIndex(), shared.storage().full().isPresent(), isSpare)) {
       // A new leader would otherwise find out only once this replica had long been silent.
       if (headroom.wantsImage() && message instanceof Message.Append append && append.probe()) {
-        links.send(from, new PeerMessage.WantsImage(group));
+        bypasses.send(from, new PeerMessage.WantsImage(group));
       }
       return;
     }
@@ -266,12 +268,12 @@ final class Replica implements Environment {
               .filter(peer -> peer.matchIndex() > 0 || members.voters().contains(peer.node()))
               .flatMap(peer -> links.full(peer.node()).stream())
               .findFirst(),
-          allowances.ofFollowers(raft, links::reachable, loop.nanos()),
+          allowances.ofFollowers(raft, this::reachable, loop.nanos()),
           majorityQuotaBytes(members.voters()));
     } else if (leader != 0 && leader != self && !group.equals(Group.CONTROL)) {
       Allowance own = owner.allowance(group);
       if (allowances.isNews(raft, own, shared.roomSlackBytes().getAsLong())) {
-        links.send(leader, new PeerMessage.Allows(group, own));
+        bypasses.send(leader, new PeerMessage.Allows(group, own));
       }
     }
   }
@@ -373,7 +375,7 @@ final class Replica implements Environment {
       } else if (message instanceof Message.Append append && append.probe()) {
         tellSize(node, peakBytesAfter(append.previousIndex()));
       }
-      links.send(node, new ForReplica(group, message));
+      bypasses.send(node, new ForReplica(group, message));
     }
   }
 
@@ -403,9 +405,9 @@ final class Replica implements Environment {
                     || !peer.answering());
     if (isWanted && knowsSize()) {
       if (hasShrunk) {
-        links.send(node, new PeerMessage.Holds(group, raft.commitIndex(), peakBytes));
+        bypasses.send(node, new PeerMessage.Holds(group, raft.commitIndex(), peakBytes));
       }
-      links.send(node, new PeerMessage.Holds(group, raft.commitIndex(), sizeBytes));
+      bypasses.send(node, new PeerMessage.Holds(group, raft.commitIndex(), sizeBytes));
     }
   }
 
@@ -429,12 +431,12 @@ final class Replica implements Environment {
 
   @Override
   public boolean reachable(int node) {
-    return links.reachable(node);
+    return links.reachable(node) || bypasses.leadTo(node);
   }
 
   @Override
   public boolean hasRoom(int node) {
-    if (links.hasRoom(node)) {
+    if (bypasses.hasRoom(node)) {
       return true;
     }
     if (!awaitingRoom) {

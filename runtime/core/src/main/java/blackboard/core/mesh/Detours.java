@@ -12,12 +12,14 @@ import java.util.stream.Stream;
 
 /**
  * Ways round a link that is cut, through one or two other nodes. Posts and calls take them, so a
- * partial cut stops nothing that has its majority. Consensus never does.
+ * partial cut stops nothing that has its majority. Consensus does only where it must.
  *
  * <p>A way counts only while messages come back along it, so a dead node has none. In a large
  * cluster one node may be the only bridge among hundreds, so whoever finds it tells its neighbours.
  */
 public final class Detours {
+  public static final int NO_WAY = 0;
+
   /** How long a way is trusted, and sought, after it was last heard or wanted. */
   private static final int TRUSTED_TICKS = 5;
 
@@ -72,12 +74,17 @@ public final class Detours {
 
   /** Whether a node that cannot be reached directly answers by a detour. If not, one is sought. */
   public boolean leadTo(int node) {
+    return wayTo(node) != NO_WAY;
+  }
+
+  /** The same, naming the neighbour at which the detour begins. */
+  public int wayTo(int node) {
     if (direct.reachable(node)) {
-      return false;
+      return NO_WAY;
     }
     Way way = way(node);
     way.wantedTick = tick;
-    return isOpen(way);
+    return isOpen(way) ? way.through : NO_WAY;
   }
 
   /**

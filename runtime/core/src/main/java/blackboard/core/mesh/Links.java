@@ -87,6 +87,7 @@ public final class Links implements Detours.Direct {
   private final Map<Integer, Link> byNode = new LinkedHashMap<>();
   private final Map<Connection, Link> byInbound = new HashMap<>();
   private final Set<Connection> refused = new HashSet<>();
+  private final Set<Integer> refusedNodes = new HashSet<>();
   private final List<Link> unflushed = new ArrayList<>();
   private final Set<Link> lingering = new LinkedHashSet<>();
   private long lingerEndNanos;
@@ -482,6 +483,11 @@ public final class Links implements Detours.Direct {
     listener.pushBackIfFull(from);
   }
 
+  /** Whether the node's last hello was refused for who it is, which a detour would not show. */
+  public boolean hasRefused(int node) {
+    return refusedNodes.contains(node);
+  }
+
   private void greet(Connection from, ByteBuffer frame) {
     try {
       if (!(Handshake.read(frame) instanceof Hello hello)) {
@@ -489,6 +495,7 @@ public final class Links implements Detours.Direct {
       } else if (hello.cluster() != cluster) {
         refuse(from, "the node at " + address + " belongs to another cluster");
       } else if (standing(hello.from()) != Standing.MEMBER) {
+        refusedNodes.add(hello.from().node());
         refuse(from, new Dismissal(peers.judge(hello.from())));
       } else if (withdrawal.isPresent()) {
         refuse(from, "it is unfit, and has withdrawn: " + withdrawal.get());
@@ -503,11 +510,13 @@ public final class Links implements Detours.Direct {
         refuse(from, "no other node can have id " + hello.from().node());
       } else if (peers.isUnawareOfItsAge(hello.from())) {
         // Its votes would count as those of a folder that has lost nothing.
+        refusedNodes.add(hello.from().node());
         refuse(from, "it has a newer map, which this node must fetch first");
       } else if (link(hello.from().node()).answersElsewhere(hello)) {
         refuse(from, link(hello.from().node()) + " still answers, so no other can have its id");
       } else {
         Link link = link(hello.from().node());
+        refusedNodes.remove(link.node);
         byInbound.put(from, link);
         from.allowLargeFrames();
         listener.greeted(link.node);

@@ -31,7 +31,7 @@ public sealed interface PeerMessage {
   /** A post or a hint, to be passed on to another node. */
   record Relayed(int node, PeerMessage message) implements PeerMessage {}
 
-  /** A post, a hint or a call on its way round a cut link; see {@link Detours}. */
+  /** A message on its way round a cut link; see {@link Detours}. */
   record Detoured(int from, int to, PeerMessage message) implements PeerMessage {}
 
   /**

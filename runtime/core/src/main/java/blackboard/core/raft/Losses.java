@@ -4,6 +4,7 @@ import blackboard.core.limits.Eras;
 import blackboard.core.raft.Message.Append;
 import blackboard.core.raft.Message.AskVote;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * How one replica goes on, on an operator's word, when its group has lost voters or entries for
@@ -137,7 +138,16 @@ public final class Losses {
   public void inherit(
       long lastTerm, long lastIndex, long epoch, List<Integer> target, long reachedEpoch) {
     if (!raft.isFollowing() && log.lastIndex() == lastIndex && log.term(lastIndex) == lastTerm) {
-      voteAlone(Math.max(epoch, raft.members().epoch()), target, reachedEpoch);
+      // A map that has lost moves is behind this replica, which would take its own entry for old.
+      long reached =
+          LongStream.of(
+                  reachedEpoch,
+                  raft.members().reachedEpoch(),
+                  memory.fencedEpoch(),
+                  memory.bornEpoch())
+              .max()
+              .orElseThrow();
+      voteAlone(Math.max(reached, Math.max(epoch, raft.members().epoch())), target, reached);
     }
   }
 
@@ -162,6 +172,6 @@ public final class Losses {
     return (append.toLearner() && Eras.precedes(seenEpoch, append.reachedEpoch()))
         || (Eras.of(append.term()) > raft.followedEra()
             && append.term() >= raft.term()
-            && !raft.members().voters().contains(raft.self));
+            && (append.toLearner() || !raft.members().voters().contains(raft.self)));
   }
 }

@@ -1,5 +1,4 @@
 package blackboard.node.cluster;
-import java.util.Objects;
 
 import blackboard.core.health.Health;
 import blackboard.core.health.LossAcceptance;
@@ -18,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;

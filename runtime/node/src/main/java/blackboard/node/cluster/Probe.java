@@ -1,5 +1,4 @@
 package blackboard.node.cluster;
-import java.util.OptionalInt;
 
 import blackboard.client.Blackboard;
 import blackboard.client.BlackboardException;
@@ -32,6 +31,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -106,10 +106,12 @@ final class Probe implements AutoCloseable {
     return connection.client();
   }
 
-  private CompletableFuture<Optional<byte[]>> call(OptionalInt node, String address, Envelope.ToNode request, long millis) {
+  private CompletableFuture<Optional<byte[]>> call(
+      OptionalInt node, String address, Envelope.ToNode request, long millis) {
     var answer = new CompletableFuture<Optional<byte[]>>();
     NioNetwork network = network();
-    network.execute(() -> DirectCall.make(network, node, address, request, millis, answer::complete));
+    network.execute(
+        () -> DirectCall.make(network, node, address, request, millis, answer::complete));
     return answer.completeOnTimeout(Optional.empty(), millis, TimeUnit.MILLISECONDS);
   }
 
@@ -139,7 +141,8 @@ final class Probe implements AutoCloseable {
   private CompletableFuture<Optional<NodeReply>> node(
       long meant, OptionalInt id, String address, NodeRequest request, long millis) {
     var envelope = new Envelope.ToNode(1, meant, Codec.of(NodeRequest.class).encode(request));
-    return call(id, address, envelope, millis).thenApply(b -> b.map(Codec.of(NodeReply.class)::decode));
+    return call(id, address, envelope, millis)
+        .thenApply(b -> b.map(Codec.of(NodeReply.class)::decode));
   }
 
   /** What each of these nodes reads and writes, if it answers, by id. */

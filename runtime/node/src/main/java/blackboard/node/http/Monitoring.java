@@ -1,5 +1,4 @@
 package blackboard.node.http;
-import blackboard.wire.control.Member;
 
 import static blackboard.node.data.Documents.object;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -14,6 +13,7 @@ import blackboard.web.Metrics;
 import blackboard.web.Response;
 import blackboard.wire.Group;
 import blackboard.wire.control.Incarnation;
+import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeLoad;
 import blackboard.wire.control.NodeReply.Diagnosis;
 import blackboard.wire.control.NodeStatus;
@@ -171,7 +171,8 @@ final class Monitoring {
             workers);
   }
 
-  static CompletableFuture<Optional<Diagnosis>> diagnose(Client client, Member member) { return Diagnosis.ask(request ->
+  static CompletableFuture<Optional<Diagnosis>> diagnose(Client client, Member member) {
+    return Diagnosis.ask(request ->
         client
             .node(member, request)
             .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS)

@@ -39,7 +39,7 @@ class ReadinessTest {
               () -> completedFuture(Optional.empty()),
               Runnable::run);
       var third = cluster.health().orElseThrow().map().member(3).orElseThrow();
- do {
+      do {
         Thread.sleep(50);
         view.set(Monitoring.diagnose(connection.client(), third).join());
       } while (monitoring.readiness().handle((_, failure) -> failure != null).join());

@@ -24,7 +24,8 @@ public record Incarnation(int node, long since, String address, List<Long> boots
   /** Whether a map that it has yet to see says that another folder has run in its place. */
   public boolean isReplacedIn(ClusterMap map) {
     return map.version() > mapVersion
-        && boots.size() < MOST_BOOTS && map.member(node).filter(it -> !boots.contains(it.profile().boot())).isPresent();
+        && boots.size() < MOST_BOOTS
+        && map.member(node).filter(it -> !boots.contains(it.profile().boot())).isPresent();
   }
 
   public Standing standingIn(ClusterMap map) {

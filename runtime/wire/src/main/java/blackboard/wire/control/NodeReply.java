@@ -1,13 +1,13 @@
 package blackboard.wire.control;
-import blackboard.wire.codec.MalformedException;
-import blackboard.wire.codec.Codec;
-import java.util.OptionalInt;
 
 import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
+import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.MalformedException;
 import blackboard.wire.codec.Since;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
