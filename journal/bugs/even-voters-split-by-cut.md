@@ -1,6 +1,6 @@
 # Four voters that a cut splits in halves elect nobody
 
-**Open.** Nothing is lost, and the group serves again when the cut heals.
+**Mended** later, by [the first option below](cut-link-stops-elections-and-moves.md).
 
 **How it showed.** Seed 150005112 at 9a187c8d made no progress in a partial cut.
 
@@ -15,4 +15,4 @@ Every move of a replica passes through an even number too, for a few commits.
 | Keep one of four voters a learner. | It changes who may vote, which is a format, and a move would still pass through four. |
 | Have the simulator spare such groups. | That would hide the stall. It meets it once in 20,000 seeds, and is left as it is. |
 
-**Test.** `PartialCutTest.fourVotersThatAreSplitInHalvesWaitThoughAnotherNodeReachesBoth`, whose write is expected to fail.
+**Test.** `PartialCutTest.fourVotersThatAreSplitInHalvesGoOnThroughANodeThatReachesBoth`.
