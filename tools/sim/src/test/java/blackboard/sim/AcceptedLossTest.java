@@ -10,6 +10,7 @@ import blackboard.client.Match;
 import blackboard.core.health.Health;
 import blackboard.core.health.Removal;
 import blackboard.sim.TreeSum.Note;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
@@ -21,14 +22,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -273,6 +277,30 @@ class AcceptedLossTest {
     fill(script);
     restartWithout(only, lost);
     assertWorks(script);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,true", "2,true", "3,true", "2,false"})
+  void aLoneNodeKeepsACheckpointThatOnlyTheLostEndOfItsLogNames(
+      int checkpoints, boolean finalized) {
+    Script script =
+        new Script(1, 1, new TreeSum(false), finalized ? FormatLevel.V6 : FormatLevel.V5);
+    stopAuditing(script);
+    SimNode only = script.cluster.node(1);
+    Set<String> seen = new HashSet<>();
+    int written = 0;
+    while (seen.size() < checkpoints) {
+      script.await(
+          script.space.write(new Note(written++, script.world.dice().longs(1000).toArray())));
+      only.disk.copy().keySet().stream()
+          .filter(it -> it.startsWith("checkpoint-1-"))
+          .forEach(seen::add);
+    }
+    script.runFor(5 * SECONDS);
+    restartWithout(only, "log-");
+
+    // Before level 6 this is a known issue.
+    assertThat(script.readAll(Note.class).size() > written * 9 / 10).isEqualTo(finalized);
   }
 
   enum Newcomer {

@@ -17,6 +17,7 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.NodeRequest;
+import blackboard.wire.space.Request;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,6 +113,18 @@ class NamedTokensTest {
     assertThat(knock(kept, ping())).containsExactly("Answer");
     assertThat(knock(revoked, ping())).containsExactly("Barred", "closed");
     assertThat(knock(lost, ping())).containsExactly("Barred", "closed");
+  }
+
+  @Test
+  void aReaderMayAskWhatASpaceRunsButForgoNothing() {
+    assertThat(knock(kept, ping(), forgo(0))).hasSize(2).doesNotContain("Denied", "closed");
+    assertThat(knock(kept, ping(), forgo(2))).contains("Denied");
+  }
+
+  private byte[] forgo(int revision) {
+    byte[] body = Codec.of(Request.class).encode(new Request.Forgo(revision, ""));
+    return ENVELOPES.encode(
+        new Envelope.ToLeader(1, script.clusterId(), script.partition(0), body));
   }
 
   /** Gives the frame that logs in with a new token. */

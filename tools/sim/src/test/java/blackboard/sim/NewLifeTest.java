@@ -219,6 +219,7 @@ class NewLifeTest {
   void aLoneNodeLosesOnePartitionsCheckpointTwice(Kind kind) {
     script = AcceptedLossTest.unaudited(1, 4, new Bank(kind));
     SimNode only = script.cluster.node(1);
+    only.acceptsLoss = true;
     for (int partition : List.of(1, 0)) {
       String lost = "checkpoint-1-" + partition + "-";
       while (only.disk.copy().keySet().stream().noneMatch(name -> name.startsWith(lost))) {

@@ -8,12 +8,17 @@ import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.NodeRequest;
+import blackboard.wire.space.Request;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Judges the calls of one connection that has shown a named token. On the loop thread. */
 public final class Login {
+  /** This forgoes nothing. Backups and clients ask it after an accepted loss. */
+  private static final byte[] WHAT_RUNS = Codec.of(Request.class).encode(new Request.Forgo(0, ""));
+
   private final Envelope.Login opening;
   private final Grant grant;
   private final IntFunction<Optional<String>> names;
@@ -86,6 +91,7 @@ public final class Login {
   private static Needs.Demand demandOf(Group group, byte[] body) {
     return group.equals(Group.CONTROL)
         ? Needs.of(Codec.of(ControlRequest.class).decodeAtMost(Envelope.MAX_ITEMS, body))
-        : new Needs.ById(Needs.atPartition(body), group.space());
+        : new Needs.ById(
+            Arrays.equals(body, WHAT_RUNS) ? Need.READ : Needs.atPartition(body), group.space());
   }
 }

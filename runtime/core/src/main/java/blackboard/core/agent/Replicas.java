@@ -10,6 +10,7 @@ import blackboard.core.machine.Machine;
 import blackboard.core.partition.Partition;
 import blackboard.core.raft.Losses;
 import blackboard.core.room.OldStateBudget;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.Group;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlRequest;
@@ -156,7 +157,9 @@ final class Replicas {
 
   /** The map says where a group should be long before its newcomers hold anything. */
   private void noteSolitude() {
-    SavedMap.markLone(parts.storage(), isPlacedAlone || host.holdsAGroupAlone());
+    boolean isLone = isPlacedAlone || host.holdsAGroupAlone();
+    SavedMap.markLone(parts.storage(), isLone);
+    parts.storage().listCheckpoints(isLone && feed.map().level().isAtLeast(FormatLevel.V6));
   }
 
   private void readJar(String program, Consumer<Optional<byte[]>> then) {

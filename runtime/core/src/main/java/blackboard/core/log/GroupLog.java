@@ -298,6 +298,7 @@ public final class GroupLog {
     unansweredRequests = 0;
     abandonBefore(next.index());
     save();
+    storage.noteCheckpoint();
     old.ifPresent(replaced -> storage.deleteCheckpoint(group, replaced));
     return true;
   }

@@ -77,6 +77,11 @@ public final class Recovery {
       Segment.numberIn(name).ifPresent(number -> scan(name, number));
     }
     checkEnd();
+    if (hasLostItsEnd) {
+      readBlob(CheckpointList.BLOB)
+          .map(CheckpointList.CODEC::decode)
+          .ifPresent(list -> list.replicas().forEach(this::salvage));
+    }
     groups.values().forEach(this::checkWhole);
     isOldCopy =
         Witness.decode(disk.readReplacedWitness())
@@ -405,6 +410,27 @@ public final class Recovery {
         replica.checkpoint().map(Checkpoint::term).orElse(0L));
     found.entries.endAt(replica.lastIndex());
     return found;
+  }
+
+  /** Takes up a checkpoint that only the lost end of the log has named. */
+  private void salvage(LogRecord.Replica listed) {
+    Checkpoint newer = listed.checkpoint().orElseThrow();
+    Found found = groups.get(listed.group());
+    if (found != null
+        && found.replica.checkpoint().map(it -> it.index() < newer.index()).orElse(true)
+        && faultIn(listed.group(), newer).isEmpty()) {
+      LogRecord.Replica old = found.replica;
+      boolean goesOn =
+          found.entries.last() > newer.index() && found.entries.term(newer.index()) == newer.term();
+      restate(
+          new LogRecord.Replica(
+              old.group(),
+              old.bootId(),
+              old.sure(),
+              old.state(),
+              Optional.of(newer),
+              goesOn ? found.entries.last() : newer.index()));
+    }
   }
 
   /** Cuts a group's log back to the part that is all there. */

@@ -66,6 +66,8 @@ public final class Storage implements AutoCloseable {
   private final TreeMap<Group, GroupLog> groups = new TreeMap<>();
   private Optional<Identity> identity;
 
+  private boolean listsCheckpoints;
+  private boolean hasUnlistedCheckpoint;
   private long largestImageBytes;
   private long chargedBytes;
   private long nextFreeSpaceNanos;
@@ -231,6 +233,12 @@ public final class Storage implements AutoCloseable {
     return outOfRoom() ? 0 : room.freeBytes();
   }
 
+  /** Says whether to keep a {@link CheckpointList}. That needs level 6. */
+  public void listCheckpoints(boolean lists) {
+
+    listsCheckpoints = lists;
+  }
+
   /** Sets the size of the largest state that may have to be saved, to keep room for it. */
   public void expectImageOf(long bytes) {
     largestImageBytes = bytes;
@@ -305,6 +313,13 @@ public final class Storage implements AutoCloseable {
       room.exhausted();
     }
     groups.values().forEach(GroupLog::tidy);
+    if (listsCheckpoints && hasUnlistedCheckpoint && full().isEmpty()) {
+      hasUnlistedCheckpoint = false;
+      blobs.save(
+          CheckpointList.BLOB,
+          CheckpointList.CODEC.encode(CheckpointList.of(groups.values())),
+          () -> {});
+    }
     long usualBytes = allowedLogBytes(checkpointBytes() / 2);
     long budgetBytes = allowedLogBytes(2 * checkpointBytes());
     trim(usualBytes, budgetBytes);
@@ -376,6 +391,10 @@ public final class Storage implements AutoCloseable {
           }
           done.accept(adopted);
         });
+  }
+
+  void noteCheckpoint() {
+    hasUnlistedCheckpoint = true;
   }
 
   /** Deletes a checkpoint's file once the log durably stops naming it. */
