@@ -26,6 +26,9 @@ It was not taken:
 Java cannot read its stack pointer, so a probe must touch the room that it proves. Compiled, its frames are the smallest there are, while the program's may be interpreted and large,
 so probing less often saves only part of that. It would [park tasks that fire today](streams-five-times-slower.md), and still miss a recursion inside the JDK, as in a regular expression.
 
+**A fourth** would initialize the JDK's computing packages whole when a node starts. Those are 3,191 classes, which took 0.5 s and 10 MB outside the heap: a tenth of the smallest node's memory.
+It would still miss the locales' data, which lie in another module, and so was not taken either.
+
 **Cost.** A few milliseconds at a load; not measured.
 
 **Test.** `JdkClassesTest`.

@@ -9,7 +9,6 @@ import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Space;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,14 +68,9 @@ class BadRuleTest {
       return switch (mood) {
         case "boxes" -> IntStream.range(0, 1 << 30).boxed().map(List::of).distinct().count();
         // One call that takes hours, and that no stand-in covers.
-        case "sticks" ->
-            BigInteger.valueOf(3).modPow(BigInteger.ONE.shiftLeft(1 << 24), modulus()).signum();
+        case "sticks" -> "a".repeat(1 << 23).lastIndexOf("b" + "a".repeat(1 << 22));
         default -> sum;
       };
-    }
-
-    private static BigInteger modulus() {
-      return BigInteger.ONE.shiftLeft(1 << 16).add(BigInteger.valueOf(7));
     }
   }
 

@@ -19,6 +19,7 @@ import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
@@ -30,8 +31,8 @@ import java.util.regex.Pattern;
  * Turns a program's calls of the JDK's shuffling factories, and its references to them, to {@link
  * FixedOrder}. They go through a generated class, which has a method for each overload in use.
  * Calls that would start threads or ask the machine's locale go to {@link Portable}, and those that
- * could run for ever to {@link Stoppable} or {@link Ranges}. Hashed maps and sets become {@link
- * SteadyMap}s and {@link SteadySet}s.
+ * could run for ever to {@link Stoppable} or {@link Ranges}. Arithmetic gets {@link GuardedCalls}.
+ * Hashed maps and sets become {@link SteadyMap}s and {@link SteadySet}s.
  */
 public final class StandIns {
   private static final String BRIDGES = "blackboard/program/Bridges";
@@ -97,6 +98,7 @@ public final class StandIns {
           Pattern.COMMENTS);
 
   private final ProgramCode code;
+  private final GuardedCalls guarded = new GuardedCalls();
   private final Set<DirectMethodHandleDesc> used = new LinkedHashSet<>();
 
   public StandIns(ProgramCode code) {
@@ -121,6 +123,7 @@ public final class StandIns {
                   dynamic.bootstrapArgs().stream()
                       .map(this::replace)
                       .toArray(ConstantDesc[]::new)));
+      case InvokeDynamicInstruction dynamic -> writeGuarded(dynamic, to);
       default -> to.with(element);
     }
   }
@@ -158,13 +161,48 @@ public final class StandIns {
 
   private void write(InvokeInstruction call, CodeBuilder to) {
     MemberRef member = MemberRef.of(call.method());
+    if (member.name().equals("<init>")) GuardedCalls.guardConstructor(member, to);
     // These classes can be extended, so a call on super, or a reference, must stay as it is.
     boolean isPower =
         call.opcode() == Opcode.INVOKEVIRTUAL && POWER.matcher(whole(member)).matches();
     (isPower ? Optional.of(withReceiver(STOPPABLE, member)) : standIn(member))
+        .or(() -> guardedCall(call))
         .ifPresentOrElse(
             other -> to.invokestatic(other.owner(), other.methodName(), other.invocationType()),
             () -> to.with(call));
+  }
+
+  private Optional<DirectMethodHandleDesc> guardedCall(InvokeInstruction call) {
+    if (call.opcode() == Opcode.INVOKESPECIAL
+        || !call.owner().asInternalName().startsWith("java/math/")) {
+      return Optional.empty();
+    }
+    var kind =
+        call.opcode() == Opcode.INVOKESTATIC
+            ? DirectMethodHandleDesc.Kind.STATIC
+            : DirectMethodHandleDesc.Kind.VIRTUAL;
+    return guarded.insteadOf(
+        MethodHandleDesc.ofMethod(
+            kind, call.owner().asSymbol(), call.name().stringValue(), call.typeSymbol()));
+  }
+
+  /** A reference to a static method cannot capture a receiver of a subclass. */
+  private void writeGuarded(InvokeDynamicInstruction dynamic, CodeBuilder to) {
+    ConstantDesc[] constants = dynamic.bootstrapArgs().toArray(ConstantDesc[]::new);
+    if (constants.length > 1
+        && constants[1] instanceof DirectMethodHandleDesc body
+        && dynamic.typeSymbol().parameterList().stream().allMatch(body.owner()::equals)
+        && guarded.insteadOf(body).isPresent()) {
+      constants[1] = guarded.insteadOf(body).get();
+      to.invokedynamic(
+          DynamicCallSiteDesc.of(
+              dynamic.bootstrapMethod(),
+              dynamic.name().stringValue(),
+              dynamic.typeSymbol(),
+              constants));
+    } else {
+      to.with(dynamic);
+    }
   }
 
   /** Follows an instruction with a check of each element, if it gives a stream that makes them. */
@@ -176,8 +214,14 @@ public final class StandIns {
     }
   }
 
-  /** The class that the written code calls, by internal name, if it calls any. */
+  /** The classes that the written code calls, by internal name. */
   public Map<String, byte[]> classes() {
+    var classes = new HashMap<>(guarded.classes());
+    classes.putAll(bridgeClass());
+    return classes;
+  }
+
+  private Map<String, byte[]> bridgeClass() {
     if (used.isEmpty()) {
       return Map.of();
     }

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # flake8: noqa: E501
-# One tuple that makes a rule call `BigInteger.modPow` on large numbers stops its partition, and the
+# One tuple that makes a rule search for one long text in another stops its partition, and the
 # task is not parked at the 5 s limit.
 # CONTROL=1 spends the time in a loop of the rule's own.
 
@@ -13,13 +13,13 @@ from harness.one_node import CONTROL, call, deploy, judge, node, started, write
 def main():
     node()
     work = (
-        "long n = 0; while (job.bits() > 0) n++;"
+        "long n = 0; while (job.size() > 0) n++;"
         if CONTROL
-        else "var m = java.math.BigInteger.ONE.shiftLeft(job.bits()).subtract(java.math.BigInteger.ONE); long n = java.math.BigInteger.TEN.modPow(m, m).longValue();"
+        else 'long n = "a".repeat(4 * job.size()).lastIndexOf("b" + "a".repeat(job.size()));'
     )
     deploy(
         "s",
-        "public record Job(long id, int bits) {} public record Done(long id, long n) {}",
+        "public record Job(long id, int size) {} public record Done(long id, long n) {}",
         'var done = rules.bag(Done.class, ids, Done::id); rules.rule("work", rules.bag(Job.class, ids, Job::id)).fire((job, out) -> { %s out.emit(done, new Done(job.id(), n)); });'
         % work,
         1,
@@ -30,7 +30,7 @@ def main():
         return (int(stat[11]) + int(stat[12])) / os.sysconf("SC_CLK_TCK")
 
     before, end = cpu(), time.time() + 110
-    print(call("POST", "s/tuples/Job", [dict(id=1, bits=1000000)]))
+    print(call("POST", "s/tuples/Job", [dict(id=1, size=1000000)]))
     while time.time() < end:
         status, reply = call("GET", "s/parked")
         if status == 200 and reply["tasks"]:
