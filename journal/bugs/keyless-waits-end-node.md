@@ -4,5 +4,6 @@
 - **How it showed.** 1,500 clients each waited for their own tuple in a space of 256 partitions, and the node that they asked, with a heap of 256 MB, ran out of memory.
 - **Cause.** Each opened a call at every partition, and was charged 2 KiB in all.
 - **Fix.** A client charges each open read. Fan-outs take turns, and waiters past the room are looked for in turn. Counts, pages, listings, stats and watches go the same way. See [Measuring what a request takes](../measuring-what-a-request-takes.md).
+- **On the way.** The first fix left out pins. A slow read pins its snapshot at every replica, which makes the others slower, so a loaded node still died in one run of three. On three shared cores it held 290,000 open calls, and 25,000 once pins took turns too.
 - **Cost.** Past the room a waiter learns of its match later, and a search that has had no turn within its timeout gets 429.
-- **Test.** `EveryRouteOnASmallHeapTest`, with its waits.
+- **Test.** `EveryRouteOnASmallHeapTest`, with its waits, and `ManySearchesTest`.

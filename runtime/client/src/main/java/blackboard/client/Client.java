@@ -90,7 +90,10 @@ public final class Client implements AutoCloseable {
   public final OpenTakes takes = new OpenTakes();
 
   private final BiFunction<byte[], Layout, Schema> loader;
-  private final Account readsMemory;
+
+  /** What its unanswered reads take. */
+  public final Account readsMemory;
+
   private final NodeConnections links;
   private final MapCache directory;
   private final NameConfirmations confirmations;

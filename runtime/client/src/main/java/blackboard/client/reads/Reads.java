@@ -143,6 +143,11 @@ public final class Reads {
   public CompletableFuture<List<Reply>> pin(
       long version, long holder, int first, int end, long millis, long timeoutMillis) {
     var pin = new Request.Pin(version, holder, millis);
+    return partitions.fanOutFirst(timeoutMillis, () -> send(pin, first, end, timeoutMillis));
+  }
+
+  private CompletableFuture<List<Reply>> send(
+      Request.Pin pin, int first, int end, long timeoutMillis) {
     return Futures.all(
         IntStream.range(first, end)
             .mapToObj(partition -> partitions.tellReplicas(partition, pin, timeoutMillis))
@@ -440,20 +445,23 @@ public final class Reads {
       return read.get()
           .whenComplete((_, _) -> {
             over = true;
-            if (pinned) pinFor(0);
+            if (pinned) {
+              var _ = pin(version, holder, first, end, 0, timeoutMillis);
+            }
           });
     }
 
     private void renew() {
       if (over) return;
-      pinned = true;
-      pinFor(PIN_MILLIS);
+      var _ = partitions.fanOutFirst(timeoutMillis, this::pinUnlessOver);
       partitions.network.schedule(Timings.REPIN_MILLIS, this::renew);
     }
 
     /** The read itself finds out if a partition that it needs has lost the version. */
-    private void pinFor(long millis) {
-      var _ = pin(version, holder, first, end, millis, timeoutMillis);
+    private CompletableFuture<List<Reply>> pinUnlessOver() {
+      if (over) return completedFuture(List.of());
+      pinned = true;
+      return send(new Request.Pin(version, holder, PIN_MILLIS), first, end, timeoutMillis);
     }
   }
 

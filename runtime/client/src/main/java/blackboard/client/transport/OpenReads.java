@@ -35,6 +35,7 @@ final class OpenReads {
   private final Charge waiting;
 
   private final ArrayDeque<CompletableFuture<Boolean>> line = new ArrayDeque<>();
+  private final ArrayDeque<CompletableFuture<Boolean>> ahead = new ArrayDeque<>();
   private boolean looksAgain;
 
   /** Brief reads may take the account's limit, and those that wait twice as much. */
@@ -67,9 +68,21 @@ final class OpenReads {
   /** Starts some reads in their turn, with so much set aside until the future is done. */
   <T> CompletableFuture<T> inTurn(
       long bytes, long timeoutMillis, Supplier<CompletableFuture<T>> reads) {
-    if (line.isEmpty() && hasRoom()) return holding(bytes, reads);
+    if (ahead.isEmpty() && line.isEmpty() && hasRoom()) return holding(bytes, reads);
+    return join(line, timeoutMillis).thenCompose(_ -> holding(bytes, reads));
+  }
+
+  /** The same for calls that keep a search alive, which go before those that start one. */
+  <T> CompletableFuture<T> beforeOthers(long timeoutMillis, Supplier<CompletableFuture<T>> reads) {
+    return ahead.isEmpty() && hasRoom()
+        ? reads.get()
+        : join(ahead, timeoutMillis).thenCompose(_ -> reads.get());
+  }
+
+  private CompletableFuture<Boolean> join(
+      ArrayDeque<CompletableFuture<Boolean>> queue, long timeoutMillis) {
     var turn = new CompletableFuture<Boolean>();
-    line.add(turn);
+    queue.add(turn);
     network.schedule(
         timeoutMillis,
         () ->
@@ -78,7 +91,7 @@ final class OpenReads {
                     Reason.BUSY,
                     "too many searches are asking every partition; retry soon, and give the key if you can")));
     lookLater();
-    return turn.thenCompose(_ -> holding(bytes, reads));
+    return turn;
   }
 
   private <T> CompletableFuture<T> holding(long bytes, Supplier<CompletableFuture<T>> reads) {
@@ -99,9 +112,15 @@ final class OpenReads {
         LOOK_MILLIS,
         () -> {
           looksAgain = false;
-          while (!line.isEmpty() && (line.element().isDone() || hasRoom()))
-            line.remove().complete(true);
-          if (!line.isEmpty()) lookLater();
+          admit(ahead);
+          admit(line);
+          if (!ahead.isEmpty() || !line.isEmpty()) lookLater();
         });
+  }
+
+  private void admit(ArrayDeque<CompletableFuture<Boolean>> queue) {
+    while (!queue.isEmpty() && (queue.element().isDone() || hasRoom())) {
+      queue.remove().complete(true);
+    }
   }
 }

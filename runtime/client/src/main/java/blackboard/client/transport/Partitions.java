@@ -123,7 +123,16 @@ public final class Partitions {
     return openReads.inTurn(0, timeoutMillis, reads);
   }
 
-  /** The same for a step that such reads follow at once. Their memory is set aside until then. */
+  /** The same, ahead of searches that have not begun. */
+  public <T> CompletableFuture<T> fanOutFirst(
+      long timeoutMillis, Supplier<CompletableFuture<T>> reads) {
+    return openReads.beforeOthers(timeoutMillis, reads);
+  }
+
+  /**
+   * As {@link #fanOut}, for a step that such reads follow at once. Their memory is set aside until
+   * then.
+   */
   public <T> CompletableFuture<T> beforeFanOut(
       int calls, long requestBytes, long timeoutMillis, Supplier<CompletableFuture<T>> step) {
     return calls == 1
