@@ -121,6 +121,30 @@ class FullSpaceTest {
     assertThat(script.await(script.space.count(Match.of(Job.class)))).isEqualTo(3 * rows);
   }
 
+  /** Pages lie at one key, and merge with those of the same id into so many bytes, if any. */
+  private static Program swelling(int bytes) {
+    return rules -> {
+      var pages = rules.bag(Page.class, rules.hashed(Long.class), _ -> 1L);
+      if (bytes > 0) pages.merge(Page::id, (waiting, _) -> new Page(waiting.id, new byte[bytes]));
+    };
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8000, 19_000})
+  void aNewMergeIsJudgedByItsResultsWhereverInAKeyTheyCome(int firstPair) {
+    Script script = new Script(3, 1, swelling(0), HEAP_BYTES);
+    for (int at = 0; at < 20_000; at += 1000) {
+      var pages = jobs(at).stream().map(job -> new Page(job.id, new byte[0])).toList();
+      script.await(script.space.write(pages));
+      if (at == firstPair) script.await(script.space.write(pages));
+    }
+    assertThatThrownBy(() -> deploy(script, swelling(8000)))
+        .hasMessageContaining("the results of the new merge");
+    deploy(script, swelling(2000));
+    script.finish();
+    assertThat(script.await(script.space.count(Match.of(Page.class)))).isEqualTo(20_000);
+  }
+
   @Test
   void aNewMergeIsChargedForTheTuplesThatItLeaves() {
     Script script = new Script(3, 3, merging(0, false), HEAP_BYTES);

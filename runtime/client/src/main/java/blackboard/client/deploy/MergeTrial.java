@@ -38,6 +38,7 @@ final class MergeTrial {
   /** The present key's tuples by their new rows, as far as they fit. */
   private final Map<Long, byte[]> waiting = new HashMap<>();
 
+  private final RowSample sample = new RowSample(MOST_KEPT_BYTES / 2);
   private @Nullable Key key;
   private long keptBytes;
   private boolean keyHasParked;
@@ -46,6 +47,12 @@ final class MergeTrial {
   private long untriedCount;
   private long grownBytes;
   private long mostBytes;
+
+  /** What the rows that did not fit would add, to judge by the sample. */
+  private long estimatedBytes;
+
+  private long mostEstimatedBytes;
+  private long failedInSample;
 
   MergeTrial(Schema schema, TupleType type) {
     this.schema = schema;
@@ -58,6 +65,7 @@ final class MergeTrial {
     if (!tuple.position().key().equals(key)) {
       key = tuple.position().key();
       waiting.clear();
+      sample.clear();
       keptBytes = 0;
       keyHasParked = false;
     }
@@ -76,18 +84,33 @@ final class MergeTrial {
         keptBytes += tuple.bytes().length + 2 * ROW_BYTES;
       } else {
         untriedCount++;
+        estimate(tuple.bytes(), place.get());
       }
     }
     mostBytes = Math.max(mostBytes, grownBytes);
+    mostEstimatedBytes = Math.max(mostEstimatedBytes, grownBytes + estimatedBytes);
+  }
+
+  private void estimate(byte[] arrived, Position place) {
+    sample
+        .offer(place.row(), arrived)
+        .ifPresent(earlier -> {
+          Optional<byte[]> result = fold(earlier, arrived, place);
+          failedInSample += result.isEmpty() ? 1 : 0;
+          estimatedBytes +=
+              sample.weight()
+                  * result.map(it -> growthOf(earlier, arrived, it)).orElseGet(this::errorBytes);
+          result.ifPresent(it -> sample.replace(place.row(), it));
+        });
+  }
+
+  private static long growthOf(byte[] earlier, byte[] arrived, byte[] result) {
+    return (long) result.length - earlier.length - arrived.length - ROW_BYTES;
   }
 
   private void merge(byte[] earlier, byte[] arrived, Position place) {
     triedCount++;
-    Optional<byte[]> result =
-        fold(earlier, arrived)
-            .filter(it ->
-                it.length <= Request.MAX_TUPLE_BYTES
-                    && type.placeOf(it).equals(Optional.of(place)));
+    Optional<byte[]> result = fold(earlier, arrived, place);
     if (result.isEmpty()) {
       failedCount++;
       keyHasParked = true;
@@ -95,7 +118,7 @@ final class MergeTrial {
       return;
     }
     keptBytes += result.get().length - earlier.length;
-    grownBytes += result.get().length - earlier.length - arrived.length - ROW_BYTES;
+    grownBytes += growthOf(earlier, arrived, result.get());
     waiting.put(place.row(), result.get());
     // Results that go on growing must not fill this process.
     if (keptBytes > 2L * MOST_KEPT_BYTES && waiting.size() > 1) {
@@ -104,25 +127,29 @@ final class MergeTrial {
     }
   }
 
-  private Optional<byte[]> fold(byte[] earlier, byte[] arrived) {
+  private Optional<byte[]> fold(byte[] earlier, byte[] arrived, Position place) {
     BinaryOperator<Object> merge = Objects.requireNonNull(type.merge());
     try {
       return Optional.of(
-          Budget.current()
-              .run(() ->
-                  Merges.fold(schema, type, merge, earlier, arrived, (_, _, bytes) -> bytes)));
+              Budget.current()
+                  .run(() ->
+                      Merges.fold(schema, type, merge, earlier, arrived, (_, _, bytes) -> bytes)))
+          .filter(it ->
+              it.length <= Request.MAX_TUPLE_BYTES && type.placeOf(it).equals(Optional.of(place)));
     } catch (RuntimeException | Error _) {
       return Optional.empty();
     }
   }
 
-  /** Tuples whose rows were not kept count as failing as often as the others. */
+  /** Tuples whose rows were not kept grow like the sample, or fail as often as the others. */
   long growthBytes() {
-    return mostBytes + untriedCount * failedCount / Math.max(1, triedCount) * errorBytes();
+    return Math.max(
+        mostEstimatedBytes,
+        mostBytes + untriedCount * failedCount / Math.max(1, triedCount) * errorBytes());
   }
 
   long failedCount() {
-    return failedCount;
+    return failedCount + failedInSample;
   }
 
   private long errorBytes() {

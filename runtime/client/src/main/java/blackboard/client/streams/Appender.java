@@ -10,6 +10,7 @@ import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
 import blackboard.client.typing.Types;
 import blackboard.client.writes.WriteBatch;
+import blackboard.client.writes.Writes;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Output;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 
@@ -213,7 +215,7 @@ public final class Appender {
       for (WriteBatch.Piece piece : pieces) {
         sent =
             sent.thenCompose(_ ->
-                send(
+                sendInParts(
                     piece.partition,
                     from,
                     Objects.requireNonNull(ofPiece.get(piece)),
@@ -226,6 +228,23 @@ public final class Appender {
     private void noteEnd() {
       var _ = send(partitions.home(source), end, new long[0], List.of());
     }
+  }
+
+  private CompletableFuture<SourceProgress> sendInParts(
+      int partition, long saved, long[] positions, List<Tuple> tuples) {
+    int count = tuples.size();
+    BiFunction<Integer, Integer, CompletableFuture<SourceProgress>> part =
+        (from, to) ->
+            sendInParts(
+                partition,
+                saved,
+                Arrays.copyOfRange(positions, from, to),
+                tuples.subList(from, to));
+    return send(partition, saved, positions, tuples)
+        .exceptionallyCompose(failure ->
+            count > 1 && Writes.hasTooManyMerges(failure)
+                ? part.apply(0, count / 2).thenCompose(_ -> part.apply(count / 2, count))
+                : CompletableFuture.failedFuture(failure));
   }
 
   private CompletableFuture<SourceProgress> send(

@@ -8,6 +8,8 @@ import blackboard.core.room.Surroundings;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.FormatLevel;
+import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.Placement;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -42,6 +44,7 @@ final class LocalSpace implements Surroundings {
   private final Quota quota;
   private final SpaceDelays delays = new SpaceDelays();
   private volatile Optional<Loaded> loaded = Optional.empty();
+  private volatile List<Placement> placements = List.of();
   private SpaceSpec wanted;
   private boolean loading;
   private int retries;
@@ -83,7 +86,9 @@ final class LocalSpace implements Surroundings {
     quota = new Quota(parts.memory());
   }
 
-  void want(SpaceSpec spec) {
+  void want(ClusterMap.Space space) {
+    placements = space.partitions();
+    SpaceSpec spec = space.spec();
     if (spec.revision() != wanted.revision()) {
       retries = 0;
     }
@@ -294,6 +299,13 @@ final class LocalSpace implements Surroundings {
   @Override
   public boolean diskIsShort() {
     return parts.storage().isShort();
+  }
+
+  @Override
+  public boolean liesApart(int partition, int other) {
+    List<Placement> known = placements;
+    return known.isEmpty()
+        || !known.get(other).holders().containsAll(known.get(partition).holders());
   }
 
   @Override

@@ -139,7 +139,7 @@ final class Replicas {
       }
     });
     matched = map;
-    spaces.forEach((id, space) -> map.space(id).ifPresent(each -> space.want(each.spec())));
+    spaces.forEach((id, space) -> map.space(id).ifPresent(space::want));
     noteSolitude();
     reviewMoves();
   }

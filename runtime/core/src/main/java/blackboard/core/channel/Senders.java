@@ -11,6 +11,7 @@ import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.progress.Due;
 import blackboard.core.progress.Phase;
+import blackboard.core.room.LeadersSurroundings;
 import blackboard.core.room.Pressure;
 import blackboard.core.store.Row;
 import blackboard.wire.codec.Output;
@@ -60,6 +61,7 @@ public final class Senders implements Post {
   private static final long MOST_UNPOSTED_BYTES = 128 << 10;
 
   private final Context context;
+  private final LeadersSurroundings surroundings;
   private final Ledger ledger;
   private final Outgoing outgoing;
   private final Receivers receivers;
@@ -119,12 +121,17 @@ public final class Senders implements Post {
   }
 
   public Senders(
-      Context context, Ledger ledger, Outgoing outgoing, Receivers receivers, long fullBytes) {
+      Context context,
+      Ledger ledger,
+      Outgoing outgoing,
+      Receivers receivers,
+      LeadersSurroundings surroundings) {
     this.context = context;
     this.ledger = ledger;
     this.outgoing = outgoing;
     this.receivers = receivers;
-    this.fullBytes = fullBytes;
+    this.surroundings = surroundings;
+    fullBytes = surroundings.limits().channelBytes();
     senders = new Sender[context.partitions];
     context.store.scan(
         Trees.OUTBOX,
@@ -240,8 +247,31 @@ public final class Senders implements Post {
     Sender sender = senders[partition];
     return sender != null
         && (sender.unacknowledgedBytes > fullBytes
-            || sender.pressure == Pressure.NO_ROOM
-            || (sender.pressure == Pressure.NO_SPARE && hasRoom));
+            || (refusesGrowth(sender) && !sharesShortDisk(sender)));
+  }
+
+  @Override
+  public long burstBytes(int partition) {
+    return liesApart(sender(partition)) ? Math.max(CHUNK_BYTES, fullBytes) : Long.MAX_VALUE;
+  }
+
+  @Override
+  public boolean isOutOfRoom(int partition) {
+    Sender sender = senders[partition];
+    return sender != null && refusesGrowth(sender) && liesApart(sender);
+  }
+
+  private boolean refusesGrowth(Sender sender) {
+    return sender.pressure == Pressure.NO_ROOM || (sender.pressure == Pressure.NO_SPARE && hasRoom);
+  }
+
+  /** Nothing can grow the space on such a disk, so tuples that are passed on only drain it. */
+  private boolean sharesShortDisk(Sender sender) {
+    return !hasRoom && !liesApart(sender) && surroundings.room().hasMemoryLeft();
+  }
+
+  private boolean liesApart(Sender sender) {
+    return surroundings.liesApart(sender.to, context.partition);
   }
 
   private boolean isInLaterTier(int partition) {

@@ -84,7 +84,7 @@ final class LeaderParts {
     pace = new ChannelPace(surroundings.limits().unpacedChannels());
     admission = new RunAdmission(context, ledger);
     receivers = new Receivers(context, ledger, outgoing, pace, admission, channelBytes);
-    senders = new Senders(context, ledger, outgoing, receivers, channelBytes);
+    senders = new Senders(context, ledger, outgoing, receivers, surroundings);
     calls =
         new Calls(
             context, term, ledger, outgoing, senders, surroundings, this::isBacklogged, inspection);

@@ -10,6 +10,7 @@ import blackboard.core.engine.reservations.Handovers;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Letter;
 import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.Rewrites;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.store.Row;
@@ -19,6 +20,7 @@ import blackboard.core.verbs.Inbox;
 import blackboard.wire.FormatLevel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,12 +67,34 @@ final class RunAdmission implements Receivers.Doorstep {
         break;
       }
       context.store.remove(Trees.INBOX, waiting.high(), waiting.low(), waiting.row());
-      Edit.CODEC.decode(waiting.bytes()).make(context, engine);
+      firstPart(waiting, engine, batch).make(context, engine);
       batch.step();
       if (!batch.hasRoom()) {
         break;
       }
     }
+  }
+
+  /** As much of an edit as a batch can merge. The rest goes back to its place in the inbox. */
+  private Edit firstPart(Row waiting, Engine engine, Batch batch) {
+    Edit edit = Edit.CODEC.decode(waiting.bytes());
+    List<Parcel> parcels =
+        switch (edit) {
+          case Edit.Add add -> add.parcels();
+          case Edit.Arrive sent -> sent.parcels();
+          default -> List.of();
+        };
+    Function<List<Parcel>, Edit> like = edit instanceof Edit.Add ? Edit.Add::new : Edit.Arrive::new;
+    var rewrites = new Rewrites(context.store, engine.schema(), batch.mostBytes);
+    for (int i = 0; i < parcels.size(); i++) {
+      rewrites.add(parcels.get(i));
+      if (!rewrites.fitsBatch()) {
+        byte[] rest = Edit.CODEC.encode(like.apply(parcels.subList(i, parcels.size())));
+        context.store.put(Trees.INBOX, waiting.high(), waiting.low(), waiting.row(), rest);
+        return like.apply(parcels.subList(0, i));
+      }
+    }
+    return edit;
   }
 
   /** Whether it cannot go on until a partition has sent more. */

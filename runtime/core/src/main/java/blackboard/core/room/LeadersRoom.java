@@ -26,6 +26,11 @@ public final class LeadersRoom implements GrowthAllowance {
   /** A refusal after this long without any is the first of a new shortage. */
   private static final long SHORTAGE_GAP_NANOS = 10_000_000_000L;
 
+  /** A rewritten tuple is also in its entry, in the buffer for that, and on its way out. */
+  private static final int REWRITE_COPIES = 4;
+
+  private static final long NOT_FULL = Long.MAX_VALUE;
+
   private final Surroundings node;
   private final Leadership leadership;
   private final Footprint footprint;
@@ -34,6 +39,9 @@ public final class LeadersRoom implements GrowthAllowance {
 
   /** The largest size that was refused in the present shortage, or 0 if there is no shortage. */
   private long refusedSizeBytes;
+
+  /** Its least size since a replica's disk or heap has been full. */
+  private long sizeWhenFullBytes = NOT_FULL;
 
   public LeadersRoom(Surroundings node, Leadership leadership, Footprint footprint) {
     this.node = node;
@@ -112,6 +120,16 @@ public final class LeadersRoom implements GrowthAllowance {
     return Optional.empty();
   }
 
+  /** Whether every replica, with nothing else to do, could replace so much in one entry. */
+  public boolean couldRewrite(long bytes) {
+    return sizeBytes() + REWRITE_COPIES * bytes <= allowance().lastBytes();
+  }
+
+  /** Charges for such an entry until the batch ends, if this node has the memory now. */
+  public boolean chargeRewrite(long bytes) {
+    return footprint.tryAddEntry(REWRITE_COPIES * bytes);
+  }
+
   /** Why some replica's disk has room only for calls that free some, if so. */
   public Optional<String> shortDisk() {
     return node.diskIsShort() || leadership.followersAllow().diskIsShort()
@@ -135,14 +153,26 @@ public final class LeadersRoom implements GrowthAllowance {
         && leadership.majorityQuotaBytes() > (sizeBytes() + bytes) / 4 * 5;
   }
 
-  /** What the partitions that send here have to know. */
+  /**
+   * What the partitions that send here have to know. A full disk or heap has a queue's worth of
+   * spare room, since what arrives may be the trigger that clears the partition out.
+   */
   public Pressure pressure() {
     Allowance allowance = allowance();
     long sizeBytes = footprint.sizeBytes();
-    if (sizeBytes > allowance.mostBytes()) {
+    sizeWhenFullBytes = nodeFull().isPresent() ? Math.min(sizeWhenFullBytes, sizeBytes) : NOT_FULL;
+    if (sizeBytes > allowance.mostBytes() || shortDisk().isPresent()) {
       return Pressure.NO_ROOM;
     }
-    return sizeBytes > allowance.spareBytes() ? Pressure.NO_SPARE : Pressure.NONE;
+    return sizeBytes > allowance.spareBytes()
+            || sizeBytes - shareOf(node.queueBytes()) > sizeWhenFullBytes
+        ? Pressure.NO_SPARE
+        : Pressure.NONE;
+  }
+
+  /** Whether its nodes' memory could take some space's tuples. */
+  public boolean hasMemoryLeft() {
+    return sizeBytes() <= allowance().mostBytes();
   }
 
   /** What is shortest of room, in words for a user. */

@@ -37,6 +37,11 @@ public record LeadersSurroundings(Surroundings node, LeadersRoom room) implement
   }
 
   @Override
+  public boolean liesApart(int partition, int other) {
+    return node.liesApart(partition, other);
+  }
+
+  @Override
   public FormatLevel level() {
     return node.level();
   }

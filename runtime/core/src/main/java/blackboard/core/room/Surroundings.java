@@ -45,6 +45,11 @@ public interface Surroundings {
     return false;
   }
 
+  /** Whether a partition of the space has a replica on a node where another has none. */
+  default boolean liesApart(int partition, int other) {
+    return false;
+  }
+
   /** The cluster's level, as far as this node has heard. */
   default FormatLevel level() {
     return FormatLevel.NEWEST;

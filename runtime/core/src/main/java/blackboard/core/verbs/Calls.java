@@ -7,6 +7,7 @@ import blackboard.core.engine.tuples.Audience;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Letter;
 import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.Rewrites;
 import blackboard.core.engine.tuples.Spot;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.limits.PartitionLimits;
@@ -97,7 +98,7 @@ public final class Calls implements Audience {
     leases = new Leases(context);
     watches = new Watches(context, ledger, outgoing, limits, surroundings.memory());
     LeadersRoom room = surroundings.room();
-    var roomCheck = new RoomCheck(context, room, leases);
+    var roomCheck = new RoomCheck(context, room, leases, limits.batchBytes());
     inbox = new Inbox(context, limits, room);
     order = new WriteOrder(context, term, ledger, outgoing);
     deliveries = new Deliveries(context, senders, outgoing);
@@ -265,8 +266,14 @@ public final class Calls implements Audience {
             && !engine.wantsArrivals()
             && holdingBack.holds(engine.backlog(), context.clockMillis);
     int before = arrived.size();
+    // A small call may merge into large tuples.
+    long mostPutBytes =
+        context.store.putBytes() + Math.max(Rewrites.LEAST_BYTES, limits.queueBytes());
     for (long bytes = 0;
-        bytes < mostBytes && attempts.replyBytes() < mostReplyBytes && hasDueCall(); ) {
+        bytes < mostBytes
+            && attempts.replyBytes() < mostReplyBytes
+            && context.store.putBytes() < mostPutBytes
+            && hasDueCall(); ) {
       boolean isFreed = order.hasFreed();
       bytes += (isFreed ? order.oldest() : arrived.element()).sizeBytes;
       if (bytes > HoldingBack.FREE_BYTES) {

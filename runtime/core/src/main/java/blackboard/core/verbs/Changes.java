@@ -207,6 +207,7 @@ record Changes(
         .or(() -> needKeys(parcels, turn))
         .orElseGet(() -> {
           OlderWriters.requireNestedKept(parcels, context.store, engine.schema());
+          room.admitMerges(parcels, engine);
           return new Ready(edit(new Edit.Add(parcels), engine));
         });
   }
@@ -509,6 +510,7 @@ record Changes(
     }
     try {
       requireWayFor(outputs);
+      room.admitMerges(outputs.stream().map(Edit.Output::parcel).toList(), engine);
     } catch (Refusal refusal) {
       standing.keySet().forEach(leases::keepForNow);
       throw refusal;
@@ -536,6 +538,7 @@ record Changes(
           "an output lies in an earlier tier, and must wait for the first joint run; try again");
     }
     deliveries.refuseIfSilent(outputs);
+    deliveries.refuseIfOutOfRoom(outputs);
   }
 
   private Reply exchange(List<Edit.Remove> consumed, List<Edit.Output> outputs, Engine engine) {

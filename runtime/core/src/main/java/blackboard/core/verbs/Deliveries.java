@@ -45,6 +45,18 @@ final class Deliveries {
     }
   }
 
+  /** A partition accepts all that it is sent, so its senders must refuse for it. */
+  void refuseIfOutOfRoom(List<Edit.Output> outputs) {
+    for (Edit.Output output : outputs) {
+      if (senders.isOutOfRoom(output.partition())) {
+        throw new Refusal(
+            Reply.Why.FULL,
+            "an output belongs to partition %d, which has no room; take tuples out there, or see cluster status"
+                .formatted(output.partition()));
+      }
+    }
+  }
+
   /** For outputs that have just been emitted. */
   void await(List<Edit.Output> outputs) {
     elsewhere(outputs).keySet().forEach(senders::await);

@@ -2,6 +2,8 @@ package blackboard.core.verbs;
 
 import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
+import blackboard.core.engine.tuples.Parcel;
+import blackboard.core.engine.tuples.Rewrites;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.TupleOverheads;
 import blackboard.core.room.LeadersRoom;
@@ -18,7 +20,7 @@ import java.util.List;
  * reply, so each kind has a level here, and the kinds that empty a space have the highest.
  * journal/one-gate-on-growth.md has the reasons.
  */
-record RoomCheck(Context context, LeadersRoom room, Leases leases) {
+record RoomCheck(Context context, LeadersRoom room, Leases leases, long batchBytes) {
   /** However full it is, a partition may keep so much of its size in replies and leases. */
   private static final int PARTS_PER_KEPT = 32;
 
@@ -69,6 +71,32 @@ record RoomCheck(Context context, LeadersRoom room, Leases leases) {
 
   void admitTuples(long bytes) {
     admit(Level.QUOTA, bytes);
+  }
+
+  /** A change is one entry, however much its merges rewrite. A run lets it in by parts instead. */
+  void admitMerges(List<Parcel> parcels, Engine engine) {
+    if (engine.schema().inRuns()) {
+      return;
+    }
+    var rewrites = new Rewrites(context.store, engine.schema(), batchBytes);
+    parcels.forEach(rewrites::add);
+    if (rewrites.fitsBatch()) {
+      return;
+    }
+    if (!room.couldRewrite(rewrites.bytes())) {
+      throw Refusal.invalid(
+          "at partition %d this call merges into %d MiB of stored tuples, %s"
+              .formatted(
+                  context.partition,
+                  Math.ceilDiv(rewrites.bytes(), 1 << 20),
+                  Reply.Refused.TOO_MANY_MERGES));
+    }
+    if (!room.chargeRewrite(rewrites.bytes())) {
+      throw new Refusal(
+          Reply.Why.BUSY,
+          "partition %d has no memory for this call's merges just now; try again"
+              .formatted(context.partition));
+    }
   }
 
   /** For a reply that stays until its time is up. */

@@ -2,6 +2,7 @@ package blackboard.core.engine.execution;
 
 import blackboard.core.engine.tuples.ParcelView;
 import blackboard.core.engine.tuples.TupleOverheads;
+import java.util.function.IntPredicate;
 
 /**
  * What a task would do to its space's size.
@@ -14,18 +15,33 @@ record TaskGrowth(long foundBytes, long leftBytes) {
   private static final int DECODED_BYTES = 32;
 
   /** Of an attempt whose body has run. It looks up every row that changes. */
-  static TaskGrowth of(Attempt attempt, TupleOverheads weights) {
-    long[] found = {weights.of(attempt.task.type(), attempt.triggerLength)};
+  static TaskGrowth of(Attempt attempt, TupleOverheads weights, int partitions) {
+    TaskGrowth rest = at(_ -> true, attempt, weights, partitions);
+    return new TaskGrowth(
+        rest.foundBytes + weights.of(attempt.task.type(), attempt.triggerLength), rest.leftBytes);
+  }
+
+  /** The same for some of the partitions, and without its trigger. */
+  static TaskGrowth at(
+      IntPredicate counts, Attempt attempt, TupleOverheads weights, int partitions) {
+    long[] found = {0};
     long[] left = {0};
     for (Attempt.Placed taken : attempt.taken) {
-      found[0] += weights.of(taken.parcel().type(), taken.parcel().bytes().length);
+      if (counts.test(taken.partition())) {
+        found[0] += weights.of(taken.parcel().type(), taken.parcel().bytes().length);
+      }
     }
     for (int i = 0; i < attempt.outputs.emittedCount(); i++) {
-      ParcelView emitted = attempt.outputs.emitted(i);
-      left[0] += weights.of(emitted.type, emitted.length);
+      if (counts.test(attempt.outputs.partition(i))) {
+        ParcelView emitted = attempt.outputs.emitted(i);
+        left[0] += weights.of(emitted.type, emitted.length);
+      }
     }
     for (int i = 0; i < attempt.tableCount(); i++) {
       TableAccess table = attempt.table(i);
+      if (!counts.test(table.type.partitionOf(table.high, partitions))) {
+        continue;
+      }
       int type = table.type.id();
       if (table.decoded != null
           && attempt.decodedRows.get(table.type, table.high, table.low) == null

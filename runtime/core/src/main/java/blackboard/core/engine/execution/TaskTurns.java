@@ -160,7 +160,7 @@ public final class TaskTurns {
   private void decide(Round round) {
     // Keys lent in an earlier run may lack writes that were admitted since.
     boolean current = !round.isCalledOff && (!plan.schema.inRuns() || round.version == version);
-    long mostBytes = runner.outputBytes() + ROUND_OUTPUT_BYTES;
+    long mostBytes = runner.outputBytes() + Math.min(ROUND_OUTPUT_BYTES, rounds.burstBytes(round));
     long endMillis = context.nowMillis() + ROUND_MILLIS;
     BooleanSupplier hasRoom =
         () -> runner.outputBytes() <= mostBytes && context.nowMillis() <= endMillis;

@@ -10,6 +10,7 @@ import blackboard.core.engine.tuples.Post;
 import blackboard.core.engine.tuples.TupleOverheads;
 import blackboard.core.engine.tuples.TypePlan;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -17,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Back-pressure on tasks. A task is held back, having changed nothing, if it emits into a full
- * channel, if it would grow a full space, or if it fans out widely behind a backlog. The last two
- * kinds resume when the partition has nothing else to do, so consumers go before producers.
- * journal/memory-account.md has the reasons.
+ * channel, if it would grow a full space or partition, or if it fans out widely behind a backlog.
+ * The last two kinds resume when the partition has nothing else to do, so consumers go before
+ * producers. journal/memory-account.md has the reasons.
  */
 public final class Throttle {
   /** A task that emits this many tuples is wide. It is stopped there if it has to wait. */
@@ -127,15 +128,14 @@ public final class Throttle {
   }
 
   void holdWide(Attempt attempt) {
-    if (!holdForChannel(attempt)) {
+    if (!holdForChannel(attempt, fullChannel(attempt))) {
       wide.add(attempt.task);
     }
   }
 
   /** Charges for a task whose body has run, or holds it and returns false. */
   boolean admits(Attempt attempt, boolean inRound) {
-    // Others wait for a round's keys, and its releases enter full channels anyway.
-    if (!inRound && holdForChannel(attempt)) {
+    if (holdForChannel(attempt, inRound ? overgrownPartition(attempt) : fullChannel(attempt))) {
       return false;
     }
     Outputs outputs = attempt.outputs;
@@ -228,8 +228,35 @@ public final class Throttle {
     return NO_CHANNEL;
   }
 
-  private boolean holdForChannel(Attempt attempt) {
-    int channel = fullChannel(attempt);
+  /**
+   * A round is dear to repeat, and may be what makes room elsewhere. So its task waits only if it
+   * leaves more than it takes at a partition that is out of room.
+   */
+  private int overgrownPartition(Attempt attempt) {
+    int emitted = attempt.outputs.emittedCount();
+    BitSet weighed = null;
+    for (int i = 0; i < emitted + attempt.tableCount(); i++) {
+      int partition =
+          i < emitted ? attempt.outputs.partition(i) : partitionOf(attempt.table(i - emitted));
+      if (partition == context.partition || !post.isOutOfRoom(partition)) {
+        continue;
+      }
+      weighed = weighed == null ? new BitSet() : weighed;
+      if (!weighed.get(partition)
+          && TaskGrowth.at(it -> it == partition, attempt, weights, context.partitions).bytes()
+              > 0) {
+        return partition;
+      }
+      weighed.set(partition);
+    }
+    return NO_CHANNEL;
+  }
+
+  private int partitionOf(TableAccess table) {
+    return table.type.partitionOf(table.high, context.partitions);
+  }
+
+  private boolean holdForChannel(Attempt attempt, int channel) {
     if (channel == NO_CHANNEL) {
       return false;
     }
@@ -276,7 +303,8 @@ public final class Throttle {
   }
 
   private boolean chargeExactly(Attempt attempt) {
-    TaskGrowth growth = byproducts.include(attempt.task.rule, TaskGrowth.of(attempt, weights));
+    TaskGrowth growth =
+        byproducts.include(attempt.task.rule, TaskGrowth.of(attempt, weights, context.partitions));
     if (growth.bytes() <= 0) {
       return true;
     }

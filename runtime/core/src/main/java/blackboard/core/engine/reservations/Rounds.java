@@ -140,6 +140,17 @@ public final class Rounds {
     taskCount -= round.tasks.size();
   }
 
+  /** How much a round's tasks may write without overrunning any of its partitions. */
+  public long burstBytes(Round round) {
+    long bytes = Long.MAX_VALUE;
+    for (Loan loan : round.loans) {
+      if (loan.partition != context.partition) {
+        bytes = Math.min(bytes, post.burstBytes(loan.partition));
+      }
+    }
+    return bytes;
+  }
+
   public boolean anyUnderWay() {
     return !underWay.isEmpty();
   }

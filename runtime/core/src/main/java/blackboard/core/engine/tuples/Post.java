@@ -11,4 +11,17 @@ public interface Post {
   void endChunk(int partition);
 
   boolean isFull(int partition);
+
+  /**
+   * Whether a partition has run out of room on other nodes than this one's. Growth on the same
+   * nodes is charged here.
+   */
+  default boolean isOutOfRoom(int partition) {
+    return false;
+  }
+
+  /** How much a partition may be sent before it has had a chance to say that it is out of room. */
+  default long burstBytes(int partition) {
+    return Long.MAX_VALUE;
+  }
 }

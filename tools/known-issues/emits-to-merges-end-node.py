@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # flake8: noqa: E501
-# One partition holds 1,500 merged tuples of 100 kB, half of a node's capacity. One write of 60 kB
-# adds a line to each. CONTROL=1: the same lines come in writes of 20.
+# One partition holds 1,500 merged tuples of 100 kB, half of a node's capacity. One task emits a
+# line to each. CONTROL=1: the same lines come from tasks that emit 20.
 
 import time
 
@@ -10,8 +10,11 @@ from harness.sized_nodes import CONTROL, call, cluster, dead, healthy, judge, ok
 SOURCE = b"""import blackboard.api.*;
 public class Logs implements Program {
   public record Lines(long key, String text) {}
+  public record Stamp(long first, long count) {}
   public void define(Rules rules) {
-    rules.bag(Lines.class, rules.hashed(Long.class), Lines::key).merge((a, b) -> new Lines(a.key(), a.text() + b.text()));
+    var lines = rules.bag(Lines.class, rules.hashed(Long.class), Lines::key).merge((a, b) -> new Lines(a.key(), a.text() + b.text()));
+    rules.rule("stamp", rules.bag(Stamp.class, rules.hashed(Long.class), Stamp::first))
+        .fire((s, out) -> { for (long i = 0; i < s.count(); i++) out.emit(lines, new Lines(s.first() + i, "one more line")); });
   }
 }"""
 S = "/v1/spaces/d"
@@ -31,11 +34,7 @@ def attempt():
     healthy()
     step = 20 if CONTROL else KEYS
     for first in range(0, KEYS, step):
-        reply = call(
-            "POST",
-            S + "/tuples/Lines",
-            [{"key": k, "text": "one more line"} for k in range(first, first + step)],
-        )
+        reply = call("POST", S + "/tuples/Stamp", [{"first": first, "count": step}])
     print("the write:", reply)
     time.sleep(15)
     later = call("POST", S + "/tuples/Lines", [{"key": -1, "text": ""}])

@@ -1,0 +1,123 @@
+package blackboard.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.Match;
+import blackboard.client.streams.Appender;
+import blackboard.wire.memory.Use;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Small tuples merge into stored ones that together take nearly half of a node's heap. */
+class LargeMergesTest {
+  private static final long HEAP_BYTES = 8 << 20;
+  private static final int KEYS = 180;
+  private static final String TEXT = "0123456789".repeat(2000);
+
+  record Lines(long key, String text) {}
+
+  record Job(long id) {}
+
+  record Logs(boolean inRuns) implements Program {
+    @Override
+    public void define(Rules rules) {
+      if (inRuns) rules.inRuns();
+      var ids = rules.hashed(Long.class);
+      rules.bag(Job.class, ids, Job::id);
+      rules.bag(Lines.class, ids, Lines::key).merge((a, b) -> new Lines(a.key, b.text + a.text));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteIsSavedInPartsAndInOrder(boolean inRuns) {
+    Script script = filled(inRuns);
+    requireSmallEntries(script, script.space.write(lines("a", "b")));
+    requireEach(script, "ba");
+  }
+
+  @Test
+  void soIsAConnectorsBatch() {
+    Script script = filled(false);
+    List<Lines> lines = lines("a", "b");
+    Appender.Batch batch =
+        script.await(Appender.open(script.space, "topic")).batch(0, lines.size());
+    for (int i = 0; i < lines.size(); i++) {
+      Lines line = lines.get(i);
+      batch.add(i, _ -> line);
+    }
+    requireSmallEntries(script, batch.save());
+    requireEach(script, "ba");
+  }
+
+  @Test
+  void manyCallsAtOnceDoNotShareOneEntry() {
+    Script script = filled(false);
+    var calls = lines("a").stream().map(it -> script.space.once("k" + it.key).write(it));
+    requireSmallEntries(
+        script, CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)));
+    requireEach(script, "a");
+  }
+
+  @Test
+  void aCallThatCannotBeCutIsRefusedWhole() {
+    Script script = filled(false);
+    assertThatThrownBy(() -> script.await(script.space.once("k").write(lines("a"))))
+        .hasMessageContainingAll("Refused", "send fewer tuples");
+    script.await(script.space.write(new Job(1)));
+    var job =
+        script
+            .await(script.space.lease(Match.of(Job.class), Duration.ofHours(1), Duration.ZERO))
+            .orElseThrow();
+    assertThatThrownBy(() -> script.await(script.space.complete(job.lease(), lines("a"))))
+        .hasMessageContainingAll("Refused", "send fewer tuples");
+    script.await(script.space.complete(job.lease(), List.of()));
+    requireEach(script, "");
+  }
+
+  private static Script filled(boolean inRuns) {
+    var script = new Script(3, 1, new Logs(inRuns), HEAP_BYTES);
+    lines(TEXT).forEach(it -> script.await(script.space.write(it)));
+    script.finish();
+    return script;
+  }
+
+  private static List<Lines> lines(String... texts) {
+    return Stream.of(texts)
+        .flatMap(text -> LongStream.range(0, KEYS).mapToObj(key -> new Lines(key, text)))
+        .toList();
+  }
+
+  private static void requireSmallEntries(Script script, CompletableFuture<?> call) {
+    assertThat(mostEntryBytes(script, call)).isBetween((long) TEXT.length(), HEAP_BYTES / 4);
+  }
+
+  private static long mostEntryBytes(Script script, CompletableFuture<?> call) {
+    var finished = call.thenCompose(_ -> script.space.await(Duration.ofSeconds(30)));
+    long most = 0;
+    while (!finished.isDone()) {
+      script.runFor(50_000);
+      for (SimNode node : script.cluster.nodes()) {
+        most = Math.max(most, node.memory().heldBytes(Use.ENTRIES));
+      }
+    }
+    assertThat(script.await(finished).finished()).isTrue();
+    return most;
+  }
+
+  private static void requireEach(Script script, String start) {
+    assertThat(script.readAll(Lines.class))
+        .map(it -> it.text.replace(TEXT, "*"))
+        .hasSize(KEYS)
+        .containsOnly(start + "*");
+  }
+}

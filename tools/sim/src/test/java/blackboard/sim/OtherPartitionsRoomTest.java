@@ -1,0 +1,172 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.Match;
+import blackboard.wire.memory.Use;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Work at partition 0 fills partition 1, which lies on other nodes. A node fails the test if it
+ * passes its budget.
+ */
+class OtherPartitionsRoomTest {
+  private static final long HEAP_BYTES = 8 << 20;
+  private static final long DISK_BYTES = 8 << 20;
+
+  /** The first key of partition 1. */
+  private static final long FAR = 2000;
+
+  private static final int TEXT_BYTES = 20_000;
+
+  record Job(long queue, long id, byte[] text) {}
+
+  record Entry(long account, long id, byte[] text) {}
+
+  record Done(long account, long id, byte[] text) {}
+
+  record Purge(long queue, long id) {}
+
+  enum Way {
+    ROW,
+    EMIT,
+    EMIT_IN_ROUND,
+    LEASE
+  }
+
+  record Books(Way way, boolean inRuns) implements Program {
+    @Override
+    public void define(Rules rules) {
+      if (inRuns) rules.inRuns();
+      var ids = rules.ranged(2 * FAR);
+      var jobs = rules.bag(Job.class, ids, Job::queue);
+      var done = rules.bag(Done.class, ids, Done::account);
+      var entries = rules.table(Entry.class, ids, Entry::account, Entry::id);
+      rules
+          .rule("purge", rules.bag(Purge.class, ids, Purge::queue))
+          .with(entries.rows(it -> FAR + it.id))
+          .fire((purge, rows, _) -> rows.remove(purge.id));
+      switch (way) {
+        case ROW ->
+            rules
+                .rule("book", jobs)
+                .with(entries.rows(it -> FAR + it.id))
+                .fire((job, rows, _) -> rows.put(new Entry(FAR + job.id, job.id, job.text)));
+        case EMIT ->
+            rules
+                .rule("book", jobs)
+                .fire((job, out) -> out.emit(done, new Done(FAR, job.id, job.text)));
+        case EMIT_IN_ROUND ->
+            rules
+                .rule("book", jobs)
+                .with(entries.rows(it -> FAR + it.id))
+                .fire((job, _, out) -> out.emit(done, new Done(FAR, job.id, job.text)));
+        case LEASE -> {}
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ROW,false", "EMIT,false", "EMIT_IN_ROUND,false", "LEASE,false", "LEASE,true"})
+  void workWaitsForMemoryAndGoesOnOnceTuplesAreTaken(Way way, boolean inRuns) {
+    Script script = start(new Books(way, inRuns), HEAP_BYTES);
+    long saved = fill(script, way);
+    for (SimNode node : receivers(script)) {
+      assertThat(node.memory().heldBytes(Use.TUPLES)).isGreaterThan(HEAP_BYTES / 2);
+    }
+    long taken = 0;
+    for (int more; (more = takeResults(script, way)) > 0; ) taken += more;
+    assertThat(taken).isEqualTo(saved);
+    work(script, way).accept(saved + 1);
+    assertThat(takeResults(script, way)).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void workLeavesTheDisksRoomToGiveTuplesUp(Way way) {
+    Script script = start(new Books(way, false), 4 * HEAP_BYTES);
+    script.cluster.nodes().forEach(node -> node.disk.fill(DISK_BYTES - node.disk.usedBytes()));
+    assertThat(fill(script, way)).isGreaterThan(50);
+    for (SimNode node : receivers(script)) {
+      assertThat(DISK_BYTES - node.disk.usedBytes()).isGreaterThan(512 << 10);
+    }
+    assertThat(takeResults(script, way)).isPositive();
+  }
+
+  @Test
+  void aRuleStillRemovesRowsOfTheFullPartition() {
+    Script script = start(new Books(Way.ROW, false), HEAP_BYTES);
+    int jobs = 300;
+    LongStream.range(0, jobs).forEach(work(script, Way.ROW));
+    script.runFor(5 * SECONDS);
+    assertThat(script.await(script.space.count(Match.of(Job.class)))).isPositive();
+    LongStream.range(0, 150).forEach(id -> script.await(script.space.write(new Purge(0, id))));
+    script.finish();
+    assertThat(script.await(script.space.count(Match.of(Entry.class)))).isEqualTo(jobs - 150);
+  }
+
+  @Test
+  void aBacklogThatIsLetGoAtOnceStopsInTime() {
+    Script script = start(new Books(Way.ROW, false), HEAP_BYTES);
+    LongStream.range(0, 200).forEach(work(script, Way.ROW));
+    script.await(script.clients.pause(script.spec, "book", true));
+    LongStream.range(200, 400).forEach(work(script, Way.ROW));
+    script.await(script.clients.pause(script.spec, "book", false));
+    script.runFor(10 * SECONDS);
+    assertThat(script.await(script.space.count(Match.of(Entry.class)))).isBetween(230L, 290L);
+  }
+
+  private static Script start(Program program, long heapBytes) {
+    var script = new Script(6, 2, program, heapBytes);
+    assertThat(script.placement(script.partition(0)).replicas())
+        .doesNotContainAnyElementsOf(script.placement(script.partition(1)).replicas());
+    return script;
+  }
+
+  private static List<SimNode> receivers(Script script) {
+    var placement = script.placement(script.partition(1));
+    return script.cluster.nodes().stream().filter(node -> placement.holds(node.id())).toList();
+  }
+
+  /** Returns how many jobs were confirmed before the first refusal. */
+  private static long fill(Script script, Way way) {
+    long[] saved = {0};
+    assertThatThrownBy(
+            () -> LongStream.range(0, 1000).forEach(work(script, way).andThen(_ -> saved[0]++)))
+        .hasMessageContainingAll("Refused", "no room");
+    script.runFor(5 * SECONDS);
+    return saved[0];
+  }
+
+  private static LongConsumer work(Script script, Way way) {
+    return id -> {
+      script.await(script.space.write(new Job(0, id, new byte[TEXT_BYTES])));
+      if (way == Way.LEASE) {
+        var job =
+            script
+                .await(
+                    script.space.lease(
+                        Match.of(Job.class), Duration.ofHours(1), Duration.ofSeconds(5)))
+                .orElseThrow();
+        script.await(
+            script.space.complete(job.lease(), List.of(new Done(FAR, id, job.tuple().text))));
+      }
+    };
+  }
+
+  private static int takeResults(Script script, Way way) {
+    Class<? extends Record> type = way == Way.ROW ? Entry.class : Done.class;
+    return script.await(script.space.take(Match.of(type), 3, Duration.ofSeconds(3))).size();
+  }
+}
