@@ -113,10 +113,7 @@ final class Tracker {
     hasNews |= signal != null;
     if (signal instanceof Signal.Answer answer) {
       int tier = coordinates() ? context.table.tierOf(from) : 0;
-      // Of a later tier's phase, a coordinator that is not deposed can lack only what is told
-      // early.
-      Phase ours = heard.phases().get(tier);
-      if (tier == 0 || !ours.mustLog(theirs) || ours.isJustBefore(theirs)) {
+      if (tier == 0 || heard.mayHaveTold(tier, theirs)) {
         heard = heard.hear(tier, theirs);
       }
       reporters.get(tier).heard(from, theirs, answer);

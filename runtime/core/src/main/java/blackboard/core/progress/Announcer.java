@@ -34,7 +34,7 @@ final class Announcer {
       if (reports.get(tier).current() && closed > judged[tier]) {
         judged[tier] = closed;
         // A partition stores only the newest that it has torn, which may hide this one.
-        if (cuts.torn() >= closed) {
+        if (closed >= 0 && cuts.torn() >= closed) {
           torn.add(closed);
         }
       }

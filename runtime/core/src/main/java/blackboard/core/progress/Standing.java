@@ -36,6 +36,16 @@ public record Standing(List<Phase> phases, List<Ending> endings) {
   }
 
   /**
+   * Whether a later tier can be in a phase while this is the newest standing in the log. Any other
+   * comes from a successor of this coordinator, and would not fit the other tiers' phases here.
+   */
+  public boolean mayHaveTold(int tier, Phase theirs) {
+    Phase ours = phases.get(tier);
+    return !ours.mustLog(theirs)
+        || (ours.isJustBefore(theirs) && theirs.nextRun() <= phases.get(tier - 1).nextRun());
+  }
+
+  /**
    * A tier that has yet to end a run which the next has begun, or -1. A tier is told to begin
    * before that is logged, so this is what a coordinator's successor may find.
    */

@@ -19,6 +19,15 @@ class TiersTest {
   }
 
   @Test
+  void aTierCannotHaveBeenToldToBeginARunThatTheTierBeforeHasNot() {
+    assertThat(talk.standing.mayHaveTold(1, talk.standing.last().atStage(0))).isTrue();
+
+    talk.hears(quiet(), quiet());
+    assertThat(talk.hears(quiet(), quiet())).isEqualTo("before run 1 | before run 1");
+    assertThat(talk.standing.mayHaveTold(1, talk.standing.last().atStage(0))).isFalse();
+  }
+
+  @Test
   void aLaterTierIsToldAllThatWasSentToIt() {
     var first = new Due(0, 2, 1);
     var second = new Due(1, 3, 4);
