@@ -21,9 +21,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** One link between two nodes of a large cluster that share no group. */
+/** One link between two nodes that share no group. */
 class IdleBeatsTest {
   private final World world = World.of(3, _ -> {});
+  private boolean isLargeCluster = true;
+  private long heapBytes = 1L << 30;
+  private int otherLinks;
+  private boolean isSecondNeeded;
 
   @ParameterizedTest
   @CsvSource({"4, 60", "5, 20"})
@@ -46,6 +50,27 @@ class IdleBeatsTest {
     assertThat(isDoubtedWithin(links, 2 * HostTimings.LOOSE_BEAT_MILLIS)).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "false, 1024, 0, 1050",
+    "false, 1024, 60, 1850",
+    "true, 1024, 0, 1450",
+    "true, 64, 0, 5000"
+  })
+  void aPeerThatDiesAsAGroupComesToNeedItGetsItsIdlePromiseOnlyOnce(
+      boolean isLarge, long heapMiB, int links, long mostMillis) {
+    isLargeCluster = isLarge;
+    heapBytes = heapMiB << 20;
+    otherLinks = links;
+    Links first = link(FormatLevel.V5);
+    isSecondNeeded = true;
+    // The peer has yet to hear of the group, and keeps to its slow beat.
+    assertThat(world.timeline().runUntil(() -> !first.reachable(2), 6 * SECONDS)).isFalse();
+
+    Runnable _ = world.network().cut(List.of(SimNode.addressOf(2)), List.of(SimNode.addressOf(1)));
+    assertThat(world.timeline().runUntil(() -> !first.reachable(2), mostMillis * MILLIS)).isTrue();
+  }
+
   private boolean isDoubtedWithin(Links links, int millis) {
     links.send(2, new PeerMessage.Reconnected());
     return world.timeline().runUntil(() -> !links.isLively(2), millis * MILLIS);
@@ -54,7 +79,12 @@ class IdleBeatsTest {
   /** Returns the first node's end. */
   private Links link(FormatLevel level) {
     world.weather().keepClocksTrue();
-    new End(2, level).start();
+    var second = new End(2, level);
+    second.start();
+    for (int node = 3; node < 3 + otherLinks; node++) {
+      new End(node, level).start();
+      second.links.send(node, new PeerMessage.Reconnected());
+    }
     var first = new End(1, level);
     first.start();
     first.links.send(2, new PeerMessage.Reconnected());
@@ -62,7 +92,7 @@ class IdleBeatsTest {
     return first.links;
   }
 
-  private record LargeCluster(int self, FormatLevel level) implements Peers {
+  private record Cluster(int self, FormatLevel level, boolean isLargeCluster) implements Peers {
     @Override
     public Incarnation incarnation() {
       return new Incarnation(self, 0, SimNode.addressOf(self), List.of(), 0);
@@ -71,11 +101,6 @@ class IdleBeatsTest {
     @Override
     public Optional<String> address(int node) {
       return Optional.of(SimNode.addressOf(node));
-    }
-
-    @Override
-    public boolean isLargeCluster() {
-      return true;
     }
 
     @Override
@@ -101,8 +126,8 @@ class IdleBeatsTest {
               process.address(),
               new Loop(process),
               world.dice(),
-              Limits.forHeap(1L << 30),
-              new LargeCluster(id, level),
+              Limits.forHeap(heapBytes),
+              new Cluster(id, level, isLargeCluster),
               this);
     }
 
@@ -133,7 +158,7 @@ class IdleBeatsTest {
 
     @Override
     public boolean needs(int node) {
-      return false;
+      return isSecondNeeded && node == 2;
     }
 
     @Override

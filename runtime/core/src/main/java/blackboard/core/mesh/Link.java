@@ -358,7 +358,10 @@ final class Link implements Network.Receiver {
   }
 
   private int patienceMillis() {
-    return rhythm.patienceMillis(node, heardPromiseMillis, hiccups);
+    // To find out costs a look at every replica, and it matters only once the beat is late.
+    boolean isNeeded =
+        silentMillis > heardPromiseMillis && links.beatMillis(node) == rhythm.beatMillis();
+    return rhythm.patienceMillis(node, heardPromiseMillis, hiccups, isNeeded);
   }
 
   private void setDeaf(boolean nowDeaf) {

@@ -93,15 +93,25 @@ final class Rhythm {
     return sinceStarvedMillis < HostTimings.STARVED_MEMORY_MILLIS || isCrowded();
   }
 
-  /** The silence after which a peer is given up, if it promised its next beat within so long. */
-  int patienceMillis(int node, int promisedMillis, Hiccups theirs) {
+  /**
+   * The silence after which a peer is given up, if it promised its next beat within so long.
+   *
+   * @param isNeeded whether a group or call waits for the verdict. The peer may have made its
+   *     promise without knowing that, so a long one then counts only once.
+   */
+  int patienceMillis(int node, int promisedMillis, Hiccups theirs, boolean isNeeded) {
     int lateMillis = theirs.longestMillis();
     // Whatever holds this node up may be holding up those on the same machine.
     if (own.longestMillis() > lateMillis && peers.sharesMachine(node)) {
       lateMillis = own.longestMillis();
     }
     int earned = promisedMillis + 2 * lateMillis;
-    return Math.max(limits.silentBeats() * promisedMillis, Math.min(earned, mostPatienceMillis()));
+    int furtherBeatMillis =
+        isNeeded
+            ? Math.min(promisedMillis, Math.max(HostTimings.LOOSE_BEAT_MILLIS, beatMillis()))
+            : promisedMillis;
+    int least = promisedMillis + (limits.silentBeats() - 1) * furtherBeatMillis;
+    return Math.max(least, Math.min(earned, mostPatienceMillis()));
   }
 
   int mostPatienceMillis() {
