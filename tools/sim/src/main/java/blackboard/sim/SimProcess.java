@@ -30,6 +30,7 @@ final class SimProcess implements Network {
   private final Timeline timeline;
   private final SimNetwork network;
   private final Dice dice;
+  private final Weather weather;
   private final Consumer<RuntimeException> uncaught;
   private final double clockRate;
   private final long nanosPerReading;
@@ -52,7 +53,8 @@ final class SimProcess implements Network {
     this.network = world.network();
     this.dice = world.dice();
     this.uncaught = uncaught;
-    clockRate = world.weather().clockRate();
+    weather = world.weather();
+    clockRate = weather.clockRate();
     // A real monotonic clock starts anywhere, below zero too.
     clockOffsetNanos = dice.nextLong(-1L << 55, 1L << 55);
     wallLeadNanos = Math.floorMod(clockOffsetNanos, MOST_WALL_LEAD_NANOS);
@@ -220,8 +222,21 @@ final class SimProcess implements Network {
 
   @Override
   public void schedule(long delayMillis, Runnable job) {
-    double nanos = Math.clamp(delayMillis, 0, Integer.MAX_VALUE) * MILLIS / clockRate;
-    later((long) nanos + 1, () -> execute(job));
+    executeAfter(Math.clamp(delayMillis, 0, Integer.MAX_VALUE) * MILLIS, job);
+  }
+
+  /** The clock may slow down meanwhile, and no timer is early by its own clock. */
+  private void executeAfter(long ownNanos, Runnable job) {
+    long dueNanos = elapsedNanos() + ownNanos;
+    later(
+        (long) (ownNanos / (weather.clocksAgree() ? 1 : clockRate)) + 1,
+        () -> {
+          if (dueNanos - elapsedNanos() > MICROS) {
+            executeAfter(dueNanos - elapsedNanos(), job);
+          } else {
+            execute(job);
+          }
+        });
   }
 
   @Override
@@ -242,8 +257,13 @@ final class SimProcess implements Network {
   @Override
   public long nanos() {
     if (working) {
-      clockOffsetNanos += nanosPerReading;
+      clockOffsetNanos += weather.clocksAgree() ? MICROS : nanosPerReading;
     }
-    return clockOffsetNanos + (long) (timeline.nanos() * clockRate);
+    return clockOffsetNanos + elapsedNanos();
+  }
+
+  private long elapsedNanos() {
+    long driftingNanos = weather.driftingNanos();
+    return (long) (driftingNanos * clockRate) + timeline.nanos() - driftingNanos;
   }
 }

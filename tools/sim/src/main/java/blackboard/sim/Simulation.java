@@ -357,7 +357,13 @@ final class Simulation {
     try {
       clients.await(running.stopped, running.trial::state);
       world.note("the clients have stopped");
-      return clients.await(running.trial.finish(), running.trial::state).get();
+      // Timers are judged only over a time in which no lead moves. A clock that gains far more
+      // than the guarantees allow makes its node find its links slow, and hand its leads on.
+      Runnable drift =
+          plan.workload.timerWaitMillis() > 0 ? world.weather().makeClocksAgree() : () -> {};
+      var verdict = clients.await(running.trial.finish(), running.trial::state);
+      drift.run();
+      return verdict.get();
     } catch (SimulationFailure stall) {
       Verdict soFar = running.trial.judgeUnfinished();
       world.note("the verdict on the history so far:\n" + soFar);

@@ -6,6 +6,7 @@ import static blackboard.sim.Timeline.SECONDS;
 
 /** The speeds of one simulation, and the rates of its small, constant faults. */
 final class Weather {
+  private final Timeline timeline;
   private final Dice dice;
   private final long latencyNanos;
   private final long syncNanos;
@@ -15,10 +16,18 @@ final class Weather {
   private final double stallRate;
   private final double mischiefRate;
   private double skewRate = 0.2;
+  private double usualClockRate = 1;
   private double slowestClockRate = Double.MAX_VALUE;
   private boolean stormy;
+  private boolean clocksAgree;
 
-  Weather(Dice dice) {
+  /** For how long clocks had run at their own rates when they last began to agree. */
+  private long driftedNanos;
+
+  private long agreedNanos;
+
+  Weather(Timeline timeline, Dice dice) {
+    this.timeline = timeline;
     this.dice = dice;
     latencyNanos = dice.spread(500 * MICROS, 10 * MILLIS);
     syncNanos = dice.spread(500 * MICROS, 15 * MILLIS);
@@ -31,11 +40,16 @@ final class Weather {
 
   /** From now on, processes start with clocks that keep good time. */
   void keepClocksTrue() {
+    startClocksAt(1);
+  }
+
+  void startClocksAt(double rate) {
     skewRate = 0;
+    usualClockRate = rate;
   }
 
   double clockRate() {
-    double rate = dice.chance(skewRate) ? dice.nextDouble(0.7, 1.4) : 1;
+    double rate = dice.chance(skewRate) ? dice.nextDouble(0.7, 1.4) : usualClockRate;
     slowestClockRate = Math.min(slowestClockRate, rate);
     return rate;
   }
@@ -43,6 +57,25 @@ final class Weather {
   /** The rate of the slowest clock that any process has had. */
   double slowestClockRate() {
     return slowestClockRate;
+  }
+
+  /** Has all clocks run at the true rate until the result is run. */
+  Runnable makeClocksAgree() {
+    driftedNanos = driftingNanos();
+    clocksAgree = true;
+    return () -> {
+      clocksAgree = false;
+      agreedNanos = timeline.nanos() - driftedNanos;
+    };
+  }
+
+  boolean clocksAgree() {
+    return clocksAgree;
+  }
+
+  /** The part of the world's time in which each clock has run at its own rate. */
+  long driftingNanos() {
+    return clocksAgree ? driftedNanos : timeline.nanos() - agreedNanos;
   }
 
   void setStormy(boolean stormy) {

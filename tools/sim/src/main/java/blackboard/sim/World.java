@@ -14,8 +14,8 @@ record World(
 
   static World of(long seed, Consumer<String> log) {
     Dice dice = new Dice(seed);
-    Weather weather = new Weather(dice);
     Timeline timeline = new Timeline();
+    Weather weather = new Weather(timeline, dice);
     Coverage coverage = new Coverage();
     SimNetwork network = new SimNetwork(timeline, dice, weather, coverage);
     return new World(timeline, dice, weather, network, coverage, log);
