@@ -68,6 +68,18 @@ class FullNodeTest {
   }
 
   @Test
+  void aDiskThatFillsJustAsItsNodeReturnsIsGivenUpWithinASecond() {
+    Script script = new Script(3, 1, STORE);
+    SimNode full = script.cluster.node(script.leader(script.partition(0)).id() % 3 + 1);
+    for (int shortage = 0; shortage < 3; shortage++) {
+      full.disk.fill(700 << 10);
+      assertThat(script.world.timeline().runUntil(full::isUnfit, SECONDS)).isTrue();
+      full.disk.makeRoom();
+      assertThat(script.world.timeline().runUntil(() -> !full.isUnfit(), 20 * SECONDS)).isTrue();
+    }
+  }
+
+  @Test
   void disksThatFillAtAboutTheSameMomentLeaveAMajority() {
     for (int gapMillis = 0; gapMillis < 400; gapMillis += 25) {
       Script script = new Script(3, 1, STORE);

@@ -49,6 +49,7 @@ final class Withdrawal {
 
   private long wellMillis;
   private long sinceReturnMillis = LONGEST_RECOVERY_MILLIS;
+  private boolean returnedForElection;
   private int absenceMillis;
   private int leaderlessSurveys;
 
@@ -72,7 +73,7 @@ final class Withdrawal {
     }
     sinceReturnMillis += millis;
     // One that has returned for an election stays until that is over.
-    if (sinceReturnMillis >= HUNG_DISK_MILLIS && !leaving) {
+    if ((!returnedForElection || sinceReturnMillis >= HUNG_DISK_MILLIS) && !leaving) {
       host.diskHangsAlone().ifPresentOrElse(why -> leave(why, false), () -> lookAtRoom(millis));
     }
   }
@@ -131,7 +132,7 @@ final class Withdrawal {
   private void considerReturning(int millis) {
     wellMillis = lacksRoom || host.diskHang().isPresent() ? 0 : wellMillis + millis;
     if (wellMillis > absenceMillis) {
-      rejoin("it can store its replicas again");
+      rejoin("it can store its replicas again", leaderlessSurveys > 0);
     } else {
       partners.askIfDue(this::review);
     }
@@ -159,7 +160,8 @@ final class Withdrawal {
             .findFirst();
     leaderlessSurveys = needy.isPresent() ? leaderlessSurveys + 1 : 0;
     if (leaderlessSurveys >= SURVEYS_UNTIL_NEEDED) {
-      rejoin(health.map().describe(needy.orElseThrow().group()) + " has no leader without it");
+      rejoin(
+          health.map().describe(needy.orElseThrow().group()) + " has no leader without it", true);
     }
   }
 
@@ -172,7 +174,8 @@ final class Withdrawal {
     return awaitsOnlyItsWord || (group.placement().holds(self) && host.diskHang().isEmpty());
   }
 
-  private void rejoin(String why) {
+  private void rejoin(String why, boolean forElection) {
+    returnedForElection = forElection;
     sinceReturnMillis = 0;
     parts.events().log("this node takes part again: " + why);
     host.rejoin();
