@@ -30,7 +30,7 @@ class IdleBeatsTest {
   private boolean isSecondNeeded;
 
   @ParameterizedTest
-  @CsvSource({"4, 60", "5, 20"})
+  @CsvSource({"4, 60", "5, 30"})
   void anIdleLinkBeatsSlowlyOnceTheUpgradeIsFinal(int level, long beats) {
     Links _ = link(new FormatLevel(level));
     long before = world.network().frameCount();
@@ -54,7 +54,7 @@ class IdleBeatsTest {
   @CsvSource({
     "false, 1024, 0, 1050",
     "false, 1024, 60, 1850",
-    "true, 1024, 0, 1450",
+    "true, 1024, 0, 1250",
     "true, 64, 0, 5000"
   })
   void aPeerThatDiesAsAGroupComesToNeedItGetsItsIdlePromiseOnlyOnce(

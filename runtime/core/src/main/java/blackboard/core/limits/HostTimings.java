@@ -23,9 +23,9 @@ public final class HostTimings {
 
   /**
    * In a large cluster, the beat on such a link while it carries nothing. Until then, each stage
-   * may meet a dead relay on another link, so it cannot be much slower.
+   * may meet a dead relay on another link, so it must not be much longer than a failover.
    */
-  public static final int IDLE_BEAT_MILLIS = 600;
+  public static final int IDLE_BEAT_MILLIS = 400;
 
   /**
    * The beat of small heaps in a large cluster, which share a machine by the hundred and get few
