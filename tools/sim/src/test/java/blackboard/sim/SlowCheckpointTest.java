@@ -1,5 +1,6 @@
 package blackboard.sim;
 
+import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +25,7 @@ class SlowCheckpointTest {
 
   private List<SimNode> crowded = List.of();
   private boolean isSlow;
+  private int openImages;
   private long mostReplacedBytes;
   private long slowestWriteNanos;
 
@@ -64,6 +66,9 @@ class SlowCheckpointTest {
     script.await(writes);
     script.rest();
     script.cluster.checkReplicasAgree();
+    // The last writes may have made another checkpoint due, which holds old rows of its own.
+    assertThat(script.world.timeline().runUntil(() -> openImages == 0, SECONDS)).isTrue();
+    script.runFor(10 * MILLIS);
     assertThat(leader.memory().heldBytes(Use.VERSIONS)).isLessThan(ROOM_BYTES / 8);
   }
 
@@ -164,20 +169,23 @@ class SlowCheckpointTest {
                 long bytes = node.memory().heldBytes(Use.VERSIONS);
                 mostReplacedBytes = Math.max(mostReplacedBytes, bytes);
               }
-              return result instanceof Image image && isSlow ? new Endless(image) : result;
+              return result instanceof Image image ? new WatchedImage(image) : result;
             });
   }
 
-  /** Its checkpoint does not end while the test wants it slow. Nothing reads that back. */
-  private final class Endless implements Image {
+  /** If it begins while the test wants it slow, it lasts as long. Nothing reads that back. */
+  private final class WatchedImage implements Image {
     private final Image image;
+    private final boolean isEndless = isSlow;
 
-    Endless(Image image) {
+    WatchedImage(Image image) {
+      openImages++;
       this.image = image;
     }
 
     @Override
     public Iterator<byte[]> pieces() {
+      if (!isEndless) return image.pieces();
       return Stream.generate(() -> new byte[1]).takeWhile(_ -> isSlow).iterator();
     }
 
@@ -188,6 +196,7 @@ class SlowCheckpointTest {
 
     @Override
     public void close() {
+      openImages--;
       image.close();
     }
   }
