@@ -27,8 +27,8 @@ public final class History {
   /** A take, or a lease that was completed. */
   public record Take(Span span, Record tuple) {}
 
-  /** A take that was cancelled or failed, so that a tuple of this type may have gone back. */
-  public record GivenUp(Span span, String type) {}
+  /** A take that was cancelled or failed, so that a tuple in its scope may have gone back. */
+  public record GivenUp(Span span, Predicate<Record> scope) {}
 
   /** A lease, which hides its tuple from takes whether or not it is ever completed. */
   public record Lease(Span span, Record tuple) {}

@@ -6,7 +6,11 @@ import blackboard.check.History.Span;
 import blackboard.wire.space.Timings;
 import blackboard.wire.space.TraceEvent;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -19,23 +23,39 @@ final class LateReturns {
   private LateReturns() {}
 
   static void check(History history, Ending ending, Verdict verdict) {
-    var excuses = new Multiset<String>();
-    for (History.GivenUp take : history.givenUp) {
-      if (wasCutOff(take.span(), history.cutOffs)) {
-        excuses.add(take.type());
-      }
-    }
+    List<History.GivenUp> takes =
+        history.givenUp.stream().filter(it -> wasCutOff(it.span(), history.cutOffs)).toList();
+    Map<Integer, Record> excused = new HashMap<>();
     for (List<TraceEvent> events : ending.trace().orElse(List.of())) {
       for (TraceEvent event : events) {
         if (event instanceof TraceEvent.Returned returned) {
           Value value = Value.of(returned.tuple());
           verdict.check(
               ATOMIC,
-              !returned.isLate() || excuses.remove(value.typeIn(ending.schema()).name()),
-              () -> value.decode(ending.schema()) + " went back late, but no taker was cut off");
+              !returned.isLate()
+                  || excuse(
+                      (Record) value.decode(ending.schema()), takes, excused, new HashSet<>()),
+              () ->
+                  value.decode(ending.schema())
+                      + " went back late, but no taker of it was cut off");
         }
       }
     }
+  }
+
+  /** Finds a take for the tuple, if need be by finding another for one that is already excused. */
+  private static boolean excuse(
+      Record tuple, List<History.GivenUp> takes, Map<Integer, Record> excused, Set<Integer> tried) {
+    for (int take = 0; take < takes.size(); take++) {
+      Record rival = excused.get(take);
+      if (takes.get(take).scope().test(tuple)
+          && tried.add(take)
+          && (rival == null || excuse(rival, takes, excused, tried))) {
+        excused.put(take, tuple);
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A failover starts a handover afresh, and finding the leader again takes some of its time. */

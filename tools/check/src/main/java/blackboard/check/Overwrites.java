@@ -81,16 +81,16 @@ final class Overwrites {
     return left;
   }
 
-  /** Whether a client removed a tuple's row after a take of its type began that was given up. */
+  /** Whether a client removed a tuple's row after a take of it began that was given up. */
   boolean wasRemovedWhileAway(Value value) {
-    Optional<Row> row = rowOf((Record) value.decode(ending.schema()));
-    String type = value.typeIn(ending.schema()).name();
+    Record tuple = (Record) value.decode(ending.schema());
+    Optional<Row> row = rowOf(tuple);
     return history.removals.stream()
         .filter(it -> it.result() != Result.REFUSED && rowOf(it.tuple()).equals(row))
         .anyMatch(removal ->
             history.givenUp.stream()
                 .anyMatch(
-                    take -> take.type().equals(type) && !removal.span().precedes(take.span())));
+                    take -> take.scope().test(tuple) && !removal.span().precedes(take.span())));
   }
 
   private void note(Write write, Row row) {

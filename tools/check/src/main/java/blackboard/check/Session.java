@@ -203,7 +203,7 @@ public final class Session {
 
   /** Cancels a take after a while, unless it has ended. The history then knows no tuple of it. */
   public <T extends Record> CompletableFuture<?> takeOrCancel(
-      Class<?> type, Match<T> match, long millis) {
+      Match<T> match, Predicate<Record> scope, long millis) {
     long began = clock.getAsLong();
     AsyncSpace space = any();
     CompletableFuture<Optional<T>> take = space.take(match);
@@ -212,7 +212,7 @@ public final class Session {
         .thenCompose(_ -> {
           take.cancel(false);
           if (take.isCompletedExceptionally()) {
-            history.givenUp.add(new History.GivenUp(since(began), type.getSimpleName()));
+            history.givenUp.add(new History.GivenUp(since(began), scope));
           }
           return space.after(take);
         });

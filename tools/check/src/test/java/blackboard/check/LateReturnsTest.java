@@ -31,7 +31,7 @@ class LateReturnsTest {
 
   @Test
   void onlyACutOffAtTheTimeOfATakeExcusesItsOneReturn() {
-    history.givenUp.add(new History.GivenUp(TAKE, "Job"));
+    history.givenUp.add(new History.GivenUp(TAKE, _ -> true));
     assertThat(passes(1)).isFalse();
     history.cutOffs.add(new Span(0, 9 * SECOND));
     history.cutOffs.add(new Span(30 * SECOND, 40 * SECOND));
@@ -43,14 +43,14 @@ class LateReturnsTest {
 
   @Test
   void shortCutsAtOneTimeDoNotAddUp() {
-    history.givenUp.add(new History.GivenUp(TAKE, "Job"));
+    history.givenUp.add(new History.GivenUp(TAKE, _ -> true));
     history.cutOffs.addAll(Collections.nCopies(4, new Span(10 * SECOND, 21 * SECOND / 2)));
     assertThat(passes(1)).isFalse();
   }
 
   @Test
-  void aTakeOfAnotherTypeIsNoExcuse() {
-    history.givenUp.add(new History.GivenUp(TAKE, "Other"));
+  void aTakeThatDoesNotMatchTheTupleIsNoExcuse() {
+    history.givenUp.add(new History.GivenUp(TAKE, new Job(2)::equals));
     history.cutOffs.add(new Span(10 * SECOND, 14 * SECOND));
     assertThat(passes(1)).isFalse();
   }

@@ -38,7 +38,7 @@ class OverwritesTest {
   private boolean maySeeOldRowAt(long time) {
     var history = new History();
     history.writes.add(new History.Write(new Span(10, 11), OLD, History.Result.SAVED));
-    history.givenUp.add(new History.GivenUp(new Span(20, 21), "Rate"));
+    history.givenUp.add(new History.GivenUp(new Span(20, 21), _ -> true));
     history.removals.add(new History.Write(new Span(30, 31), OLD, History.Result.SAVED));
     history.writes.add(new History.Write(new Span(60, 61), NEW, History.Result.SAVED));
     history.reads.add(new History.Read(new Span(time, time + 1), _ -> true, List.of(OLD)));

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -311,15 +312,20 @@ final class RandomWorkload implements Workload {
   private CompletableFuture<?> take(Session session) {
     Class<? extends Record> type = anyType(session);
     Match<? extends Record> match = Match.of(type);
+    Predicate<Record> scope = type::isInstance;
     if (session.random.nextBoolean()) {
-      match = match.where("key", session.random.nextLong(keyCount));
+      long key = session.random.nextLong(keyCount);
+      match = match.where("key", key);
+      scope = scope.and(it -> ((RandomProgram.Cell) it).key() == key);
     } else if (session.random.nextBoolean()) {
-      match = match.where("fuel", session.random.nextInt(3));
+      int fuel = session.random.nextInt(3);
+      match = match.where("fuel", fuel);
+      scope = scope.and(it -> ((RandomProgram.Cell) it).fuel() == fuel);
     }
     match = perhapsOrdered(match, session);
     if (!lasting && session.random.nextInt(3) == 0) {
       return session.takeOrCancel(
-          type, match, session.random.nextLong(1L << session.random.nextInt(9)));
+          match, scope, session.random.nextLong(1L << session.random.nextInt(9)));
     }
     return session.take(match, _ -> false, Duration.ofMillis(session.random.nextLong(2) * 100));
   }
