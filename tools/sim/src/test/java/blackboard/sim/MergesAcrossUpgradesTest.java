@@ -43,6 +43,8 @@ class MergesAcrossUpgradesTest {
     Script script = new Script(5, 8, new Counting(0));
     script.await(script.space.write(new Count(0, 0, 0)));
     SpaceSpec spec = script.spec;
+    int amidOldMerges = 0;
+    int amidNewMerges = 0;
     for (int edition = 1; edition <= (failsOver ? 40 : 5); edition++) {
       Count before = script.readAll(Count.class).getFirst();
       List<CompletableFuture<List<Count>>> reads = new ArrayList<>();
@@ -73,7 +75,13 @@ class MergesAcrossUpgradesTest {
         long merges = count.hits - before.hits;
         assertThat(count.history - before.history)
             .isEqualTo(edition * merges - Math.min(merges, byOldMerge));
+        if (0 < byOldMerge && byOldMerge < hits) {
+          amidOldMerges += 0 < merges && merges <= byOldMerge ? 1 : 0;
+          amidNewMerges += byOldMerge < merges && merges < hits ? 1 : 0;
+        }
       }
     }
+    assertThat(amidOldMerges).as("reads under load before a switch").isPositive();
+    assertThat(amidNewMerges).as("reads under load after a switch").isPositive();
   }
 }
