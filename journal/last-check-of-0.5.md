@@ -5,11 +5,11 @@ The last commit that changed the product is 2055ea1d. Models that had not writte
 
 ## The simulator
 
-50,000 new seeds ran, from 500000000. Two failed, and neither is mended.
+50,000 new seeds ran, from 500000000. Two failed. Both were [traced and mended](six-failed-seeds.md) only after the release.
 
-- **500009542** is a stall. Node 5 joined, a space was made, and node 4 lost power 0.1 s later. Nodes 2 and 3 noticed after 1.6 s, but node 5 still followed node 4 after 5 s, so their group elected nobody. Why was not traced.
+- **500009542** is a stall. Node 5 joined, a space was made, and node 4 lost power 0.1 s later. Nodes 2 and 3 noticed after 1.6 s, but node 5 still followed node 4 after 5 s, so their group elected nobody.
 - **500022401** breaks a check of the first promise. A tuple from an abandoned take went back after its handover's 3 s, and so as a new write, although no taker had been cut off for long enough.
-  The checks for lost and doubled tuples held. The storm had held connections, a hung disk and three power cuts of all nodes. Whether the client or the checker is at fault was not traced.
+  The checks for lost and doubled tuples held. The storm had held connections, a hung disk and three power cuts of all nodes.
 
 ## The outside check
 

@@ -25,7 +25,7 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | Finalizing makes updates 1.3 s stale | [The new rules probably start cold](a-deploy-without-a-hold.md#result). |
 | A node that loses 25% of its packets stalls runs for up to 2.9 s | [Its verdict takes over 2 s](the-fault-table.md#what-worked). |
 | Four voters that a cut splits in halves | [Consensus takes no detour](bugs/even-voters-split-by-cut.md). |
-| Seeds 500009542 and 500022401 | [A follower that misses a death, and a late return](last-check-of-0.5.md#the-simulator). Neither is traced. |
+| Seeds 500009542 and 500022401 | [A follower that misses a death, and a late return](last-check-of-0.5.md#the-simulator). Both have since been [traced and mended](six-failed-seeds.md). |
 | Small nodes with 1,000 partitions each give each other up | Three of six runs hung, and none of three on 0.4.0, so it may be new. Not traced. |
 | Slower than before | [`short-hot`, a node's return at 150,000 updates a second, and perhaps single calls](figures-of-0.5.0.md). Not traced. |
 | A regrouping lacks room | [Reservations are not stored](bugs/regrouping-waits-for-room.md). |
@@ -72,7 +72,6 @@ In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earl
 |---|---|
 | `OverloadTest` | [Slightly, with reason](tests-that-pass-every-time.md#two-tests-that-leaned-on-one-history). |
 | `LostMachineTest` | Its seeds all have quick links. Its bound over a calm run should also meet slow ones. |
-| `MergesAcrossUpgradesTest` | Nothing asserts that some read saw the middle of a deploy. |
 | The simulator's excuses | `Supplied.mayPark`, and an `EXPIRED` that comes too soon. `SerialReplay` trusts any late return that is called void. |
 | The simulator's `Operator` and `Nemesis` | A false "name the rest" could pass when two nodes are lost. A machine that rejoins under a new id counts as repaired too soon. |
 | `CutsTest.newLeadersKnow…`, `ScriptedFaultsTest.aThousandPartitions…` | In runs the first kills only after the heal. The second lets 8 of 12 runs miss the moves. |

@@ -1,16 +1,16 @@
 # Six failed seeds of 0.5.0
 
-A model traced these on commit 5fdb6f22, where `sim/run --seed N` replays them. Three are open bugs of the product, one is a bug that has been mended, and two come from the simulator's clocks.
+A model traced these on commit 5fdb6f22, where `sim/run --seed N` replays them. Four are bugs of the product, and two come from the simulator's clocks.
 
 | Seed | Symptom | Cause | State |
 |---|---|---|---|
-| 731452794 | A node crashes | A deposed coordinator takes up one of its successor's phases | Open |
-| 500009542 | A follower keeps a dead leader | It waits five times the promise of an idle link | Open |
+| 731452794 | A node crashes | A deposed coordinator takes up one of its successor's phases | [Mended](bugs/deposed-coordinator-crashes.md) |
+| 500009542 | A follower keeps a dead leader | It waits five times the promise of an idle link | [Mended](bugs/follower-keeps-dead-leader.md) |
 | 731444328 | A run stalls beside a slow disk | No node takes a lead in its first 5 s | Open |
 | 731406229 | A taken tuple goes back late | [A full queue refuses its withdrawal](bugs/busy-partition-refuses-withdrawal.md) | Mended |
-| 731475088, 731477818 | "No progress" | A fast clock keeps moving leads, and the checker needs 15 s without a move | Open, in the simulator |
+| 731475088, 731477818 | "No progress" | A fast clock keeps moving leads, and the checker needs 15 s without a move | Mended, in the simulator |
 
-Everything here was seen in the simulator only. The fixes of the open bugs were each tried on their own seed and then discarded, and the tests are proposals.
+Everything here was seen in the simulator only. Each trial below was made on its own seed. The table's links lead to the fixes that were kept, and to their tests.
 
 ## How to try a fix on a seed
 
@@ -28,9 +28,7 @@ The check skips a standing that is the same object as before, but `Announcer.wit
 
 **How sure.** Certain: the report, the phase and the -1 were printed. The entry with the wrong phase had not committed. No loss or wrong answer was seen.
 
-**Fix.** In `Tracker.receive`, also demand that `theirs.nextRun()` is at most that of the tier before. With that the story is the same up to the crash, and the seed passes. Keep -1 out of the torn versions too. Comparing by value in `check` also passes the seed, but leaves the coordinator acting on an impossible standing.
-
-**Test.** Let a space with tiers rest between runs. Cut what partition 0's leader sends, and let its successor make a run. Hand the old leader a report of tier 1 from that run, and none of tier 0. Its phases must stay as they are, and its node must live.
+**Trial.** In `Tracker.receive`, also demand that `theirs.nextRun()` is at most that of the tier before. With that the story is the same up to the crash, and the seed passes. Keep -1 out of the torn versions too. Comparing by value in `check` also passes the seed, but leaves the coordinator acting on an impossible standing.
 
 ## 500009542: a follower keeps a dead leader
 
@@ -40,9 +38,7 @@ The check skips a standing that is the same object as before, but `Announcer.wit
 
 **How sure.** Certain: the promise and the patience were printed at each tick. From the default constants, the wait would be 1 s for a node with up to 13 links, 5 s with over 52, and 12.5 s among more than 80 nodes with heaps under 128 MB. The machine must fall silent within about 200 ms of first sharing a group, or 500 ms in the last case.
 
-**Fix.** For a peer that a group needs, wait for the promised beat once, and count the other missed beats at the prompt rate. Switched on at 12.6 s, though for all peers, that has node 5 notice at 16.0 s. The run takes 3.5 s, and the seed passes.
-
-**Test.** In `IdleBeatsTest`, let a link go idle, make its peer needed, and silence the peer before it ticks. It must be given up within one idle promise and four prompt beats. Repeat for each kind of rhythm.
+**Trial.** For a peer that a group needs, wait for the promised beat once, and count the other missed beats at the prompt rate. Switched on at 12.6 s, though for all peers, that has node 5 notice at 16.0 s. The run takes 3.5 s, and the seed passes.
 
 ## 731444328: nobody relieves a slow leader
 
@@ -88,6 +84,7 @@ The check skips a standing that is the same object as before, but `Announcer.wit
 
 **How sure.** Sure. Both seeds pass if the limit is raised, at their fifth attempts. Both pass within the limit if round trips are not judged after the storm. And each passes if its own source of gain ends after the storm. The second seed's "last setback", that node 4 does not answer, misleads: it is from a read that the checker gives only 150 ms.
 
-**Fix.** Once the storm has healed, keep the simulated clocks within 1% of each other, the cost of readings included. Leave the limit and the checker as they are. This changes a fault test, so somebody else should check it, and skewed clocks in a calm cluster then need a test of their own.
+**Fix.** Clocks run true, and a reading costs 1 µs, while the checker reads the end of a workload with timers. The limit and the checker are as they were.
+Making them true from the healing on would have been simpler, but the cuts and lasting faults that follow would then never meet a skewed clock.
 
-**Test.** In `LimpingTest`, give one node a clock of 1.01, and demand that no lead moves. With 1.37, demand only that runs go on finishing.
+**Test.** `SkewedClocksTest` gives one node of a calm cluster another rate. Within 1% no lead may move for a minute. At 0.7, 1.37 and 3, every run must still finish within 2 s.
