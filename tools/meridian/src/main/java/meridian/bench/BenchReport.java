@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param lookups by "origin" and "pair", and by each kind within those
  * @param driverLateness the part of the lookups' delays that passed before they were sent
  * @param cores of nodes and services together; null if the cluster was not given
- * @param refusals an example of each status other than 200, with 0 for no reply
+ * @param refusals an example of each status other than 200, and of each {@link NoReply}
  */
 public record BenchReport(
     boolean passed,

@@ -35,8 +35,6 @@ import org.jspecify.annotations.Nullable;
  * keep every one out of the processors' caches.
  */
 final class HttpPool {
-  /** The status given for a broken connection or a timeout. */
-  static final int NO_REPLY = 0;
 
   /** Enough for a lane whose replies all take 20 ms. More would slow a service that is behind. */
   static final int MAX_CONNECTIONS = 400;
@@ -131,7 +129,7 @@ final class HttpPool {
     } else if (!idleSpares.isEmpty()) {
       idleSpares.removeLast().start(request);
     } else if (waiting.size() == MAX_WAITING) {
-      listener.replied(NO_REPLY, NOTHING);
+      listener.replied(NoReply.QUEUE_FULL.status(), NOTHING);
     } else {
       waiting.add(request);
       growIfDue();
@@ -171,7 +169,7 @@ final class HttpPool {
             connection.greet();
             growIfDue();
           } else if (!waiting.isEmpty()) {
-            waiting.remove().listener().replied(NO_REPLY, NOTHING);
+            waiting.remove().listener().replied(NoReply.NOT_CONNECTED.status(), NOTHING);
             growIfDue();
           }
         });
@@ -180,7 +178,7 @@ final class HttpPool {
   private void expire() {
     long now = System.nanoTime();
     while (!waiting.isEmpty() && waiting.getFirst().deadline() < now) {
-      waiting.remove().listener().replied(NO_REPLY, NOTHING);
+      waiting.remove().listener().replied(NoReply.NEVER_SENT.status(), NOTHING);
     }
     growIfDue();
     for (Connection connection : List.copyOf(connections)) {
@@ -281,7 +279,8 @@ final class HttpPool {
         missingRegulars++;
       }
       if (request != null) {
-        request.listener().replied(NO_REPLY, NOTHING);
+        NoReply cause = request.deadline() < System.nanoTime() ? NoReply.TIMED_OUT : NoReply.BROKEN;
+        request.listener().replied(cause.status(), NOTHING);
       }
     }
 

@@ -115,7 +115,7 @@ final class LookupLane {
         if (i < routes.size()) {
           measure(batch.get(i), service, status, routes.get(i));
         } else {
-          measure(batch.get(i), service, status == 200 ? HttpPool.NO_REPLY : status, body);
+          measure(batch.get(i), service, status == 200 ? NoReply.LEFT_OUT.status() : status, body);
         }
       }
     }

@@ -48,7 +48,7 @@ final class Shared {
 
   void refused(int status, byte[] body) {
     refusals.computeIfAbsent(
-        status, _ -> status == HttpPool.NO_REPLY ? "no reply" : new String(body, UTF_8));
+        status, _ -> status < 1 ? NoReply.describe(status) : new String(body, UTF_8));
   }
 
   /** When every service had shown a run; infinite if one never did. */

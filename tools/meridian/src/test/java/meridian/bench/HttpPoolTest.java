@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import meridian.service.ServiceClient;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,18 @@ class HttpPoolTest {
     held.complete(Response.json(0));
     replied.acquire(count);
     assertThat(sent).hasValue(count);
+  }
+
+  @Test
+  void aBrokenConnectionIsToldFromOneThatWasRefused() throws InterruptedException {
+    var broken = CompletableFuture.supplyAsync(() -> get("/held"));
+    arrived.acquire();
+    server.close();
+
+    assertThat(broken.join()).isEqualTo(NoReply.BROKEN.status() + " 0");
+    String refused = NoReply.NOT_CONNECTED.status() + " 0";
+    // Idle connections break first.
+    assertThat(Stream.generate(() -> get("/held")).limit(5)).contains(refused);
   }
 
   private String get(String target) {
