@@ -319,6 +319,7 @@ public final class Call {
    * then counts as having hung up within 3 s.
    */
   public void probeClient() {
+    caller.channel().attr(VanishedClients.PROBED).set(true);
     var config = caller.channel().config();
     try {
       if (config.getOption(ChannelOption.SO_KEEPALIVE)) return;

@@ -94,6 +94,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private long messages;
   private long repliedNanos = System.nanoTime();
   private boolean moving;
+  private boolean hasPipelined;
   private boolean looksAgain;
 
   /** Whether it reads until the next reply, however many requests wait, to find a hang-up. */
@@ -154,7 +155,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       refuse(context, head, fault, false);
       return;
     }
-    if (depth() > 0 && !capacity.hasRoomToPipeline(depth() >= MAX_PIPELINED)) {
+    if (depth() > 0 && !capacity.hasRoomToPipeline(readsOn && depth() >= MAX_PIPELINED)) {
       // To stop reading would hide a hang-up from those that wait. Nothing after this one runs.
       refuse(context, head, HttpError.busy("too many requests are pipelined; retry soon"), false);
       return;
@@ -288,6 +289,8 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private void enqueue(ChannelHandlerContext context, Exchange exchange) {
     if (depth() > 0) {
+      hasPipelined = true;
+      watchIfProbed(context.channel());
       // One deep pipeline's bodies must not take the room of all others.
       exchange.pipelinedBytes =
           exchange.headBytes() + (depth() < MAX_PIPELINED ? 0 : exchange.bodyBytes);
@@ -329,6 +332,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private void start(ChannelHandlerContext context, Exchange exchange) {
     started.add(exchange);
     CompletableFuture<Response> reply = exchange.start();
+    watchIfProbed(context.channel());
     if (exchange.bodyBytes > 0) {
       var _ = reply.whenComplete((_, _) -> room.addAndGet(exchange.bodyBytes));
     }
@@ -353,6 +357,11 @@ final class Conversation extends ChannelInboundHandlerAdapter {
               flush(context);
             },
             context.executor());
+  }
+
+  private void watchIfProbed(Channel channel) {
+    if (hasPipelined && channel.hasAttr(VanishedClients.PROBED))
+      VanishedClients.OF_PROCESS.watch(channel);
   }
 
   private void writeReady(ChannelHandlerContext context) {

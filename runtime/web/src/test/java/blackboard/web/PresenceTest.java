@@ -128,6 +128,20 @@ class PresenceTest {
   }
 
   @Test
+  void aPipelineThatWaitsLeavesRoomForOneThatFlows() throws Exception {
+    start(16 * CRAMPED);
+    try (var sender = Executors.newVirtualThreadPerTaskExecutor();
+        Socket waiter = connect();
+        Socket writer = connect()) {
+      sender.submit(() -> send(waiter, WAIT + WRITE.repeat(50 * DEEP))).get();
+      var _ = sender.submit(() -> send(writer, WRITE.repeat(1000) + LAST));
+
+      assertThat(successes(new String(writer.getInputStream().readAllBytes(), US_ASCII)))
+          .isEqualTo(1001);
+    }
+  }
+
+  @Test
   void whatDoesNotFitBehindARequestThatWaitsIsRefusedAndNeverRuns() throws Exception {
     start(CRAMPED);
     String replies = repliesToDeepPipeline();
