@@ -349,8 +349,8 @@ public final class AsyncSpace {
                 tuples,
                 all -> copies.updateAndGet(_ -> Types.copies(all)),
                 (types, all) -> {
-                  typing.requireRoleToWrite(types, all);
-                  return completedFuture(types.batch(all));
+                  WriteBatch batch = types.batch(all);
+                  return typing.requireRoleToWrite(types, all).thenApply(_ -> batch);
                 })
             .thenApply(batch -> {
               batch.lastRevision = lastRevision;
@@ -436,7 +436,7 @@ public final class AsyncSpace {
       ResolvedMatch search = types.search(match);
       requireCount(most);
       Optional<Tokens.ScanCursor> from =
-          cursor.map(text -> Tokens.read(text, Tokens.ScanCursor.class, "a cursor", partitions));
+          cursor.map(text -> Tokens.readCursor(text, search, partitions));
       return client
           .onLoop(() ->
               from.isPresent()
@@ -449,7 +449,10 @@ public final class AsyncSpace {
                       new Page<>(
                           slice.version(),
                           tuples,
-                          slice.next().map(next -> Tokens.write(next, partitions)))));
+                          slice
+                              .next()
+                              .map(next ->
+                                  Tokens.writeCursor(next, search, client.level(), partitions)))));
     });
   }
 

@@ -3,8 +3,11 @@ package blackboard.client.reads;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.transport.Partitions;
+import blackboard.client.typing.ResolvedMatch;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.codec.MalformedException;
+import blackboard.wire.codec.Since;
 import blackboard.wire.space.Lease;
 import blackboard.wire.space.Position;
 import java.util.Base64;
@@ -39,7 +42,35 @@ public final class Tokens {
     }
   }
 
+  /** A cursor's position means something only in the search that reached it. */
+  @Since(6)
+  public record Searched(int search, ScanCursor cursor) implements Token {
+    @Override
+    public int space() {
+      return cursor.space();
+    }
+  }
+
   private Tokens() {}
+
+  public static String writeCursor(
+      ScanCursor cursor, ResolvedMatch search, FormatLevel level, Partitions partitions) {
+    return write(
+        level.isAtLeast(FormatLevel.V6) ? new Searched(search.fingerprint(), cursor) : cursor,
+        partitions);
+  }
+
+  public static ScanCursor readCursor(String text, ResolvedMatch search, Partitions partitions) {
+    if (!(read(text, Token.class, "a cursor", partitions) instanceof Searched searched)) {
+      return read(text, ScanCursor.class, "a cursor", partitions);
+    }
+    if (searched.search != search.fingerprint()) {
+      throw new Refused(
+          Reason.INVALID,
+          "the cursor is from a search with another type, order or filter; repeat that search, or leave the cursor out");
+    }
+    return searched.cursor;
+  }
 
   /**
    * A lease needs no cluster, since it has a random part. It keeps the text that 0.3.0 gave it,
@@ -86,6 +117,7 @@ public final class Tokens {
     int first =
         switch (token) {
           case ScanCursor cursor -> cursor.partition();
+          case Searched searched -> searched.cursor.partition();
           case WatchCursor cursor -> cursor.first();
           case Leasehold held -> held.lease().partition();
           case ParkedTask task -> task.partition();

@@ -7,8 +7,10 @@ import blackboard.wire.space.Filter;
 import blackboard.wire.space.Fit;
 import blackboard.wire.space.Position;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -70,6 +72,23 @@ public record ResolvedMatch(
 
   public <T> List<CompletableFuture<T>> onEach(IntFunction<CompletableFuture<T>> call) {
     return IntStream.range(first, end).mapToObj(call).toList();
+  }
+
+  /**
+   * The same for all pages of one search, in any process and under any revision. So it leaves out
+   * what a constructor makes, and a range's bounds, which a reader may move as it goes.
+   */
+  public int fingerprint() {
+    int values =
+        filter.withoutRange().fields().stream()
+            .mapToInt(
+                it -> Objects.hash(it.field(), isConstructed ? 0 : Arrays.hashCode(it.value())))
+            .sum();
+    return Objects.hash(
+        filter.type(),
+        filter.key().map(it -> Objects.hash(it.high(), it.low())).orElse(0),
+        values,
+        filter.range().map(it -> Objects.hash(it.field(), it.descending())).orElse(0));
   }
 
   /** Equal for equal templates. */

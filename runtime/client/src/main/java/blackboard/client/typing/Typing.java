@@ -161,23 +161,43 @@ public record Typing(OpenSpace open, ProgramCopy program) {
                 open.client.background));
   }
 
-  /** The search for a match needs only the role read, so no node would refuse an empty take. */
+  /**
+   * The search for a match needs only the role read, so no node would refuse an empty take. A limit
+   * on writers is left to the leaders, since it may have been lifted.
+   */
   public void requireRoleToTake() {
-    Types types = program.last();
-    Need need = types.schema.writersLimit().isPresent() ? Need.ADMIN : Need.WRITE;
-    open.client.refusal(need, types.spec.finalName()).ifPresent(Typing::forbid);
+    open.client.refusal(Need.WRITE, program.last().spec.finalName()).ifPresent(Typing::forbid);
   }
 
-  /** Each leader would refuse only its own part of a write, and the other parts would apply. */
-  public void requireRoleToWrite(Types types, List<? extends Record> tuples) {
-    types
+  /**
+   * Each leader would refuse only its own part of a write, and the other parts would apply. What
+   * this copy of the program forbids is refused only if the deployed one forbids it too.
+   */
+  public CompletableFuture<Boolean> requireRoleToWrite(Types types, List<? extends Record> tuples) {
+    if (refusalOfWrite(types, tuples).isEmpty()) return completedFuture(true);
+    List<Record> copies = Types.copies(tuples);
+    return new Typing(open, open.downloaded)
+        .deployedTypes(types.spec)
+        .thenApply(deployed -> {
+          refusalOfWrite(deployed, copies).ifPresent(Typing::forbid);
+          return true;
+        });
+  }
+
+  private CompletableFuture<Types> deployedTypes(SpaceSpec known) {
+    return open.client
+        .map()
+        .thenCompose(_ -> program.at(open.client.knownSpec(open.partitions.space).orElse(known)));
+  }
+
+  private Optional<String> refusalOfWrite(Types types, List<? extends Record> tuples) {
+    return types
         .schema
         .writersLimit()
         .flatMap(limit ->
             open.client
                 .refusal(Need.ADMIN, types.spec.finalName())
-                .filter(_ -> !tuples.stream().allMatch(limit::allowsWriteOf)))
-        .ifPresent(Typing::forbid);
+                .filter(_ -> !tuples.stream().allMatch(limit::allowsWriteOf)));
   }
 
   private static void forbid(String why) {

@@ -207,6 +207,18 @@ class DoorsTest {
   }
 
   @Test
+  void aLimitThatIsLiftedBindsNoClientThatStillHasIt() {
+    deploy("lifted", Payments.Limited.class);
+    Space following = clients.get("write").space("lifted");
+    Space ownCopy = clients.get("write").space("lifted", new Payments.Limited());
+    deploy("lifted", Payments.Unlimited.class).write(new Rate(1));
+
+    assertThat(following.take(Match.of(Rate.class))).contains(new Rate(1));
+    ownCopy.write(new Rate(2));
+    assertThat(ownCopy.take(Match.of(Rate.class))).contains(new Rate(2));
+  }
+
+  @Test
   void aReaderIsRefusedATakeThoughNothingMatches() {
     deploy("empty", Payments.Loose.class);
     Space space = clients.get("read").space("empty");

@@ -71,6 +71,13 @@ public final class Payments {
   public static final class Limited implements Program {
     @Override
     public void define(Rules rules) {
+      new Unlimited().define(rules);
+    }
+  }
+
+  public static final class Unlimited implements Program {
+    @Override
+    public void define(Rules rules) {
       memos(rules);
       rules.table(Rate.class, rules.hashed(Long.class), Rate::id);
       rules.table(Draft.class, rules.hashed(Long.class), Draft::id);
