@@ -13,3 +13,5 @@
 **Test.** `RolledBackTasksTest.aSwapOfItemsThatLookAlikeIsParkedIfTheirStampsDiffer`. Three of its four cases failed before the fix, and the fourth is the control.
 
 **On the way.** The first fix passed its test and still failed the script: a row that is overwritten unread did not count as seen. Parking every task that meets two look-alikes within one list would park each update of a cart with two teas. Reordering those stays a known issue.
+
+**After a check.** A model that checked the fix found that an order with the same address for shipping and, in an `Optional`, for billing was parked at any update. Fields are now compared by the records in them, whatever holds those. Two different lists that share a look-alike still park the task.

@@ -8,8 +8,10 @@
 
 **Fix.** The mark now passes through the default of `orElse`, `View.get`, `getOrDefault` and their kin, through a lambda that supplies one, through a conditional with a constant in one arm, and through the program's own methods. The last replaces two special cases for getters.
 
-**Cost.** `deploy` refuses a rule that changes such a result only when the row exists, or whose default is an empty array. The rule must copy first. Stored programs are not checked again.
+**Cost.** `deploy` refuses a rule that changes such a result only when the row exists. The rule must copy first. Stored programs are not checked again.
 
 **Test.** `SharedDefaultsTest`. Its 11 forms were all accepted before the fix.
 
 **On the way.** Marking a value that is shared on any one path would refuse `if (c == EMPTY) c = new Cart()`, which is honest. So only a constant that is named in an arm counts. No exact check exists: whether a store ever reaches a shared object is as hard as whether the program halts. A shared list that a task first puts into an object of its own still escapes.
+
+**After a check.** A model that checked the fix found honest programs refused: a named factory for `computeIfAbsent`, a loop over `getOrDefault(key, NONE)` with an empty list, and a guarded sentinel. A factory now counts by what it returns. `Constants` knows the values in which nothing can change, and the methods that compare with a constant.

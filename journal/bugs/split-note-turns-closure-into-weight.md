@@ -11,3 +11,5 @@
 **Cost.** Such a row is refused even if the cell is only a stray separator.
 
 **Test.** `CsvTest.aSplitNoteTurnsNoClosureIntoAWeight`, which failed before the fix.
+
+**After a check.** A model that checked the fix found that `id,from,to,weight` with a comma at each row's end was refused. If the last column is a required one, the empty cell cannot be its value, so such a row is read again.

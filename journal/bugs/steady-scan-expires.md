@@ -11,3 +11,5 @@
 **Cost.** One small read each second for a slow reader.
 
 **Test.** `ScanTest`, on a stepped clock. It tests the new class, so only the outside script was seen to fail on the old code.
+
+**After a check.** A model that checked the fix found that `blackboard read` ran out of memory on 600 rows of 300 kB. It printed 500 tuples at once, across pages. A part now ends with its page, which bounds its bytes.

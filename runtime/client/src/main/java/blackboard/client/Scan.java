@@ -1,8 +1,10 @@
 package blackboard.client;
 
 import blackboard.client.transport.Futures;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Spliterator;
 import java.util.Spliterators;
@@ -41,7 +43,7 @@ public final class Scan<T extends Record> extends Spliterators.AbstractSpliterat
     receive(first);
   }
 
-  public Stream<T> stream() {
+  Stream<T> stream() {
     return StreamSupport.stream(this, false);
   }
 
@@ -57,6 +59,15 @@ public final class Scan<T extends Record> extends Spliterators.AbstractSpliterat
     }
     reader.accept(tuples.next());
     return true;
+  }
+
+  /** Up to so many tuples, all of one page, which bounds their bytes. Empty at the end. */
+  public List<T> next(long most) {
+    List<T> some = new ArrayList<>();
+    while (some.size() < most && (some.isEmpty() || tuples.hasNext())) {
+      if (!tryAdvance(some::add)) break;
+    }
+    return some;
   }
 
   private void receive(CompletableFuture<Page<T>> coming) {

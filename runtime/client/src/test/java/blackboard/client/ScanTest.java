@@ -34,6 +34,13 @@ class ScanTest {
   }
 
   @Test
+  void aPartEndsWithItsPage() {
+    var scan = new Scan<Row>(fetch(3, Optional.empty()), this::fetch);
+    assertThat(scan.next(500)).hasSize(3);
+    assertThat(scan.next(500)).hasSize(500).startsWith(new Row(3));
+  }
+
+  @Test
   void aSteadyReaderGetsEveryTupleHoweverLongAPageTakes() {
     int count = 0;
     for (var rows =

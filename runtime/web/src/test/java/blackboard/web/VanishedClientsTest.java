@@ -3,6 +3,7 @@ package blackboard.web;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
 import java.util.Set;
@@ -17,12 +18,14 @@ class VanishedClientsTest {
            2: 0100007F:0050 0200007F:1001 01 00000001:00000000 01:00000140 0000000A     0        0 12 2
            3: 0000000000000000FFFF00000100007F:0050 0000000000000000FFFF00000200007F:1002 01 00010000:00000000 04:00000140 00000000  1000        3 13 2
         """;
-    var local = new InetSocketAddress("127.0.0.1", 80);
+    var local = new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 80);
 
     assertThat(TcpTable.unanswered(rows.lines()))
         .containsExactly(
-            new TcpTable.Ends(local, new InetSocketAddress("127.0.0.2", 0x1001)),
-            new TcpTable.Ends(local, new InetSocketAddress("127.0.0.2", 0x1002)));
+            new TcpTable.Ends(
+                local, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.2"), 0x1001)),
+            new TcpTable.Ends(
+                local, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.2"), 0x1002)));
   }
 
   @Test

@@ -279,7 +279,10 @@ final class Csv {
         IntStream.concat(Arrays.stream(places), IntStream.of(optionalPlace))
             .filter(place -> place >= 0)
             .toArray();
-    if (Arrays.stream(known).anyMatch(place -> place >= known.length)) return true;
+    // Had a note been split, the last column would have been the empty cell.
+    boolean endsInValue = Arrays.stream(places).anyMatch(place -> place == width - 1);
+    if ((extrasAllowed || !endsInValue)
+        && Arrays.stream(known).anyMatch(place -> place >= known.length)) return true;
     // An empty cell too many is mostly a stray separator, and a fraction cannot pass for a time.
     int value = places[places.length - 1];
     return separator == ','

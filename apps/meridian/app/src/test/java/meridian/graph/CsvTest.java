@@ -193,6 +193,7 @@ class CsvTest {
   void aSplitNoteTurnsNoClosureIntoAWeight() {
     byte[] text = "from,to,place,weight,source\n1,2,Via Roma, 12,closed,\n".getBytes(UTF_8);
     assertThatThrownBy(() -> traffic(text)).hasMessageContaining("expected 5 columns");
+    assertThat(traffic("id,from,to,weight\n1,1,2,700,\n".getBytes(UTF_8))).hasSize(1);
   }
 
   @Test
@@ -205,6 +206,7 @@ class CsvTest {
   void aSplitNoteIsRefusedThoughTheLastCellIsEmpty() {
     assertThatThrownBy(() -> speeds("from;to;note;speed;source/1;2;lanes 1;2;55.5;"))
         .hasMessageContaining("expected 5 columns");
+    assertThat(traffic("id,from,to,weight\n1,1,2,700,\n".getBytes(UTF_8))).hasSize(1);
   }
 
   @Test

@@ -24,11 +24,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -214,11 +212,12 @@ public final class DataCommands {
           new Scan<Record>(
               space.async().firstPage(match, most, wait.time),
               (size, cursor) -> space.async().page(match, Math.min(size, most), cursor));
-      Iterator<List<Record>> parts =
-          scan.stream().limit(limit).gather(Gatherers.windowFixed(PRINTED_AT_ONCE)).iterator();
-      boolean hasAny = parts.hasNext();
-      parts.forEachRemaining(this::print);
-      return hasAny;
+      long left = limit;
+      for (List<Record> part; !(part = scan.next(Math.min(left, PRINTED_AT_ONCE))).isEmpty(); ) {
+        left -= part.size();
+        print(part);
+      }
+      return left < limit;
     }
   }
 

@@ -69,6 +69,7 @@ final class HiddenState {
   private record Entry(MethodModel method, BitSet shared) {}
 
   private final ProgramCode code;
+  private final Constants constants;
   private final Map<Entry, Boolean> returnsShared = new HashMap<>();
   private final Set<MethodModel> setup = new LinkedHashSet<>();
   private final Set<String> setupOnlyClasses = new HashSet<>();
@@ -79,6 +80,7 @@ final class HiddenState {
 
   private HiddenState(ProgramCode code) {
     this.code = code;
+    constants = new Constants(code);
   }
 
   /** The problems, each with its line. */
@@ -221,6 +223,8 @@ final class HiddenState {
     // An iterator or a lambda is the task's own, but what it gives may be shared.
     var givers = new ValueFlow(new BitSet());
     int line = 0;
+    boolean isGuarded = constants.areComparedIn(entry.method());
+    boolean isInert = false;
     boolean isConstant = false;
     Set<Label> reachedWithConstant = new HashSet<>();
     Set<Boolean> results = new HashSet<>();
@@ -240,10 +244,15 @@ final class HiddenState {
       if (element instanceof InvokeInstruction call) {
         overShared = call.name().equalsString("iterator") && flow.operands(call).get(0);
         sharedResult |= call.name().equalsString("next") && givers.operands(call).get(0);
-        sharedResult |= hasDefault(MemberRef.of(call.method())) && givers.top().get(0);
+        boolean isSupplied = call.type().stringValue().contains("/function/");
+        sharedResult |=
+            !isGuarded
+                && !isInert
+                && hasDefault(MemberRef.of(call.method()))
+                && (isSupplied ? givers : flow).top().get(0);
       }
       if (element instanceof ReturnInstruction) {
-        results.add(flow.top().get(0));
+        results.add(!isInert && flow.top().get(0));
         returnsConstant |= isConstant;
       }
       flow.step(element, sharedResult);
@@ -253,10 +262,15 @@ final class HiddenState {
           if (isConstant) reachedWithConstant.add(jump.target());
           isConstant = false;
         }
-        case Instruction other -> isConstant = sharedResult && other.opcode() == Opcode.GETSTATIC;
+        case Instruction other -> {
+          isInert =
+              other instanceof FieldInstruction field
+                  && constants.isInert(MemberRef.of(field.field()));
+          isConstant = sharedResult && !isInert && other.opcode() == Opcode.GETSTATIC;
+        }
         case LabelTarget target -> {
           isConstant |= reachedWithConstant.contains(target.label());
-          if (isConstant) flow.markTop(true);
+          if (isConstant && !isGuarded) flow.markTop(true);
         }
         default -> {}
       }
@@ -289,11 +303,8 @@ final class HiddenState {
         MemberRef callee = MemberRef.of(call.method());
         follow(callee, call.opcode() == Opcode.INVOKESTATIC, flow.operands(call), where);
         BitSet shared = flow.operands(call);
-        int last = ValueFlow.argumentSlots(call) - 1;
         return givesShared(callee, shared)
-            || inJdk(callee).stream()
-                .anyMatch(
-                    it -> (givesPart(it) && shared.get(0)) || (hasDefault(it) && shared.get(last)));
+            || inJdk(callee).stream().anyMatch(it -> givesPart(it) && shared.get(0));
       }
       case InvokeDynamicInstruction lambda -> follow(lambda, flow.operands(lambda), where);
       default -> {}

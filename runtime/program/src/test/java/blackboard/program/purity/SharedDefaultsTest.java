@@ -17,6 +17,10 @@ class SharedDefaultsTest {
       """
       record Job(long id) {} record Cart(long id, List<Long> items) {}
       static final Cart EMPTY = new Cart(0, new ArrayList<>());
+      static final Cart FROZEN = new Cart(0, List.of());
+      static final List<Cart> NONE = List.of();
+      static final int[] NO_INTS = {};
+      static final Supplier<Cart> MAKER = P::fresh;
       static Cart fresh() { return new Cart(1, new ArrayList<>()); }
       static Cart same(long wide, Cart c) { return c; }
       static Cart orEmpty(Slot<Cart> s) { if (s.exists()) return s.get(); return EMPTY; }
@@ -66,6 +70,11 @@ class SharedDefaultsTest {
         "if (c == EMPTY) c = fresh();",
         "c = c == EMPTY ? fresh() : c;",
         "c = own(c);",
+        "if (c == EMPTY) return;",
+        "c = maybe.orElseGet(MAKER);",
+        "c = slot.orElse(FROZEN);",
+        "c = Map.of(1, List.of(fresh())).getOrDefault(1, NONE).getFirst();",
+        "c = fresh(); Arrays.fill(j.id() == 0 ? NO_INTS : new int[1], 1);",
         "c = filled(c);",
         "c = deep(3);"
       })

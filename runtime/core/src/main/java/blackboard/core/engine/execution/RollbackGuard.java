@@ -220,10 +220,13 @@ final class RollbackGuard {
           for (int i = 0; i < fields.size(); i++) {
             if (!tuple.type().holdsRecord(i)) continue;
             List<ByteBuffer> data = lacked == null ? List.of() : lacked.dataIn(i, tuple.bytes());
-            // Data is stored for a whole field, so it compares only where the fields are equal.
+            List<Record> records = RecordParts.recordsIn(fields.get(i).value(), withData);
+            // Data is stored for a whole field, so it compares only between the same records.
             List<Object> origin =
-                data.isEmpty() ? List.of() : List.of(fields.get(i).content(), data);
-            for (Record record : RecordParts.recordsIn(fields.get(i).value(), withData)) {
+                data.isEmpty()
+                    ? List.of()
+                    : List.of(records.stream().map(Looks::of).toList(), data);
+            for (Record record : records) {
               Looks looks = Looks.of(record);
               if (kept.contains(looks)
                   && !origins.computeIfAbsent(looks, _ -> origin).equals(origin)) {
