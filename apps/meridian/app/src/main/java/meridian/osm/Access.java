@@ -37,9 +37,10 @@ enum Access {
   static Optional<String> decidingKey(Map<String, String> tags, String direction) {
     for (String mode : KEYS) {
       String directed = mode + ":" + direction;
-      String key = tags.containsKey(directed) ? directed : mode;
-      if (tags.containsKey(key) && !("no".equals(tags.get(key)) && Conditions.areTimed(tags))) {
-        return Optional.of(key);
+      for (String key : List.of(directed, mode)) {
+        if (tags.containsKey(key) && !("no".equals(tags.get(key)) && Conditions.areTimed(tags))) {
+          return Optional.of(key);
+        }
       }
       Optional<String> lanes = lanesKey(tags, mode, direction);
       if (lanes.isPresent() && decides(tags.getOrDefault(lanes.get(), ""))) {

@@ -48,6 +48,7 @@ class TagsTest {
           hov=designated,access=yes > CLOSED > CLOSED
           hov:lanes=designated|designated,motor_vehicle=yes > CLOSED > CLOSED
           access=no,hour_on=07:00,hour_off=09:00 > OPEN > OPEN
+          access=private,access:forward=no,hour_on=07:00 > CLOSED > CLOSED
           access=private,hour_on=07:00 > CLOSED > CLOSED
           access=private,motorcar=no,hour_on=07:00 > CLOSED > CLOSED
           maxheight=6'0'' > CLOSED > CLOSED
