@@ -213,7 +213,9 @@ public final class DataCommands {
               space.async().firstPage(match, most, wait.time),
               (size, cursor) -> space.async().page(match, Math.min(size, most), cursor));
       long left = limit;
-      for (List<Record> part; !(part = scan.next(Math.min(left, PRINTED_AT_ONCE))).isEmpty(); ) {
+      while (left > 0) {
+        List<Record> part = scan.next(Math.min(left, PRINTED_AT_ONCE));
+        if (part.isEmpty()) break;
         left -= part.size();
         print(part);
       }
