@@ -1,8 +1,9 @@
-# Takes spent their whole wait on a lost partition
+# Takes spend their whole wait on a lost partition (mended for leases)
 
 - **Found by** a reading of the project's own records, by a model, which then showed it on real processes.
 - **How it showed.** When two of five nodes died, up to 40 of 48 takers got `Unknown` after 20 s, while other partitions had thousands of jobs.
 - **Cause.** An attempt had all of its call's time.
-- **Fix.** After 2 s it looks for another partition with a match. The first attempt is withdrawn, and whatever it took goes back. A keyed take stays, since only that partition knows what its key took.
-- **Cost.** A take that succeeds can cause a late return elsewhere.
-- **Test.** `ManyTakersTest.takesLeaveALostPartitionAndLoseNothingThere`.
+- **Fix.** After 2 s a lease looks for another partition with a match. The first attempt is withdrawn, and whatever it leased goes back. A keyed call stays, since only that partition knows what its key took.
+- **What failed on the way.** Takes did the same at first. An outside check crashed a leader as it sent its reply: `blackboard take` got another tuple, exited with 0, and the first was gone for good. A wait is better than that loss, so it was undone.
+- **Open.** A take that consumes stays with its partition.
+- **Test.** `ManyTakersTest.leasesLeaveALostPartitionAndKeepNothingThere`, and the known issue `take-stays-with-lost-partition`.

@@ -185,16 +185,17 @@ public class Outages extends Lab {
     deploy(records, bags + ";");
     Space space = cluster.space("s");
     space.write(new Job(0, 0));
-    // The trial samples a large key's rows. A few minutes have two samples, which make a histogram.
+    // The trial keeps only a key's first rows. The later minutes have two samples, which merge into
+    // a histogram.
     space.write(
-        LongStream.range(0, 300_200)
-            .mapToObj(i -> new Sample(1, i < 300_000 ? i : 150_000 + i / 2, new long[1]))
+        LongStream.range(0, 30_000)
+            .mapToObj(i -> new Sample(1, i < 20_000 ? i : 10_000 + i / 2, new long[1]))
             .toList());
     deploy(
         records,
         bags
             + ".merge(Sample::minute, (a, b) -> new Sample(a.sensor(), a.minute(), new long[%d]));"
-                .formatted(CONTROL ? 1 : 250_000));
+                .formatted(CONTROL ? 1 : 8192));
     try {
       say("took " + space.take(Match.of(Job.class).where(Job::lane, 0L)).orElseThrow());
       return false;

@@ -120,32 +120,3 @@ def judge(main):
 
 def parked(s):
     return ok("GET", f"{s}/parked?max_tasks=1000")["tasks"]
-
-
-def java(source, *args):
-    """Runs a client in this folder on the release's jars, with the JDK that its launcher finds."""
-    home = os.path.dirname(BIN)
-    jdk = sp.run(
-        ["bash", "-c", 'home=$0; . "$0/scripts/launch.sh"; find_jdk; echo "$JAVA_HOME"', home],
-        capture_output=True,
-        text=True,
-        check=True,
-    ).stdout.strip()
-    r = sp.run(
-        [
-            f"{jdk}/bin/java",
-            "-Xmx400m",
-            "-XX:TieredStopAtLevel=1",
-            "-cp",
-            f"{home}/lib/blackboard/*",
-            f"{os.path.dirname(__file__)}/{source}",
-            f"127.0.0.1:{PORT}",
-            *map(str, args),
-        ],
-        capture_output=True,
-        text=True,
-        timeout=150,
-    )
-    print(r.stdout, r.stderr)
-    r.check_returncode()
-    return r.stdout

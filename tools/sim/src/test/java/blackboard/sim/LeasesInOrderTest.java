@@ -10,9 +10,11 @@ import blackboard.client.Completion;
 import blackboard.client.Leased;
 import blackboard.client.Match;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -101,6 +103,15 @@ class LeasesInOrderTest {
     var lease = script.space.lease(ANY.at(1L), TERM, TERM);
     script.await(take).keep(0);
     assertThat(script.await(lease).orElseThrow().tuple()).isEqualTo(WAITING);
+  }
+
+  @Test
+  void takersAtOneKeyDoNotNeedARunEach() {
+    Script script = new Script(3, 1, new Orders(true));
+    long first = script.await(script.space.write(Collections.nCopies(30, PAID))).version();
+    var takes = Stream.generate(() -> script.space.take(ANY.at(1L))).limit(30).toList();
+    takes.forEach(it -> assertThat(script.await(it)).isPresent());
+    assertThat(script.await(script.space.freshVersion()).version()).isLessThan(first + 10);
   }
 
   record Unordered(boolean inRuns) implements Program {

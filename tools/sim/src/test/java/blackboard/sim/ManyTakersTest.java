@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.client.Leased;
 import blackboard.client.Match;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,13 +65,13 @@ class ManyTakersTest {
   }
 
   @Test
-  void takesLeaveALostPartitionAndLoseNothingThere() {
+  void leasesLeaveALostPartitionAndKeepNothingThere() {
     var script = new Script(5, 10, new Jobs());
     script.await(script.space.write(jobs(1, 1001)));
-    List<CompletableFuture<Optional<Job>>> takes = new ArrayList<>();
+    List<CompletableFuture<Optional<Leased<Job>>>> takes = new ArrayList<>();
     List<SimNode> doomed = script.cluster.nodes().subList(3, 5);
     for (int i = 0; i < 300; i++) {
-      takes.add(script.space.take(ANY, Duration.ofSeconds(30)));
+      takes.add(script.space.lease(ANY, Duration.ofHours(1), Duration.ofSeconds(30)));
       script.runFor(MILLIS);
       if (i == 200) doomed.forEach(SimNode::kill);
     }
@@ -78,8 +79,10 @@ class ManyTakersTest {
     assertThat(takes).allMatch(CompletableFuture::isDone);
     doomed.forEach(SimNode::start);
     script.runFor(10 * SECONDS);
-    var all = new ArrayList<>(script.readAll(Job.class));
-    takes.forEach(it -> all.add(it.join().orElseThrow()));
+    var all = new ArrayList<Job>();
+    for (int partition = 0; partition < 10; partition++)
+      all.addAll(script.await(script.space.take(ANY, 1000, Duration.ZERO)));
+    takes.forEach(it -> all.add(it.join().orElseThrow().tuple()));
     assertThat(all).containsExactlyInAnyOrderElementsOf(jobs(1, 1001));
   }
 }

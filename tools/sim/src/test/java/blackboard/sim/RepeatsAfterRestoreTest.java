@@ -142,6 +142,25 @@ class RepeatsAfterRestoreTest {
     assertThat(script.await(copy.readAll(ANY))).containsExactlyInAnyOrderElementsOf(entries(1, 3));
   }
 
+  record Note(long id) {}
+
+  record AnnotatedBook() implements Program {
+    @Override
+    public void define(Rules rules) {
+      new Book(false).define(rules);
+      rules.bag(Note.class, rules.hashed(Long.class), Note::id);
+    }
+  }
+
+  @Test
+  void aTakeFromBeforeADeployIsRepeatedWithoutItsProgram() {
+    AsyncSpace space = start(false);
+    script.await(space.write(entries(0, 5)));
+    entries(0, 5).forEach(it -> script.await(take(space, it.id)));
+    AsyncSpace copy = restore(backUp(script.deploy(new AnnotatedBook())), 7);
+    entries(0, 5).forEach(it -> assertThat(script.await(take(copy, it.id))).contains(it));
+  }
+
   private void remove(AsyncSpace space, Flag flag) {
     script.await(space.once("remove " + flag).remove(Match.of(Flag.class).at(flag.id), 0));
   }

@@ -128,7 +128,7 @@ public record IdempotentCall(AsyncSpace space, String key, long begunMillis, int
           boolean isAcrossDeploy = first.call().isAcrossDeployFrom(mine.call());
           if (first.session().equals(mine.session())
               && !first.isMovedWrite()
-              && (!isAcrossDeploy || first.places() == mine.places())) {
+              && (!isAcrossDeploy || first.hasMoved() || first.places() == mine.places())) {
             return completedFuture(form);
           }
           return notes.asFirst(

@@ -489,7 +489,9 @@ final class Taking {
                 .exceptionallyCompose(
                     failure -> awaited.isCancelled() ? awaited : failAndLearnOutcome(failure));
     Futures.when(sending, awaited::complete, awaited::completeExceptionally);
-    if (replay.isEmpty()
+    // A tuple that was consumed there would be lost if the caller exited before it could go back.
+    if (order.leaseMillis() > 0
+        && replay.isEmpty()
         && !order.needsSnapshot()
         && !order.search().inOnePartition()
         && order.search().order().isEmpty()) {

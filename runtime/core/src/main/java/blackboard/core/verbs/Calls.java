@@ -3,6 +3,7 @@ package blackboard.core.verbs;
 import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Senders;
 import blackboard.core.engine.Engine;
+import blackboard.core.engine.reservations.Handovers;
 import blackboard.core.engine.tuples.Audience;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Letter;
@@ -18,6 +19,7 @@ import blackboard.core.room.LeadersSurroundings;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -65,6 +67,9 @@ public final class Calls implements Audience {
    * batch ends.
    */
   private final ArrayDeque<Call> waitingForBatchEnd = new ArrayDeque<>();
+
+  /** The takes of this run's admission that met a handover, and are tried again as one ends. */
+  private final List<Call> behindHandovers = new ArrayList<>();
 
   private final LongSearches searches;
   private final long stretchBytes;
@@ -230,13 +235,17 @@ public final class Calls implements Audience {
     if (returnLeases(engine)) {
       inbox.holdForReleases();
     }
+    serveBeforeRun(waiting.allForRun(), engine);
+  }
+
+  private void serveBeforeRun(List<Call> calls, Engine engine) {
     long mostReplyBytes = attempts.replyBytes() + changes.replyAllowance(limits.queueBytes());
+    behindHandovers.clear();
     admitting = true;
-    // One that meets an open handover queues again, for the next run.
-    for (int left = waiting.countForRun();
-        left > 0 && attempts.replyBytes() < mostReplyBytes;
-        left--) {
-      goOn(waiting.nextForRun(), engine, Set.of());
+    for (Call call : calls) {
+      if (attempts.replyBytes() < mostReplyBytes && waiting.removeForRun(call)) {
+        goOn(call, engine, Set.of());
+      }
     }
     admitting = false;
   }
@@ -250,10 +259,14 @@ public final class Calls implements Audience {
 
   /** Hears what takers keep. A version or a run waits for that, so it cannot wait for either. */
   public void endHandovers(Engine engine) {
+    boolean heldRun = hasEndingHandovers() && Handovers.holdsRun(context.store);
     while (hasEndingHandovers()) {
       Call call = endingHandovers.remove();
       settlingBytes -= call.sizeBytes;
       attempt(call, firstLook(engine));
+    }
+    if (heldRun) {
+      serveBeforeRun(List.copyOf(behindHandovers), engine);
     }
   }
 
@@ -414,7 +427,12 @@ public final class Calls implements Audience {
         outgoing.answerIfLeading(call.caller, reply);
         heldBytes -= call.sizeBytes;
       }
-      case Outcome.AwaitsRun _ -> waiting.addForRun(call);
+      case Outcome.AwaitsRun _ -> {
+        waiting.addForRun(call);
+        if (admitting) {
+          behindHandovers.add(call);
+        }
+      }
       case Outcome.AwaitsVersion _ -> order.hold(call);
       case Outcome.AwaitsKeys(Set<Spot> spots) -> {
         call.overtaken |= call.searched.isPresent();

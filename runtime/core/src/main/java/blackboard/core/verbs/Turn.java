@@ -101,7 +101,7 @@ record Turn(
     return then.apply(finds.rows());
   }
 
-  /** In runs only a handover holds a key, and the run that it holds up begins as it ends. */
+  /** In runs only a handover holds a key, and takes are served only before a run begins. */
   private Outcome awaiting(Set<Spot> spots) {
     return engine.schema().inRuns() ? new Outcome.AwaitsRun() : new Outcome.AwaitsKeys(spots);
   }

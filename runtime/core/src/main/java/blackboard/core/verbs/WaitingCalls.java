@@ -67,12 +67,12 @@ final class WaitingCalls {
     return !forRun.isEmpty();
   }
 
-  int countForRun() {
-    return forRun.size();
+  List<Call> allForRun() {
+    return List.copyOf(forRun);
   }
 
-  Call nextForRun() {
-    return forRun.removeFirst();
+  boolean removeForRun(Call call) {
+    return forRun.remove(call);
   }
 
   /** Bounds the wait of a take, and of any call that waits for a run. */

@@ -92,7 +92,7 @@ public final class Handovers {
   private final Map<Long, Open> open = new LinkedHashMap<>();
   private final Map<Spot, Long> holders = new HashMap<>();
 
-  /** Takes are served in one batch, as a run is admitted, so these need not be stored. */
+  /** Only the leader that admits a run serves takes before it, so these need not be stored. */
   private final Set<Spot> heldBeforeRun = new HashSet<>();
 
   private final ArrayDeque<Turn> turns = new ArrayDeque<>();

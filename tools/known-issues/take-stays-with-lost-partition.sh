@@ -1,0 +1,5 @@
+#!/usr/bin/env bash
+# Takes that are under way as a partition is lost spend their whole wait on it, while other
+# partitions have thousands of matches.
+# CONTROL=1 kills no node.
+exec bash "$(dirname "$0")/harness/java-case.sh" "$1" Outages -Dcase=takeAtLostPartition
