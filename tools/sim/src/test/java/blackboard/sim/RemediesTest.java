@@ -75,9 +75,12 @@ class RemediesTest {
   void groupsElectAfterARebootOfTheOnlyNodeThatReachesBothOthers(int bridge, int one, int other) {
     Script script = new Script(3, 6, new TreeSum(false));
     cut(script, one, other);
+    script.await(script.space.write(script.onePerPartition()));
     script.cluster.node(bridge).process().pause();
-    var _ = script.space.write(script.onePerPartition());
-    script.runFor(100 * MILLIS);
+    for (Note note : script.onePerPartition()) {
+      var _ = script.space.write(note);
+    }
+    script.runFor(500 * MILLIS);
     script.cluster.node(bridge).cutPower();
     script.cluster.node(bridge).start();
     script.runFor(10 * SECONDS);
