@@ -24,11 +24,22 @@ class ManySearchesTest {
 
   record Ticket(long id, long number) {}
 
+  record Job(long id) {}
+
   private static final List<Ticket> TICKETS =
       LongStream.range(0, SEARCHES).mapToObj(id -> new Ticket(id, id)).toList();
 
   private final Script script =
-      new Script(3, 16, rules -> rules.bag(Ticket.class, rules.hashed(Long.class), Ticket::id));
+      new Script(
+          3,
+          16,
+          rules -> {
+            rules.inRuns();
+            var _ = rules.bag(Ticket.class, rules.hashed(Long.class), Ticket::id);
+            rules
+                .rule("work", rules.bag(Job.class, rules.hashed(Long.class), Job::id))
+                .fire((_, _) -> {});
+          });
   private final Client client =
       new Client(
           script.clients.process,
@@ -101,5 +112,14 @@ class ManySearchesTest {
     assertThat(endWithin(20, pages)).isTrue();
     assertThat(pages).allMatch(page -> page.join().tuples().size() == 1);
     assertThat(mostBytes).isLessThan(2L * ROOM_BYTES);
+  }
+
+  @Test
+  void countsThatWaitForARunHoldUpNoOtherCall() {
+    script.await(script.clients.pause(script.spec, "work", true));
+    script.runFor(SECONDS);
+    script.await(script.space.write(new Job(0)));
+    assertThat(endWithin(1, start(_ -> space.count(Match.of(Ticket.class))))).isFalse();
+    assertThat(endWithin(1, List.of(space.stats(), space.parked(1)))).isTrue();
   }
 }

@@ -72,7 +72,7 @@ public final class Watches {
             partitions.space, watch, search.filter().type(), search.first(), zeros);
     Function<RequestId, Request.Change> start =
         id -> new Request.StartWatch(id, watch, search.filter());
-    return partitions.beforeFanOut(
+    return partitions.fanOutChanges(
         zeros.size(),
         search.sizeBytes(),
         timeoutMillis,
@@ -90,7 +90,7 @@ public final class Watches {
 
   public CompletableFuture<List<Reply.Saved>> stop(Tokens.WatchCursor cursor, long timeoutMillis) {
     Function<RequestId, Request.Change> stop = id -> new Request.StopWatch(id, cursor.watch());
-    return partitions.beforeFanOut(
+    return partitions.fanOutChanges(
         cursor.from().size(),
         0,
         Timings.RETRY_CHANGE_MILLIS,

@@ -8,6 +8,7 @@ import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -33,9 +34,11 @@ final class OpenReads {
   private final Account memory;
   private final Charge brief;
   private final Charge waiting;
+  private final Charge promised;
 
   private final ArrayDeque<CompletableFuture<Boolean>> line = new ArrayDeque<>();
   private final ArrayDeque<CompletableFuture<Boolean>> ahead = new ArrayDeque<>();
+  private final ArrayDeque<CompletableFuture<Boolean>> preparing = new ArrayDeque<>();
   private boolean looksAgain;
 
   /** Brief reads may take the account's limit, and those that wait twice as much. */
@@ -44,6 +47,7 @@ final class OpenReads {
     this.memory = memory;
     brief = memory.open(Use.REPLIES);
     waiting = memory.open(Use.WATCHES);
+    promised = memory.open(Use.PINS);
   }
 
   static long bytesOf(int calls, long requestBytes) {
@@ -68,8 +72,8 @@ final class OpenReads {
   /** Starts some reads in their turn, with so much set aside until the future is done. */
   <T> CompletableFuture<T> inTurn(
       long bytes, long timeoutMillis, Supplier<CompletableFuture<T>> reads) {
-    if (ahead.isEmpty() && line.isEmpty() && hasRoom()) return holding(bytes, reads);
-    return join(line, timeoutMillis).thenCompose(_ -> holding(bytes, reads));
+    if (ahead.isEmpty() && line.isEmpty() && hasRoom()) return holding(brief, bytes, reads);
+    return join(line, timeoutMillis).thenCompose(_ -> holding(brief, bytes, reads));
   }
 
   /** The same for calls that keep a search alive, which go before those that start one. */
@@ -77,6 +81,16 @@ final class OpenReads {
     return ahead.isEmpty() && hasRoom()
         ? reads.get()
         : join(ahead, timeoutMillis).thenCompose(_ -> reads.get());
+  }
+
+  /**
+   * The same for a step that reads will follow. It may wait for a whole run, so what is set aside
+   * for them holds up no reads that could be sent now.
+   */
+  <T> CompletableFuture<T> prepare(
+      long bytes, long timeoutMillis, Supplier<CompletableFuture<T>> step) {
+    if (preparing.isEmpty() && mayPromise()) return holding(promised, bytes, step);
+    return join(preparing, timeoutMillis).thenCompose(_ -> holding(promised, bytes, step));
   }
 
   private CompletableFuture<Boolean> join(
@@ -94,15 +108,24 @@ final class OpenReads {
     return turn;
   }
 
-  private <T> CompletableFuture<T> holding(long bytes, Supplier<CompletableFuture<T>> reads) {
+  private <T> CompletableFuture<T> holding(
+      Charge charge, long bytes, Supplier<CompletableFuture<T>> reads) {
     if (bytes == 0) return reads.get();
-    brief.add(bytes);
-    return Futures.guarded(reads).whenComplete((_, _) -> brief.add(-bytes));
+    charge.add(bytes);
+    return Futures.guarded(reads).whenComplete((_, _) -> charge.add(-bytes));
   }
 
   private boolean hasRoom() {
-    return memory.heldBytes(Use.REPLIES) < memory.limitBytes()
-        || brief.bytes() < memory.limitBytes() / OWN_SHARE;
+    return hasRoomBeside(0, 0);
+  }
+
+  private boolean mayPromise() {
+    return hasRoomBeside(memory.heldBytes(Use.PINS), promised.bytes());
+  }
+
+  private boolean hasRoomBeside(long allBytes, long ownBytes) {
+    return memory.heldBytes(Use.REPLIES) + allBytes < memory.limitBytes()
+        || brief.bytes() + ownBytes < memory.limitBytes() / OWN_SHARE;
   }
 
   private void lookLater() {
@@ -112,14 +135,15 @@ final class OpenReads {
         LOOK_MILLIS,
         () -> {
           looksAgain = false;
-          admit(ahead);
-          admit(line);
-          if (!ahead.isEmpty() || !line.isEmpty()) lookLater();
+          admit(ahead, this::hasRoom);
+          admit(preparing, this::mayPromise);
+          admit(line, this::hasRoom);
+          if (!ahead.isEmpty() || !preparing.isEmpty() || !line.isEmpty()) lookLater();
         });
   }
 
-  private void admit(ArrayDeque<CompletableFuture<Boolean>> queue) {
-    while (!queue.isEmpty() && (queue.element().isDone() || hasRoom())) {
+  private static void admit(ArrayDeque<CompletableFuture<Boolean>> queue, BooleanSupplier hasRoom) {
+    while (!queue.isEmpty() && (queue.element().isDone() || hasRoom.getAsBoolean())) {
       queue.remove().complete(true);
     }
   }

@@ -137,7 +137,15 @@ public final class Partitions {
       int calls, long requestBytes, long timeoutMillis, Supplier<CompletableFuture<T>> step) {
     return calls == 1
         ? step.get()
-        : openReads.inTurn(OpenReads.bytesOf(calls, requestBytes), timeoutMillis, step);
+        : openReads.prepare(OpenReads.bytesOf(calls, requestBytes), timeoutMillis, step);
+  }
+
+  /** As {@link #fanOut}, for changes, which are charged together until the last has ended. */
+  public <T> CompletableFuture<T> fanOutChanges(
+      int calls, long requestBytes, long timeoutMillis, Supplier<CompletableFuture<T>> changes) {
+    return calls == 1
+        ? changes.get()
+        : openReads.inTurn(OpenReads.bytesOf(calls, requestBytes), timeoutMillis, changes);
   }
 
   /** Whether there is memory for so many more reads that wait at their leaders. */
