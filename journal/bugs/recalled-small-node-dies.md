@@ -16,6 +16,6 @@ The small node returned, since its groups had no leader, and ran out of memory. 
 
 **Cost.** A partition that does not fit on the small node waits for the dead one, as it would if the small node were dead too.
 
-**Still open,** by reading: a leader that has just restarted with a long log tells no size until its first commit.
+A leader that has just restarted with a long log tells no size until its first commit, which was [another way to the same end](restarted-leader-ends-small-node.md).
 
 **Test.** `FullNodeTest.aSmallNodeThatReturnsForAnElectionTakesOnlyWhatFits` failed without the fix.

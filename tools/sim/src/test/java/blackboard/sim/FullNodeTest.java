@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node without room is unfit, if its partners have room and can do without it. */
@@ -170,6 +171,52 @@ class FullNodeTest {
     script.runFor(10 * SECONDS);
     write(script, BOXES, BOXES + 20);
     assertThat(script.readAll(Box.class)).hasSize(BOXES + 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 512", "3, 512", "100, 512", "3, 64000"})
+  void aSmallNodeTakesOnlyWhatFitsFromALeaderThatHasJustRestarted(int partitions, long logKib) {
+    Script script = Script.withLog(partitions, STORE, HEAP_BYTES, logKib << 10);
+    SimNode small = shrink(script);
+    write(script, 0, BOXES);
+    script.cluster.node(2).kill();
+    script.cluster.node(1).kill();
+    script.cluster.node(1).start();
+    script.runFor(20 * SECONDS);
+    assertThat(small.memory().heldBytes(Use.TUPLES)).isLessThan(small.memory().limitBytes());
+
+    script.cluster.node(2).start();
+    assertServesBeside(small, script);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 512", "3, 512", "100, 512", "3, 64000"})
+  void afterAPowerCutTheLargeNodesServeWithoutTheSmallOne(int partitions, long logKib) {
+    Script script = Script.withLog(partitions, STORE, HEAP_BYTES, logKib << 10);
+    SimNode small = shrink(script);
+    write(script, 0, BOXES);
+    for (int node = 1; node <= 3; node++) script.cluster.node(node).cutPower();
+    for (int node = 1; node <= 3; node++) script.cluster.node(node).start();
+    assertServesBeside(small, script);
+  }
+
+  private static void assertServesBeside(SimNode small, Script script) {
+    script.runFor(20 * SECONDS);
+    assertThat(small.memory().heldBytes(Use.TUPLES)).isLessThan(small.memory().limitBytes());
+    write(script, BOXES, BOXES + 20);
+    assertThat(script.readAll(Box.class)).hasSize(BOXES + 20);
+  }
+
+  @Test
+  void aNodeThatIsAsLargeAsItsRestartedLeaderTakesAllThatItHasMissed() {
+    Script script = Script.withLog(3, STORE, HEAP_BYTES, 64 << 20);
+    script.cluster.node(3).kill();
+    write(script, 0, BOXES);
+    script.cluster.node(2).kill();
+    script.cluster.node(1).kill();
+    script.cluster.node(1).start();
+    script.cluster.node(3).start();
+    assertServesBeside(script.cluster.node(3), script);
   }
 
   @Test

@@ -7,14 +7,12 @@ import blackboard.core.mesh.Links;
 import blackboard.core.mesh.Loop;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /**
  * What all of a node's replicas share.
  *
  * @param waitingBytes the calls and posts that no machine has taken yet
- * @param roomSlackBytes the least change in the node's room that a leader should hear of
  */
 record Facilities(
     int node,
@@ -34,4 +32,4 @@ record Facilities(
     ImageQueue images,
     Successions successions,
     Consumer<Replica> flushAtEndOfTurn,
-    LongSupplier roomSlackBytes) {}
+    NodeRoom room) {}

@@ -95,7 +95,7 @@ public final class Host implements Network.Receiver {
 
     this.limits = limits;
     this.owner = owner;
-    room = new NodeRoom(memory, storage, replicas);
+    room = new NodeRoom(memory, storage, new PartnerSizes(owner, loop::nanos), replicas);
     entries = memory.open(Use.ENTRIES);
     links = new Links(cluster, node, address, loop, random, limits, owner, new FromLinks());
     detours = new Detours(node, links, owner);
@@ -121,7 +121,7 @@ public final class Host implements Network.Receiver {
             new ImageQueue(),
             new Successions(),
             this::flushAtEndOfTurn,
-            room::slackBytes);
+            room);
     var dispatcher = new CallDispatcher(loop, owner, byGroup);
     clients =
         new Clients(
@@ -218,7 +218,7 @@ public final class Host implements Network.Receiver {
   /** Whether a replica stays behind its group, because this node has no room for the rest. */
   public boolean isOutgrown(Group group) {
     Replica replica = replica(group);
-    return replica != null && replica.headroom.isOutgrown();
+    return replica != null && replica.isOutgrown();
   }
 
   /** See {@link Raft#beginAmnesia}. The replica need not be open. */
@@ -318,7 +318,7 @@ public final class Host implements Network.Receiver {
 
   /** Says that the entries which the replicas have missed lead through states that do not fit. */
   public void catchUpByImages() {
-    replicas.forEach(replica -> replica.headroom.distrustLog());
+    replicas.forEach(replica -> replica.distrustLog());
   }
 
   public void rejoin() {

@@ -55,7 +55,8 @@ final class Replica implements Environment {
   private final Machine machine;
   private final Retention retention;
   final Allowances allowances = new Allowances();
-  final Headroom headroom = new Headroom();
+  private final Headroom headroom = new Headroom();
+  private final UnweighedEntries unweighed;
   private final PeakSizes peaks = new PeakSizes();
   private final Runnable entriesRead = this::flushSoon;
   private final BooleanSupplier isSpare = this::othersAreAMajority;
@@ -84,6 +85,7 @@ final class Replica implements Environment {
     owner = shared.owner();
     bypasses = new Bypasses(shared);
     group = stored.group();
+    unweighed = new UnweighedEntries(shared.room());
     log = new StoredLog(shared.storage(), stored);
     Members base = stored.checkpoint().map(Replica::membersOf).orElse(founders);
     raft = new Raft(self, log, base, limits.windowBytes(), this);
@@ -116,6 +118,7 @@ final class Replica implements Environment {
     gate.close();
     actor.close();
     retention.close();
+    unweighed.applied(Long.MAX_VALUE);
   }
 
   /** Whether this replica leads and its machine is taking calls. */
@@ -176,9 +179,29 @@ final class Replica implements Environment {
   void weigh(int leader, PeerMessage.Holds holds, long roomBytes) {
     boolean fits = holds.sizeBytes() <= Math.max(roomBytes, owner.storedBytes(group));
     headroom.hear(holds.index(), holds.sizeBytes(), fits, holds.index() > log.lastIndex());
+    unweighed.weighed(holds.index(), fits);
+    if (headroom.isOutgrown()) {
+      // It may have told this leader its allowance, which would now stop every write.
+      links.send(leader, new PeerMessage.Allows(group, Allowance.UNLIMITED));
+      allowances.tellAgain();
+    }
     if (headroom.wantsImage()) {
       bypasses.send(leader, new PeerMessage.WantsImage(group));
     }
+  }
+
+  long unweighedBytes() {
+    return unweighed.bytes();
+  }
+
+  boolean isOutgrown() {
+    return headroom.isOutgrown() || unweighed.areTooMany();
+  }
+
+  /** The entries that it has missed lead through states that do not fit. */
+  void distrustLog() {
+    headroom.distrustLog();
+    unweighed.noteAbsence();
   }
 
   void receive(int from, Message message) {
@@ -187,6 +210,12 @@ final class Replica implements Environment {
       if (headroom.wantsImage() && message instanceof Message.Append append && append.probe()) {
         bypasses.send(from, new PeerMessage.WantsImage(group));
       }
+      return;
+    }
+    if (message instanceof Message.Append append
+        && !group.equals(Group.CONTROL)
+        && append.term() >= raft.term()
+        && !unweighed.admit(from, append, log.lastIndex())) {
       return;
     }
     ImageSender sender = senders.isEmpty() ? null : senders.get(from);
@@ -239,6 +268,7 @@ final class Replica implements Environment {
     }
     retention.update(Math.min(feed.index(), raft.lowestUnsentIndex() - 1), raft.commitIndex());
     peaks.note(feed.index(), owner.storedBytes(group));
+    unweighed.applied(feed.index());
     gate.review();
     actor.flush();
     report();
@@ -270,9 +300,12 @@ final class Replica implements Environment {
               .findFirst(),
           allowances.ofFollowers(raft, this::reachable, loop.nanos()),
           majorityQuotaBytes(members.voters()));
-    } else if (leader != 0 && leader != self && !group.equals(Group.CONTROL)) {
+    } else if (leader != 0
+        && leader != self
+        && !group.equals(Group.CONTROL)
+        && !headroom.isOutgrown()) {
       Allowance own = owner.allowance(group);
-      if (allowances.isNews(raft, own, shared.roomSlackBytes().getAsLong())) {
+      if (allowances.isNews(raft, own, shared.room().slackBytes())) {
         bypasses.send(leader, new PeerMessage.Allows(group, own));
       }
     }
@@ -371,9 +404,9 @@ final class Replica implements Environment {
     if (!closed && node != self) {
       // All catching up begins with one of these.
       if (message instanceof ImageOffer) {
-        tellSize(node, 0);
+        tellSize(node, 0, true);
       } else if (message instanceof Message.Append append && append.probe()) {
-        tellSize(node, peakBytesAfter(append.previousIndex()));
+        tellSize(node, peakBytesAfter(append.previousIndex()), false);
       }
       bypasses.send(node, new ForReplica(group, message));
     }
@@ -392,7 +425,7 @@ final class Replica implements Environment {
    * One that has stopped answering may be waiting to hear that the state is small again. If the log
    * leads through a larger state, it hears of that first, and asks for an image unless it fits.
    */
-  private void tellSize(int node, long peakBytes) {
+  private void tellSize(int node, long peakBytes, boolean isOfImage) {
     long sizeBytes = owner.storedBytes(group);
     boolean hasShrunk = peakBytes > sizeBytes + Headroom.LITTLE_BYTES;
     boolean isWanted =
@@ -400,10 +433,11 @@ final class Replica implements Environment {
             .filter(peer -> peer.node() == node && peer.matchIndex() < raft.commitIndex())
             .anyMatch(peer ->
                 hasShrunk
+                    || (isOfImage && tenure == null)
                     || sizeBytes > Headroom.LITTLE_BYTES
                     || peer.returning()
                     || !peer.answering());
-    if (isWanted && knowsSize()) {
+    if (isWanted && ((isOfImage && !feed.isRestoring()) || knowsSize())) {
       if (hasShrunk) {
         bypasses.send(node, new PeerMessage.Holds(group, raft.commitIndex(), peakBytes));
       }
@@ -508,7 +542,7 @@ final class Replica implements Environment {
 
   /** Abstaining makes it unsure, so it does that only if it has no room to catch up instead. */
   boolean abstain(NodeRequest.Abstain request) {
-    return (headroom.isOutgrown() || shared.storage().full().isPresent())
+    return (isOutgrown() || shared.storage().full().isPresent())
         && raft.abstain(request.leader(), request.term(), request.reachedEpoch());
   }
 
@@ -540,6 +574,7 @@ final class Replica implements Environment {
     feed.advanceTo(raft.commitIndex());
     if (raft.isEstablished() && feed.index() == raft.commitIndex()) {
       tenure = new Tenure(shared, this, raft.term());
+      unweighed.reset();
       headroom.reset();
       reviewRoom();
       actor.lead(tenure);
