@@ -744,8 +744,9 @@ public final class AsyncSpace {
 
   /** By partition. */
   public CompletableFuture<List<Stats>> stats() {
-    return client.onLoop(
-        () -> partitions.fanOut(timeoutMillis, () -> partitions.onAll(this::statsOnLoop)));
+    return client.onLoop(() ->
+        partitions.fanOut(
+            partitions.count, timeoutMillis, () -> partitions.onAll(this::statsOnLoop)));
   }
 
   public CompletableFuture<Stats> stats(int partition) {

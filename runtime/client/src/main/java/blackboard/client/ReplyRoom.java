@@ -7,6 +7,7 @@ import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,7 @@ public final class ReplyRoom implements AutoCloseable {
   private final @Nullable Charge charge;
   private final int pageBytes;
   private final boolean isShortened;
+  private final LongSupplier requestBytes;
 
   /** What was charged before the call began, which a take keeps for its reply. */
   private long reservedBytes;
@@ -57,11 +59,16 @@ public final class ReplyRoom implements AutoCloseable {
 
   /** It uses what is charged already before it charges more. The caller closes the charge. */
   public ReplyRoom(Account memory, Charge charge) {
-    this(memory, charge, PAGE_BYTES);
+    this(memory, charge, PAGE_BYTES, () -> 0);
   }
 
-  /** The same, with pages of no more than so many stored bytes. */
-  public ReplyRoom(Account memory, Charge charge, int mostPageBytes) {
+  /**
+   * The same, with pages of no more than so many stored bytes.
+   *
+   * @param requestBytes what is charged for requests as they came, which are no rivals for room
+   */
+  public ReplyRoom(Account memory, Charge charge, int mostPageBytes, LongSupplier requestBytes) {
+    this.requestBytes = requestBytes;
     reservedBytes = charge.bytes();
     isShortened = mostPageBytes < PAGE_BYTES;
     this.memory = memory;
@@ -78,6 +85,7 @@ public final class ReplyRoom implements AutoCloseable {
     this.charge = null;
     this.pageBytes = pageBytes;
     isShortened = false;
+    requestBytes = () -> 0;
   }
 
   /** Why the call has failed, if that was for lack of room. */
@@ -253,7 +261,8 @@ public final class ReplyRoom implements AutoCloseable {
     return true;
   }
 
-  private static boolean isAlone(Account memory, long ownBytes, long more) {
-    return memory.heldBytes(Use.REPLIES) - ownBytes <= (ownBytes + more) / 8 + LEAST_PAGE_BYTES;
+  private boolean isAlone(Account memory, long ownBytes, long more) {
+    return memory.heldBytes(Use.REPLIES) - requestBytes.getAsLong() - ownBytes
+        <= (ownBytes + more) / 8 + LEAST_PAGE_BYTES;
   }
 }

@@ -122,4 +122,13 @@ class ManySearchesTest {
     assertThat(endWithin(1, start(_ -> space.count(Match.of(Ticket.class))))).isFalse();
     assertThat(endWithin(1, List.of(space.stats(), space.parked(1)))).isTrue();
   }
+
+  @Test
+  void scansThatAreStuckAtOneNodeHoldUpNoCallToLeaders() {
+    script.await(script.space.write(TICKETS));
+    script.cluster.node(3).kill();
+    script.runFor(2 * SECONDS);
+    var _ = endWithin(1, start(_ -> space.page(Match.of(Ticket.class), 1, Optional.empty())));
+    assertThat(endWithin(1, List.of(space.stats(), space.parked(1)))).isTrue();
+  }
 }

@@ -96,6 +96,7 @@ public final class Hints {
   private CompletableFuture<OptionalInt> lookAtAll(
       ResolvedMatch search, ArrayDeque<Integer> known, long timeoutMillis) {
     return partitions.fanOut(
+        search.end() - search.first(),
         timeoutMillis,
         () ->
             known.isEmpty()

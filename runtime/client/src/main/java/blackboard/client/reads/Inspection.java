@@ -59,6 +59,7 @@ public final class Inspection {
         .onLoop(() ->
             partitions
                 .fanOut(
+                    search.end() - search.first(),
                     timeoutMillis,
                     () ->
                         Futures.all(
@@ -92,6 +93,7 @@ public final class Inspection {
     return open.client.onLoop(() ->
         partitions
             .fanOut(
+                partitions.count,
                 timeoutMillis,
                 () ->
                     partitions.onAll(

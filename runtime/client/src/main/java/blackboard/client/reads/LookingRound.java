@@ -50,6 +50,7 @@ final class LookingRound {
     var _ =
         partitions
             .fanOut(
+                partitions.count,
                 LOOK_MILLIS,
                 () -> CompletableFuture.anyOf(look(next.getValue()), partitions.pause(TURN_MILLIS)))
             .whenComplete((_, _) -> partitions.network.schedule(PAUSE_MILLIS, this::lookForNext));

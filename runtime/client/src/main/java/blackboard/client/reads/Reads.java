@@ -365,7 +365,7 @@ public final class Reads {
                 Timings.REPIN_MILLIS,
                 () ->
                     early == null || early.isCompletedExceptionally()
-                        ? partitions.fanOut(
+                        ? partitions.fanOutFirst(
                             timeoutMillis, () -> page(search, from, most, timeoutMillis, room))
                         : early.thenApply(slice -> charged(slice, room)));
     return page.thenApply(slice -> {

@@ -120,6 +120,7 @@ public final class Watches {
     if (result.isDone()) return;
     Futures.pipe(
         partitions.fanOut(
+            cursor.from().size(),
             timeoutMillis,
             () -> {
               long leftMillis = Math.max(0, endMillis - partitions.millis());

@@ -6,6 +6,7 @@ import blackboard.wire.Network;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;
+import blackboard.wire.space.Request;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -33,6 +34,7 @@ final class OpenReads {
   private final Network network;
   private final Account memory;
   private final Charge brief;
+  private final Charge ofSnapshots;
   private final Charge waiting;
   private final Charge promised;
 
@@ -41,11 +43,15 @@ final class OpenReads {
   private final ArrayDeque<CompletableFuture<Boolean>> preparing = new ArrayDeque<>();
   private boolean looksAgain;
 
-  /** Brief reads may take the account's limit, and those that wait twice as much. */
+  /**
+   * Reads of snapshots may take the account's limit, and so may brief calls to leaders, which often
+   * need no partition that the former are stuck at. Calls that wait may take twice as much.
+   */
   OpenReads(Network network, Account memory) {
     this.network = network;
     this.memory = memory;
     brief = memory.open(Use.REPLIES);
+    ofSnapshots = memory.open(Use.VERSIONS);
     waiting = memory.open(Use.WATCHES);
     promised = memory.open(Use.PINS);
   }
@@ -55,8 +61,10 @@ final class OpenReads {
   }
 
   /** Charges for a read until it ends. */
-  void add(CompletableFuture<?> read, int requestBytes, boolean waits) {
-    Charge charge = waits ? waiting : brief;
+  void add(CompletableFuture<?> read, Request request, int requestBytes, boolean waits) {
+    boolean isOfSnapshot =
+        request instanceof Request.Read || request instanceof Request.FreshVersion;
+    Charge charge = isOfSnapshot ? ofSnapshots : waits ? waiting : brief;
     long bytes = bytesOf(1, requestBytes);
     charge.add(bytes);
     var _ = read.whenComplete((_, _) -> charge.add(-bytes));
@@ -72,13 +80,13 @@ final class OpenReads {
   /** Starts some reads in their turn, with so much set aside until the future is done. */
   <T> CompletableFuture<T> inTurn(
       long bytes, long timeoutMillis, Supplier<CompletableFuture<T>> reads) {
-    if (ahead.isEmpty() && line.isEmpty() && hasRoom()) return holding(brief, bytes, reads);
+    if (line.isEmpty() && hasRoom()) return holding(brief, bytes, reads);
     return join(line, timeoutMillis).thenCompose(_ -> holding(brief, bytes, reads));
   }
 
-  /** The same for calls that keep a search alive, which go before those that start one. */
+  /** The same for calls that go on with a snapshot, which go before those that start one. */
   <T> CompletableFuture<T> beforeOthers(long timeoutMillis, Supplier<CompletableFuture<T>> reads) {
-    return ahead.isEmpty() && hasRoom()
+    return ahead.isEmpty() && mayReadOn()
         ? reads.get()
         : join(ahead, timeoutMillis).thenCompose(_ -> reads.get());
   }
@@ -116,16 +124,21 @@ final class OpenReads {
   }
 
   private boolean hasRoom() {
-    return hasRoomBeside(0, 0);
+    return fits(memory.heldBytes(Use.REPLIES), brief.bytes());
+  }
+
+  private boolean mayReadOn() {
+    return fits(memory.heldBytes(Use.VERSIONS), ofSnapshots.bytes());
   }
 
   private boolean mayPromise() {
-    return hasRoomBeside(memory.heldBytes(Use.PINS), promised.bytes());
+    return fits(
+        memory.heldBytes(Use.VERSIONS) + memory.heldBytes(Use.PINS),
+        ofSnapshots.bytes() + promised.bytes());
   }
 
-  private boolean hasRoomBeside(long allBytes, long ownBytes) {
-    return memory.heldBytes(Use.REPLIES) + allBytes < memory.limitBytes()
-        || brief.bytes() + ownBytes < memory.limitBytes() / OWN_SHARE;
+  private boolean fits(long allBytes, long ownBytes) {
+    return allBytes < memory.limitBytes() || ownBytes < memory.limitBytes() / OWN_SHARE;
   }
 
   private void lookLater() {
@@ -135,7 +148,7 @@ final class OpenReads {
         LOOK_MILLIS,
         () -> {
           looksAgain = false;
-          admit(ahead, this::hasRoom);
+          admit(ahead, this::mayReadOn);
           admit(preparing, this::mayPromise);
           admit(line, this::hasRoom);
           if (!ahead.isEmpty() || !preparing.isEmpty() || !line.isEmpty()) lookLater();

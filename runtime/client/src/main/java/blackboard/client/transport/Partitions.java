@@ -116,14 +116,15 @@ public final class Partitions {
   }
 
   /**
-   * Starts reads at many partitions once there is memory for them, or fails as {@code BUSY}. They
-   * must be sent at once, since each is charged as it is sent.
+   * Starts reads at many leaders once there is memory for them, or fails as {@code BUSY}. They must
+   * be sent at once, since each is charged as it is sent.
    */
-  public <T> CompletableFuture<T> fanOut(long timeoutMillis, Supplier<CompletableFuture<T>> reads) {
-    return openReads.inTurn(0, timeoutMillis, reads);
+  public <T> CompletableFuture<T> fanOut(
+      int calls, long timeoutMillis, Supplier<CompletableFuture<T>> reads) {
+    return calls == 1 ? reads.get() : openReads.inTurn(0, timeoutMillis, reads);
   }
 
-  /** The same, ahead of searches that have not begun. */
+  /** The same for reads of a snapshot, ahead of searches that have not begun. */
   public <T> CompletableFuture<T> fanOutFirst(
       long timeoutMillis, Supplier<CompletableFuture<T>> reads) {
     return openReads.beforeOthers(timeoutMillis, reads);
@@ -226,7 +227,7 @@ public final class Partitions {
                 Optional.empty(),
                 waitMillis),
             timeoutMillis);
-    openReads.add(read, body.length, waitMillis > 0 && !(request instanceof Request.FreshVersion));
+    openReads.add(read, request, body.length, waitMillis > 0);
     return read;
   }
 

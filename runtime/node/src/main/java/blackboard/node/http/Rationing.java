@@ -84,7 +84,7 @@ final class Rationing {
       Function<ReplyRoom, CompletableFuture<Response>> request,
       int pageBytes,
       boolean first) {
-    var room = new ReplyRoom(memory, call.charge(), pageBytes);
+    var room = new ReplyRoom(memory, call.charge(), pageBytes, open::bytes);
     if (!first) afterTurn.execute(room::dropReservation);
     return CompletableFuture.completedFuture(room)
         .thenCompose(request)
