@@ -1,13 +1,16 @@
 package blackboard.topics;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -20,7 +23,11 @@ final class Backlogs {
   static final int PLACING_SHIFT = 33;
 
   /** A record, with a hash for its key. */
-  record Entry(int partition, long offset, long key, long timestamp) {}
+  record Entry(int partition, long offset, long key, long timestamp) {
+    boolean isPlacedBy(int partitions) {
+      return (key >>> PLACING_SHIFT) % partitions == partition;
+    }
+  }
 
   /** Most keys that move go to an added partition, so within a millisecond the lower is first. */
   private static final Comparator<Entry> BY_AGE =
@@ -28,6 +35,12 @@ final class Backlogs {
 
   /** A key that changes its partition more often in a second is not placed by its hash at all. */
   private static final int MOST_MOVES_PER_SECOND = 10;
+
+  /** Twice the time after which Kafka's producers usually look at a topic again. */
+  static final Duration PRODUCERS_LAG = Duration.ofMinutes(10);
+
+  /** A key that makes one move more often, for longer than that, has producers that disagree. */
+  private static final int MOST_RETURNS = 3;
 
   private static final class Backlog {
     final ArrayDeque<Entry> entries = new ArrayDeque<>();
@@ -38,11 +51,16 @@ final class Backlogs {
   private final List<Backlog> all;
   private final Set<Long> scatteredKeys = new HashSet<>();
   private final int mostEntriesEach;
+  private final BooleanSupplier isPlacedByHash;
 
   /** It doubles, so a rare circle costs little order, and constant ones cost little time. */
   private int freedByCircle = 1;
 
-  Backlogs(int partitions, int mostEntriesEach) {
+  /**
+   * @param isPlacedByHash whether the topic's producers go by the hash of Kafka's own
+   */
+  Backlogs(int partitions, int mostEntriesEach, BooleanSupplier isPlacedByHash) {
+    this.isPlacedByHash = isPlacedByHash;
     all = Stream.generate(Backlog::new).limit(partitions).toList();
     this.mostEntriesEach = mostEntriesEach;
   }
@@ -142,27 +160,44 @@ final class Backlogs {
     if (following.partition == other.partition) return true;
     int count = lastCountThatPlaces(one);
     int otherCount = lastCountThatPlaces(other);
-    return (count > 0 && otherCount > 0) ? count < otherCount : BY_AGE.compare(one, other) < 0;
+    return (count > 0 && otherCount > 0 && isPlacedByHash.getAsBoolean())
+        ? count < otherCount
+        : BY_AGE.compare(one, other) < 0;
   }
 
   private int lastCountThatPlaces(Entry entry) {
     int count = all.size();
-    while (count > 0 && (entry.key >>> PLACING_SHIFT) % count != entry.partition) count--;
+    while (count > 0 && !entry.isPlacedBy(count)) count--;
     return count;
   }
 
   /** Such a key has no order to keep, and its partitions would take turns at every record. */
   private boolean isScattered(Entry from) {
     if (scatteredKeys.contains(from.key)) return true;
-    int[] places =
+    List<Entry> history =
         all.stream()
             .flatMap(it -> it.entries.stream())
-            .filter(it -> it.key == from.key && Math.abs(it.timestamp - from.timestamp) < 1000)
+            .filter(it -> it.key == from.key)
             .sorted(BY_AGE)
-            .mapToInt(Entry::partition)
-            .toArray();
-    long moves = IntStream.range(1, places.length).filter(i -> places[i] != places[i - 1]).count();
-    return moves > MOST_MOVES_PER_SECOND && scatteredKeys.add(from.key);
+            .toList();
+    Map<List<Integer>, LongSummaryStatistics> timesByMove = new HashMap<>();
+    int movesNearby = 0;
+    for (int i = 1; i < history.size(); i++) {
+      Entry before = history.get(i - 1);
+      Entry after = history.get(i);
+      if (before.partition == after.partition) continue;
+      if (Math.abs(after.timestamp - from.timestamp) < 1000) movesNearby++;
+      timesByMove
+          .computeIfAbsent(
+              List.of(before.partition, after.partition), _ -> new LongSummaryStatistics())
+          .accept(after.timestamp);
+    }
+    boolean keepsReturning =
+        timesByMove.values().stream()
+            .anyMatch(it ->
+                it.getCount() > MOST_RETURNS
+                    && it.getMax() - it.getMin() > PRODUCERS_LAG.toMillis());
+    return (movesNearby > MOST_MOVES_PER_SECOND || keepsReturning) && scatteredKeys.add(from.key);
   }
 
   /** Timestamps that contradict the logs' order can make all wait. The oldest then goes. */

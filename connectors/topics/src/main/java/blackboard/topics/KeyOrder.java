@@ -13,6 +13,7 @@ import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.utils.Utils;
 
 /**
@@ -24,11 +25,19 @@ import org.apache.kafka.common.utils.Utils;
  * written before the producers must have known the present count.
  */
 final class KeyOrder implements AutoCloseable {
-  /** Twice the time after which Kafka's producers usually look at a topic again. */
-  private static final Duration PRODUCERS_LAG = Duration.ofMinutes(10);
 
   private static final int MOST_ENTRIES = 400_000;
   private static final Duration POLL = Duration.ofMillis(100);
+  private static final int SAMPLED_RECORDS = 100;
+  private static final Map<String, String> FIRST_RECORDS =
+      Map.of(
+          "auto.offset.reset",
+          "earliest",
+          "max.poll.records",
+          String.valueOf(SAMPLED_RECORDS),
+          "isolation.level",
+          "read_uncommitted");
+  private static final Duration SAMPLING_TIME = Duration.ofSeconds(10);
   private static final Duration READING_TIME = Duration.ofSeconds(1);
 
   /**
@@ -44,7 +53,10 @@ final class KeyOrder implements AutoCloseable {
   private KafkaConsumer<byte[], Boolean> consumer;
   private final Map<TopicPartition, Long> positions = new HashMap<>();
   private List<TopicPartition> partitions = List.of();
-  private Backlogs backlogs = new Backlogs(0, 0);
+  private Backlogs backlogs = new Backlogs(0, 0, () -> false);
+  private List<Entry> newestPartitionsFirst = List.of();
+  private long sampledEnd;
+  private Map<TopicPartition, Long> lastEnds = Map.of();
   private long countSeenNanos;
   private Map<TopicPartition, Long> endsOfDoubt = Map.of();
 
@@ -82,6 +94,7 @@ final class KeyOrder implements AutoCloseable {
       brokers.committed(group).forEach((id, it) -> done.put(id, it == null ? 0 : it.offset()));
       if (isSettled(done, ends)) return new Verdict(next.size(), true);
       readAhead(done, ends);
+      lastEnds = ends;
       return new Verdict(backlogs.mayGo(entries), false);
     } finally {
       lock.unlock();
@@ -94,13 +107,38 @@ final class KeyOrder implements AutoCloseable {
     consumer = consumerOf(all.size());
     consumer.assign(all);
     positions.clear();
-    backlogs = new Backlogs(all.size(), Math.ceilDiv(MOST_ENTRIES, all.size()));
+    backlogs =
+        new Backlogs(all.size(), Math.ceilDiv(MOST_ENTRIES, all.size()), this::isPlacedByHash);
+    sampledEnd = 0;
+    newestPartitionsFirst = List.of();
     countSeenNanos = System.nanoTime();
     endsOfDoubt = Map.of();
   }
 
+  /**
+   * Only the present count of partitions can send a key to the last one. Its oldest records are
+   * asked, and not those that wait, so that all processes of a group agree.
+   */
+  private boolean isPlacedByHash() {
+    TopicPartition newest = partitions.getLast();
+    long end = lastEnds.getOrDefault(newest, 0L);
+    if (newestPartitionsFirst.size() < SAMPLED_RECORDS
+        && end > sampledEnd
+        && end > brokers.offsets(List.of(newest), OffsetSpec.earliest()).getOrDefault(newest, 0L)) {
+      try (var reader = brokers.loneConsumer(FIRST_RECORDS, (_, _) -> true)) {
+        reader.assign(List.of(newest));
+        var records = reader.poll(SAMPLING_TIME);
+        if (records.nextOffsets().isEmpty()) throw new TimeoutException("cannot read " + newest);
+        newestPartitionsFirst = records.records(newest).stream().map(KeyOrder::entryOf).toList();
+        sampledEnd = end;
+      }
+    }
+    return newestPartitionsFirst.stream()
+        .allMatch(it -> it.key() == Backlogs.NO_KEY || it.isPlacedBy(partitions.size()));
+  }
+
   private boolean isSettled(Map<TopicPartition, Long> done, Map<TopicPartition, Long> ends) {
-    if (System.nanoTime() - countSeenNanos < PRODUCERS_LAG.toNanos()) return false;
+    if (System.nanoTime() - countSeenNanos < Backlogs.PRODUCERS_LAG.toNanos()) return false;
     if (endsOfDoubt.isEmpty()) endsOfDoubt = ends;
     return endsOfDoubt.entrySet().stream()
         .allMatch(it -> done.getOrDefault(it.getKey(), 0L) >= it.getValue());

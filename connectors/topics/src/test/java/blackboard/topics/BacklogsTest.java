@@ -36,11 +36,12 @@ class BacklogsTest {
 
   /** The order in which workers of any pace save the records. */
   private static List<Entry> read(Random random, List<List<Entry>> logs) {
-    return read(random, logs, 1 + random.nextInt(80));
+    return read(random, logs, 1 + random.nextInt(80), false);
   }
 
-  private static List<Entry> read(Random random, List<List<Entry>> logs, int readAhead) {
-    var backlogs = new Backlogs(PARTITIONS, readAhead);
+  private static List<Entry> read(
+      Random random, List<List<Entry>> logs, int readAhead, boolean isPlacedByHash) {
+    var backlogs = new Backlogs(PARTITIONS, readAhead, () -> isPlacedByHash);
     int[] done = new int[PARTITIONS];
     int[] seen = new int[PARTITIONS];
     var saved = new ArrayList<Entry>();
@@ -99,10 +100,23 @@ class BacklogsTest {
                 i / 20));
         logs.get(partition).add(written.getLast());
       }
-      assertThat(read(random, logs, RECORDS).stream().collect(Collectors.groupingBy(Entry::key)))
+      assertThat(
+              read(random, logs, RECORDS, true).stream().collect(Collectors.groupingBy(Entry::key)))
           .as("seed " + seed)
           .isEqualTo(written.stream().collect(Collectors.groupingBy(Entry::key)));
     }
+  }
+
+  @Test
+  void underAnotherPartitionerATieGoesToTheLowerPartition() {
+    // Kafka's own hash would move this key from partition 5 of 6 to partition 1 of 8.
+    long key = 17L << Backlogs.PLACING_SHIFT;
+    var tied = List.of(new Entry(1, 0, key, 9), new Entry(5, 0, key, 9));
+    var backlogs = new Backlogs(8, 10, () -> false);
+    tied.forEach(backlogs::add);
+    IntStream.range(0, 8).forEach(it -> backlogs.setWhole(it, true));
+
+    assertThat(tied.stream().map(it -> backlogs.mayGo(List.of(it)))).containsExactly(1, 0);
   }
 
   @Test
@@ -118,7 +132,7 @@ class BacklogsTest {
 
   @Test
   void aKeyThatIsDealtToThePartitionsInTurnHoldsUpNoBatch() {
-    var backlogs = new Backlogs(2, 100);
+    var backlogs = new Backlogs(2, 100, () -> true);
     var dealt = IntStream.range(0, 100).mapToObj(i -> new Entry(i % 2, i / 2, 7, i)).toList();
     dealt.forEach(backlogs::add);
     backlogs.setWhole(1, true);
@@ -128,7 +142,7 @@ class BacklogsTest {
 
   /** How often each of four workers must ask, to move 20 batches of 500 records. */
   private static int turnsToRead(IntToLongFunction keyIn, LongBinaryOperator timeOfKeyAt) {
-    var backlogs = new Backlogs(4, 2000);
+    var backlogs = new Backlogs(4, 2000, () -> true);
     List<List<Entry>> logs = Stream.<List<Entry>>generate(ArrayList::new).limit(4).toList();
     int size = 10_000;
     for (int i = 0; i < 4 * size; i++) {
@@ -153,6 +167,13 @@ class BacklogsTest {
   }
 
   @Test
+  void keysThatTwoPartitionersPlaceForGoodHoldUpNoBatch() {
+    var random = new Random(0);
+    assertThat(turnsToRead(p -> 1 + p / 2 + 2 * random.nextInt(20), (_, i) -> 1000 * i))
+        .isEqualTo(20);
+  }
+
+  @Test
   void eventTimesHoldUpNoKeyThatStaysInItsPartition() {
     var random = new Random(0);
     int[] delays = random.ints(1001, 0, 60_000).toArray();
@@ -169,7 +190,7 @@ class BacklogsTest {
 
   @Test
   void recordsWithoutKeysWaitForNothing() {
-    var backlogs = new Backlogs(2, 10);
+    var backlogs = new Backlogs(2, 10, () -> true);
     backlogs.add(new Entry(0, 0, Backlogs.NO_KEY, 1));
     assertThat(backlogs.mayGo(List.of(new Entry(1, 0, Backlogs.NO_KEY, 2)))).isOne();
   }
