@@ -1,12 +1,10 @@
 # flake8: noqa: E501,E741
 """Starts nodes, a service and a broker on small heaps, and tells whether a load ended them."""
 
-import concurrent.futures
 import glob
 import http.client
 import json
 import os
-import random
 import shutil
 import signal
 import subprocess
@@ -132,15 +130,6 @@ def healthy(count=3):
     return s == 200 and c["healthy"] and len(c["nodes"]) == count
 
 
-def cluster(heap, count=3):
-    for n in range(count):
-        start(n, heap)
-        until(60, lambda: call(n, "GET", "/ready")[0] == 200) or end(
-            2, "node", n, "did not start", open(f"n{n}.log").read()
-        )
-    until(60, lambda: healthy(count)) or end(2, "the cluster did not form")
-
-
 def run(tool, *args, heap=512, timeout=120, stdin=None):
     try:
         r = subprocess.run(
@@ -213,18 +202,6 @@ def short(x):
     return str(x)[:260]
 
 
-def many(count, job):
-    with concurrent.futures.ThreadPoolExecutor(count) as pool:
-        return list(pool.map(job, range(count)))
-
-
-def tally(items):
-    out = {}
-    for i in items:
-        out[i] = out.get(i, 0) + 1
-    return out
-
-
 def restarts(heap, seconds=None, works=None):
     """Starts the dead nodes again, as a supervisor would, and says how often they die again and whether the cluster recovers."""
     limit = time.time() + (seconds or env("SUPERVISE", 45))
@@ -240,15 +217,6 @@ def restarts(heap, seconds=None, works=None):
         f"under a supervisor: {deaths + len(dead())} more deaths;",
         "recovered" if good >= 8 else "NOT recovered",
     )
-
-
-def graph(edges):
-    for args in (
-        ["generate", "--out", "d", "--edges", str(edges)],
-        ["load", "d/graph.gr", "--coords", "d/graph.co", "--origins", "d/origins.csv"],
-    ):
-        code, out = run("meridian", *args, heap=1200, timeout=200)
-        code == 0 or end(2, "meridian", args[0], "failed:", out[-500:])
 
 
 def serve(heap, *options):
@@ -277,23 +245,6 @@ def ask(method, path, body=None, timeout=30):
     return call(0, method, path, body, timeout=timeout, port=PORT + 19)
 
 
-DATA = os.environ.get("DATA", "")
-
-
-def osm(name):
-    code, out = run("meridian", "load", f"{DATA}/osm/{name}.osm.pbf", heap=1200, timeout=200)
-    code == 0 or end(2, "meridian load failed:", out[-500:])
-
-
-def service_words():
-    lines = open("service.log", errors="replace").read().splitlines()
-    at = [i for i, l in enumerate(lines) if "OutOfMemory" in l]
-    return " | ".join(
-        l.strip()[:160]
-        for l in (lines[max(0, at[0] - 1) : at[0] + env("LINES_SHOWN", 3)] if at else lines[-3:])
-    )
-
-
 def write(space, kind, tuples, n=0):
     """Writes under a key, and repeats after 429 or 503, as the manual says."""
     key = {"Idempotency-Key": os.urandom(8).hex()}
@@ -316,41 +267,6 @@ def judge_nodes():
     report()
     if dead():
         end(1 if any(out_of_memory(f"n{n}.log") for n in dead()) else 2, "BUG: a node ended")
-
-
-def judge_service(p):
-    time.sleep(4)
-    if p.poll() is not None:
-        end(1 if out_of_memory("service.log") else 2, "BUG: the service ended:", service_words())
-
-
-def places(count):
-    """Vertices of the generated graph, as (longitude, latitude)."""
-    rows = [line.split()[2:] for line in open("d/graph.co") if line.startswith("v ")]
-    return [
-        [round(int(n) / 1e6, 5) for n in row] for row in random.Random(1).choices(rows, k=count)
-    ]
-
-
-def joined(spots):
-    return ";".join("%.5f,%.5f" % tuple(s) for s in spots)
-
-
-def fetch(path, method="GET", body=None, headers={}, timeout=90, port=None):
-    """(status, bytes of the reply, its start), without keeping the reply."""
-    c = http.client.HTTPConnection("127.0.0.1", port or PORT + 19, timeout=timeout)
-    try:
-        c.request(method, path, body, headers)
-        r = c.getresponse()
-        first = r.read(150)
-        size = len(first)
-        while part := r.read(1 << 20):
-            size += len(part)
-        return r.status, size, first.decode(errors="replace")
-    except (OSError, http.client.HTTPException) as e:
-        return 0, 0, repr(e)
-    finally:
-        c.close()
 
 
 def must(*command):

@@ -44,8 +44,7 @@ public final class WebServer implements AutoCloseable {
   /** Linux cuts it to {@code net.core.somaxconn}. */
   private static final int BACKLOG = 65_535;
 
-  /** How many bodies of the largest size may be held at once; past that a request gets 429. */
-  private static final int BODIES_HELD = 8;
+  public static final int USUAL_BODIES_HELD = 8;
 
   /** The server's identity, and the tokens that it accepts. */
   public record Security(Credentials credentials, Keyring keyring) {
@@ -82,9 +81,21 @@ public final class WebServer implements AutoCloseable {
    * @param port 0 for any free one
    * @param threads how many threads serve connections and run handlers
    * @param security required unless the host is a loopback address
+   * @param bodiesHeld how many bodies of the largest size may be held at once; past that a request
+   *     gets 429
    */
   public record Options(
-      String host, int port, int threads, int maxBodyBytes, Optional<Security> security) {}
+      String host,
+      int port,
+      int threads,
+      int maxBodyBytes,
+      Optional<Security> security,
+      int bodiesHeld) {
+    public Options(
+        String host, int port, int threads, int maxBodyBytes, Optional<Security> security) {
+      this(host, port, threads, maxBodyBytes, security, USUAL_BODIES_HELD);
+    }
+  }
 
   /** The threads of one or more servers, and what those may use together. */
   public static final class Threads implements AutoCloseable {
@@ -236,7 +247,7 @@ public final class WebServer implements AutoCloseable {
 
   private static ChannelInitializer<SocketChannel> pipeline(
       Options options, Routes routes, Threads threads) {
-    var room = new AtomicLong((long) BODIES_HELD * options.maxBodyBytes());
+    var room = new AtomicLong((long) options.bodiesHeld() * options.maxBodyBytes());
     var decoding =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(HttpRules.MAX_URL_BYTES)

@@ -1,5 +1,7 @@
 package meridian.graph;
 
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongHashSet;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import java.io.IOException;
@@ -10,13 +12,13 @@ import java.text.Normalizer.Form;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 
 /** Origins as {@code origin,vertex,limit} rows; those with one name form a set. */
 public final class OriginsCsv {
@@ -25,7 +27,7 @@ public final class OriginsCsv {
   private static final int LONGEST_NAME = 200;
   private static final int MOST_WARNINGS = 20;
 
-  private record Draft(Set<Long> vertices, OptionalLong limit, long line) {}
+  private record Draft(LongArrayList vertices, OptionalLong limit, long line) {}
 
   private OriginsCsv() {}
 
@@ -38,6 +40,14 @@ public final class OriginsCsv {
   }
 
   public static List<Origin> read(InputStream in, String source, LongPredicate isVertex) {
+    return read(in, source, isVertex, _ -> {});
+  }
+
+  /**
+   * @param counted is told how many origins there are so far, and may refuse more
+   */
+  public static List<Origin> read(
+      InputStream in, String source, LongPredicate isVertex, IntConsumer counted) {
     Map<String, Draft> drafts = new LinkedHashMap<>();
     var table = new Csv(COLUMNS.stream().map(List::of).toList(), ID_COLUMNS, false, _ -> {});
     table.read(
@@ -54,21 +64,24 @@ public final class OriginsCsv {
             throw new BadInputException("unknown vertex " + vertex);
           }
           Draft draft =
-              drafts.computeIfAbsent(name, _ -> new Draft(new LinkedHashSet<>(), limit, line));
+              drafts.computeIfAbsent(name, _ -> new Draft(new LongArrayList(1), limit, line));
           if (!draft.limit().equals(limit)) {
             throw new BadInputException(
                 "origin %s has another limit on line %d; all its rows need the same one"
                     .formatted(name, draft.line()));
           }
           draft.vertices().add(vertex);
+          counted.accept(drafts.size());
         });
     return drafts.entrySet().stream()
         .map(entry ->
             new Origin(
-                entry.getKey(),
-                entry.getValue().vertices().stream().mapToLong(v -> v).toArray(),
-                entry.getValue().limit()))
+                entry.getKey(), distinct(entry.getValue().vertices()), entry.getValue().limit()))
         .toList();
+  }
+
+  private static long[] distinct(LongArrayList vertices) {
+    return LongStream.of(vertices.toArray()).filter(new LongHashSet()::add).toArray();
   }
 
   /** Names are exact, so rows that were meant as one set may have made two. */

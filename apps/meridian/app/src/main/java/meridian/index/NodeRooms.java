@@ -26,6 +26,9 @@ public final class NodeRooms {
   /** Once one node has answered, the others get this long. */
   private static final long STRAGGLER_MILLIS = 300;
 
+  /** Incidents leave this much, since a full space would refuse the writes that end them. */
+  private static final long BYTES_FOR_ENDS = 256 << 10;
+
   /** A task may hold a sixth of the heap, of which the account is three quarters. */
   private static final double TASK_SHARE_OF_ACCOUNT = 4.0 / 3 / 6;
 
@@ -111,7 +114,7 @@ public final class NodeRooms {
     long[] bytes = new long[table.partitions()];
     Arrays.fill(bytes, spreadBytes / bytes.length);
     return rooms.values().stream()
-        .flatMap(room -> shortage(room, bytes, new long[bytes.length]).stream())
+        .flatMap(room -> shortage(room, 0, bytes, new long[bytes.length]).stream())
         .map(Shortage::reason)
         .findAny();
   }
@@ -123,14 +126,17 @@ public final class NodeRooms {
           new Shortage("a cell of the index would be too large for one task", false));
     }
     long[] bytes = growth.bytes(table.partitions(), this::partitionOf);
+    long anywhere = growth.incidentBytes() == 0 ? 0 : growth.incidentBytes() + BYTES_FOR_ENDS;
     long[] taskBytes = growth.taskBytes(table.partitions(), this::partitionOf);
     return rooms.values().stream()
-        .flatMap(room -> shortage(room, bytes, taskBytes).stream())
+        .flatMap(room -> shortage(room, anywhere, bytes, taskBytes).stream())
         .min(Comparator.comparing(Shortage::isOfDisk));
   }
 
-  private static Optional<Shortage> shortage(Room room, long[] bytes, long[] taskBytes) {
-    long needed = Arrays.stream(room.partitions()).mapToLong(one -> bytes[one]).sum();
+  private static Optional<Shortage> shortage(
+      Room room, long anywhereBytes, long[] bytes, long[] taskBytes) {
+    long needed =
+        anywhereBytes + Arrays.stream(room.partitions()).mapToLong(one -> bytes[one]).sum();
     long task = Arrays.stream(room.partitions()).mapToLong(one -> taskBytes[one]).max().orElse(0);
     if (needed > Math.max(0, room.memoryBytes())) {
       return Optional.of(new Shortage(growth(needed, room, "which", room.memoryBytes()), false));

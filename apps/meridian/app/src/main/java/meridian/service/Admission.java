@@ -7,6 +7,9 @@ import blackboard.wire.memory.Charge;
 import blackboard.wire.memory.Use;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -18,8 +21,10 @@ final class Admission {
   /** A request's futures and parameters, and its connection, even once the caller has hung up. */
   private static final int WAITING_BYTES = 4 << 10;
 
-  /** A body becomes rows, tuples and their encoding. */
-  private static final int BODY_COPIES = 4;
+  /** A body becomes rows, tuples and their encoding, and a URL its path and its parameters. */
+  private static final int INPUT_COPIES = 4;
+
+  private static final int SMALL_INPUT_BYTES = 32 << 10;
 
   /** A request that waits for rows has a thread too. */
   private static final int FETCHING_BYTES = 8 << 10;
@@ -60,10 +65,41 @@ final class Admission {
     }
   }
 
+  /**
+   * Runs a write that says what its rows take once it has read them. Short rows, and rows that name
+   * ways, take far more than their body was charged.
+   */
+  <T> CompletableFuture<T> weighing(Call call, Function<LongConsumer, CompletableFuture<T>> write) {
+    var charged = new AtomicLong();
+    LongConsumer weigh =
+        bytes -> {
+          long excess = Math.max(0, bytes - (long) INPUT_COPIES * call.body().length);
+          forCluster.add(excess - charged.getAndSet(excess));
+        };
+    return CompletableFuture.completedFuture(weigh)
+        .thenCompose(write)
+        .whenComplete((_, _) -> weigh.accept(0));
+  }
+
   private void requireRoom(Charge charge) {
     if (charge.bytes() > memory.readersLimitBytes() / 2) {
       throw HttpError.busy("too many requests are waiting for the cluster; retry soon");
     }
+  }
+
+  /**
+   * What a request's text is charged while it waits. A long job may need half of all the room, so
+   * large requests that took as much would keep their own turns from coming.
+   */
+  private long inputBytes(Call call) {
+    long bytes = (long) INPUT_COPIES * (call.body().length + call.rawTarget().length());
+    if (bytes <= SMALL_INPUT_BYTES) return bytes;
+    long room = memory.readersRoomBytes();
+    long charged = Math.min(bytes, room / 4);
+    if (forCluster.bytes() + forRows.bytes() + charged > room / 16 * 7) {
+      throw HttpError.busy("too many large requests are waiting; retry soon");
+    }
+    return charged;
   }
 
   <T> CompletableFuture<T> admit(Call call, Supplier<CompletableFuture<T>> request) {
@@ -75,11 +111,11 @@ final class Admission {
           "this service has more requests than it can answer; retry soon, or run another");
     }
     Charge charge = atOnce ? forRows : forCluster;
+    long inputBytes = inputBytes(call);
     if (!atOnce) requireRoom(charge);
     CompletableFuture<T> result = request.get();
     if (!result.isDone()) {
-      long bytes =
-          atOnce ? FETCHING_BYTES : WAITING_BYTES + (long) BODY_COPIES * call.body().length;
+      long bytes = (atOnce ? FETCHING_BYTES : WAITING_BYTES) + inputBytes;
       charge.add(bytes);
       waiting.incrementAndGet();
       var _ =

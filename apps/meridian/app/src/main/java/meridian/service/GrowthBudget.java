@@ -15,10 +15,11 @@ import meridian.index.NodeRooms;
 import meridian.index.traffic.IndexGrowth;
 
 /**
- * Lets in new edges and origins only if the nodes have room for their run. A run that stops for
- * lack of room holds up every later one, even that which would undo it. The nodes know what they
- * hold; this knows what this service has let in since. It cannot know what other services have, so
- * it lets in more than a small share of the room only during one of the {@link GrowthTurns}.
+ * Lets in new edges, origins and incidents only if the nodes have room for their run. A run that
+ * stops for lack of room holds up every later one, even that which would undo it. The nodes know
+ * what they hold; this knows what this service has let in since. It cannot know what other services
+ * have, so it lets in more than a small share of the room only during one of the {@link
+ * GrowthTurns}.
  */
 final class GrowthBudget {
   /** A request may always be judged at a run that is this much older than the last that was. */
@@ -113,7 +114,7 @@ final class GrowthBudget {
   private synchronized Verdict judge(IndexGrowth growth, long run, boolean mayUseAll) {
     Optional<NodeRooms.Shortage> shortage = nodes.shortage(growth);
     if (shortage.isPresent()) {
-      return new Refused(refusal(shortage.get()));
+      return new Refused(refusal(shortage.get(), growth.incidentBytes() > 0));
     }
     List<IndexGrowth> unseen =
         taken.stream().filter(one -> one.run > run).map(one -> one.growth).toList();
@@ -126,7 +127,8 @@ final class GrowthBudget {
 
   /** Other services may open other cells, or widen the same ones, whose cost is a square. */
   private boolean isWithinShare(IndexGrowth growth) {
-    if (growth.bytes(1, _ -> 0)[0] > Math.max(0, nodes.leastBytes().orElse(0)) >> SHARE_DOUBLINGS) {
+    if (growth.bytes(1, _ -> 0)[0] + growth.incidentBytes()
+        > Math.max(0, nodes.leastBytes().orElse(0)) >> SHARE_DOUBLINGS) {
       return false;
     }
     IndexGrowth ofAll = growth;
@@ -136,13 +138,18 @@ final class GrowthBudget {
     return nodes.shortage(ofAll).isEmpty();
   }
 
-  private static HttpError refusal(NodeRooms.Shortage shortage) {
-    String why = "there is no room for these new edges or origins: " + shortage.reason();
+  private static HttpError refusal(NodeRooms.Shortage shortage, boolean isIncident) {
+    String why =
+        "there is no room for %s: %s"
+            .formatted(
+                isIncident ? "this incident" : "these new edges or origins", shortage.reason());
     return shortage.isOfDisk()
         ? HttpError.unavailable(why + ". Send them again once that disk has room")
         : HttpError.tooLarge(
             why
-                + ". Reset or delete others, add nodes or memory, or put the edges in the graph's file and run 'meridian load --replace'");
+                + (isIncident
+                    ? ". End others, or add nodes or memory"
+                    : ". Reset or delete others, add nodes or memory, or put the edges in the graph's file and run 'meridian load --replace'"));
   }
 
   /** Counts growth that has been let in already. */

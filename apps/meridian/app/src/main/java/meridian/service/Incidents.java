@@ -16,34 +16,23 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import meridian.graph.Numbers;
 import meridian.index.traffic.TrafficBatch;
 import meridian.rules.Catalog;
 import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.StreamReadFeature;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.ObjectReader;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Begins, ends and lists incidents. */
 final class Incidents {
   private static final String ONE = "/v1/incidents/{id}";
   private static final int LONGEST_NAME = 200;
-  private static final int MOST_EDGES = 100_000;
+
   private static final int PAGE_WEIGHT = 100_000;
 
   /** What an incident adds to a page beside its edges, which count 1 each. */
   private static final int INCIDENT_WEIGHT = 10;
-
-  private static final String FORM =
-      "the body must be like {\"edges\":[[FROM,TO],..],\"ttl\":SECONDS}, where ttl is optional";
-
-  private static final ObjectReader READER =
-      JsonMapper.shared().reader().with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
 
   private final SpaceLink link;
 
@@ -65,8 +54,10 @@ final class Incidents {
     return change(
         call,
         (index, wanted) -> {
-          JsonNode body = read(call.body());
-          return index.rows(wanted).incident(idOf(name), name, ends(body), endMillis(body));
+          var asked = IncidentRequest.of(call.body());
+          return index
+              .rows(wanted)
+              .incident(idOf(name), name, asked.ends(), endMillis(asked.ttlSeconds()));
         });
   }
 
@@ -106,50 +97,8 @@ final class Incidents {
         >>> 2;
   }
 
-  private static JsonNode read(byte[] text) {
-    JsonNode body;
-    try {
-      body = READER.readTree(text);
-    } catch (JacksonException e) {
-      throw HttpError.badRequest(FORM + "; this is not JSON: " + e.getOriginalMessage());
-    }
-    for (String field : body.propertyNames()) {
-      if (!field.equals("edges") && !field.equals("ttl")) {
-        throw HttpError.badRequest(FORM + "; it has no field \"" + Numbers.shown(field) + "\"");
-      }
-    }
-    return body;
-  }
-
-  private static long[] ends(JsonNode body) {
-    JsonNode edges = body.path("edges");
-    if (!edges.isArray() || edges.valueStream().anyMatch(it -> !it.isArray() || it.size() != 2)) {
-      throw HttpError.badRequest(FORM);
-    }
-    if (edges.isEmpty()) {
-      throw HttpError.badRequest("an incident needs an edge; DELETE ends one");
-    }
-    if (edges.size() > MOST_EDGES) {
-      throw HttpError.tooLarge("an incident has at most " + MOST_EDGES + " edges");
-    }
-    return edges
-        .valueStream()
-        .flatMap(JsonNode::valueStream)
-        .mapToLong(id -> Numbers.vertexId(text(id)))
-        .toArray();
-  }
-
-  private long endMillis(JsonNode body) {
-    return body.hasNonNull("ttl")
-        ? link.clock.epochMillis()
-            + 1000
-                * Numbers.whole(text(body.path("ttl")), "ttl", 1, TimedWrites.LONGEST_TTL_SECONDS)
-        : 0;
-  }
-
-  /** A number may be in quotes, since JavaScript cannot hold the largest ids. */
-  private static String text(JsonNode number) {
-    return number.isString() ? number.asString() : number.toString();
+  private long endMillis(OptionalLong ttlSeconds) {
+    return ttlSeconds.isPresent() ? link.clock.epochMillis() + 1000 * ttlSeconds.getAsLong() : 0;
   }
 
   private CompletableFuture<Response> show(Call call) {

@@ -37,6 +37,9 @@ final class Origins implements AutoCloseable {
   /** This many vertices are read at once and kept, so that their pages all come from one run. */
   private static final int SLAB_VERTICES = 1_000_000;
 
+  /** An origin of a few bytes takes half a kilobyte on its way to the cluster. */
+  private static final long MOST_AT_ONCE = Runtime.getRuntime().maxMemory() / 8 / 512;
+
   private static final long KEPT_BYTES = 128 << 20;
 
   private static final Duration FRESH_WAIT = Duration.ofSeconds(30);
@@ -58,9 +61,10 @@ final class Origins implements AutoCloseable {
     return link.admit(
         call,
         () ->
-            CompletableFuture.supplyAsync(
-                () -> Response.json(Map.of("origins", Standings.origins(space))),
-                Thread::startVirtualThread));
+            call.reserve(LongJobs.JOB_BYTES, LongJobs.PATIENCE)
+                .thenApplyAsync(
+                    _ -> Response.json(Map.of("origins", Standings.origins(space))),
+                    Thread::startVirtualThread));
   }
 
   CompletableFuture<Response> define(Call call) {
@@ -68,13 +72,22 @@ final class Origins implements AutoCloseable {
         call,
         (index, wanted) -> {
           var body = new ByteArrayInputStream(call.body());
-          List<Origin> origins = OriginsCsv.read(body, "the request's body", index::hasVertex);
+          List<Origin> origins =
+              OriginsCsv.read(body, "the request's body", index::hasVertex, Origins::requireFew);
           if (origins.isEmpty()) {
             throw HttpError.badRequest("the body must have rows of origin,vertex,limit");
           }
           return TrafficBatch.ofTuples(origins.size(), wanted, i -> index.define(origins.get(i)))
               .warnedOf(OriginsCsv.warnings(origins));
         });
+  }
+
+  private static void requireFew(int origins) {
+    if (origins > MOST_AT_ONCE) {
+      throw HttpError.tooLarge(
+          "this service's heap allows %,d origins in a request; send it in parts"
+              .formatted(MOST_AT_ONCE));
+    }
   }
 
   /** Removing an unknown origin succeeds, so that a repeated request gets the first one's reply. */

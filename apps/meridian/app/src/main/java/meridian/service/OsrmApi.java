@@ -76,7 +76,11 @@ final class OsrmApi {
       case "nearest" -> run(new NearestQuery(call));
       case "table" -> {
         var query = new TableQuery(call, TableReplies.MAX_SIDE);
-        yield tables.send(query.request().call(), query.tripCount(), query::answer);
+        // Its stops take up to fifty times the bytes of its URL, so it is read again in its turn.
+        yield tables.send(
+            query.request().call(),
+            query.tripCount(),
+            (index, run) -> new TableQuery(call, TableReplies.MAX_SIDE).answer(index, run));
       }
       default ->
           throw (SERVICES.contains(service) ? Refusal.NOT_IMPLEMENTED : Refusal.INVALID_SERVICE)
@@ -90,8 +94,7 @@ final class OsrmApi {
       return link.lookUp(call, query::answer);
     }
     long bytes = Math.min(LongJobs.JOB_BYTES, BYTES_PER_LEG * query.request().stopCount());
-    return call.reserve(bytes, LongJobs.PATIENCE)
-        .thenComposeAsync(_ -> link.lookUpAside(call, query::answer), call.executor());
+    return link.lookUpAside(call, bytes, query::answer);
   }
 
   private static Throwable coded(Throwable failure) {

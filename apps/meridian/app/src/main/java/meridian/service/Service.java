@@ -47,6 +47,11 @@ import org.jspecify.annotations.Nullable;
 public final class Service implements AutoCloseable {
   private static final int MAX_BODY_BYTES = 8 << 20;
 
+  /** While it arrives, and as the collector rounds it up, a body takes several times its size. */
+  private static final int BODIES_HELD =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / 16 / MAX_BODY_BYTES, 2, WebServer.USUAL_BODIES_HELD);
+
   /** The parameters by which a read chooses its run. */
   static final RouteInput AT_A_RUN = RouteInput.parameters("stale", "min_run", "wait_ms");
 
@@ -198,7 +203,7 @@ public final class Service implements AutoCloseable {
       String host, int port, Routes routes, Optional<WebServer.Security> security)
       throws IOException {
     return WebServer.start(
-        new WebServer.Options(host, port, options.threads(), MAX_BODY_BYTES, security),
+        new WebServer.Options(host, port, options.threads(), MAX_BODY_BYTES, security, BODIES_HELD),
         routes.onlyFor(soleToken),
         threads);
   }
@@ -242,7 +247,7 @@ public final class Service implements AutoCloseable {
         .translating(Service::translate);
   }
 
-  private Routes routes() {
+  Routes routes() {
     Routes routes =
         routes(lookups, traffic)
             .post(

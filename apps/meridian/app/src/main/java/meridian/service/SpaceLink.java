@@ -391,9 +391,11 @@ final class SpaceLink implements AutoCloseable {
                 tuples);
     Open now = opened();
     var writer = new Writer(now, call.idempotencyKey(), translator, runner, timely);
+    Supplier<CompletableFuture<Writer.Outcome>> write =
+        () -> admission.weighing(call, writer::write);
     return large
-        ? giveWay(now).thenCompose(_ -> now.currency().whenTrusted(writer::write))
-        : now.currency().whenTrusted(writer::write);
+        ? giveWay(now).thenCompose(_ -> now.currency().whenTrusted(write))
+        : now.currency().whenTrusted(write);
   }
 
   private static CompletableFuture<Boolean> giveWay(Open now) {
@@ -471,6 +473,16 @@ final class SpaceLink implements AutoCloseable {
   /** The same for lookups that are too many for an HTTP thread. */
   <T> CompletableFuture<T> lookUpAside(Call call, Searchers.Lookup<T> lookup) {
     return atItsRun(call, view -> searchers.runAside(view, lookup));
+  }
+
+  /** The same, once there is room for a reply of so many bytes. */
+  <T> CompletableFuture<T> lookUpAside(Call call, long bytes, Searchers.Lookup<T> lookup) {
+    return admit(
+        call,
+        () ->
+            call.reserve(bytes, LongJobs.PATIENCE)
+                .thenComposeAsync(_ -> view(call), call.executor())
+                .thenComposeAsync(view -> searchers.runAside(view, lookup), VIRTUAL_THREADS));
   }
 
   private <T> CompletableFuture<T> atItsRun(

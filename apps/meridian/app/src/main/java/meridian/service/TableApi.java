@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import meridian.index.position.Snap;
 import meridian.index.position.TripEnd;
 import meridian.reply.TableText;
@@ -27,25 +28,33 @@ final class TableApi {
             "/v1/table",
             Need.READ,
             OPTIONS.and("from", "to"),
-            call -> answer(call, TableRequest.ofQuery(call), replies))
+            call ->
+                answer(
+                    call, TableRequest.ofQuery(call).tripCount(), TableRequest::ofQuery, replies))
         .post("/v1/table", Need.READ, OPTIONS.andBody(), call -> post(call, replies));
   }
 
   /** Reading thousands of places would hold up the other connections of an HTTP thread. */
   private static CompletableFuture<Response> post(Call call, TableReplies replies) {
     return CompletableFuture.supplyAsync(
-            () -> TableRequest.ofBody(call.body()), Thread::startVirtualThread)
-        .thenComposeAsync(asked -> answer(call, asked, replies), call.executor());
+            () -> TableRequest.ofBody(call.body()).tripCount(), Thread::startVirtualThread)
+        .thenComposeAsync(
+            trips -> answer(call, trips, it -> TableRequest.ofBody(it.body()), replies),
+            call.executor());
   }
 
+  /**
+   * A request waits as its text, which is what it is charged for, and is read again in its turn.
+   */
   private static CompletableFuture<Response> answer(
-      Call call, TableRequest asked, TableReplies replies) {
+      Call call, long trips, Function<Call, TableRequest> reader, TableReplies replies) {
     int radius = Place.radius(call);
     boolean distances = call.flag("distances");
     return replies.send(
         call,
-        (long) asked.from().size() * asked.to().size(),
+        trips,
         (index, run) -> {
+          TableRequest asked = reader.apply(call);
           if (distances && index.bounds().isEmpty()) {
             throw Place.noCoordinates();
           }

@@ -28,6 +28,10 @@ record TableRequest(List<Place> from, List<Place> to) {
     return new TableRequest(places(call, "from"), places(call, "to"));
   }
 
+  long tripCount() {
+    return (long) from.size() * to.size();
+  }
+
   /** Ids joined by commas, or positions joined by bars. */
   private static List<Place> places(Call call, String parameter) {
     String list = Place.required(call, parameter);

@@ -112,6 +112,7 @@ final class Writer {
 
   private final List<Remark> rejections = new ArrayList<>();
   private final List<Remark> warnings = new ArrayList<>();
+  private LongConsumer weigh = _ -> {};
   private int waits;
   private volatile GrowthTurns.@Nullable Turn turn;
 
@@ -128,7 +129,11 @@ final class Writer {
     this.saver = saver;
   }
 
-  CompletableFuture<Outcome> write() {
+  /**
+   * @param weigh is told the heap that the rows take, before they are sent
+   */
+  CompletableFuture<Outcome> write(LongConsumer weigh) {
+    this.weigh = weigh;
     return writeAfter(-1)
         .whenComplete((_, _) -> Optional.ofNullable(turn).ifPresent(GrowthTurns.Turn::end));
   }
@@ -241,6 +246,7 @@ final class Writer {
     if (batch == null) {
       return writeAfter(attempt.map());
     }
+    weigh.accept(batch.heapBytes());
     // The rules of 0.4.0 have no table in which to take turns.
     boolean mayUseAll =
         attempt.growth().isNone()

@@ -323,8 +323,8 @@ class LoaderTest {
     loader("roomy").load(road(1), List.of(), false);
     var headroom =
         new ReleaseRoom(node.client().client(), space("roomy").spec(), OptionalInt.empty());
-    headroom.requireRoomFor(2000, true);
-    assertThatThrownBy(() -> headroom.requireRoomFor(1L << 40, false))
+    headroom.requireRoomFor(2000, true, 0);
+    assertThatThrownBy(() -> headroom.requireRoomFor(1L << 40, false, 0))
         .hasMessageContainingAll("does not fit", "node 1");
   }
 

@@ -103,8 +103,9 @@ class FeedsFixtureTest {
           fixture.getPath("backup"), rig.node.client(), Optional.empty(), OptionalInt.empty());
       rig.serve(_ -> {});
       passAllDeadlines(rig);
-      var map = new MapText().node(2, 2, 0, "").node(3, 3, 0, "");
-      Graph rest = map.way(20, "highway=primary", 2, 3).read(folder);
+      var map =
+          new MapText().node(1, 1, 0, "").node(2, 2, 0, "").node(3, 3, 0, "").node(9, 1, 1, "");
+      Graph rest = map.way(20, "highway=primary", 1, 9, 2, 3).read(folder);
       List<String> routes = new ArrayList<>();
       Consumer<String> lookUpAtSwitch =
           line -> {
@@ -116,7 +117,8 @@ class FeedsFixtureTest {
           };
 
       rig.loader(12, lookUpAtSwitch).load(rest, List.of(), true);
-      assertThat(routes).hasSize(1);
+      rig.loader(12, lookUpAtSwitch).load(rest, List.of(), true);
+      assertThat(routes).hasSize(2);
     }
   }
 

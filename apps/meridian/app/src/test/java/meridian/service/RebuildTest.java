@@ -13,9 +13,13 @@ import meridian.graph.Columns;
 import meridian.graph.Graph;
 import meridian.graph.StoredParts;
 import meridian.index.Graphs;
+import meridian.index.RoadIndex;
 import meridian.index.build.Share;
 import meridian.index.load.Loader;
+import meridian.index.release.Release;
 import meridian.index.release.ServedGraph;
+import meridian.rules.Change;
+import meridian.rules.Edit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +75,25 @@ class RebuildTest {
       assertThat(heard.traffic).isEmpty();
       assertThat(rig.changes()).containsExactlyInAnyOrderElementsOf(added);
     }
+  }
+
+  @Test
+  void onlyALoaderUnloadsAnEdge() {
+    String route = "GET /v1/route?from=1&to=2";
+    rig.ok("POST /v1/traffic", "1,2,1 1,1600,7");
+    try (var mirror = rig.space().mirror(1 << 20, RoadIndex.TABLES)) {
+      var edge = Release.read(mirror, view -> RoadIndex.of(view).segment(1, 2));
+      rig.space()
+          .write(
+              new Change(
+                  edge.cell(),
+                  new Edit.Traffic(edge.tails(), edge.heads(), new int[] {Edit.Traffic.UNLOAD})));
+    }
+    assertThat(rig.ok(route, "").path("time").asInt()).isOne();
+
+    rebuild(false, _ -> {});
+    rig.ok("POST /v1/traffic", "1,1600,reset");
+    assertThat(rig.ok("GET /v1/route?from=1&to=1600", "").path("time").asInt()).isGreaterThan(7);
   }
 
   private void rebuild(boolean tiers, Consumer<String> progress) {

@@ -494,7 +494,7 @@ class ReleaseTest {
                   (index, wanted) -> index.rows(wanted).weights(rows, false),
                   MirrorView::compute,
                   slow)
-              .write()
+              .write(_ -> {})
               .join();
       assertThat(outcome.runs()[0]).isGreaterThan(releases().retired().getFirst().lastRun());
       assertThat(outcome.rejections()).singleElement().hasFieldOrPropertyWithValue("row", 2);
@@ -523,7 +523,7 @@ class ReleaseTest {
       long[] ends = {LENGTH, LENGTH + 1};
       Writer.Translator incident = (index, wanted) -> index.rows(wanted).incident(1, "a", ends, 0);
       new Writer(open(mirror), Optional.empty(), incident, lagging, AsyncSpace::write)
-          .write()
+          .write(_ -> {})
           .join();
     }
     assertThat(get("/v1/traffic").path("rows")).hasToString("[[1500,1501,\"closed\"]]");

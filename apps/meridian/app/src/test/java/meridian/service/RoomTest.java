@@ -89,6 +89,38 @@ class RoomTest {
     services.forEach(Service::close);
   }
 
+  @Test
+  void incidentsAndTheirReleaseAreRefusedWhileTheyCanStillBeEnded() throws Exception {
+    serve(Graphs.grid(SIDE), 4);
+    fillAnotherSpace();
+    IntFunction<HttpRequest.Builder> incident =
+        i -> HttpRequest.newBuilder(service.url().resolve("/v1/incidents/flood" + i));
+    int count = 0;
+    HttpResponse<String> reply;
+    do {
+      int step = ++count;
+      Object edges =
+          IntStream.range(0, 10 * VERTICES)
+              .mapToObj(i -> List.of(1 + i / 10, 1 + (i / 10 + i % 10 + 10 * step) % VERTICES))
+              .toList();
+      reply =
+          send(
+              incident
+                  .apply(count)
+                  .PUT(HttpRequest.BodyPublishers.ofString("{\"edges\":" + edges + "}")));
+    } while (reply.statusCode() == 200);
+
+    assertThat(reply.body()).contains("no room for this incident");
+    var loader = new Loader(node.client(), "map", Deployment.withPartitions(4), _ -> {});
+    assertThatThrownBy(() -> loader.load(Graphs.grid(SIDE), List.of(), true))
+        .hasMessageContaining("does not fit");
+    for (int i = 1; i < count; i++) {
+      accepted(send(incident.apply(i).DELETE()));
+    }
+    accepted(post("traffic", "1,2,1"));
+    assertThat(time("from=1&to=2")).isOne();
+  }
+
   /** Leaves the map some 30 MB. */
   private void fillAnotherSpace() {
     Space other = node.deploy("other", new Fillers(), Deployment.withPartitions(2));

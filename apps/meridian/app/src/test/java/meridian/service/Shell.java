@@ -18,7 +18,7 @@ import meridian.bench.CommandedCluster;
 final class Shell implements AutoCloseable {
   record Result(int exit, String out, String err) {}
 
-  record Served(Process process, URI url) {}
+  record Served(Process process, URI url, Path log) {}
 
   final CommandedCluster cluster;
   private final Path folder;
@@ -80,7 +80,7 @@ final class Shell implements AutoCloseable {
     services.add(process);
     String line = process.inputReader().readLine();
     assertThat(line).as(Files.readString(log)).startsWith("Serving on ");
-    return new Served(process, URI.create(line.substring("Serving on ".length())));
+    return new Served(process, URI.create(line.substring("Serving on ".length())), log);
   }
 
   @Override

@@ -8,6 +8,7 @@ import blackboard.api.Slot;
 import blackboard.api.Table;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
@@ -144,13 +145,33 @@ public final class Meridian extends MeridianProgram {
         .with(weights.slot())
         .with(cliques.rows())
         .with(annotations.slot())
-        .fire((_, waiting, shape, weight, clique, notes, out) -> {
-          int added =
-              Repair.run(waiting, shape, weight, clique, notes, mail.through(out), out::scratch);
-          if (added != 0) {
-            out.emit(recounts, new AddedEdges.Recount(false, added));
-          }
-        });
+        .fire((_, waiting, shape, weight, clique, notes, out) ->
+            recount(
+                Repair.run(
+                    waiting, shape, weight, clique, notes, mail.through(out), out::scratch, false),
+                recounts,
+                out));
+
+    rules
+        .rule(
+            "unload edges", rules.bag(Unloading.class, cells, it -> Names.key(it.change().cell())))
+        .with(shapes.slot())
+        .with(weights.slot())
+        .with(cliques.rows())
+        .with(annotations.slot())
+        .fire((it, shape, weight, clique, notes, out) ->
+            recount(
+                Repair.run(
+                    List.of(it.change()),
+                    shape,
+                    weight,
+                    clique,
+                    notes,
+                    mail.through(out),
+                    out::scratch,
+                    true),
+                recounts,
+                out));
 
     rules
         .rule("expire speeds", mail.expiries())
@@ -189,6 +210,12 @@ public final class Meridian extends MeridianProgram {
     // row.
     rules.dataVersion(2);
     return new Parts(releasing.building, changes);
+  }
+
+  private static void recount(int addedEdges, Bag<Long, AddedEdges.Recount> recounts, Out out) {
+    if (addedEdges != 0) {
+      out.emit(recounts, new AddedEdges.Recount(false, addedEdges));
+    }
   }
 
   /** Replaces an origin, and its edges in every cell that has an old member or a new one. */

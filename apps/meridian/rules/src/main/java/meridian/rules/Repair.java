@@ -36,6 +36,7 @@ final class Repair {
   private final List<Edit.Retimed> news = new ArrayList<>();
 
   private final List<int[]> changedEdges = new ArrayList<>();
+  private boolean mayUnload;
   private int addedEdges;
   private @Nullable Draft draft;
   private @Nullable Successors successors;
@@ -48,7 +49,8 @@ final class Repair {
       Rows<Clique> cliques,
       Slot<Annotations> annotations,
       Consumer<Record> out,
-      Room room) {
+      Room room,
+      boolean mayUnload) {
     // A service that has not heard of a release writes to the old map, which may even be deleted.
     if (!weights.exists() && changes.stream().allMatch(Change::isWritten)) {
       return 0;
@@ -63,6 +65,7 @@ final class Repair {
       return 0;
     }
     var repair = new Repair(shape, weights, cliques, annotations, out, room);
+    repair.mayUnload = mayUnload;
     repair.run(admitted);
     return repair.addedEdges;
   }
@@ -196,6 +199,7 @@ final class Repair {
     int slot = shape.slot(from, to);
     int loaded = slot < 0 ? -1 : shape.edges().loaded()[slot];
     if (!takes(change, from, to, loaded)
+        || (weight == Edit.Traffic.UNLOAD && !mayUnload)
         || (loaded >= 0 && !restamp(slot, change.feed(), stamp, weight))) {
       return;
     }

@@ -6,9 +6,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import meridian.graph.BadInputException;
 import meridian.index.MissingRowException;
-import meridian.index.RoadIndex;
+import meridian.index.Nodes;
+import meridian.index.Tables;
 import meridian.index.load.Permit;
 import meridian.index.load.Upload;
+import meridian.index.traffic.TrafficRows;
+import meridian.rules.Catalog;
 import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
 import meridian.rules.NextBlocks;
@@ -27,29 +30,33 @@ final class IncidentCarrier {
     upload = new Upload(permit::write, 1);
   }
 
-  /** Whether the served cells can pass on all blocks of the listed incidents without this help. */
+  /**
+   * Whether the served cells can pass on all blocks that close a road of the next map, without this
+   * help.
+   */
   boolean isNeedless(VertexMatching succession) {
     return space
         .scan(Match.of(Incident.class))
         .map(renumbering::keptEnds)
         .filter(ends -> !arePassedOn(ends, succession))
         .flatMap(ends -> IncidentBlocks.inParts(ends, 1).stream())
-        .allMatch(edge -> arePassedOn(edge, succession) || hasNothingToClose(edge));
+        .allMatch(edge -> arePassedOn(edge, succession) || !areLoaded(edge, renumbering.next()));
   }
 
   private boolean arePassedOn(long[] ends, VertexMatching succession) {
-    return LongStream.of(ends).allMatch(succession::keepsVertex) && areLoaded(ends);
+    return LongStream.of(ends).allMatch(succession::keepsVertex)
+        && areLoaded(ends, renumbering.old());
   }
 
-  private boolean hasNothingToClose(long[] edge) {
-    return blocks.of(0, edge).incident().cells().length == 0;
-  }
-
-  private boolean areLoaded(long[] ends) {
+  private boolean areLoaded(long[] ends, Catalog map) {
     try {
       return Release.read(
           CompletableFuture.completedFuture(blocks.mirror().latest()),
-          view -> RoadIndex.of(view).rows(_ -> true).incident(0, "", ends, 0).warnings().isEmpty());
+          view ->
+              new TrafficRows(new Nodes(new Tables.Mirrored(view), map), _ -> true)
+                  .incident(0, "", ends, 0)
+                  .warnings()
+                  .isEmpty());
     } catch (BadInputException | MissingRowException _) {
       return false;
     }

@@ -27,6 +27,7 @@ import meridian.graph.BadInputException;
 import meridian.graph.Pace;
 import meridian.graph.StoredMap;
 import meridian.index.DataLoss;
+import meridian.index.MeridianSpace;
 import meridian.index.RoadIndex;
 import meridian.index.Standings;
 import meridian.index.build.Assembly;
@@ -54,6 +55,7 @@ import meridian.rules.Roster;
 import meridian.rules.Steer;
 import meridian.rules.Successors;
 import meridian.rules.Switch;
+import meridian.rules.Unloading;
 import meridian.rules.Unreported;
 
 /**
@@ -222,6 +224,10 @@ public final class Release {
         new IncidentRepair(space, mirror, old, Incident::ends).run();
       }
       VertexMatching succession = match();
+      if (!hasNewRules) {
+        // The rules of 0.5.0 cannot ask for a name that they lack.
+        space.scan(Match.of(Incident.class)).forEach(it -> succession.addEdges(it.ends()));
+      }
       if (!hasNewRules && succession.resizesAnyEdge()) {
         throw new BadInputException(
             "this map changes the lengths of some edges, and the rules of 0.5.0 would change their speeds with them; run 'blackboard cluster finalize' first");
@@ -232,7 +238,11 @@ public final class Release {
       headroom.requireRoomFor(
           whole == null ? plan.overview().edgeCount() : whole.split().edgeCount(),
           space.readAll(Match.of(FeedTime.class).at(Catalog.KEY)).stream()
-              .anyMatch(it -> it.kind() == FeedTime.ANNOTATED));
+              .anyMatch(it -> it.kind() == FeedTime.ANNOTATED),
+          space
+              .scan(Match.of(Incident.class))
+              .mapToLong(it -> 1 + it.cells().length + it.ends().length / 2)
+              .sum());
       listOldMap(succession);
       Catalog catalog = upload(next);
       awaitServices();
@@ -386,12 +396,24 @@ public final class Release {
       // A map that was given up during its upload has parts of cells, on which work would fail.
       // One that is given up after this look is deleted whole, and work for it is dropped.
       own();
-      upload.all(TrafficBatch.of(job.source().get().unloading(), next).tuples());
+      unload(TrafficBatch.of(job.source().get().unloading(), next).tuples(), upload);
     }
     // The carried rows take other channels, so these must be in a finished run before them.
     own();
     permit.save(List.of(catalog.at(Catalog.spareKey(next.map()))));
     return catalog;
+  }
+
+  /** The rules of 0.5.0 take plain changes, and may be replaced before they have seen them. */
+  private void unload(List<Record> changes, Upload upload) {
+    if (!hasNewRules) {
+      upload.all(changes);
+      own();
+    }
+    if (hasNewRules
+        || cluster.find(space.spec().name()).filter(MeridianSpace::lacksTypes).isEmpty()) {
+      upload.all(changes.stream().map(it -> new Unloading((Change) it)));
+    }
   }
 
   private void awaitServices() {
@@ -577,7 +599,9 @@ public final class Release {
   private void discardOwnFailures() {
     for (; ; space.freshVersion()) {
       List<Parked.Task> tasks =
-          space.parked(Settlement.MOST_PARKED).tasks().stream().filter(this::isOwn).toList();
+          space.parked(Settlement.MOST_PARKED).tasks().stream()
+              .filter(it -> isOwn(it.trigger()))
+              .toList();
       // A later map may have the same numbers, so this look comes after the tasks.
       if (tasks.isEmpty() || releases(space).lastMap() != map) {
         return;
@@ -586,8 +610,9 @@ public final class Release {
     }
   }
 
-  private boolean isOwn(Parked.Task task) {
-    return switch (task.trigger()) {
+  private boolean isOwn(Record trigger) {
+    return switch (trigger) {
+      case Unloading(Change change) -> isOwn(change);
       case Change change -> {
         int number = Names.number(change.cell());
         yield number >= firstCell && number < firstCell + plan.cellCount();

@@ -19,6 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import meridian.graph.BadInputException;
 import meridian.index.NodeRooms;
+import meridian.index.traffic.IndexGrowth;
 import meridian.rules.Annotations;
 
 /**
@@ -65,8 +66,10 @@ public final class ReleaseRoom {
   }
 
   /** Refuses a graph whose index is not likely to fit. */
-  public void requireRoomFor(long edges, boolean annotated) {
-    long bytes = (BYTES_PER_EDGE + (annotated ? Annotations.BYTES_PER_EDGE : 0)) * edges;
+  public void requireRoomFor(long edges, boolean annotated, long incidentsEdges) {
+    long bytes =
+        (BYTES_PER_EDGE + (annotated ? Annotations.BYTES_PER_EDGE : 0)) * edges
+            + IndexGrowth.BLOCK_BYTES * incidentsEdges;
     for (int look = 1;
         look < LOOKS && fullest(bytes).filter(fill -> fill.spare() < 0).isPresent();
         look++) {

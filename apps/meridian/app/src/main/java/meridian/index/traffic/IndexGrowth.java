@@ -12,6 +12,8 @@ import java.util.function.LongToIntFunction;
 import meridian.index.Tables;
 import meridian.rules.CellSize;
 import meridian.rules.Define;
+import meridian.rules.Edit;
+import meridian.rules.IncidentReport;
 import meridian.rules.Names;
 import meridian.rules.Shape;
 import meridian.rules.Standing;
@@ -22,11 +24,22 @@ import meridian.rules.Weights;
  * as the rules will.
  *
  * @param looseBytes what the request's own tuples take, on any partition
+ * @param incidentBytes what its incident takes, all of which may come to one node
  */
-public record IndexGrowth(Map<Long, IndexGrowth.OfCell> cells, long looseBytes) {
+public record IndexGrowth(
+    Map<Long, IndexGrowth.OfCell> cells, long looseBytes, long incidentBytes) {
+  /** An incident's edge is listed, blocked and closed, and is in two tuples on the way. */
+  public static final long BLOCK_BYTES = 160;
+
+  private static final long INCIDENT_BYTES = 2048;
+
   public static final IndexGrowth NONE = new IndexGrowth(Map.of(), 0);
 
   private static final long ROW_BYTES = 2 * Long.BYTES + Integer.BYTES;
+
+  public IndexGrowth(Map<Long, OfCell> cells, long looseBytes) {
+    this(cells, looseBytes, 0);
+  }
 
   /** One cell, as it is now. */
   public record OfCell(long parent, CellSize size, CellSize.Widening more) {}
@@ -58,6 +71,9 @@ public record IndexGrowth(Map<Long, IndexGrowth.OfCell> cells, long looseBytes) 
     }
     long looseBytes = ROW_BYTES * batch.newEdges();
     for (Record tuple : batch.tuples()) {
+      if (tuple instanceof IncidentReport report && !report.blocks().isEmpty()) {
+        return new IndexGrowth(Map.of(), 0, bytesOf(report));
+      }
       if (tuple instanceof Define(Standing origin, _) && origin.members().length > 0) {
         looseBytes +=
             CellSize.CHANGE_BYTES
@@ -85,6 +101,14 @@ public record IndexGrowth(Map<Long, IndexGrowth.OfCell> cells, long looseBytes) 
       cells.put(shape.cell(), new OfCell(shape.site().parent(), size, more));
     }
     return new IndexGrowth(cells, looseBytes);
+  }
+
+  private static long bytesOf(IncidentReport report) {
+    return INCIDENT_BYTES
+        + report.blocks().stream()
+            .mapToLong(it ->
+                CellSize.CHANGE_BYTES + BLOCK_BYTES * ((Edit.Traffic) it.edit()).weights().length)
+            .sum();
   }
 
   private static Arrivals at(Map<Long, Arrivals> waiting, long cell) {
@@ -137,7 +161,7 @@ public record IndexGrowth(Map<Long, IndexGrowth.OfCell> cells, long looseBytes) 
   }
 
   public boolean isNone() {
-    return cells.isEmpty() && looseBytes == 0;
+    return cells.isEmpty() && looseBytes == 0 && incidentBytes == 0;
   }
 
   /** This and what earlier requests will add, which is more than the sum of their costs. */
@@ -148,7 +172,9 @@ public record IndexGrowth(Map<Long, IndexGrowth.OfCell> cells, long looseBytes) 
           all.merge(cell, theirs, (a, b) -> new OfCell(a.parent, a.size, a.more.plus(b.more))));
     }
     return new IndexGrowth(
-        all, looseBytes + earlier.stream().mapToLong(IndexGrowth::looseBytes).sum());
+        all,
+        looseBytes + earlier.stream().mapToLong(IndexGrowth::looseBytes).sum(),
+        incidentBytes + earlier.stream().mapToLong(IndexGrowth::incidentBytes).sum());
   }
 
   /** The most that each partition grows by. */

@@ -11,7 +11,9 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import meridian.graph.TrafficRow;
 import meridian.rules.Change;
+import meridian.rules.Define;
 import meridian.rules.Edit;
+import meridian.rules.IncidentReport;
 import meridian.rules.Stamp;
 
 /**
@@ -32,8 +34,26 @@ public record TrafficBatch(
     long[] newEnds) {
   static final long[] NO_ENDS = {};
 
+  private static final long EDGE_BYTES = 64;
+  private static final long ITEM_BYTES = 200;
+
   /** Something to tell the sender about a row. They count from 1, and the header is row 0. */
   public record Remark(int row, String reason) {}
+
+  /** About what it holds until it is answered, with its encoding and its reply. */
+  public long heapBytes() {
+    long edges = 0;
+    for (Record tuple : tuples) {
+      edges +=
+          switch (tuple) {
+            case Change(_, Edit.Traffic rows, _, _) -> rows.to().length;
+            case IncidentReport report -> report.incident().ends().length;
+            case Define define -> define.origin().ids().length;
+            default -> 0;
+          };
+    }
+    return EDGE_BYTES * edges + ITEM_BYTES * (tuples.size() + rejections.size() + warnings.size());
+  }
 
   public int newEdges() {
     return newEnds.length / 2;

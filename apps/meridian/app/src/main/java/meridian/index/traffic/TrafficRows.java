@@ -52,15 +52,14 @@ public final class TrafficRows {
   /** Unless {@code add} is set, a map rejects the rows that name none of its segments. */
   public TrafficBatch weights(List<TrafficRow> rows, boolean add) {
     var sorter = new TrafficBatch.Sorter(rows.size(), false);
-    @Nullable Verdict[] verdicts =
-        judge(rows.size(), i -> rows.get(i).from(), i -> rows.get(i).to(), false);
+    var verdicts = new Verdicts(rows.size(), i -> rows.get(i).from(), i -> rows.get(i).to(), false);
     Set<Ends> newEdges = new HashSet<>();
-    for (int i = 0; i < verdicts.length; i++) {
+    for (int i = 0; i < rows.size(); i++) {
       if (!wanted.test(i)) {
         continue;
       }
       TrafficRow row = rows.get(i);
-      Verdict verdict = verdicts[i];
+      Verdict verdict = verdicts.of(i);
       if (verdict == null) {
         sorter.reject(i, unknownVertex(row.from(), row.to()));
         continue;
@@ -166,14 +165,14 @@ public final class TrafficRows {
    */
   public TrafficBatch speeds(List<Speed> speeds, Stamp stamp) {
     var sorter = new TrafficBatch.Sorter(speeds.size(), true);
-    @Nullable Verdict[] verdicts =
-        judge(speeds.size(), i -> speeds.get(i).from(), i -> speeds.get(i).to(), true);
-    for (int i = 0; i < verdicts.length; i++) {
+    var verdicts =
+        new Verdicts(speeds.size(), i -> speeds.get(i).from(), i -> speeds.get(i).to(), true);
+    for (int i = 0; i < speeds.size(); i++) {
       if (!wanted.test(i)) {
         continue;
       }
       Speed speed = speeds.get(i);
-      Verdict verdict = verdicts[i];
+      Verdict verdict = verdicts.of(i);
       double rate = speed.kilometresPerHour();
       if (verdict == null || !verdict.loaded()) {
         sorter.reject(i, unknownSegment(speed.from(), speed.to()));
@@ -213,8 +212,8 @@ public final class TrafficRows {
           firstSegment[i] + ways.segments(speed.from(), speed.to() == Speed.FORWARD, ends::add);
       counted.accept(firstSegment[i + 1]);
     }
-    @Nullable Verdict[] verdicts =
-        judge(ends.size() / 2, i -> ends.get(2 * i), i -> ends.get(2 * i + 1), true);
+    var verdicts =
+        new Verdicts(ends.size() / 2, i -> ends.get(2 * i), i -> ends.get(2 * i + 1), true);
     for (int i = 0; i < speeds.size(); i++) {
       if (!wanted.test(i)) {
         continue;
@@ -222,7 +221,7 @@ public final class TrafficRows {
       Speed speed = speeds.get(i);
       boolean taken = false;
       for (int segment = firstSegment[i]; segment < firstSegment[i + 1]; segment++) {
-        Verdict verdict = verdicts[segment];
+        Verdict verdict = verdicts.of(segment);
         if (verdict != null && verdict.loaded()) {
           add(sorter, i, verdict, speed, stamp);
           taken = true;
@@ -309,6 +308,39 @@ public final class TrafficRows {
     Arrays.fill(weights, Edit.Traffic.BLOCK);
     weights[0] = Edit.Traffic.INCIDENT;
     return new Edit.Traffic(tails.toArray(), heads.toArray(), weights);
+  }
+
+  /** Judges rows a part at a time, since a verdict takes many times the bytes of its row. */
+  private final class Verdicts {
+    private static final int AT_ONCE = 25_000;
+
+    private final int rows;
+    private final IntToLongFunction from;
+    private final IntToLongFunction to;
+    private final boolean measured;
+    private @Nullable Verdict[] part = {};
+    private int partsFirst;
+
+    Verdicts(int rows, IntToLongFunction from, IntToLongFunction to, boolean measured) {
+      this.rows = rows;
+      this.from = from;
+      this.to = to;
+      this.measured = measured;
+    }
+
+    /** The rows must be asked for in order. */
+    @Nullable Verdict of(int row) {
+      if (row >= partsFirst + part.length) {
+        partsFirst = row;
+        part =
+            judge(
+                Math.min(AT_ONCE, rows - row),
+                i -> from.applyAsLong(row + i),
+                i -> to.applyAsLong(row + i),
+                measured);
+      }
+      return part[row - partsFirst];
+    }
   }
 
   /** Null for a row with an unknown vertex. Other regions judge their own rows. */
