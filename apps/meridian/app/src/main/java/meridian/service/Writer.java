@@ -11,10 +11,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -111,7 +113,7 @@ final class Writer {
   private long @Nullable [] runs;
 
   private final List<Remark> rejections = new ArrayList<>();
-  private final List<Remark> warnings = new ArrayList<>();
+  private final Set<Remark> warnings = new LinkedHashSet<>();
   private LongConsumer weigh = _ -> {};
   private int waits;
   private volatile GrowthTurns.@Nullable Turn turn;
@@ -404,14 +406,13 @@ final class Writer {
     runs = all;
     rejections.addAll(batch.rejections());
     batch.warnings().stream()
-        .filter(
-            remark -> remark.row() == 0 ? !warnings.contains(remark) : !isLeft(remark.row() - 1))
+        .filter(remark -> remark.row() == 0 || !isLeft(remark.row() - 1))
         .forEach(warnings::add);
     if (saved.version() > lastRun) {
       return writeAfter(map);
     }
     rejections.sort(Comparator.comparingInt(Remark::row));
-    warnings.sort(Comparator.comparingInt(Remark::row));
-    return completedFuture(new Outcome(all, rejections, warnings));
+    List<Remark> inOrder = warnings.stream().sorted(Comparator.comparingInt(Remark::row)).toList();
+    return completedFuture(new Outcome(all, rejections, inOrder));
   }
 }
