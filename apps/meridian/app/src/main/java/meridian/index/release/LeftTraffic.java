@@ -1,5 +1,6 @@
 package meridian.index.release;
 
+import meridian.rules.LastPlaces;
 import blackboard.client.MirrorView;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class LeftTraffic {
   /** The tables that the view's mirror must follow. */
   static final List<Class<? extends Record>> TABLES =
-      Stream.concat(RoadIndex.TABLES.stream(), Stream.of(Annotations.class)).toList();
+      Stream.concat(RoadIndex.TABLES.stream(), Stream.of(Annotations.class, LastPlaces.class)).toList();
 
   private final MirrorView view;
   private final Tables tables;

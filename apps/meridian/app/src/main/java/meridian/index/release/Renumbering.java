@@ -1,5 +1,17 @@
 package meridian.index.release;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import meridian.rules.LastPlaces;
+import meridian.rules.LastPlaces.Spot;
+import org.jspecify.annotations.Nullable;
+import blackboard.client.MirrorView;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.Space;
@@ -27,14 +39,11 @@ record Renumbering(Mirror mirror, Catalog old, Catalog next) {
     if (incident.wasSentTo(next)) {
       return incident.ends();
     }
-    return IncidentBlocks.inParts(incident.ends(), IncidentBlocks.EDGES_AT_ONCE).stream()
-        .map(some ->
-            Release.read(
-                CompletableFuture.completedFuture(mirror.latest()),
-                view -> keptEnds(some, new Tables.Mirrored(view))))
-        .flatMapToLong(Arrays::stream)
-        .toArray();
-  }
+    Map<Long, Spot> before = spotsBefore(incident);
+ Map<Long, Spot> after = spots(incident, next);
+ return IncidentBlocks.inParts(incident.ends(), 1).stream()
+  .filter(edge -> LongStream.of(edge).noneMatch(id -> areApart(before.get(id), after.get(id))))
+  .flatMapToLong(Arrays::stream).toArray(); }
 
   /** After the switch, takes the other edges off the list, so that no later map closes them. */
   void narrowIncidents(Space space) {
@@ -49,35 +58,51 @@ record Renumbering(Mirror mirror, Catalog old, Catalog next) {
                     narrowings.accept(new Incident.Narrowing(it.id(), next.map(), number, kept));
                   }
                 }));
-  }
+ keepLastPlaces(space); }
 
-  private long[] keptEnds(long[] ends, Tables tables) {
-    return IncidentBlocks.inParts(ends, 1).stream()
-        .filter(edge -> LongStream.of(edge).noneMatch(id -> isElsewhere(id, tables)))
-        .flatMapToLong(Arrays::stream)
-        .toArray();
-  }
+ private void keepLastPlaces(Space space) {
+  Set<Long> outdated = space.scan(Match.of(LastPlaces.class)).map(LastPlaces::incident).collect(Collectors.toCollection(HashSet::new));
+  space.scan(Match.of(Incident.class)).forEach(incident -> {
+   Map<Long, Spot> dropped = spotsBefore(incident);
+   dropped.keySet().removeAll(spots(incident, next).keySet());
+   if (!dropped.isEmpty()) {
+    space.write(new LastPlaces(incident.id(), List.copyOf(dropped.values())));
+    outdated.remove(incident.id());
+   }
+  });
+  outdated.forEach(id -> space.remove(Match.of(LastPlaces.class).at(id)));
+ }
 
-  private boolean isElsewhere(long id, Tables tables) {
-    try {
-      long before = new Nodes(tables, old).find(id);
-      long after = new Nodes(tables, next).find(id);
-      if (before < 0 || after < 0) {
-        return false;
-      }
-      Places from = tables.places(Names.home(before));
-      Places to = tables.places(Names.home(after));
-      return from.longitudes().length > 0
-          && to.longitudes().length > 0
-          && Earth.metres(
-                  from.longitudes()[Names.index(before)],
-                  from.latitudes()[Names.index(before)],
-                  to.longitudes()[Names.index(after)],
-                  to.latitudes()[Names.index(after)])
-              > VertexMatching.FARTHEST_MOVE_METRES;
-    } catch (MissingRowException _) {
-      // A loss of data has taken its old place, which leaves only the id to go by.
-      return false;
-    }
+ private Map<Long, Spot> spotsBefore(Incident incident) {
+  Map<Long, Spot> spots = spots(incident, old);
+  read(view -> Optional.ofNullable(view.get(LastPlaces.class, incident.id()))).ifPresent(kept -> kept.spots().forEach(it -> spots.putIfAbsent(it.id(), it)));
+  return spots;
+ }
+
+ private Map<Long, Spot> spots(Incident incident, Catalog map) {
+  Map<Long, Spot> spots = new HashMap<>();
+  for (long[] some : IncidentBlocks.inParts(incident.ends(), IncidentBlocks.EDGES_AT_ONCE)) {
+   read(view -> { var nodes = new Nodes(new Tables.Mirrored(view), map);
+     return LongStream.of(some).boxed().flatMap(id -> spot(id, nodes).stream()).toList(); }).forEach(it -> spots.put(it.id(), it));
   }
+  return spots;
+ }
+
+ private static Optional<Spot> spot(long id, Nodes nodes) {
+  try {
+   long vertex = nodes.find(id);
+   if (vertex < 0) { return Optional.empty(); }
+   int index = Names.index(vertex);
+   return Optional.of(nodes.tables().places(Names.home(vertex))).filter(cell -> cell.longitudes().length > 0).map(cell -> new Spot(id, cell.longitudes()[index], cell.latitudes()[index]));
+  } catch (MissingRowException _) {
+   // A loss of data has taken its place, which leaves only the id to go by.
+   return Optional.empty();
+  }
+ }
+
+ private static boolean areApart(@Nullable Spot one, @Nullable Spot other) {
+  return one != null && other != null && Earth.metres(one.longitude(), one.latitude(), other.longitude(), other.latitude()) > VertexMatching.FARTHEST_MOVE_METRES;
+ }
+
+ private <T> T read(Function<MirrorView, T> reader) { return Release.read(CompletableFuture.completedFuture(mirror.latest()), reader); }
 }
