@@ -22,7 +22,10 @@ final class ClusterClock {
   private static final long ASK_MILLIS = 5000;
   private static final long PATIENCE_MILLIS = 1000;
 
-  /** A reading of this machine's two clocks. The steady one stops while it is suspended. */
+  /** A node, and how to ask for its time. One of 0.5.0 refuses. */
+ record Node(int id, Supplier<CompletableFuture<NodeReply>> ask) {}
+
+/** A reading of this machine's two clocks. The steady one stops while it is suspended. */
   private record Moment(long wallMillis, long steadyMillis) {}
 
   /** A node's time, at some point between two moments. */
@@ -39,45 +42,30 @@ final class ClusterClock {
 
   private final LongSupplier wallMillis;
   private final LongSupplier steadyMillis;
-  private final Supplier<CompletableFuture<List<String>>> nodes;
-  private final Function<String, CompletableFuture<OptionalLong>> nodeMillis;
-  private final Map<String, Sample> samples = new ConcurrentHashMap<>();
+  private final Supplier<CompletableFuture<List<Node>>> nodes;
+  private final Map<Integer, Sample> samples = new ConcurrentHashMap<>();
   private long dueMillis = Long.MIN_VALUE;
 
-  /**
-   * @param nodeMillis asks the node at an address, which does not tell if it is of 0.5.0
-   */
+  
   ClusterClock(
       LongSupplier wallMillis,
       LongSupplier steadyMillis,
-      Supplier<CompletableFuture<List<String>>> nodes,
-      Function<String, CompletableFuture<OptionalLong>> nodeMillis) {
+      Supplier<CompletableFuture<List<Node>>> nodes) {
     this.wallMillis = wallMillis;
     this.steadyMillis = steadyMillis;
     this.nodes = nodes;
-    this.nodeMillis = nodeMillis;
+    
   }
 
   static ClusterClock of(Client client) {
     return new ClusterClock(
         System::currentTimeMillis,
         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
-        () -> client.map().thenApply(ClusterClock::controlReplicas),
-        address ->
-            client
-                .node(address, new NodeRequest.GetWallClock())
-                .thenApply(reply ->
-                    reply instanceof NodeReply.WallClock(long millis)
-                        ? OptionalLong.of(millis)
-                        : OptionalLong.empty()));
-  }
+        () -> client.map().thenApply(map -> controlReplicas(map, client))); }
 
-  private static List<String> controlReplicas(ClusterMap map) {
-    return map.control().replicas().stream()
-        .flatMap(node -> map.member(node).stream())
-        .map(member -> member.address())
-        .toList();
-  }
+private static List<Node> controlReplicas(ClusterMap map, Client client) {
+ return map.control().replicas().stream().flatMap(node -> map.member(node).stream())
+  .map(member -> new Node(member.id(), () -> client.node(member, new NodeRequest.GetWallClock()))).toList(); }
 
   /** Asks the nodes if that is due, and ends with their answers or soon. One thread calls it. */
   CompletableFuture<?> renew() {
@@ -87,22 +75,16 @@ final class ClusterClock {
     dueMillis = steadyMillis.getAsLong() + ASK_MILLIS;
     return nodes
         .get()
-        .thenCompose(addresses -> {
-          samples.keySet().retainAll(addresses);
+        .thenCompose(all -> { samples.keySet().retainAll(all.stream().map(Node::id).toList());
           return CompletableFuture.allOf(
-              addresses.stream().map(this::ask).toArray(CompletableFuture<?>[]::new));
+              all.stream().map(this::ask).toArray(CompletableFuture<?>[]::new));
         })
         .handle((_, _) -> true)
         .completeOnTimeout(false, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private CompletableFuture<?> ask(String address) {
-    Moment asked = now();
-    return nodeMillis
-        .apply(address)
-        .thenAccept(told ->
-            told.ifPresent(millis -> samples.put(address, new Sample(asked, millis, now()))));
-  }
+  private CompletableFuture<?> ask(Node node) { Moment asked = now();
+ return node.ask.get().thenAccept(reply -> { if (reply instanceof NodeReply.WallClock(long millis)) { samples.put(node.id, new Sample(asked, millis, now())); } }); }
 
   long epochMillis() {
     Moment now = now();

@@ -1,5 +1,7 @@
 package meridian.service;
 
+import java.util.ArrayList;
+import blackboard.wire.control.NodeReply;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,19 +61,13 @@ class SlowClockTest {
   @CsvSource({"900, 900", "-900, -900", "0 0 900, 0", "-900 0 0, 0", "900 0 900, 900", "old, 0"})
   void mostNodesDecide(String leads, long lead) {
     var own = new AtomicLong(10_000);
-    var clock =
-        new ClusterClock(
-            own::get,
-            own::get,
-            () -> completedFuture(List.of("0", "1", "2").subList(0, leads.split(" ", -1).length)),
-            node -> {
-              String its = leads.split(" ", -1)[Integer.parseInt(node)];
-              return completedFuture(
-                  its.equals("old")
-                      ? OptionalLong.empty()
-                      : OptionalLong.of(own.get() + Long.parseLong(its)));
-            });
-    clock.renew().join();
+    List<ClusterClock.Node> nodes = new ArrayList<>();
+for (String its : leads.split(" ", -1)) {
+ NodeReply reply = its.equals("old") ? new NodeReply.Refused("unreadable request") : new NodeReply.WallClock(own.get() + Long.parseLong(its));
+ nodes.add(new ClusterClock.Node(nodes.size(), () -> completedFuture(reply)));
+}
+var clock = new ClusterClock(own::get, own::get, () -> completedFuture(nodes));
+clock.renew().join();
     own.addAndGet(70);
     assertThat(clock.epochMillis()).isEqualTo(10_070 + lead);
   }
