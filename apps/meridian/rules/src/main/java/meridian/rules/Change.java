@@ -1,5 +1,6 @@
 package meridian.rules;
 
+import blackboard.api.OpenToWriters;
 import java.util.List;
 
 /**
@@ -9,7 +10,7 @@ import java.util.List;
  *     Closure}; for members, whether they have passed their {@link Gates gate}
  * @param carried whether its traffic comes from the map before, and so may add no edge
  */
-public record Change(long cell, Edit edit, boolean feed, boolean carried) {
+public record Change(long cell, Edit edit, boolean feed, boolean carried) implements OpenToWriters.Partly {
   /** More than a request can make, and fewer than a task may emit. */
   private static final int MOST_AT_ONCE = 400_000;
 
@@ -58,4 +59,7 @@ public record Change(long cell, Edit edit, boolean feed, boolean carried) {
     boolean reshapes = edit instanceof Edit.Lift || edit instanceof Edit.Reshaped;
     return reshapes ? (Names.level(cell) + 1) * Names.KEY_END + cell : cell;
   }
+
+@Override
+public boolean isOpenToWriters() { return FeedForms.isTraffic(this); }
 }

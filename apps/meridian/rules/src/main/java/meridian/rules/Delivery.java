@@ -1,12 +1,13 @@
 package meridian.rules;
 
+import blackboard.api.OpenToWriters;
 import java.util.List;
 
 /**
  * One request's changes for the cells behind one door. A cell has only one door, however many
  * partitions there are, so an edge's rows stay in order.
  */
-public record Delivery(long door, List<Change> changes) {
+public record Delivery(long door, List<Change> changes) implements OpenToWriters.Partly {
   public static final int KEY_END = 16;
 
   /** Lower keys may lie on the coordinator's partition, which has enough to do. */
@@ -18,4 +19,7 @@ public record Delivery(long door, List<Change> changes) {
   public static int doorOf(long cell) {
     return FIRST_DOOR + Names.place(cell) / PLACES_TOGETHER % (KEY_END - FIRST_DOOR);
   }
+
+@Override
+public boolean isOpenToWriters() { return changes.stream().allMatch(it -> doorOf(it.cell()) == door && it.isOpenToWriters()); }
 }

@@ -1,5 +1,6 @@
 package meridian.rules;
 
+import blackboard.api.OpenToWriters;
 import java.util.List;
 import java.util.stream.LongStream;
 
@@ -9,7 +10,7 @@ import java.util.stream.LongStream;
  *
  * @param blocks one for each of the incident's cells
  */
-public record IncidentReport(long map, Incident incident, List<Change> blocks) {
+public record IncidentReport(long map, Incident incident, List<Change> blocks) implements OpenToWriters.Partly {
   /** A write that changes nothing, and that only rules with incidents and stamps accept. */
   public static final IncidentReport NOTHING = ending(-1, 0);
 
@@ -30,4 +31,7 @@ public record IncidentReport(long map, Incident incident, List<Change> blocks) {
         && incident.cells().length <= blocks.size()
         && LongStream.of(incident.cells()).allMatch(Names::isCell);
   }
+
+@Override
+public boolean isOpenToWriters() { return FeedForms.isIncident(this); }
 }

@@ -62,9 +62,13 @@ final class PackedRows {
     return (long) index << 8 | (name & 0xff);
   }
 
-  /** The plain form of rows in either form. */
+  static boolean canUnpack(Edit.Traffic either) { return !isPacked(either) || Arrays.stream(either.to()).allMatch(row -> Math.max(row >>> 56, row >>> 40 & 0xff) < either.from().length); }
+
+private static boolean isPacked(Edit.Traffic either) { return either.weights().length == 1 && either.weights()[0] == Edit.Traffic.PACKED; }
+
+/** The plain form of rows in either form. */
   static Edit.Traffic unpack(Edit.Traffic either) {
-    if (either.weights().length != 1 || either.weights()[0] != Edit.Traffic.PACKED) {
+    if (!isPacked(either)) {
       return either;
     }
     long[] rows = either.to();
