@@ -55,6 +55,7 @@ class SampleBytesTest {
           "Table.index(",
           "Index.",
           "OpenToWriters.",
+          "Partly.",
           "Matches.",
           "Snapshot.find(",
           "Rules.pace(",

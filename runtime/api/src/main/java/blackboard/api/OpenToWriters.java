@@ -18,8 +18,9 @@ public @interface OpenToWriters {
   /** The tuple types, and each case of a sealed interface that their tuples may hold. */
   Class<? extends Record>[] value();
 
-/** A listed tuple type of which only some values are open. */
-interface Partly {
- /** Nodes ask this before each write, so it must be as quick as the record's constructor. */
- boolean isOpenToWriters(); }
+  /** A listed tuple type of which only some values are open. */
+  interface Partly {
+    /** Nodes ask this before each write, so it must be as quick as the record's constructor. */
+    boolean isOpenToWriters();
+  }
 }

@@ -86,7 +86,9 @@ public record WritersLimit(Set<Class<?>> closed, Set<String> openNames) {
   }
 
   public boolean allowsWriteOf(Object tuple) {
-    return isOpen(tuple.getClass()) && hasOnlyOpenCases(tuple) && (!(tuple instanceof OpenToWriters.Partly it) || it.isOpenToWriters());
+    return isOpen(tuple.getClass())
+        && hasOnlyOpenCases(tuple)
+        && (!(tuple instanceof OpenToWriters.Partly it) || it.isOpenToWriters());
   }
 
   private boolean hasOnlyOpenCases(@Nullable Object value) {

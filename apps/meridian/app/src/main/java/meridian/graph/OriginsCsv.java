@@ -44,6 +44,8 @@ public final class OriginsCsv {
   }
 
   /**
+   * The same, for a caller with a limit.
+   *
    * @param counted is told how many origins there are so far, and may refuse more
    */
   public static List<Origin> read(

@@ -6,11 +6,9 @@ import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -23,9 +21,9 @@ final class ClusterClock {
   private static final long PATIENCE_MILLIS = 1000;
 
   /** A node, and how to ask for its time. One of 0.5.0 refuses. */
- record Node(int id, Supplier<CompletableFuture<NodeReply>> ask) {}
+  record Node(int id, Supplier<CompletableFuture<NodeReply>> ask) {}
 
-/** A reading of this machine's two clocks. The steady one stops while it is suspended. */
+  /** A reading of this machine's two clocks. The steady one stops while it is suspended. */
   private record Moment(long wallMillis, long steadyMillis) {}
 
   /** A node's time, at some point between two moments. */
@@ -46,7 +44,6 @@ final class ClusterClock {
   private final Map<Integer, Sample> samples = new ConcurrentHashMap<>();
   private long dueMillis = Long.MIN_VALUE;
 
-  
   ClusterClock(
       LongSupplier wallMillis,
       LongSupplier steadyMillis,
@@ -54,18 +51,22 @@ final class ClusterClock {
     this.wallMillis = wallMillis;
     this.steadyMillis = steadyMillis;
     this.nodes = nodes;
-    
   }
 
   static ClusterClock of(Client client) {
     return new ClusterClock(
         System::currentTimeMillis,
         () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
-        () -> client.map().thenApply(map -> controlReplicas(map, client))); }
+        () -> client.map().thenApply(map -> controlReplicas(map, client)));
+  }
 
-private static List<Node> controlReplicas(ClusterMap map, Client client) {
- return map.control().replicas().stream().flatMap(node -> map.member(node).stream())
-  .map(member -> new Node(member.id(), () -> client.node(member, new NodeRequest.GetWallClock()))).toList(); }
+  private static List<Node> controlReplicas(ClusterMap map, Client client) {
+    return map.control().replicas().stream()
+        .flatMap(node -> map.member(node).stream())
+        .map(member ->
+            new Node(member.id(), () -> client.node(member, new NodeRequest.GetWallClock())))
+        .toList();
+  }
 
   /** Asks the nodes if that is due, and ends with their answers or soon. One thread calls it. */
   CompletableFuture<?> renew() {
@@ -75,7 +76,8 @@ private static List<Node> controlReplicas(ClusterMap map, Client client) {
     dueMillis = steadyMillis.getAsLong() + ASK_MILLIS;
     return nodes
         .get()
-        .thenCompose(all -> { samples.keySet().retainAll(all.stream().map(Node::id).toList());
+        .thenCompose(all -> {
+          samples.keySet().retainAll(all.stream().map(Node::id).toList());
           return CompletableFuture.allOf(
               all.stream().map(this::ask).toArray(CompletableFuture<?>[]::new));
         })
@@ -83,8 +85,16 @@ private static List<Node> controlReplicas(ClusterMap map, Client client) {
         .completeOnTimeout(false, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  private CompletableFuture<?> ask(Node node) { Moment asked = now();
- return node.ask.get().thenAccept(reply -> { if (reply instanceof NodeReply.WallClock(long millis)) { samples.put(node.id, new Sample(asked, millis, now())); } }); }
+  private CompletableFuture<?> ask(Node node) {
+    Moment asked = now();
+    return node.ask
+        .get()
+        .thenAccept(reply -> {
+          if (reply instanceof NodeReply.WallClock(long millis)) {
+            samples.put(node.id, new Sample(asked, millis, now()));
+          }
+        });
+  }
 
   long epochMillis() {
     Moment now = now();

@@ -1,9 +1,5 @@
 package meridian.index;
 
-import java.util.ArrayList;
-import meridian.rules.Incident;
-import meridian.rules.IncidentReport;
-import meridian.rules.Names;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
@@ -12,11 +8,15 @@ import blackboard.program.Programs;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.program.WritersLimit;
+import java.util.ArrayList;
 import java.util.List;
 import meridian.rules.Change;
 import meridian.rules.Delivery;
 import meridian.rules.Edit;
+import meridian.rules.Incident;
+import meridian.rules.IncidentReport;
 import meridian.rules.Meridian;
+import meridian.rules.Names;
 import meridian.rules.Steer;
 import meridian.rules.TallMeridianWithDoors;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,25 +35,45 @@ class OpenRecordsTest {
 
     var traffic = new Change(0, new Edit.Traffic(new long[] {1}, new long[] {2}, new int[] {3}));
     var lift = new Change(1, new Edit.Lift(1, 2));
-    assertThat(List.of(traffic, new Delivery(Delivery.doorOf(0), List.of(traffic)), Steer.NOTHING, IncidentReport.NOTHING))
+    assertThat(
+            List.of(
+                traffic,
+                new Delivery(Delivery.doorOf(0), List.of(traffic)),
+                Steer.NOTHING,
+                IncidentReport.NOTHING))
         .allMatch(limit::allowsWriteOf);
     assertThat(
-            List.of(lift, new Delivery(Delivery.doorOf(0), List.of(traffic, lift)), new Steer(new Steer.Forget(0))))
+            List.of(
+                lift,
+                new Delivery(Delivery.doorOf(0), List.of(traffic, lift)),
+                new Steer(new Steer.Forget(0))))
         .noneMatch(limit::allowsWriteOf);
 
-List<Change> handmade = new ArrayList<>();
-for (int weight = Edit.Traffic.UNLOAD; weight > -30; weight--) {
- if (weight != Edit.Traffic.STAMP) { handmade.add(new Change(0, new Edit.Traffic(new long[] {1, 1}, new long[] {2, 2}, new int[] {3, weight}))); }
-}
-handmade.add(new Change(0, new Edit.Traffic(new long[0], new long[0], new int[] {3})));
-handmade.add(new Change(1, traffic.edit()));
-for (Change change : handmade) {
- var incident = new Incident(1, "a", new long[2], 0, new long[] {change.cell()}, 0);
- assertThat(List.of(change, new Delivery(Delivery.doorOf(0), List.of(change)), new IncidentReport(0, incident, List.of(change)))).noneMatch(limit::allowsWriteOf);
-}
+    List<Change> handmade = new ArrayList<>();
+    for (int weight = Edit.Traffic.UNLOAD; weight > -30; weight--) {
+      if (weight != Edit.Traffic.STAMP) {
+        handmade.add(
+            new Change(
+                0, new Edit.Traffic(new long[] {1, 1}, new long[] {2, 2}, new int[] {3, weight})));
+      }
+    }
+    handmade.add(new Change(0, new Edit.Traffic(new long[0], new long[0], new int[] {3})));
+    handmade.add(new Change(1, traffic.edit()));
+    for (Change change : handmade) {
+      var incident = new Incident(1, "a", new long[2], 0, new long[] {change.cell()}, 0);
+      assertThat(
+              List.of(
+                  change,
+                  new Delivery(Delivery.doorOf(0), List.of(change)),
+                  new IncidentReport(0, incident, List.of(change))))
+          .noneMatch(limit::allowsWriteOf);
+    }
 
-// This asserts an open bug: the limit cannot know that a vertex does not exist.
-long[] nowhere = {Names.vertex(Names.cell(Names.MAX_CELLS - 1, 0), 0)};
-assertThat(limit.allowsWriteOf(new Change(0, new Edit.Traffic(new long[] {1}, nowhere, new int[] {3})))).isTrue();
+    // This asserts an open bug: the limit cannot know that a vertex does not exist.
+    long[] nowhere = {Names.vertex(Names.cell(Names.MAX_CELLS - 1, 0), 0)};
+    assertThat(
+            limit.allowsWriteOf(
+                new Change(0, new Edit.Traffic(new long[] {1}, nowhere, new int[] {3}))))
+        .isTrue();
   }
 }

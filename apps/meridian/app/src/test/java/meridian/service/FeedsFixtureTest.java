@@ -163,23 +163,29 @@ class FeedsFixtureTest {
   }
 
   @Test
-void norToOneThatGetsThemAfterSomeReleasesWithout() throws Exception {
- try (var rig = new FeedRig(Embedded.start())) {
-  rig.loader(2, _ -> {}).load(town(), List.of(), false);
-  rig.serve(_ -> {});
-  rig.ok("PUT /v1/incidents/works", "{\"edges\":[[2,1],[2,3]]}");
-  Graph without = new MapText().node(8, 1, 0, "").node(9, 2, 0, "").way(10, "highway=primary", 8, 9).read(folder);
-  var back = new MapText().node(1, 1, 0, "").node(2, 2, 0, "").node(3, 80, 0, "");
-  for (Graph map : List.of(without, without, back.way(10, "highway=primary", 1, 2, 3).read(folder))) {
-   rig.loader(2, _ -> {}).load(map, List.of(), true);
+  void norToOneThatGetsThemAfterSomeReleasesWithout() throws Exception {
+    try (var rig = new FeedRig(Embedded.start())) {
+      rig.loader(2, _ -> {}).load(town(), List.of(), false);
+      rig.serve(_ -> {});
+      rig.ok("PUT /v1/incidents/works", "{\"edges\":[[2,1],[2,3]]}");
+      Graph without =
+          new MapText()
+              .node(8, 1, 0, "")
+              .node(9, 2, 0, "")
+              .way(10, "highway=primary", 8, 9)
+              .read(folder);
+      var back = new MapText().node(1, 1, 0, "").node(2, 2, 0, "").node(3, 80, 0, "");
+      for (Graph map :
+          List.of(without, without, back.way(10, "highway=primary", 1, 2, 3).read(folder))) {
+        rig.loader(2, _ -> {}).load(map, List.of(), true);
+      }
+
+      assertThat(rig.changes()).containsExactly(ROAD_WORKS);
+      assertThat(rig.space().count(Match.of("LastPlaces"))).isZero();
+    }
   }
 
-  assertThat(rig.changes()).containsExactly(ROAD_WORKS);
-  assertThat(rig.space().count(Match.of("LastPlaces"))).isZero();
- }
-}
-
-private Graph oneWay(int east) {
+  private Graph oneWay(int east) {
     var map = new MapText().node(1, 1, 0, "").node(2, east, 0, "");
     return map.way(10, "highway=primary,oneway=yes", 1, 2).read(folder);
   }

@@ -136,14 +136,20 @@ class RolesTest {
   }
 
   @Test
-void theNodeTakesAllThatAServiceWritesForAFeed() {
- assertThat(List.of("PUT /v1/incidents/a {\"edges\":[[1,2],[2,1],[1,1]],\"ttl\":900}", "DELETE /v1/incidents/a", "POST /v1/origins b,2,\nb,1,", "DELETE /v1/origins/b",
-   "POST /v1/speeds?ttl=900 " + "1,2,0\n".repeat(5), "POST /v1/traffic 2,1,5\n1,1,5\n1,2,closed\n1,2,open\n1,2,reset\n2,1,reset"))
-  .allMatch(request -> send(tokens.get("write"), request) == 200);
-}
+  void theNodeTakesAllThatAServiceWritesForAFeed() {
+    assertThat(
+            List.of(
+                "PUT /v1/incidents/a {\"edges\":[[1,2],[2,1],[1,1]],\"ttl\":900}",
+                "DELETE /v1/incidents/a",
+                "POST /v1/origins b,2,\nb,1,",
+                "DELETE /v1/origins/b",
+                "POST /v1/speeds?ttl=900 " + "1,2,0\n".repeat(5),
+                "POST /v1/traffic 2,1,5\n1,1,5\n1,2,closed\n1,2,open\n1,2,reset\n2,1,reset"))
+        .allMatch(request -> send(tokens.get("write"), request) == 200);
+  }
 
-@Test
-void aTokenForTrafficCannotReleaseAMap() throws IOException {
+  @Test
+  void aTokenForTrafficCannotReleaseAMap() throws IOException {
     Process load =
         launch("meridian load g.gr --coords g.co --replace --credentials write --cluster " + node);
     assertThat(load.inputReader().readAllAsString()).contains("needs the role admin for meridian");

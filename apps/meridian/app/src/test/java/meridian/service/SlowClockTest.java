@@ -1,20 +1,19 @@
 package meridian.service;
 
-import java.util.ArrayList;
-import blackboard.wire.control.NodeReply;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.wire.control.NodeReply;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -62,12 +61,15 @@ class SlowClockTest {
   void mostNodesDecide(String leads, long lead) {
     var own = new AtomicLong(10_000);
     List<ClusterClock.Node> nodes = new ArrayList<>();
-for (String its : leads.split(" ", -1)) {
- NodeReply reply = its.equals("old") ? new NodeReply.Refused("unreadable request") : new NodeReply.WallClock(own.get() + Long.parseLong(its));
- nodes.add(new ClusterClock.Node(nodes.size(), () -> completedFuture(reply)));
-}
-var clock = new ClusterClock(own::get, own::get, () -> completedFuture(nodes));
-clock.renew().join();
+    for (String its : leads.split(" ", -1)) {
+      NodeReply reply =
+          its.equals("old")
+              ? new NodeReply.Refused("unreadable request")
+              : new NodeReply.WallClock(own.get() + Long.parseLong(its));
+      nodes.add(new ClusterClock.Node(nodes.size(), () -> completedFuture(reply)));
+    }
+    var clock = new ClusterClock(own::get, own::get, () -> completedFuture(nodes));
+    clock.renew().join();
     own.addAndGet(70);
     assertThat(clock.epochMillis()).isEqualTo(10_070 + lead);
   }

@@ -10,7 +10,8 @@ import java.util.List;
  *     Closure}; for members, whether they have passed their {@link Gates gate}
  * @param carried whether its traffic comes from the map before, and so may add no edge
  */
-public record Change(long cell, Edit edit, boolean feed, boolean carried) implements OpenToWriters.Partly {
+public record Change(long cell, Edit edit, boolean feed, boolean carried)
+    implements OpenToWriters.Partly {
   /** More than a request can make, and fewer than a task may emit. */
   private static final int MOST_AT_ONCE = 400_000;
 
@@ -60,6 +61,8 @@ public record Change(long cell, Edit edit, boolean feed, boolean carried) implem
     return reshapes ? (Names.level(cell) + 1) * Names.KEY_END + cell : cell;
   }
 
-@Override
-public boolean isOpenToWriters() { return FeedForms.isTraffic(this); }
+  @Override
+  public boolean isOpenToWriters() {
+    return FeedForms.isTraffic(this);
+  }
 }

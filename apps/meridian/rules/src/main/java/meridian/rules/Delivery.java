@@ -20,6 +20,8 @@ public record Delivery(long door, List<Change> changes) implements OpenToWriters
     return FIRST_DOOR + Names.place(cell) / PLACES_TOGETHER % (KEY_END - FIRST_DOOR);
   }
 
-@Override
-public boolean isOpenToWriters() { return changes.stream().allMatch(it -> doorOf(it.cell()) == door && it.isOpenToWriters()); }
+  @Override
+  public boolean isOpenToWriters() {
+    return changes.stream().allMatch(it -> doorOf(it.cell()) == door && it.isOpenToWriters());
+  }
 }

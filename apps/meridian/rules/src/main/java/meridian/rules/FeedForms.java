@@ -13,19 +13,28 @@ final class FeedForms {
   private FeedForms() {}
 
   static boolean isTraffic(Change change) {
-    if (change.carried() || !(change.edit() instanceof Edit.Traffic sent) || sent.isAdmitted() || !PackedRows.canUnpack(sent)) {
+    if (change.carried()
+        || !(change.edit() instanceof Edit.Traffic sent)
+        || sent.isAdmitted()
+        || !PackedRows.canUnpack(sent)) {
       return false;
     }
     Edit.Traffic rows = sent.unpacked();
-    return isEachRow(rows, i -> rows.weights()[i] == Edit.Traffic.STAMP || (rows.weights()[i] >= Edit.Traffic.OPEN && isEdgeOf(change.cell(), rows, i)));
+    return isEachRow(
+        rows,
+        i ->
+            rows.weights()[i] == Edit.Traffic.STAMP
+                || (rows.weights()[i] >= Edit.Traffic.OPEN && isEdgeOf(change.cell(), rows, i)));
   }
 
   static boolean isIncident(IncidentReport report) {
     Incident incident = report.incident();
     return incident.nextMap() == 0
-        && incident.id() >= 0 && incident.id() < Long.MAX_VALUE
+        && incident.id() >= 0
+        && incident.id() < Long.MAX_VALUE
         && incident.ends().length % 2 == 0
-        && Arrays.equals(incident.cells(), report.blocks().stream().mapToLong(Change::cell).toArray())
+        && Arrays.equals(
+            incident.cells(), report.blocks().stream().mapToLong(Change::cell).toArray())
         && report.blocks().stream().allMatch(change -> areBlocks(change, incident.id()));
   }
 
@@ -39,14 +48,20 @@ final class FeedForms {
   private static boolean areBlocks(Change change, long incident) {
     return !change.carried()
         && change.edit() instanceof Edit.Traffic rows
-        && isEachRow(rows, i -> i == 0
-            ? (rows.weights()[i] == Edit.Traffic.INCIDENT && rows.from()[i] == incident)
-            : (rows.weights()[i] == Edit.Traffic.BLOCK && isEdgeOf(change.cell(), rows, i)));
+        && isEachRow(
+            rows,
+            i ->
+                i == 0
+                    ? (rows.weights()[i] == Edit.Traffic.INCIDENT && rows.from()[i] == incident)
+                    : (rows.weights()[i] == Edit.Traffic.BLOCK
+                        && isEdgeOf(change.cell(), rows, i)));
   }
 
   private static boolean isEachRow(Edit.Traffic rows, IntPredicate test) {
     int count = rows.weights().length;
-    return rows.from().length == count && rows.to().length == count && IntStream.range(0, count).allMatch(test);
+    return rows.from().length == count
+        && rows.to().length == count
+        && IntStream.range(0, count).allMatch(test);
   }
 
   private static boolean isEdgeOf(long cell, Edit.Traffic rows, int row) {

@@ -10,7 +10,8 @@ import java.util.stream.LongStream;
  *
  * @param blocks one for each of the incident's cells
  */
-public record IncidentReport(long map, Incident incident, List<Change> blocks) implements OpenToWriters.Partly {
+public record IncidentReport(long map, Incident incident, List<Change> blocks)
+    implements OpenToWriters.Partly {
   /** A write that changes nothing, and that only rules with incidents and stamps accept. */
   public static final IncidentReport NOTHING = ending(-1, 0);
 
@@ -32,6 +33,8 @@ public record IncidentReport(long map, Incident incident, List<Change> blocks) i
         && LongStream.of(incident.cells()).allMatch(Names::isCell);
   }
 
-@Override
-public boolean isOpenToWriters() { return FeedForms.isIncident(this); }
+  @Override
+  public boolean isOpenToWriters() {
+    return FeedForms.isIncident(this);
+  }
 }

@@ -203,7 +203,7 @@ public final class Meridian extends MeridianProgram {
     new IncidentRules(rules, numbers, catalogs, mail, releasing).define(rules);
     rules.table(FeedTime.class, numbers, _ -> Catalog.KEY, FeedTime::kind);
     rules.table(LastPlaces.class, numbers, LastPlaces::incident);
- rules.table(FeedEnd.class, numbers, FeedEnd::feed);
+    rules.table(FeedEnd.class, numbers, FeedEnd::feed);
     rules.table(BuildStart.class, numbers, _ -> Catalog.KEY, BuildStart::map);
     rules.table(Outpost.class, numbers, _ -> Outpost.KEY, Outpost::id);
     rules.table(GrowthClaim.class, numbers, _ -> GrowthClaim.KEY, GrowthClaim::id);

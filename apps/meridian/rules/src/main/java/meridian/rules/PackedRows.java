@@ -62,11 +62,17 @@ final class PackedRows {
     return (long) index << 8 | (name & 0xff);
   }
 
-  static boolean canUnpack(Edit.Traffic either) { return !isPacked(either) || Arrays.stream(either.to()).allMatch(row -> Math.max(row >>> 56, row >>> 40 & 0xff) < either.from().length); }
+  static boolean canUnpack(Edit.Traffic either) {
+    return !isPacked(either)
+        || Arrays.stream(either.to())
+            .allMatch(row -> Math.max(row >>> 56, row >>> 40 & 0xff) < either.from().length);
+  }
 
-private static boolean isPacked(Edit.Traffic either) { return either.weights().length == 1 && either.weights()[0] == Edit.Traffic.PACKED; }
+  private static boolean isPacked(Edit.Traffic either) {
+    return either.weights().length == 1 && either.weights()[0] == Edit.Traffic.PACKED;
+  }
 
-/** The plain form of rows in either form. */
+  /** The plain form of rows in either form. */
   static Edit.Traffic unpack(Edit.Traffic either) {
     if (!isPacked(either)) {
       return either;

@@ -1,6 +1,5 @@
 package meridian.index.release;
 
-import meridian.rules.LastPlaces;
 import blackboard.client.MirrorView;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +20,7 @@ import meridian.rules.Change;
 import meridian.rules.EdgeState;
 import meridian.rules.Edit;
 import meridian.rules.Incident;
+import meridian.rules.LastPlaces;
 import meridian.rules.Names;
 import meridian.rules.Shape;
 import meridian.rules.Successors;
@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class LeftTraffic {
   /** The tables that the view's mirror must follow. */
   static final List<Class<? extends Record>> TABLES =
-      Stream.concat(RoadIndex.TABLES.stream(), Stream.of(Annotations.class, LastPlaces.class)).toList();
+      Stream.concat(RoadIndex.TABLES.stream(), Stream.of(Annotations.class, LastPlaces.class))
+          .toList();
 
   private final MirrorView view;
   private final Tables tables;

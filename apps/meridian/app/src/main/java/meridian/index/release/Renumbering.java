@@ -1,22 +1,19 @@
 package meridian.index.release;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Optional;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import meridian.rules.LastPlaces;
-import meridian.rules.LastPlaces.Spot;
-import org.jspecify.annotations.Nullable;
-import blackboard.client.MirrorView;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
+import blackboard.client.MirrorView;
 import blackboard.client.Space;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import meridian.graph.Earth;
 import meridian.index.MissingRowException;
@@ -25,9 +22,11 @@ import meridian.index.Tables;
 import meridian.index.load.Upload;
 import meridian.rules.Catalog;
 import meridian.rules.Incident;
+import meridian.rules.LastPlaces;
+import meridian.rules.LastPlaces.Spot;
 import meridian.rules.Names;
 import meridian.rules.NextBlocks;
-import meridian.rules.Places;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the edges of incidents whose ids mean other roads in the next map, as {@link
@@ -40,10 +39,13 @@ record Renumbering(Mirror mirror, Catalog old, Catalog next) {
       return incident.ends();
     }
     Map<Long, Spot> before = spotsBefore(incident);
- Map<Long, Spot> after = spots(incident, next);
- return IncidentBlocks.inParts(incident.ends(), 1).stream()
-  .filter(edge -> LongStream.of(edge).noneMatch(id -> areApart(before.get(id), after.get(id))))
-  .flatMapToLong(Arrays::stream).toArray(); }
+    Map<Long, Spot> after = spots(incident, next);
+    return IncidentBlocks.inParts(incident.ends(), 1).stream()
+        .filter(
+            edge -> LongStream.of(edge).noneMatch(id -> areApart(before.get(id), after.get(id))))
+        .flatMapToLong(Arrays::stream)
+        .toArray();
+  }
 
   /** After the switch, takes the other edges off the list, so that no later map closes them. */
   void narrowIncidents(Space space) {
@@ -58,51 +60,75 @@ record Renumbering(Mirror mirror, Catalog old, Catalog next) {
                     narrowings.accept(new Incident.Narrowing(it.id(), next.map(), number, kept));
                   }
                 }));
- keepLastPlaces(space); }
-
- private void keepLastPlaces(Space space) {
-  Set<Long> outdated = space.scan(Match.of(LastPlaces.class)).map(LastPlaces::incident).collect(Collectors.toCollection(HashSet::new));
-  space.scan(Match.of(Incident.class)).forEach(incident -> {
-   Map<Long, Spot> dropped = spotsBefore(incident);
-   dropped.keySet().removeAll(spots(incident, next).keySet());
-   if (!dropped.isEmpty()) {
-    space.write(new LastPlaces(incident.id(), List.copyOf(dropped.values())));
-    outdated.remove(incident.id());
-   }
-  });
-  outdated.forEach(id -> space.remove(Match.of(LastPlaces.class).at(id)));
- }
-
- private Map<Long, Spot> spotsBefore(Incident incident) {
-  Map<Long, Spot> spots = spots(incident, old);
-  read(view -> Optional.ofNullable(view.get(LastPlaces.class, incident.id()))).ifPresent(kept -> kept.spots().forEach(it -> spots.putIfAbsent(it.id(), it)));
-  return spots;
- }
-
- private Map<Long, Spot> spots(Incident incident, Catalog map) {
-  Map<Long, Spot> spots = new HashMap<>();
-  for (long[] some : IncidentBlocks.inParts(incident.ends(), IncidentBlocks.EDGES_AT_ONCE)) {
-   read(view -> { var nodes = new Nodes(new Tables.Mirrored(view), map);
-     return LongStream.of(some).boxed().flatMap(id -> spot(id, nodes).stream()).toList(); }).forEach(it -> spots.put(it.id(), it));
+    keepLastPlaces(space);
   }
-  return spots;
- }
 
- private static Optional<Spot> spot(long id, Nodes nodes) {
-  try {
-   long vertex = nodes.find(id);
-   if (vertex < 0) { return Optional.empty(); }
-   int index = Names.index(vertex);
-   return Optional.of(nodes.tables().places(Names.home(vertex))).filter(cell -> cell.longitudes().length > 0).map(cell -> new Spot(id, cell.longitudes()[index], cell.latitudes()[index]));
-  } catch (MissingRowException _) {
-   // A loss of data has taken its place, which leaves only the id to go by.
-   return Optional.empty();
+  private void keepLastPlaces(Space space) {
+    Set<Long> outdated =
+        space
+            .scan(Match.of(LastPlaces.class))
+            .map(LastPlaces::incident)
+            .collect(Collectors.toCollection(HashSet::new));
+    space
+        .scan(Match.of(Incident.class))
+        .forEach(incident -> {
+          Map<Long, Spot> dropped = spotsBefore(incident);
+          dropped
+              .keySet()
+              .retainAll(LongStream.of(incident.ends()).boxed().collect(Collectors.toSet()));
+          dropped.keySet().removeAll(spots(incident, next).keySet());
+          if (!dropped.isEmpty()) {
+            space.write(new LastPlaces(incident.id(), List.copyOf(dropped.values())));
+            outdated.remove(incident.id());
+          }
+        });
+    outdated.forEach(id -> space.remove(Match.of(LastPlaces.class).at(id)));
   }
- }
 
- private static boolean areApart(@Nullable Spot one, @Nullable Spot other) {
-  return one != null && other != null && Earth.metres(one.longitude(), one.latitude(), other.longitude(), other.latitude()) > VertexMatching.FARTHEST_MOVE_METRES;
- }
+  private Map<Long, Spot> spotsBefore(Incident incident) {
+    Map<Long, Spot> spots = spots(incident, old);
+    read(view -> Optional.ofNullable(view.get(LastPlaces.class, incident.id())))
+        .ifPresent(kept -> kept.spots().forEach(it -> spots.putIfAbsent(it.id(), it)));
+    return spots;
+  }
 
- private <T> T read(Function<MirrorView, T> reader) { return Release.read(CompletableFuture.completedFuture(mirror.latest()), reader); }
+  private Map<Long, Spot> spots(Incident incident, Catalog map) {
+    Map<Long, Spot> spots = new HashMap<>();
+    for (long[] some : IncidentBlocks.inParts(incident.ends(), IncidentBlocks.EDGES_AT_ONCE)) {
+      read(
+              view -> {
+                var nodes = new Nodes(new Tables.Mirrored(view), map);
+                return LongStream.of(some).boxed().flatMap(id -> spot(id, nodes).stream()).toList();
+              })
+          .forEach(it -> spots.put(it.id(), it));
+    }
+    return spots;
+  }
+
+  private static Optional<Spot> spot(long id, Nodes nodes) {
+    try {
+      long vertex = nodes.find(id);
+      if (vertex < 0) {
+        return Optional.empty();
+      }
+      int index = Names.index(vertex);
+      return Optional.of(nodes.tables().places(Names.home(vertex)))
+          .filter(cell -> cell.longitudes().length > 0)
+          .map(cell -> new Spot(id, cell.longitudes()[index], cell.latitudes()[index]));
+    } catch (MissingRowException _) {
+      // A loss of data has taken its place, which leaves only the id to go by.
+      return Optional.empty();
+    }
+  }
+
+  private static boolean areApart(@Nullable Spot one, @Nullable Spot other) {
+    return one != null
+        && other != null
+        && Earth.metres(one.longitude(), one.latitude(), other.longitude(), other.latitude())
+            > VertexMatching.FARTHEST_MOVE_METRES;
+  }
+
+  private <T> T read(Function<MirrorView, T> reader) {
+    return Release.read(CompletableFuture.completedFuture(mirror.latest()), reader);
+  }
 }
