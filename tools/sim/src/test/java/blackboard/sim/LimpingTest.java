@@ -123,6 +123,32 @@ class LimpingTest {
     assertThat(script.leader(script.partition(0))).isNotSameAs(leader);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aFollowerThatHasJustStartedRelievesASlowDiskOnceItHasLoaded(boolean loads) {
+    var store = new Script(3, 1, new TreeSum(false));
+    for (int note = 0; note < 30; note++) {
+      store.await(
+          store.space.write(new TreeSum.Note(note, store.world.dice().longs(5000).toArray())));
+    }
+    SimNode leader = store.leader(store.partition(0));
+    SimNode fresh = store.cluster.node(leader.id() % 3 + 1);
+    fresh.kill();
+    fresh.slowDownWorkers(loads ? 1 : 100_000);
+    fresh.start();
+    store.runFor(500 * MILLIS);
+    SimNode third = store.cluster.node(fresh.id() % 3 + 1);
+    Runnable _ = LastingFault.CUT_LINK.at(store.world, leader, third).cause().strike();
+    leader.slowDownDisk(100);
+    for (int tenth = 0; tenth < 35; tenth++) {
+      var _ = store.space.write(new TreeSum.Note(0, new long[1]));
+      store.runFor(100 * MILLIS);
+    }
+
+    assertThat(store.health().slowNodes()).containsExactly(leader.id());
+    assertThat(store.cluster.leader(store.partition(0))).contains(loads ? fresh : leader);
+  }
+
   private Runnable slowDown(SimNode node, Part part) {
     return switch (part) {
       case LINK -> script.world.network().delay(node.address(), 50 * MILLIS);

@@ -34,6 +34,8 @@ final class Checkup {
   private long startNanos;
   private int tickedMillis;
   private long upMillis;
+  private int openedReplicas;
+  private int loadedReplicas;
 
   Checkup(Loop loop, Links links, Storage storage, Owner owner) {
     this.loop = loop;
@@ -51,6 +53,12 @@ final class Checkup {
   /** The groups of a node that cannot save the map would never hear of a move or a revision. */
   boolean isFitToLead() {
     return ailment().isEmpty() && !storage.hasNoRoomForBlob();
+  }
+
+  /** A replica has opened. The result is to be run once its machine has loaded. */
+  Runnable beginLoading() {
+    openedReplicas++;
+    return () -> loadedReplicas++;
   }
 
   /** Returns whether there is a new verdict. */
@@ -108,8 +116,11 @@ final class Checkup {
               .orElse("this node is no longer slow"));
     }
     upMillis += HostTimings.CHECKUP_MILLIS;
-    boolean takesLeads =
-        limp.isWell() && isFitToLead() && !busy && upMillis >= HostTimings.LOADING_MILLIS;
+    // A replica whose group has no leader never finishes loading.
+    boolean isLoaded =
+        (openedReplicas > 0 && loadedReplicas == openedReplicas)
+            || upMillis >= HostTimings.LOADING_MILLIS;
+    boolean takesLeads = limp.isWell() && isFitToLead() && !busy && isLoaded;
     // A sync that has only just begun, or none at all, must not make a partner's disk seem slow.
     int toldSync = Math.max(sync, lastSyncMillis);
     links.announce(new Vitals(roundTrip, toldSync, stretch, ailment().isPresent(), takesLeads));

@@ -31,6 +31,8 @@ final class Feed {
   private final StoredLog log;
   private final Machine machine;
   private final Actor actor;
+  private final long lastIndexAtStart;
+  private @Nullable Runnable whenLoaded;
   private long index;
   private long restoredIndex;
   private long portionBytes;
@@ -44,6 +46,8 @@ final class Feed {
     this.log = log;
     this.machine = machine;
     this.actor = actor;
+    lastIndexAtStart = log.lastIndex();
+    whenLoaded = shared.checkup().beginLoading();
   }
 
   /** The machine's committed state will be as of this entry, once it has emptied its mailbox. */
@@ -80,6 +84,12 @@ final class Feed {
       if (index % FORGET_EVERY_ENTRIES == 0 && commitIndex - index > FAR_BEHIND_ENTRIES) {
         actor.tell(machine::forgetPast);
       }
+    }
+    if (whenLoaded != null
+        && replica.raft.leader() != 0
+        && index >= Math.max(commitIndex, Math.max(1, lastIndexAtStart))) {
+      actor.then(whenLoaded);
+      whenLoaded = null;
     }
   }
 
