@@ -181,9 +181,11 @@ class OverloadTest {
     return small;
   }
 
-  @Test
-  void aSlowFollowerWithASmallHeapWithdrawsIfItCanBeSpared() {
-    Script script = new Script(3, 1, new Rendering(false), 32 * HEAP_BYTES);
+  /** On the second seed, the leader can fill the small heap within a beat. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 1000004})
+  void aSlowFollowerWithASmallHeapWithdrawsIfItCanBeSpared(long seed) {
+    Script script = Script.ofSeed(seed, new Rendering(false), 32 * HEAP_BYTES);
     SimNode small = shrinkAFollower(script, script.leader(script.partition(0)));
     small.slowDownWorkers(1000);
     script.await(script.space.write(jobs(2000)));

@@ -117,6 +117,20 @@ final class Script {
     this(1, 3, 2, program, Limits.forHeap(1L << 30), tamper, 1L << 30, Tuning.DEFAULT, firstLevel);
   }
 
+  /** Three nodes and one partition, at the speeds that the seed draws. */
+  static Script ofSeed(long seed, Program program, long heapBytes) {
+    return new Script(
+        seed,
+        3,
+        1,
+        program,
+        Limits.forHeap(heapBytes),
+        (_, it) -> it,
+        heapBytes,
+        Tuning.DEFAULT,
+        FormatLevel.NEWEST);
+  }
+
   /** Its nodes keep this much of their logs. */
   static Script withLog(int partitions, Program program, long heapBytes, long logBytes) {
     return new Script(

@@ -4,7 +4,6 @@ import static blackboard.core.limits.HostTimings.CHORE_MILLIS;
 import static blackboard.core.limits.HostTimings.HUNG_DISK_MILLIS;
 import static blackboard.core.limits.HostTimings.LONGEST_ABSENCE_MILLIS;
 import static blackboard.core.limits.HostTimings.LONGEST_RECOVERY_MILLIS;
-import static blackboard.core.limits.HostTimings.PROMPT_BEAT_MILLIS;
 import static blackboard.core.limits.HostTimings.SHORTEST_ABSENCE_MILLIS;
 
 import blackboard.core.health.Capacities;
@@ -112,7 +111,8 @@ final class Withdrawal {
     leaving = true;
     lacksRoom = forRoom;
     host.reviewRoom();
-    parts.network().schedule(PROMPT_BEAT_MILLIS, () -> withdraw(why));
+    // It hangs up as soon as that has left, since the entries that follow need not fit.
+    parts.network().atEndOfTurn(() -> parts.network().execute(() -> withdraw(why)));
   }
 
   private void withdraw(String why) {
