@@ -144,18 +144,27 @@ class ScriptedFaultsTest {
     script.runFor(4 * SECONDS);
 
     long sum = 0;
-    // Moves pause for a moment after a death. A run that ends just then is checked, and repeated.
     for (int run = 0, amidMoves = 0; amidMoves < 4; run++) {
-      assertThat(run).as("runs until four have ended amid moves").isLessThan(12);
+      assertThat(run).as("runs until four have ended amid moves").isLessThan(8);
+      // Balancing pauses after a death, and the drain alone makes fewer moves than this.
+      for (int waits = 0; script.moves().size() < 6; waits++) {
+        assertThat(waits).as("waits for balancing to go on").isLessThan(400);
+        script.runFor(20 * MILLIS);
+      }
+      SimNode planner = script.leader(Group.CONTROL);
+      boolean plannerDied = false;
       List<Part> leaves = TreeSum.leaves(10_000 + amidMoves * 2000, 2000);
       sum += TreeSum.sum(leaves);
       script.await(script.space.write(leaves));
       if (amidMoves % 2 == 1) {
         SimNode victim = script.leader(script.partition(amidMoves / 2));
+        plannerDied = victim.equals(planner);
         victim.dropCache();
         script.world.timeline().after(300 * MILLIS, victim::start);
       }
       script.finish();
+      // The planner's successor begins no move until every node has reported to it.
+      assertThat(plannerDied || !script.moves().isEmpty()).as("moves at the finish").isTrue();
       amidMoves += script.moves().isEmpty() ? 0 : 1;
       assertThat(root(script)).isEqualTo(sum);
     }
