@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.sim.TreeSum.Part;
 import blackboard.sim.TreeSum.Subtotal;
+import blackboard.wire.FormatLevel;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +84,23 @@ class NarrowLinkTest {
     others.getLast().kill();
 
     assertThat(timeOfARun()).isLessThan(3 * SECONDS);
+  }
+
+  /** Expected to fail: at level 4 a beat has no room to say what has arrived. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void knownIssueAtLevel4SuchALinkGoesUnnoticed(int level) {
+    var old = new Script(3, 6, new TreeSum(false), new FormatLevel(level));
+    SimNode leader = old.leader(old.partition(0));
+    var _ =
+        old.world
+            .network()
+            .narrow(leader.address(), old.cluster.node(leader.id() % 3 + 1).address());
+    long key = old.onePerPartition().getFirst().key();
+    var _ = old.space.write(new TreeSum.Note(key, old.world.dice().longs(1000).toArray()));
+    old.runFor(5 * SECONDS);
+
+    assertThat(leader.diagnosis().orElseThrow().symptoms().links()).hasSize(level == 4 ? 0 : 1);
   }
 
   private Runnable narrow(String from, String to) {
