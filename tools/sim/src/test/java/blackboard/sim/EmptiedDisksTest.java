@@ -298,6 +298,11 @@ class EmptiedDisksTest {
   /** Gives the new groups that are placed on all of these nodes. */
   private static List<Group> createSpaceOn(List<SimNode> nodes, Script script) {
     SpaceSpec later = script.await(script.clients.create("later", new TreeSum(false), 10, false));
+    // The client may hear of the space before any node's map has it.
+    script
+        .world
+        .timeline()
+        .runUntil(() -> script.cluster.map().orElseThrow().space(later.id()).isPresent(), SECONDS);
     List<Group> theirs =
         script.health().groups().stream()
             .filter(it -> nodes.stream().allMatch(node -> it.placement().holds(node.id())))

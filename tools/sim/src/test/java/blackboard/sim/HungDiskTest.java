@@ -28,7 +28,13 @@ class HungDiskTest {
     assertThat(script.leader(script.partition(0))).isSameAs(hung);
 
     hung.hangDisk();
+    long endNanos = script.world.timeline().nanos() + 3 * SECONDS;
     writeWithin(script, 3);
+    // It may hand its lead over as a slow node, before it withdraws.
+    script
+        .world
+        .timeline()
+        .runUntil(hung::isUnfit, Math.max(0, endNanos - script.world.timeline().nanos()));
     assertThat(script.health().problems().getFirst())
         .startsWith("node " + hung.id() + ": it is unfit")
         .contains("its disk has finished no write");
