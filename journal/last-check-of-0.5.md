@@ -117,7 +117,7 @@ Two ran on neither commit: 0.2.0's `programs/run.sh`, which prints measurements 
 All 57 rows ran once on 2055ea1d, as two clusters side by side on six cores, which were nearly always busy. **0 of 10,502 checked answers were wrong;** the last three rows check none.
 The cluster became healthy by itself after each row but `reboot-all-but-one`, which needs an operator. Stalls are in seconds.
 
-- `deaf` (2.7 s) missed the goal of 2 s, and `clean-reboot-beside-dead` (8.9 s) that of 5 s. Both are worse than in earlier runs, and neither was traced or repeated.
+- `deaf` (2.7 s) missed the goal of 2 s, and `clean-reboot-beside-dead` (8.9 s) that of 5 s. Both are worse than in earlier runs, and neither [showed again](three-stalls.md).
 - `calm` and `disk-low-follower` were each cluster's first row. Both stalled for 2.6 s and had rows refused with 429. They were already slow in the seconds before the fault, while both clusters were cold.
 - The other long stalls are those of a lost majority, the only service's restart and an overload.
 

@@ -13,7 +13,7 @@ Every class but `CampaignTest` and `AcceptedLossTest` ran once, mostly with far 
 |---|---|---|
 | `FullNodeTest` | [A node stayed for 2 s after any return](bugs/refilled-node-holds-writes-up.md). | The product's |
 | `LostMachineTest` | [Idle links beat too slowly](bugs/dead-relay-stalls-each-stage.md). On slow links a run also takes 0.7 s of its second with no fault. | The product's |
-| `OverloadTest.aSlowFollower…Withdraws…` | A small node passed its budget after it had withdrawn. | The product's |
+| `OverloadTest.aSlowFollower…Withdraws…` | [A small node passed its budget as it withdrew](bugs/withdrawing-node-is-overrun.md). | The product's |
 | `OverloadTest.aProducerSlows…` | It counts while some timers are not due. A second later the count is right. | The test's |
 | `TuplesAwayTest.anAwaitDoesNotFinishWhileATasksInputIsAway` | Its order is written after the `await` began, so the promise does not cover it. A partition takes its "quiet" back only when it is asked again, and with a wait of 0.6 s the test passes. | The test's |
 | `LimpingTest`, 10 cases | Nodes found themselves slow before any fault, since [readings move a simulated clock](six-failed-seeds.md). In the two cases that were tried without that, no sound node limped. | The simulator's |
@@ -21,5 +21,28 @@ Every class but `CampaignTest` and `AcceptedLossTest` ran once, mostly with far 
 | `HungDiskTest` | The lead moved before the node had withdrawn. | The test's |
 | One case each of `EmptiedDisksTest`, `ScriptedFaultsTest` and `ManyPartitionsTest` | The set-up did not come about: replicas lay elsewhere, or a slowed disk was still quick. | The test's |
 | `RepeatsAcrossUpgradesTest` | It weighs the JVM's heap, which other tests shared in this trial. | The trial's |
-| `LastSurvivorTest`, 4 cases, and one of `EmptiedDisksTest` | A drained node had not left after 20 s. | Not traced |
+| `LastSurvivorTest`, 4 cases, and one of `EmptiedDisksTest` | A drained node had not left after 20 s. Its replica was sent to the node that had just been killed, and such a move waits until that counts as dead. | The test's |
 | `ManyPartitionsTest.chunksToAll…` | 369,000 posts against a bound of 250,000. Quicker commits probably make smaller chunks. | Not traced |
+
+## Other histories
+
+| Test | Failed | Cause | Now |
+|---|--:|---|---|
+| `LostMachineTest` | 10 of 36 | As above. | The product is mended. |
+| `SlowCheckpointTest.aLeaderWaits…` | 2 of 12 | It counted old rows in the middle of a later checkpoint. | It first waits up to a second for that to close. 16 of 16 pass. |
+| `EmptiedDisksTest.aNewGroupWaits…` | 7 of 12 | It looked for a new space before any node's map had it. | It waits for the map. |
+
+## A low disk beside a narrow link
+
+A draft once had a write refused beside these two lasting faults. Its seed was not kept. 1,500 fresh seeds with just these faults, and no storm before them, refused none.
+One stalled at level 4, where [no node can notice such a link](a-link-must-deliver.md). `NarrowLinkTest.knownIssue…` shows that.
+
+## Tests that were made stricter
+
+| Test | Now | Planted fault |
+|---|---|---|
+| `ScriptedFaultsTest.aThousandPartitions…` | Every run begins amid six moves or more, and must end amid some. Only one that kills the planner's node may be repeated. | The planner drains, but evens nothing out. The old test passed, and the new one fails. |
+| `MergesAcrossUpgradesTest` | Reads under load must fall on both sides of a switch. | Each switch comes 3 s late, after the load. Likewise. |
+| `LateReturns`, `Overwrites` | A take that was given up excuses only a tuple that it matches. A cut from any node still counts. | None in the product. `LateReturnsTest` has such a history. |
+
+The first test once demanded moves at the end of every run. That fails in 3 histories of 9, and in 1 of 16 even if each run waits for moves to begin. A new control leader starts none until every node has told it its size.
