@@ -31,6 +31,10 @@ Every class but `CampaignTest` and `AcceptedLossTest` ran once, mostly with far 
 | `LostMachineTest` | 10 of 36 | As above. | The product is mended. |
 | `SlowCheckpointTest.aLeaderWaits…` | 2 of 12 | It counted old rows in the middle of a later checkpoint. | It first waits up to a second for that to close. 16 of 16 pass. |
 | `EmptiedDisksTest.aNewGroupWaits…` | 7 of 12 | It looked for a new space before any node's map had it. | It waits for the map. |
+| `PartialCutTest.fourVoters…` | 2 of 13 | The only node that reached both sides was being drained, and left. | Another joins. 40 of 40 pass, and it still fails without the detours. |
+
+130 classes also ran once in one other history. Three more depend on theirs, and are unchanged.
+`LostLayoutsTest` and `KeysWithoutHomeTest` mostly failed in their set-up, which needs replicas in certain places. In `LateCallsTest`, a large write took 40 calls or more. None was traced further.
 
 ## A low disk beside a narrow link
 

@@ -76,6 +76,8 @@ class PartialCutTest {
     List<String> all = script.cluster.nodes().stream().map(SimNode::address).toList();
     Runnable out = script.world.network().cut(all.subList(0, 2), all.subList(2, 4));
     Runnable back = script.world.network().cut(all.subList(2, 4), all.subList(0, 2));
+    // The drained node leaves once its moves have ended, and then another must reach both sides.
+    script.cluster.add();
     script.runFor(SECONDS);
 
     script.await(script.space.within(Duration.ofSeconds(20)).write(script.onePerPartition()));
