@@ -59,7 +59,7 @@ In runs, [a tier takes no writes while a run cannot begin](bugs/task-misses-earl
 | Lasting faults | The rule that a run ends within 5 s leaves out slow disks, and bad links in large clusters, since it failed there. Ten minutes of overload have not been tried for false verdicts; 400 s gave none. |
 | Upgrades | A new control leader ignores a hung 0.4.0 node's report, so during a roll moves to that node wait. One stall of 5.6 s in a roll was not explained. |
 | Large clusters | Standby links may prolong an overload of more than 80 nodes: a trial of 84 on a few cores collapsed, with no older build beside it. A dark machine has not been tried under the slower beats. |
-| Other histories | A draft whose extra random draws dealt the simulator's seeds anew failed twice. `LostMachineTest` has since been [traced and mended](bugs/dead-relay-stalls-each-stage.md). Beside a low disk and a narrow link, the full node did not withdraw, and a write was refused; that [has not shown again](scripted-tests-on-other-seeds.md#a-low-disk-beside-a-narrow-link). |
+| Other histories | A draft whose extra random draws dealt the simulator's seeds anew failed twice. `LostMachineTest` has since been [traced and mended in part](bugs/dead-relay-stalls-each-stage.md). Beside a low disk and a narrow link, the full node did not withdraw, and a write was refused; that [has not shown again](scripted-tests-on-other-seeds.md#a-low-disk-beside-a-narrow-link). |
 | Removals | Once, on an overloaded machine, `cluster remove --accept-data-loss` freed a partition, and then failed with "not a member". |
 | Releases | Nobody has tried a full space at the switch, or the old map's deletion under load. |
 | Kafka | One restart of a connector after SIGTERM stalled for 17 s. |

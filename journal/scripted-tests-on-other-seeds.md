@@ -28,13 +28,13 @@ Every class but `CampaignTest` and `AcceptedLossTest` ran once, mostly with far 
 
 | Test | Failed | Cause | Now |
 |---|--:|---|---|
-| `LostMachineTest` | 10 of 36 | As above. | The product is mended. |
+| `LostMachineTest` | 10 of 36 | As above. | With the product's fix, 1 of 15 still fails. |
 | `SlowCheckpointTest.aLeaderWaits…` | 2 of 12 | It counted old rows in the middle of a later checkpoint. | It first waits up to a second for that to close. 16 of 16 pass. |
 | `EmptiedDisksTest.aNewGroupWaits…` | 7 of 12 | It looked for a new space before any node's map had it. | It waits for the map. |
 | `PartialCutTest.fourVoters…` | 2 of 13 | The only node that reached both sides was being drained, and left. | Another joins. 40 of 40 pass, and it still fails without the detours. |
 
-130 classes also ran once in one other history. Three more depend on theirs, and are unchanged.
-`LostLayoutsTest` and `KeysWithoutHomeTest` mostly failed in their set-up, which needs replicas in certain places. In `LateCallsTest`, a large write took 40 calls or more. None was traced further.
+130 classes also ran once in one other history. Five more depend on theirs, and are unchanged.
+`LostLayoutsTest` and `KeysWithoutHomeTest` mostly failed in their set-up, which needs replicas in certain places. In `LateCallsTest`, a large write took 40 calls or more. `NoDiskRestoredTest` and `UnfinishedUpgradesTest` failed one case each. None was traced further.
 
 ## A low disk beside a narrow link
 
