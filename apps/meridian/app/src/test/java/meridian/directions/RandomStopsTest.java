@@ -200,8 +200,14 @@ class RandomStopsTest {
       }
     }
 
+    /** A trip that goes nowhere needs no open road, and on a closed one it has no heading. */
     void checkHeading(Snap stop, Piece piece) {
-      if (stop.isDirected()) {
+      if (!stop.isDirected()) {
+        return;
+      }
+      if (!weights.containsKey(List.of(stop.behind(), stop.ahead()))) {
+        assertThat(piece.from()).isEqualTo(piece.to());
+      } else {
         assertThat(List.of(piece.from().id(), piece.to().id()))
             .containsExactly(stop.behind(), stop.ahead());
       }
