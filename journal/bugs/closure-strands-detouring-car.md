@@ -7,5 +7,6 @@
   - An edge back that is always open lets every car swing round just after a banned turn.
   - An edge back at the cost of a zone's crossing is refused between places of one network, and tables could not tell the two apart.
   - A second search after a failed one mends routes, but not origins, reach sets or isochrones.
+  - The service could add the edge back with each closure. But an incident's end or a speed's expiry needs no service, and would leave it open.
   - The rules could open an edge back whenever they close the segment ahead. That is exact. It needs a new stored link between the two edges, which rows, incidents and releases must all follow.
 - **Test.** `SmallMapsTest.aClosureStillStrandsACarThatARestrictionSendsTowardIt` asserts that the bug still shows.
