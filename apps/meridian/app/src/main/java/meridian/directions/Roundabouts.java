@@ -5,8 +5,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import meridian.directions.Turn.Road;
-import meridian.graph.Street;
 
 /** Counts a roundabout's exits as a driver does: road by road, however they share its nodes. */
 record Roundabouts(Lookout lookout) {
@@ -33,15 +33,15 @@ record Roundabouts(Lookout lookout) {
 
   /** Which exit, from 1, a car takes at the last of some turns on a roundabout. */
   int exit(List<Turn> turns) {
-    Road ring = turns.getFirst().out();
-    return 1 + turns.stream().mapToInt(turn -> exitsPassed(turn, ring)).sum();
+    long between = turns.subList(1, turns.size() - 1).stream().flatMap(Roundabouts::exits).count();
+    return 1 + exitsBeside(turns.getFirst()) + (int) between + exitsBeside(turns.getLast());
   }
 
   /** The same at one that it touches. A road just behind the entry is among the last exits. */
   int exit(Turn touch) {
     Road ring = wayRound(touch.others()).orElseThrow();
-    if (!touch.goesBack() && comesBefore(touch.out(), ring, touch, ring)) {
-      return 1 + exitsPassed(touch, ring);
+    if (!touch.goesBack() && isNextToRoute(ring, touch)) {
+      return 1 + exitsBeside(touch);
     }
     List<Turn> lap =
         new ArrayList<>(List.of(new Turn(touch.at(), touch.in(), ring, touch.others())));
@@ -58,16 +58,29 @@ record Roundabouts(Lookout lookout) {
     return exit(lap);
   }
 
-  private static int exitsPassed(Turn turn, Road ring) {
-    return (int)
-        turn.choices()
-            .filter(road -> !road.isRing() && comesBefore(road, turn.out(), turn, ring))
-            .count();
+  private static Stream<Road> exits(Turn turn) {
+    return turn.choices().filter(road -> !road.isRing() && !road.isAlong(turn.out()));
   }
 
-  /** Where cars keep right, the sharpest turn to the right comes first. */
-  private static boolean comesBefore(Road one, Road other, Turn turn, Road ring) {
-    int toTheRight = turn.angleTo(one) - turn.angleTo(other);
-    return ring.street().is(Street.KEEP_LEFT) ? toTheRight < 0 : toTheRight > 0;
+  /**
+   * Where a car enters or leaves, it passes the exits on the side away from the rest of the ring.
+   */
+  private static int exitsBeside(Turn turn) {
+    return turn.others().stream()
+        .filter(road -> road.isRing() && !road.isAlong(turn.out()))
+        .findFirst()
+        .map(rest ->
+            (int)
+                exits(turn)
+                    .filter(road -> isLeftOfRoute(road, turn) != isLeftOfRoute(rest, turn))
+                    .count())
+        .orElse(0);
+  }
+
+  private static boolean isNextToRoute(Road ring, Turn turn) {
+    int gap = Math.abs(turn.angleTo(ring) - turn.angle());
+    return turn.others().stream()
+        .filter(Road::isRing)
+        .allMatch(other -> Math.abs(turn.angleTo(other) - turn.angle()) >= gap);
   }
 }

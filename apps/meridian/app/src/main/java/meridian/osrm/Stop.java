@@ -113,13 +113,14 @@ record Stop(
       double bearing =
           Earth.bearing(from.longitude(), from.latitude(), to.longitude(), to.latitude());
       boolean wantsLeft =
-          junction.is(junction.armTo(to.id()), Street.KEEP_LEFT)
+          junction.is(junction.armAlong(to.id()), Street.KEEP_LEFT)
               == (stop.approach == Approach.CURB);
       double toTheRight = stop.metresRightOf(from, bearing);
-      return junction.armFrom(to.id()) == Junction.NO_ARM
-          || junction.armTo(to.id()) == Junction.NO_ARM
-          || Math.abs(toTheRight) < 0.5
-          || (toTheRight < 0) == wantsLeft;
+      boolean isTwoWay =
+          (junction.armFrom(to.id()) != Junction.NO_ARM
+                  && junction.armTo(to.id()) != Junction.NO_ARM)
+              || index.moves().isOpen(to.id(), from.id());
+      return !isTwoWay || Math.abs(toTheRight) < 0.5 || (toTheRight < 0) == wantsLeft;
     }
 
     @Override

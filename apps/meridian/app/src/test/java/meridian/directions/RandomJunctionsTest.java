@@ -174,7 +174,15 @@ class RandomJunctionsTest {
       var random = new SplittableRandom(seed);
       int clockwise = seed % 2 == 0 ? -1 : 1;
       var map =
-          new MapText().way(200, "highway=primary,junction=roundabout", 200, 201, 202, 203, 200);
+          new MapText()
+              .way(
+                  200,
+                  "highway=primary,junction=roundabout,driving_side=right",
+                  200,
+                  201,
+                  202,
+                  203,
+                  200);
       int roads = 0;
       for (int node = 0; node < 4; node++) {
         place(map, 200 + node, clockwise * 90 * node, 0.2);

@@ -166,6 +166,8 @@ class SmallMapsTest {
     Snap car = index.tripEnd(500, 2000, Snap.End.START, 50, east).orElseThrow().nearest();
     assertThat(car.closed()).isFalse();
     assertThat(index.route(car, Snap.node(2), false).time()).isEqualTo(4000);
+    close(index, 1, 2);
+    assertThat(index.tripEnd(500, 2000, Snap.End.START, 50, east)).isEmpty();
   }
 
   /** A known issue: the car should turn round at the closure, and drive 1, 2, 4, 2, 3. */

@@ -139,6 +139,14 @@ class OsrmTest {
   }
 
   @Test
+  void theKerbCountsOnAOneWayStreetThatTrafficHasOpenedBothWays() {
+    client.post("/v1/traffic?add=true", "41,42,9000");
+    JsonNode route = route("0.0035,0;0.001,-0.0041?approaches=;curb&annotations=nodes");
+    client.post("/v1/traffic?add=true", "41,42,reset");
+    assertThat(route.at("/legs/0/annotation/nodes")).hasToString("[3,4,42,41,42]");
+  }
+
+  @Test
   void aRepeatedFinishMovesOffItsScrapOnce() {
     String trip = "0.004,0;0.0101,0.0018";
     JsonNode repeated = route(trip + ";0.0101,0.0018");

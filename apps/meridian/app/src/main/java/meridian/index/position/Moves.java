@@ -65,16 +65,9 @@ public final class Moves {
         : weightOfEdge(tables, edges.tails()[0], edges.heads()[0]);
   }
 
-  /** Whether traffic has added a segment that the map lacks, be it open or closed now. */
+  /** Whether traffic has added a segment that the map lacks, and it is open. */
   boolean isAdded(long from, long to) {
-    Segment edges = segment(from, to);
-    return !edges.loaded()
-        && edges.tails().length > 0
-        && Adjacency.hasEdge(
-            tables.shape(edges.cell()),
-            tables.weights(edges.cell()),
-            edges.tails()[0],
-            edges.heads()[0]);
+    return !segment(from, to).loaded() && isOpen(from, to);
   }
 
   /** The copies that may take a segment. */

@@ -116,11 +116,10 @@ final class Snapper extends OutwardSearch {
     return query.filter().admits(tail.name, head.name, tail.spot, head.spot);
   }
 
-  /** A car may face the direction that traffic has added to a one-way road. */
+  /** A car may face the direction that traffic has added to a one-way road, while that is open. */
   private void considerContraflow(Snap snap, Vertex tail, Vertex head, boolean connected) {
-    var moves = new Moves(nodes);
-    if (moves.isAdded(tail.spot.id(), head.spot.id())) {
-      note(snap, tail, head, connected, moves.isOpen(tail.spot.id(), head.spot.id()));
+    if (new Moves(nodes).isAdded(tail.spot.id(), head.spot.id())) {
+      note(snap, tail, head, connected, true);
     }
   }
 
