@@ -52,6 +52,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [What a stage waits for](what-a-stage-waits-for.md)
 - [Moving a served space to tiers](gaining-tiers.md)
 - [Paced runs](paced-runs.md)
+- [The order of writes](the-order-of-writes.md)
 
 ## Replication and failover
 
@@ -79,6 +80,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Five replicas from 50 hosts on](five-replicas-by-default.md)
 - [The fault table, and the cures that failed and worked](the-fault-table.md)
 - [A verdict on a folder that outlasts the start](a-verdict-that-lasts.md)
+- [Telling an old copy from a reboot](telling-an-old-copy.md)
+- [Three stalls of the fault table](three-stalls.md)
 
 ## Memory and overload
 
@@ -97,6 +100,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Flat memory and disk, and a node that comes back](flat-memory-and-disk.md)
 - [Which JVM a node gets](jvm-flags.md)
 - [Counting what old states hold](counting-old-states.md)
+- [Measuring what a request takes](measuring-what-a-request-takes.md)
 
 ## Clusters
 
@@ -120,6 +124,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Nodes that all start alike](creating-a-cluster.md)
 - [What to measure for alerts](alerts.md)
 - [Level 6, and the end of 0.4.0's processes](opening-level-6.md)
+- [Asking for a name](asking-for-a-name.md)
 
 ## Clients
 
@@ -177,6 +182,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Slow and new services](slow-and-new-services.md)
 - [A release carries what was said](a-release-carries-what-was-said.md)
 - [One walk through the stops](one-walk-through-the-stops.md)
+- [Directions that a driver can follow](directions-that-can-be-followed.md)
 
 ## Meridian's speed
 
@@ -227,6 +233,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [What became of the doubts in 0.3.0's own records](the-earlier-records.md)
 - [What became of the caveats of 0.3.0](caveats.md)
 - [Six failed seeds of 0.5.0](six-failed-seeds.md)
+- [The scripted tests on other seeds](scripted-tests-on-other-seeds.md)
 
 ## The source tree
 

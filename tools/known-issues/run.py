@@ -27,8 +27,9 @@ TRIES_OF_A_RACE = 5
 QUICK = [
     "drain-loses-partition-zero",
     "full-run-refuses-takes",
-    "lagging-region-refuses-stale",
+    "lost-merge-reorders-equal-values",
     "watches-share-48-mib",
+    "wrapped-default-keeps-state",
 ]
 
 # With ports and process ids of its own, scripts cannot meet, and what one leaves running ends.
