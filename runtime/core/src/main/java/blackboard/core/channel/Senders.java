@@ -60,6 +60,9 @@ public final class Senders implements Post {
   /** With so much, a channel's deferred chunks do better to travel while the stage goes on. */
   private static final long MOST_UNPOSTED_BYTES = 128 << 10;
 
+  /** A lent row is copied several times on its way, and a full node must bear that. */
+  private static final int LOANS_PER_ACCOUNT = 48;
+
   private final Context context;
   private final LeadersSurroundings surroundings;
   private final Ledger ledger;
@@ -253,6 +256,11 @@ public final class Senders implements Post {
   @Override
   public long burstBytes(int partition) {
     return liesApart(sender(partition)) ? Math.max(CHUNK_BYTES, fullBytes) : Long.MAX_VALUE;
+  }
+
+  @Override
+  public long borrowableBytes() {
+    return surroundings.room().shareOf(surroundings.memory().limitBytes() / LOANS_PER_ACCOUNT);
   }
 
   @Override

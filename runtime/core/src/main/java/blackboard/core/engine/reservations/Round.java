@@ -48,6 +48,7 @@ public final class Round {
   public boolean isPartial;
 
   int loansGranted;
+  long lentBytes;
   Locks.@Nullable Claim localClaim;
 
   Round(long number, long version, RoundGrouping.Kind kind, List<Task> tasks, Post post) {

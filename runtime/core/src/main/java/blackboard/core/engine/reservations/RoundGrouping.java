@@ -4,14 +4,16 @@ import blackboard.core.engine.scheduling.Lanes;
 import blackboard.core.engine.scheduling.Task;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.LongSupplier;
 
 /**
  * Decides which tasks share a round. A task takes along the followers in its lane that need no
@@ -27,6 +29,9 @@ final class RoundGrouping {
 
   /** With so many followers in the average lane, all lanes count as busy. */
   private static final int DEEP_FOLLOWERS = 3;
+
+  /** However many rounds are under way, each may borrow so much. */
+  private static final long LEAST_LOAN_BYTES = 32 << 10;
 
   /** How a round gets its keys. */
   enum Manner {
@@ -49,6 +54,7 @@ final class RoundGrouping {
 
   private final int home;
   private final Lanes lanes;
+  final LoanSizes sizes;
 
   /** The tasks that were added in this batch. Their followers are known only as it ends. */
   private final List<Task> heads = new ArrayList<>();
@@ -56,12 +62,16 @@ final class RoundGrouping {
   private final Map<Kind, ArrayDeque<Task>> gathering = new LinkedHashMap<>();
   private long count;
 
+  /** The followers of escorts, which would starve if their size parted them. */
+  private final Set<Task> escorted = Collections.newSetFromMap(new IdentityHashMap<>());
+
   /** Partitions that let a round wait too long, and have granted nothing since. */
   final Set<Integer> silent = new HashSet<>();
 
   RoundGrouping(int home, Lanes lanes) {
     this.home = home;
     this.lanes = lanes;
+    sizes = new LoanSizes(home);
   }
 
   void add(Task task) {
@@ -73,29 +83,36 @@ final class RoundGrouping {
     return count;
   }
 
-  /** Takes out the tasks of one round for each kind that may start one. */
-  List<Load> take(Predicate<Kind> mayStart) {
+  /** Takes out the tasks of one round for each kind that has none under way. */
+  List<Load> take(Set<Kind> underWay, LongSupplier borrowableBytes) {
     if (count == 0) {
       return List.of();
     }
     gatherHeads();
+    long kinds =
+        underWay.size() + gathering.keySet().stream().filter(it -> !underWay.contains(it)).count();
+    long bytes = Math.max(LEAST_LOAN_BYTES, borrowableBytes.getAsLong() / Math.max(1, kinds));
     var loads = new ArrayList<Load>();
     gathering.forEach((kind, waiting) -> {
-      if (mayStart.test(kind)) {
-        loads.add(new Load(kind, oneRound(kind, waiting)));
+      if (!underWay.contains(kind)) {
+        loads.add(new Load(kind, oneRound(kind, waiting, bytes)));
       }
     });
     gathering.values().removeIf(ArrayDeque::isEmpty);
     return loads;
   }
 
-  private List<Task> oneRound(Kind kind, ArrayDeque<Task> waiting) {
-    int most = Math.min(MAX_TASKS, TASKS_PER_PARTITION * Math.max(2, kind.partitions.size()));
+  private List<Task> oneRound(Kind kind, ArrayDeque<Task> waiting, long bytes) {
+    int usual = Math.min(MAX_TASKS, TASKS_PER_PARTITION * Math.max(2, kind.partitions.size()));
+    int most = sizes.countWithin(bytes, waiting, usual);
     var tasks = new ArrayList<Task>();
     do {
       tasks.add(waiting.remove());
+      if (!escorted.isEmpty()) {
+        escorted.remove(tasks.getLast());
+      }
     } while (!waiting.isEmpty()
-        && tasks.size() < most
+        && (tasks.size() < most || (tasks.size() < usual && escorted.contains(waiting.element())))
         && !tasks.getFirst().needsOwnRound
         && !waiting.element().needsOwnRound);
     count -= tasks.size();
@@ -121,6 +138,7 @@ final class RoundGrouping {
       all.addAll(own);
       if (escorts) {
         queue(convoy, all, Manner.PATIENT);
+        escorted.addAll(convoy.followers);
       } else if (length >= BUSY_TASKS_PER_PARTITION * all.size()
           || length > Math.max(1, lanes.count() / 2)) {
         queue(convoy, all, Manner.LANE);

@@ -65,8 +65,12 @@ public final class Rounds {
 
   /** Starts a round for each kind that has tasks and none under way. */
   public void start(long version) {
-    for (RoundGrouping.Load load : convoys.take(kind -> !underWay.containsKey(kind))) {
+    for (RoundGrouping.Load load : convoys.take(underWay.keySet(), post::borrowableBytes)) {
       var round = new Round(context.newNumber(), version, load.kind(), load.tasks(), post);
+      if (round.loans.isEmpty()) {
+        // It has only followers that could name no key, and only a grant decides a round.
+        round.loans.add(new Loan(context.partition, round.number, post));
+      }
       if (round.kind.manner() == Manner.LANE) {
         round.triesFrom = context.partition + 1;
       } else if (round.kind.manner() == Manner.ANY && round.isSpread()) {
@@ -120,6 +124,7 @@ public final class Rounds {
     convoys.silent.remove(from);
     Loan loan = round.loan(from);
     Delta.apply(new Input(grant.rows()), loan.rows);
+    round.lentBytes += grant.rows().length;
     round.isPartial |= loan.isPartial();
     round.withheld.addAll(grant.withheld());
     granted(round, loan);
@@ -180,6 +185,7 @@ public final class Rounds {
   private void granted(Round round, Loan loan) {
     loan.isGranted = true;
     if (++round.loansGranted == round.loans.size()) {
+      convoys.sizes.learn(round);
       decide.accept(round);
     } else {
       reserveNext(round);

@@ -20,6 +20,11 @@ public interface Post {
     return false;
   }
 
+  /** How much all of this partition's rounds should have on loan at once. */
+  default long borrowableBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** How much a partition may be sent before it has had a chance to say that it is out of room. */
   default long burstBytes(int partition) {
     return Long.MAX_VALUE;

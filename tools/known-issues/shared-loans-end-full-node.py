@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # flake8: noqa: E501
-# Tasks at one partition remove 3,000 rows of 20 kB at another, which is nearly full. Its node must
+# Tasks at one partition, ten for each row, remove 300 rows of 200 kB at another. Its nodes must
 # live. CONTROL=1: the triggers come 20 at a time.
 
 import time
@@ -25,11 +25,15 @@ def attempt() -> int:
     cluster(*["128m"] * 3)
     ok("PUT", S + "?partitions=2&source=Log.java", SOURCE)
     healthy()
-    for first in range(3000, 6000, 20):
-        ok("POST", S + "/tuples/Entry", [{"id": first + n, "text": "x" * 20000} for n in range(20)])
+    for first in range(3000, 3300, 2):
+        ok("POST", S + "/tuples/Entry", [{"id": first + n, "text": "x" * 200000} for n in range(2)])
     step = 20 if CONTROL else 3000
     for first in range(3000, 6000, step):
-        call("POST", S + "/tuples/Purge", [{"source": 0, "id": first + n} for n in range(step)])
+        call(
+            "POST",
+            S + "/tuples/Purge",
+            [{"source": 0, "id": 3000 + (first - 3000 + n) // 10} for n in range(step)],
+        )
         status, reply = call("POST", S + "/await?wait_ms=20000")
     time.sleep(5)
     print(status, reply, "dead nodes:", dead())

@@ -1,0 +1,61 @@
+package blackboard.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.Match;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * A burst of tasks needs every row of a nearly full space. A node fails the test if its grants take
+ * it past its budget.
+ */
+class LargeLoansTest {
+  private static final int ROWS = 800;
+
+  record Entry(long id, byte[] text) {}
+
+  record Purge(long source, long id) {}
+
+  record Gone(long source, long id) {}
+
+  record Purges(boolean inRuns) implements Program {
+    @Override
+    public void define(Rules rules) {
+      if (inRuns) rules.inRuns();
+      var ids = rules.hashed(Long.class);
+      var entries = rules.table(Entry.class, ids, Entry::id);
+      var gone = rules.bag(Gone.class, ids, Gone::source);
+      rules
+          .rule("purge", rules.bag(Purge.class, ids, Purge::source))
+          .with(entries.slot(Purge::id))
+          .fire((purge, entry, out) -> {
+            entry.remove();
+            out.emit(gone, new Gone(purge.source, purge.id));
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,1,false", "3,800,false", "6,7,false", "6,800,false", "6,1,true", "6,800,true"})
+  void theRowsAreLentAFewAtATimeAndTasksKeepTheirOrder(
+      int partitions, int sources, boolean inRuns) {
+    var script = new Script(3, partitions, new Purges(inRuns), 8 << 20);
+    for (long id = 0; id < ROWS; id++) {
+      script.await(script.space.write(new Entry(id, new byte[5000])));
+    }
+    script.await(
+        script.space.write(
+            LongStream.range(0, ROWS).mapToObj(id -> new Purge(-(id % sources), id)).toList()));
+    script.finish();
+    assertThat(script.await(script.space.count(Match.of(Entry.class)))).isZero();
+    assertThat(script.readAll(Gone.class))
+        .hasSize(ROWS)
+        .filteredOn(it -> it.source == 0)
+        .map(Gone::id)
+        .isSorted();
+  }
+}
