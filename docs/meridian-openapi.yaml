@@ -511,7 +511,7 @@ components:
     wait_ms:
       name: wait_ms
       in: query
-      description: How long to wait for the run before replying 503.
+      description: How long to wait for the run, or for a tuple that is not cached, before replying 503. A tuple gets at least 2 s.
       schema: { type: integer, minimum: 0, maximum: 600000, default: 15000 }
     key:
       name: Idempotency-Key

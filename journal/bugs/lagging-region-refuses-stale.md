@@ -5,6 +5,8 @@
 **How it shows.** One of two regional services is paused for 15 runs, and the cluster stops before it catches up. For the 100 s that were watched,
 `stale=ok` routes between the regions got 429, 503 or no answer in 10 s, at both services. `tools/known-issues/lagging-region-refuses-stale.py` shows it.
 
+**What is mended.** Such a lookup now [fetches the other region's rows](long-route-always-429.md) from any replica that still runs and has its run, and otherwise [gets 503 after its `wait_ms`](stale-lookup-waits.md).
+
 **Cause, by reading.** A route's parts must all come from one run. The healthy service passes the silent one over, and `Agreement.review` lets go of their last common run
 half a second later. The late one can catch up only from the cluster.
 

@@ -573,6 +573,13 @@ public final class RoadIndex {
         catalog.map());
   }
 
+  /** Has the cache follow origins from before they exist, so that an outage finds them there. */
+  public void prefetch(List<Origin> origins) {
+    tables.prefetch(
+        Standing.class,
+        origins.stream().mapToLong(one -> Standings.source(one.name(), catalog.map())).toArray());
+  }
+
   /** The tuple that removes an origin, if there is one of this name when it is applied. */
   public Record remove(String origin) {
     return Standings.removal(origin, catalog.map());

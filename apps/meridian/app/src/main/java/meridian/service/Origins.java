@@ -77,6 +77,7 @@ final class Origins implements AutoCloseable {
           if (origins.isEmpty()) {
             throw HttpError.badRequest("the body must have rows of origin,vertex,limit");
           }
+          index.prefetch(origins);
           return TrafficBatch.ofTuples(origins.size(), wanted, i -> index.define(origins.get(i)))
               .warnedOf(OriginsCsv.warnings(origins));
         });

@@ -46,6 +46,10 @@ import org.jspecify.annotations.Nullable;
 final class SpaceLink implements AutoCloseable {
   private static final int USUAL_WAIT_MILLIS = 15_000;
   private static final int LONGEST_WAIT_MILLIS = 600_000;
+
+  /** A lookup that will not wait for a run may still fetch a tuple from a cluster that works. */
+  private static final int LEAST_FETCH_MILLIS = 2000;
+
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration ORIGINS_WAIT = Duration.ofSeconds(3);
 
@@ -436,17 +440,19 @@ final class SpaceLink implements AutoCloseable {
       throw HttpError.badRequest("stale must be ok, or left out");
     }
     OptionalLong least = call.number("min_run", 0, Long.MAX_VALUE);
+    long millis = call.number("wait_ms", 0, LONGEST_WAIT_MILLIS).orElse(USUAL_WAIT_MILLIS);
+    Duration forEachFetch = Duration.ofMillis(Math.max(millis, LEAST_FETCH_MILLIS));
     if (stale != null && least.isEmpty()) {
-      return CompletableFuture.completedFuture(latest());
+      return CompletableFuture.completedFuture(latest().within(forEachFetch));
     }
-    CompletableFuture<MirrorView> own = awaited(call, mirror, stale != null, least);
-    return regions == null ? own : call.whileConnected(own.thenCompose(regions::atLeast));
+    CompletableFuture<MirrorView> own =
+        awaited(call, mirror, stale != null, least, Duration.ofMillis(millis));
+    return (regions == null ? own : call.whileConnected(own.thenCompose(regions::atLeast)))
+        .thenApply(view -> view.within(forEachFetch));
   }
 
   private static CompletableFuture<MirrorView> awaited(
-      Call call, Mirror mirror, boolean stale, OptionalLong least) {
-    Duration wait =
-        Duration.ofMillis(call.number("wait_ms", 0, LONGEST_WAIT_MILLIS).orElse(USUAL_WAIT_MILLIS));
+      Call call, Mirror mirror, boolean stale, OptionalLong least, Duration wait) {
     if (stale) {
       return call.whileConnected(mirror.atLeast(least.getAsLong(), wait));
     }

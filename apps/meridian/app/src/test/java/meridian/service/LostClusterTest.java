@@ -73,6 +73,29 @@ class LostClusterTest {
     }
   }
 
+  @Test
+  void inAnOutageANewOriginIsServedFromTheCacheOrRefusedAfterTheRequestsOwnWait() throws Exception {
+    LocalCluster lost = restored("lost");
+    try (var client = Blackboard.connect(lost.address(1));
+        var definer = new Service(client, "meridian", Service.Options.privately(true), _ -> {});
+        var other = new Service(client, "meridian", Service.Options.privately(true), _ -> {})) {
+      awaitStatus(definer, "/ready", 200);
+      awaitStatus(other, "/ready", 200);
+      new ServiceClient(definer.url(), Optional.empty()).post("/v1/origins", "late,1,");
+      awaitStatus(definer, "/v1/route?from=1&to=2", 200);
+      awaitStatus(other, "/v1/route?from=1&to=2", 200);
+      lost.kill(1);
+
+      String route = "/v1/route?origin=late&to=2&stale=ok&wait_ms=0";
+      assertThat(status(definer, route)).isEqualTo(200);
+      for (String target : List.of(route, "/v1/reach?origin=late&stale=ok&wait_ms=0")) {
+        var request = HttpRequest.newBuilder(other.url().resolve(target)).build();
+        var reply = http.send(request, HttpResponse.BodyHandlers.ofString());
+        assertThat(reply.statusCode() + reply.body()).startsWith("503").contains("within 2000 ms");
+      }
+    }
+  }
+
   /** A paused rule keeps a run from ending, as a partition without its majority does. */
   @Test
   void aServiceFillsItsCacheWhileNoRunCanEnd() throws Exception {
