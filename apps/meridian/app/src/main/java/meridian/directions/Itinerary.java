@@ -182,6 +182,7 @@ public final class Itinerary {
       }
       route = route(from, to, swingsRound);
       if (legs.isEmpty()
+          && pastless.reachable()
           && route.time() > pastless.time()
           && passages.moves().isInZone(from.copy())) {
         legs.addAll(legsByNextNode(from, to, passed));

@@ -134,14 +134,19 @@ public final class RouteQuery implements Query {
 
   /**
    * Trips may both end and begin at a point that no one car can pass, such as a bollard on a
-   * one-way street. A stop there moves as one on a scrap does.
+   * one-way street. A stop there moves as one on a scrap does. One on a road that only enters or
+   * leaves the map stays, or a closure would move it.
    */
   private Optional<List<Drive>> byThroughRoads(RoadIndex index, List<Snap> points) {
     List<Snap> moved = new ArrayList<>(points);
     for (int stop = 1; stop < points.size() - 1; stop++) {
       Snap point = points.get(stop);
-      if (point.connected() && !point.closed() && onward(stop) != Onward.AFRESH) {
-        moved.set(stop, request.stops.get(stop).onThroughRoad(index).orElse(point));
+      Stop asked = request.stops.get(stop);
+      boolean endsAndBeginsTrips =
+          Stream.of(Snap.End.values())
+              .allMatch(end -> asked.snap(index, end).nearest().connected());
+      if (endsAndBeginsTrips && !point.closed() && onward(stop) != Onward.AFRESH) {
+        moved.set(stop, asked.onThroughRoad(index).orElse(point));
       }
     }
     return moved.equals(points) ? Optional.empty() : Itinerary.through(index, moved, this::onward);
