@@ -23,6 +23,21 @@ No request failed, and all 24 checked answers of each run were exact. The median
 
 Not known: which change adds 13% more tasks, and what the fixes cost at 160,000 updates a second, under a `write` token, or for the Kafka connectors.
 
+## After the fixes to order, memory and quotas
+
+The same commands, for 06663263:
+
+| Run | Verdict | Acknowledgement, median and 99%, ms | Freshness, 99%, ms | Pair lookup, 99%, ms | Tasks for each update | Server cores |
+|---|---|---|--:|--:|--:|--:|
+| 0.5.0, 1 | passed | 11.7, 34.6 | 459 | 3.9 | 0.77 | 7.1 |
+| Fixed, 1 | passed | 12.3, 34.3 | 447 | 3.8 | 0.73 | 7.3 |
+| 0.5.0, 2 | passed | 11.6, 33.8 | 449 | 3.8 | 0.77 | 7.0 |
+| Fixed, 2 | passed | 12.0, 35.1 | 451 | 3.6 | 0.73 | 7.0 |
+| 0.5.0, 3 | passed | 11.8, 47.4 | 504 | 3.7 | 0.77 | 7.2 |
+| Fixed, 3 | passed | 13.6, 48.9 | 573 | 7.5 | 0.73 | 8.4 |
+
+No request failed, and all checked answers were exact. The last run waited 44 s for the host's processors, and the others under 4 s. The extra tasks have gone; which change did that is not known.
+
 ## In the tests
 
 `TieredIndexTest.aSpaceWithoutTiersMovesToThemByARelease` ran twelve seeds under one limit of 180 s, and ran out of it on a crowded machine while it was still making progress. It injects no fault and judges no delay.

@@ -8,3 +8,5 @@
   A check by another model then found that counts which waited for a stalled run held the room, so that stats, polls and listings waited too. What is only set aside now holds up no call that could be sent at once. Counts that were stuck at a lost partition did the same, so reads of snapshots and calls to leaders now have a room each.
 - **Cost.** Past the room a waiter learns of its match later, and a search that has had no turn within its timeout gets 429.
 - **Test.** `EveryRouteOnASmallHeapTest`, with its waits, and `ManySearchesTest`.
+
+**Once more.** `ManySearchesTest.thePinsOfManyScansTakeTurns` failed when other changes shifted its history: 450 kB against 400. Pins took their whole room beside the reads that were already promised. They now count those, up to three quarters of the room.

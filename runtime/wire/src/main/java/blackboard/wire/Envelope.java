@@ -46,7 +46,10 @@ public sealed interface Envelope {
    * @param reason what the group waits for, in words for a user; empty if it has a leader
    * @param wasAdmitted whether the replica had the call, so that a write may still take effect
    */
-  record Redirect(long call, int leader, String reason, boolean wasAdmitted) implements Envelope {}
+  record Redirect(long call, int leader, String reason, boolean wasAdmitted) implements Envelope {
+    /** The reason that means load, not an outage. Earlier releases send the same words. */
+    public static final String SWAMPED = "this client has left too many answers unread";
+  }
 
   /**
    * The node had no room to read the call, which changed nothing.

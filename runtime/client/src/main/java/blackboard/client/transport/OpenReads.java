@@ -127,8 +127,10 @@ final class OpenReads {
     return fits(memory.heldBytes(Use.REPLIES), brief.bytes());
   }
 
+  /** Promised reads may begin at any moment, but leave a quarter to those that have begun. */
   private boolean mayReadOn() {
-    return fits(memory.heldBytes(Use.VERSIONS), ofSnapshots.bytes());
+    long coming = Math.min(memory.heldBytes(Use.PINS), memory.limitBytes() / 4 * 3);
+    return fits(memory.heldBytes(Use.VERSIONS) + coming, ofSnapshots.bytes());
   }
 
   private boolean mayPromise() {

@@ -4,6 +4,7 @@ import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.BlackboardException.Unknown;
 import blackboard.wire.Envelope;
+import blackboard.wire.Envelope.Redirect;
 import blackboard.wire.Group;
 import blackboard.wire.Network;
 import blackboard.wire.Pursuit;
@@ -491,7 +492,9 @@ public final class Router {
           mayHaveApplied |= wasAdmitted;
           wasRedirected = true;
           lastLoss = "node " + node + " knows of no leader that this client can reach";
-          if (!why.isEmpty()) note(Reason.UNAVAILABLE, why);
+          if (!why.isEmpty()) {
+            note(why.equals(Redirect.SWAMPED) ? Reason.BUSY : Reason.UNAVAILABLE, why);
+          }
           leaders.remove(errand.group(), node);
           if (leader != 0 && leader != node) {
             leaders.put(errand.group(), leader);

@@ -269,11 +269,7 @@ final class Clients {
       connection.send(
           CODEC.encode(
               swamped
-                  ? new Redirect(
-                      ((Answer) envelope).call(),
-                      0,
-                      "this client has left too many answers unread",
-                      true)
+                  ? new Redirect(((Answer) envelope).call(), 0, Redirect.SWAMPED, true)
                   : envelope));
     }
 
