@@ -38,6 +38,30 @@ class OtherPartitionsRoomTest {
 
   record Purge(long queue, long id) {}
 
+  record Order(long queue, long id) {}
+
+  record Printed(long account) {}
+
+  /** Stores a document far away, until its job has been completed. */
+  record Printing() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.ranged(2 * FAR);
+      var jobs = rules.bag(Job.class, ids, Job::queue);
+      var documents = rules.bag(Entry.class, ids, Entry::account);
+      rules
+          .rule("render", rules.bag(Order.class, ids, Order::queue))
+          .fire((order, out) -> {
+            out.emit(documents, new Entry(FAR + order.id, order.id, new byte[TEXT_BYTES]));
+            out.emit(jobs, new Job(0, order.id, new byte[0]));
+          });
+      rules
+          .rule("forget", rules.bag(Printed.class, ids, Printed::account))
+          .with(documents.take(Printed::account))
+          .fire((_, _, _) -> {});
+    }
+  }
+
   enum Way {
     ROW,
     EMIT,
@@ -114,6 +138,26 @@ class OtherPartitionsRoomTest {
     LongStream.range(0, 150).forEach(id -> script.await(script.space.write(new Purge(0, id))));
     script.finish();
     assertThat(script.await(script.space.count(Match.of(Entry.class)))).isEqualTo(jobs - 150);
+  }
+
+  @Test
+  void smallOutputsStillClearThePartitionThatARuleHasFilled() {
+    Script script = start(new Printing(), HEAP_BYTES);
+    int orders = 400;
+    LongStream.range(0, orders).forEach(id -> script.await(script.space.write(new Order(0, id))));
+    script.runFor(5 * SECONDS);
+    assertThat(script.await(script.space.count(Match.of(Order.class)))).isPositive();
+    for (int i = 0; i < orders; i++) {
+      var job =
+          script
+              .await(
+                  script.space.lease(
+                      Match.of(Job.class), Duration.ofHours(1), Duration.ofSeconds(5)))
+              .orElseThrow();
+      script.await(script.space.complete(job.lease(), List.of(new Printed(FAR + job.tuple().id))));
+    }
+    script.finish();
+    assertThat(script.await(script.space.count(Match.of(Entry.class)))).isZero();
   }
 
   @Test

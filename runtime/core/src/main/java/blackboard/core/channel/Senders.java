@@ -269,6 +269,11 @@ public final class Senders implements Post {
     return sender != null && refusesGrowth(sender) && liesApart(sender);
   }
 
+  /** Whether a partition on other nodes lacks room even for a trigger that would clear it out. */
+  public boolean isOutOfRoomForTriggers(int partition) {
+    return isOutOfRoom(partition) && sender(partition).pressure == Pressure.NO_ROOM;
+  }
+
   private boolean refusesGrowth(Sender sender) {
     return sender.pressure == Pressure.NO_ROOM || (sender.pressure == Pressure.NO_SPARE && hasRoom);
   }

@@ -3,7 +3,10 @@ package blackboard.core.room;
 /** How short of room a channel's receiver is. It accepts every chunk, so senders must hold back. */
 public enum Pressure {
   NONE,
-  /** A sender that has room itself sends nothing more. One that has none only passes tuples on. */
+  /**
+   * A sender that has room itself sends only completions' small outputs. One that has none only
+   * passes tuples on.
+   */
   NO_SPARE,
   /** No task may emit to it. */
   NO_ROOM

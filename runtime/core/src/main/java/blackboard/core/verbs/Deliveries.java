@@ -1,5 +1,7 @@
 package blackboard.core.verbs;
 
+import static blackboard.program.TupleCosts.ROW_BYTES;
+
 import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Senders;
 import blackboard.core.engine.tuples.Context;
@@ -19,6 +21,9 @@ import java.util.TreeMap;
 final class Deliveries {
   /** Longer than a failover. */
   private static final long SILENT_MILLIS = 1000;
+
+  /** An output up to this size may be a trigger that names what to delete. */
+  private static final int TRIGGER_BYTES = 1 << 10;
 
   private record Pending(Caller caller, byte[] reply, List<Due> dues) {}
 
@@ -45,14 +50,26 @@ final class Deliveries {
     }
   }
 
-  /** A partition accepts all that it is sent, so its senders must refuse for it. */
+  /**
+   * A partition accepts all that it is sent, so its senders must refuse for it. Small outputs may
+   * go on after tasks have stopped, or a producer that is ahead would shut out its consumer.
+   */
   void refuseIfOutOfRoom(List<Edit.Output> outputs) {
+    long triggerBytes = 0;
     for (Edit.Output output : outputs) {
-      if (senders.isOutOfRoom(output.partition())) {
+      int to = output.partition();
+      if (!senders.isOutOfRoom(to)) {
+        continue;
+      }
+      int bytes = output.parcel().bytes().length;
+      triggerBytes += bytes + ROW_BYTES;
+      if (bytes > TRIGGER_BYTES
+          || triggerBytes > senders.burstBytes(to)
+          || senders.isOutOfRoomForTriggers(to)) {
         throw new Refusal(
             Reply.Why.FULL,
             "an output belongs to partition %d, which has no room; take tuples out there, or see cluster status"
-                .formatted(output.partition()));
+                .formatted(to));
       }
     }
   }
