@@ -169,6 +169,19 @@ def at_node(path, body=None, i=0):
     return ok(2 * i - 39, "/v1/spaces/meridian" + path, body and json.dumps(body))
 
 
+def healthy(count):
+    for _ in range(40):
+        code, said = command("blackboard", "cluster", "status", "--cluster", address(), must=False)
+        if (
+            code == 0
+            and "not healthy" not in said
+            and all(address(i) in said for i in range(count))
+        ):
+            return said
+        time.sleep(1)
+    raise RuntimeError("the cluster did not get healthy: " + said)
+
+
 def names():
     """The index's name for each vertex id, from the stored tuples."""
     return {

@@ -182,6 +182,22 @@ def report():
         say(f"node {n + 1} exited with {NODES[n].returncode}:", last_words(n))
 
 
+def memory(n):
+    s, text = call(n, "GET", "/metrics", timeout=5)
+    return (
+        {
+            l.split()[0]
+            .replace("blackboard_", "")
+            .replace("memory_bytes", ""): int(float(l.split()[1]))
+            >> 20
+            for l in text.splitlines()
+            if l.startswith(("blackboard_memory_bytes", "blackboard_heap_bytes"))
+        }
+        if s == 200
+        else s
+    )
+
+
 def short(x):
     return str(x)[:260]
 
