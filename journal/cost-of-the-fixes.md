@@ -38,6 +38,13 @@ The same commands, for 06663263:
 
 No request failed, and all checked answers were exact. The last run waited 44 s for the host's processors, and the others under 4 s. The extra tasks have gone; which change did that is not known.
 
+04dd5f1b also bounds borrowed rows. In three runs each of 60 s, all passed and were exact, and every run of it was slower than every run of 0.5.0:
+
+| | Acknowledgement, median, ms | Acknowledgement, 99%, ms | Freshness, 99%, ms | Server cores |
+|---|---|---|---|---|
+| 0.5.0 | 11.9, 11.9, 12.0 | 39.7, 38.7, 39.2 | 467, 477, 490 | 7.5, 7.2, 7.5 |
+| Fixed | 12.9, 12.7, 12.9 | 44.3, 39.9, 46.3 | 524, 502, 502 | 7.7, 7.7, 7.7 |
+
 ## In the tests
 
 `TieredIndexTest.aSpaceWithoutTiersMovesToThemByARelease` ran twelve seeds under one limit of 180 s, and ran out of it on a crowded machine while it was still making progress. It injects no fault and judges no delay.
