@@ -24,6 +24,19 @@ An unrelated one in the map says only that the folder may lack whole replicas.
 - **"A folder's last eight boot ids are enough."** A storm cut all power twenty times. An early announcement committed only afterwards, and seven sound folders took themselves for copies.
   A folder now keeps up to 64 until the map has its last, and concludes nothing from a full list.
 
+## Putting the original back
+
+A related boot id in the map shows that two folders have parted, not which of them is old. But a copy that the witness has found out starts wholly amnesic, like an empty folder. So its original is only mislaid.
+
+| Option | Verdict |
+|---|---|
+| Give such a copy an unrelated boot id. | The same copy, restored once more, would then pass. |
+| **Let the copy's witness keep the original's boot id and end.** | Chosen. Only one folder ever writes under a boot id, so a folder that matches both has all that the original acknowledged. |
+
+The original then takes the copy's boot id for one of its own, and may lack replicas. In the groups where the copy has caught up, the peers' logs still make it amnesic.
+
+The copy forgets the original once it has no amnesic replica, or a loss is accepted. From then on the original is refused rightly, even if nobody wrote: the copy has given out versions of a later era, and going back to earlier ones in silence would mislead whoever holds them.
+
 ## What cannot be told
 
 Take two histories. In one, the machines lose power at some instant and come back. In the other, their disks are copied block by block at that instant, they go on writing,

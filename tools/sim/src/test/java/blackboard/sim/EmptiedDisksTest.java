@@ -264,6 +264,72 @@ class EmptiedDisksTest {
     assertThat(eras(script)).containsOnly(1L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void originalsEndTheWaitThatTheirOldCopiesBegan(int timesCopied) {
+    Script script = AcceptedLossTest.unaudited(5, 10, new TreeSum(false));
+    List<SimNode> copied = script.cluster.nodes().subList(3, 5);
+    write(script, 0, 10);
+    script.runFor(3 * SECONDS);
+    var copies = copied.stream().map(node -> node.disk.copy()).toList();
+    write(script, 10, 40);
+    var originals = restartBesideWitnesses(copies, copied, script);
+    for (int i = 1; i < timesCopied; i++) {
+      restartBesideWitnesses(copies, copied, script);
+    }
+    copied.forEach(SimNode::kill);
+    copied.forEach(SimNode::start);
+    script.runFor(5 * SECONDS);
+    assertThat(script.health().leaderless()).isNotEmpty().doesNotContain(Group.CONTROL);
+
+    restartBesideWitnesses(originals, copied, script);
+    assertThat(script.health().leaderless()).isEmpty();
+    assertThat(keys(script)).isEqualTo(range(0, 40));
+    assertThat(eras(script)).containsOnly(0L);
+  }
+
+  /** The original has started more often than its copy will, and so has the longer log. */
+  @ParameterizedTest
+  @ValueSource(strings = {"nothing", "flag", "command"})
+  void aLoneOriginalIsOldOnlyIfItsCopyHasGoneOn(String acceptedBy) {
+    Script script = unaudited(1);
+    SimNode lone = script.cluster.node(1);
+    write(script, 0, 10);
+    Map<String, byte[]> copy = lone.disk.copy();
+    lone.kill();
+    startAlone(script, lone, 5);
+    lone.start();
+    write(script, 10, 20);
+    lone.acceptsLoss = acceptedBy.equals("flag");
+    var original = restartBesideWitnesses(List.of(copy), List.of(lone), script);
+    lone.acceptsLoss = false;
+    if (acceptedBy.equals("command")) {
+      recover(script);
+    }
+
+    if (acceptedBy.equals("nothing")) {
+      restartBesideWitnesses(original, List.of(lone), script);
+      assertThat(keys(script)).isEqualTo(range(0, 20));
+    } else {
+      write(script, 20, 30);
+      restartBesideWitnesses(original, List.of(lone), script);
+      assertThat(script.health().groups()).allMatch(it -> it.problem().contains("accept-data-loss"));
+    }
+  }
+
+  /** Runs the nodes for a while on other files, and gives those that they had. */
+  private static List<Map<String, byte[]>> restartBesideWitnesses(
+      List<Map<String, byte[]>> files, List<SimNode> nodes, Script script) {
+    nodes.forEach(SimNode::kill);
+    var left = nodes.stream().map(node -> node.disk.copy()).toList();
+    for (int i = 0; i < nodes.size(); i++) {
+      nodes.get(i).disk.restoreBesideWitness(files.get(i));
+    }
+    nodes.forEach(SimNode::start);
+    script.runFor(10 * SECONDS);
+    return left;
+  }
+
   /** This shows a known issue: the disks are just as a power cut might have left them. */
   @Test
   void oldCopiesThatNothingShowsToBeOldStillLoseWrites() {

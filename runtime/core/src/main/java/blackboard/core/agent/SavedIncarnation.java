@@ -29,7 +29,13 @@ record SavedIncarnation(Incarnation self, boolean ended) {
 
   /** A folder of 0.2.0 has only the id. */
   static SavedIncarnation read(Storage storage, int node) {
-    return decode(storage.group(PLACE).state(), node);
+    SavedIncarnation saved = decode(storage.group(PLACE).state(), node);
+    return storage.standIn().map(saved::knowing).orElse(saved);
+  }
+
+  /** The same, but a map that names this boot id is no sign of the folder's age. */
+  private SavedIncarnation knowing(long boot) {
+    return new SavedIncarnation(restarted(self.address(), boot, Optional.empty()), ended);
   }
 
   static SavedIncarnation read(Recovery folder, int node) {

@@ -96,7 +96,7 @@ public final class SavedMap {
       return Optional.empty();
     }
     Optional<String> loss = folder.loss().filter(_ -> showsLoneNode(folder, hasSeeds));
-    loss.ifPresent(_ -> folder.changeStates(Saved::inNextEra));
+    loss.ifPresent(_ -> folder.beginEra(Saved::inNextEra));
     return loss;
   }
 

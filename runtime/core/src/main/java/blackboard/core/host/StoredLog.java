@@ -41,7 +41,7 @@ record StoredLog(Storage storage, GroupLog log) implements Log {
 
   @Override
   public void endAmnesia() {
-    log.startUnsure(false);
+    log.acceptLoss();
   }
 
   @Override

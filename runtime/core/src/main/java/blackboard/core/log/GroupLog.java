@@ -86,6 +86,9 @@ public final class GroupLog {
     ownBootIds.add(bootId);
     save();
     if (wasAmnesic) {
+      if (!storage.hasAmnesicReplica()) {
+        storage.supersedeOriginal();
+      }
       // An idle log is not synced, and a power cut must not bring the amnesia back.
       storage.sync(() -> {});
     }
@@ -117,6 +120,12 @@ public final class GroupLog {
   /** Takes a new boot id, under which it is not sure. */
   public void doubt() {
     startUnsure(isAmnesic());
+  }
+
+  /** Ends its amnesia on an operator's word. */
+  public void acceptLoss() {
+    storage.supersedeOriginal();
+    startUnsure(false);
   }
 
   /** Takes a new boot id, which says whether it is amnesic. */

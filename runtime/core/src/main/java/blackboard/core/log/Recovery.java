@@ -1,5 +1,6 @@
 package blackboard.core.log;
 
+import blackboard.core.log.Witness.Reach;
 import blackboard.wire.Group;
 import blackboard.wire.codec.MalformedException;
 import java.util.ArrayList;
@@ -62,6 +63,11 @@ public final class Recovery {
   private long syncedPosition;
 
   private boolean hasLostItsEnd;
+  private boolean beginsEra;
+
+  /** What an earlier folder in this one's place has left. */
+  private final Optional<Witness> replaced;
+
   private final boolean isOldCopy;
   private OptionalLong owedMark = OptionalLong.empty();
 
@@ -83,13 +89,33 @@ public final class Recovery {
           .ifPresent(list -> list.replicas().forEach(this::salvage));
     }
     groups.values().forEach(this::checkWhole);
-    isOldCopy =
-        Witness.decode(disk.readReplacedWitness())
-            .filter(it -> BootIds.areRelated(it.bootId(), bootId) && it.position() > endPosition)
-            .isPresent();
+    replaced = Witness.decode(disk.readReplacedWitness());
+    isOldCopy = standIn().isEmpty() && replaced.filter(it -> it.own().outdates(reach())).isPresent();
     if (isOldCopy) {
-      loseEnd("it is a copy that lacks what this node has written since");
+      loseEnd("it lacks what this node has written since, to another copy of the folder");
+      // It goes on beyond the other, so that the folder which ran last is always the further.
+      lastNumber = Math.max(lastNumber, Segment.numberAt(replaced.orElseThrow().own().position()));
     }
+  }
+
+  private Reach reach() {
+    return new Reach(bootId, endPosition);
+  }
+
+  /** The boot id of an old copy of this folder, if that has run in its place and knew its age. */
+  Optional<Long> standIn() {
+    return replaced.filter(it -> it.original().isMatchedBy(reach())).map(it -> it.own().bootId());
+  }
+
+  /** See {@link Witness#original}. */
+  Reach original() {
+    if (beginsEra) {
+      return Reach.NONE;
+    } else if (isOldCopy) {
+      Witness last = replaced.orElseThrow();
+      return last.original().equals(Reach.NONE) ? last.own() : last.original();
+    }
+    return witness.filter(_ -> witnessed).map(Witness::original).orElse(Reach.NONE);
   }
 
   private void checkEnd() {
@@ -181,7 +207,8 @@ public final class Recovery {
   }
 
   /** Changes each group's saved state, in the write that gives up what the folder has lost. */
-  public void changeStates(UnaryOperator<byte[]> change) {
+  public void beginEra(UnaryOperator<byte[]> change) {
+    beginsEra = true;
     for (Found found : groups.tailMap(Group.CONTROL, true).values()) {
       LogRecord.Replica old = found.replica;
       found.replica =
@@ -218,7 +245,7 @@ public final class Recovery {
     }
     rewriter.finish();
     if (doubt().isEmpty()) {
-      disk.writeWitness(new Witness(end, bootId, endPosition).encode());
+      disk.writeWitness(new Witness(end, reach(), original()).encode());
     } else if (owedMark.isEmpty() && !isOldCopy) {
       disk.writeWitness(Frames.NO_BYTES);
     }

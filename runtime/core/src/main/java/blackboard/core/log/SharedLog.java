@@ -64,7 +64,7 @@ final class SharedLog {
     this.random = random;
     this.segmentBytes = segmentBytes;
     this.opening = opening;
-    this.syncer = new Syncer(disk, segmentBytes, bootId, recovered.owedMark());
+    this.syncer = new Syncer(disk, segmentBytes, bootId, recovered);
     recovered.segments().forEach(this::addClosed);
     this.head = new Segment(recovered.lastNumber() + 1, random.nextLong());
     this.durablePosition = head.position(0);
@@ -101,6 +101,10 @@ final class SharedLog {
   void sync(Runnable then) {
     waiters.add(new Waiter(head.position(headOffset), then));
     flushSoon();
+  }
+
+  void forgetOriginal() {
+    syncer.forgetOriginal();
   }
 
   boolean isDurable(long position) {

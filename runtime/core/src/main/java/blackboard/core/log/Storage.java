@@ -63,6 +63,7 @@ public final class Storage implements AutoCloseable {
   private final SharedLog log;
   private final Optional<String> doubt;
   private final long bootId;
+  private final Optional<Long> standIn;
   private final TreeMap<Group, GroupLog> groups = new TreeMap<>();
   private Optional<Identity> identity;
 
@@ -96,6 +97,7 @@ public final class Storage implements AutoCloseable {
         doubt.isEmpty()
             ? recovered.bootId()
             : BootIds.inherit(recovered.bootId(), newBootId(false));
+    this.standIn = recovered.standIn();
     this.identity = recovered.identity();
     this.nextFreeSpaceNanos = loop.nanos();
     this.nextCheckpointNanos = loop.nanos();
@@ -153,6 +155,23 @@ public final class Storage implements AutoCloseable {
   /** Random, and the same across restarts for as long as the folder is trusted. */
   public long bootId() {
     return bootId;
+  }
+
+  /**
+   * The boot id of an old copy that has just run in this folder's place. All its replicas began
+   * amnesic, so it has carried on no more of them than an empty folder would have.
+   */
+  public Optional<Long> standIn() {
+    return standIn;
+  }
+
+  /** If this is an old copy, its original counts as the old one from now on. */
+  void supersedeOriginal() {
+    log.forgetOriginal();
+  }
+
+  boolean hasAmnesicReplica() {
+    return groups.tailMap(Group.CONTROL, true).values().stream().anyMatch(GroupLog::isAmnesic);
   }
 
   /**
@@ -424,7 +443,7 @@ public final class Storage implements AutoCloseable {
       }
       groups.put(replica.group(), group);
     }
-    if (identity.isPresent() && recovered.hasLostItsEnd()) {
+    if (identity.isPresent() && (recovered.hasLostItsEnd() || standIn.isPresent())) {
       setMayLackReplicas(true);
     }
     annotate.accept(this);

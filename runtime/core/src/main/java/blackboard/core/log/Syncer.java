@@ -1,5 +1,6 @@
 package blackboard.core.log;
 
+import blackboard.core.log.Witness.Reach;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,13 +51,15 @@ final class Syncer {
   private boolean named;
   private long durablePosition;
   private boolean stopped;
+  private volatile Reach original;
   private volatile boolean outOfRoom;
   private volatile boolean probeDue;
   private final AtomicLong syncCount = new AtomicLong();
 
-  Syncer(Disk disk, int segmentBytes, long bootId, OptionalLong owedMark) {
+  Syncer(Disk disk, int segmentBytes, long bootId, Recovery recovered) {
     this.bootId = bootId;
-    this.owedMark = owedMark;
+    this.owedMark = recovered.owedMark();
+    this.original = recovered.original();
     this.disk = disk;
     this.mark = new SyncedMark(disk);
     this.segmentBytes = segmentBytes;
@@ -66,6 +69,11 @@ final class Syncer {
   /** Any thread may call this. */
   void add(Batch batch) {
     queue.add(batch);
+  }
+
+  /** Any thread may call this. It holds for all that is added afterwards. */
+  void forgetOriginal() {
+    original = Reach.NONE;
   }
 
   /** Whether the caller must ask for a {@link #drain}, because none is waiting to start. */
@@ -200,8 +208,8 @@ final class Syncer {
       named = true;
     }
     long position = segment.position(writtenOffset);
-    disk.writeWitness(
-        new Witness(new Mark(segment.salt(), writtenOffset), bootId, position).encode());
+    var end = new Mark(segment.salt(), writtenOffset);
+    disk.writeWitness(new Witness(end, new Reach(bootId, position), original).encode());
     markDurable(position);
   }
 

@@ -225,7 +225,7 @@ class VerdictTest {
 
     private void start() {
       var found = new Recovery(disk);
-      found.loss().ifPresent(_ -> found.changeStates(_ -> NEXT_ERA));
+      found.loss().ifPresent(_ -> found.beginEra(_ -> NEXT_ERA));
       rig.restart(found, Lineage::note);
       rig.settle();
     }
