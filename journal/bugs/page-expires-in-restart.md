@@ -40,4 +40,7 @@ filled from the log alone gets no pins. A scan is lost only if that befalls ever
 - After a deploy, a rolling restart still expired every cursor: a pinned version needs its own program, which a restarted node has not loaded.
 - Pins were restored newest first, so abandoned scans crowded out the one that was being read.
 
-The bug is open. Another try needs patches in the pieces, a bound on their bytes, and the earlier program. `git show a46b99bc` has the code and its tests.
+**The part that came back.** `SavedPins` alone writes no rows, so it cannot fill a disk. At level 6, a restarted replica keeps each pinned version that its replay makes again.
+That costs one small file, at most once a second while pins change, and 70 s more for an abandoned version. `LastingScansTest` shows it.
+
+**What is open.** A replica cannot replay a version from before its last checkpoint, so a busy space still loses its cursors: `page-expires-after-checkpoint`. Putting checkpoints off would let any reader lengthen the log and its index. Another try needs patches in the pieces, a bound on their bytes, and the earlier program. `git show a46b99bc` has the code and its tests.

@@ -1,5 +1,8 @@
 package blackboard.client;
 
+import blackboard.client.BlackboardException.Refused;
+import blackboard.client.backup.Draft;
+import java.util.function.Supplier;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.backup.BackupFile;
 import blackboard.client.backup.Export;
@@ -16,12 +19,10 @@ import blackboard.wire.space.SpaceSpec;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -66,10 +67,9 @@ public final class Backup {
     Path whole = UsersFiles.toReplace(file);
     Path folder = Objects.requireNonNull(whole.getParent());
     Path partial = Files.createTempFile(folder, whole.getFileName() + ".", ".partial");
-    try (var channel = FileChannel.open(partial, StandardOpenOption.WRITE)) {
-      Summary summary =
-          Futures.await(save(cluster.client(), name, Channels.newOutputStream(channel)));
-      channel.force(true);
+    try (var draft = new Draft(partial)) {
+      Summary summary = Futures.await(saveAnewIfLost(cluster.client(), name, draft::begin));
+      draft.force();
       Files.move(partial, whole, StandardCopyOption.ATOMIC_MOVE);
       try (var entries = FileChannel.open(folder)) {
         entries.force(true);
@@ -100,6 +100,29 @@ public final class Backup {
                           ? new Backup(open, spec, fresh.version(), out).run()
                           : save(client, name, out));
             }));
+  }
+
+  /**
+   * Starts again on another stream if the snapshot goes, as when all replicas of a partition have
+   * restarted. A roll can do that once for every few nodes.
+   */
+  @Internal
+  public static CompletableFuture<Summary> saveAnewIfLost(
+      Client client, String name, Supplier<OutputStream> streams) {
+    return client.map().thenCompose(map -> saveAnewIfLost(client, name, streams, 2 + map.members().size() / 3));
+  }
+
+  private static CompletableFuture<Summary> saveAnewIfLost(
+      Client client, String name, Supplier<OutputStream> streams, int tries) {
+    return CompletableFuture.supplyAsync(streams, client.background)
+        .thenCompose(out -> save(client, name, out))
+        .exceptionallyCompose(failure -> {
+          if (!Futures.isRefusal(failure, Reason.EXPIRED)) return CompletableFuture.failedFuture(failure);
+          if (tries > 1) return saveAnewIfLost(client, name, streams, tries - 1);
+          throw new Refused(
+              Reason.EXPIRED,
+              "the nodes dropped the backup's snapshot at each try; back up when they have more free memory and are not restarting");
+        });
   }
 
   /** Starts afresh if the snapshot has gone before anything was written. */

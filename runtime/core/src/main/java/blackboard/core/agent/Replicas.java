@@ -72,6 +72,7 @@ final class Replicas {
   private final LoadMeter meter;
   private final MapFeed feed;
   private final LoneVoters loneVoters;
+  private final SavedPins savedPins;
   private final TreeMap<Group, Replica> open = new TreeMap<>();
   private final TreeMap<Integer, LocalSpace> spaces = new TreeMap<>();
 
@@ -108,6 +109,7 @@ final class Replicas {
     this.meter = meter;
     this.feed = feed;
     loneVoters = new LoneVoters(self, cluster, config, parts.network(), host, feed);
+    savedPins = new SavedPins(parts.storage());
     strays = new TreeSet<>(host.stored());
   }
 
@@ -210,6 +212,7 @@ final class Replicas {
                     () -> feed.map().level(),
                     () -> groupsOf(id).forEach(host::wake)));
     var partition = new Partition(group, spec, space);
+    partition.pinAgain(savedPins.take(group));
     meter.add(group, partition, space);
     return partition;
   }
@@ -363,6 +366,7 @@ final class Replicas {
     oldStates.enforce();
     if (matched != null) {
       deleteSpareJars();
+      savePins();
     }
     if ((++beats > MOST_BEATS_REPLAYING || !isReplaying()) && host.isFitToLead()) {
       askForLeads();
@@ -370,6 +374,19 @@ final class Replicas {
     if (beats % BEATS_PER_OFFER == 0) {
       open.forEach(this::transferLeadIfUnloadable);
     }
+  }
+
+  private void savePins() {
+    if (!feed.map().level().isAtLeast(FormatLevel.V6)) {
+      return;
+    }
+    List<SavedPins.Pinned> pinned = new ArrayList<>();
+    open.forEach((group, replica) -> {
+      if (replica.machine instanceof Partition partition) {
+        partition.pinnedVersions().forEach(it -> pinned.add(new SavedPins.Pinned(group, it)));
+      }
+    });
+    savedPins.save(pinned);
   }
 
   /** An election takes no heed of programs. The heir is drawn, since it may be no better off. */

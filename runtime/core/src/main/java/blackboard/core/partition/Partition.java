@@ -197,6 +197,16 @@ public final class Partition implements Machine {
     return footprint.reservedBytes();
   }
 
+  /** The versions that readers should still find after a restart. Any thread may ask. */
+  public List<Long> pinnedVersions() {
+    return snapshots.longPinned();
+  }
+
+  /** Pins those again, as the log is replayed. */
+  public void pinAgain(List<Long> versions) {
+    snapshots.expect(versions);
+  }
+
   /** Gives back all that the replica has charged. Any thread may call this. */
   public void close() {
     footprint.close();

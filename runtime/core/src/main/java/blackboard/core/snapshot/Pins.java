@@ -1,5 +1,6 @@
 package blackboard.core.snapshot;
 
+import java.util.stream.Stream;
 import blackboard.core.store.Purpose;
 import blackboard.core.verbs.Refusal;
 import blackboard.wire.memory.Account;
@@ -22,7 +23,7 @@ final class Pins {
 
   private static final long REPEAT_NANOS = Timings.REPEATED_PIN_MILLIS * 1_000_000;
 
-  private record Pin(long version, long firstNanos, long endNanos, boolean renewed) {}
+  private record Pin(long version, long firstNanos, long endNanos, boolean renewed, boolean isLong) {}
 
   private static final class Kept {
     final Snapshot snapshot;
@@ -67,13 +68,30 @@ final class Pins {
   }
 
   void pin(Snapshot snapshot, long holder, long millis, long nowNanos) {
-    Pin old = byHolder.get(holder);
-    if (old == null && memory.heldBytes(Use.PINS) > memory.readersRoomBytes() / 8 * 7) {
+    if (!byHolder.containsKey(holder) && memory.heldBytes(Use.PINS) > memory.readersRoomBytes() / 8 * 7) {
       throw new Refusal(Reply.Why.BUSY, "too many snapshots are being read; try again");
     }
+    place(snapshot, holder, millis, nowNanos);
+  }
+
+  /** Keeps a version that was pinned before a restart, until its readers have pinned it again. */
+  void inherit(Snapshot snapshot, long nowNanos) {
+    long holder = Long.MIN_VALUE + snapshot.version;
+    place(snapshot, holder, Timings.READER_PAUSE_MILLIS + Timings.REPIN_MILLIS, nowNanos);
+  }
+
+  /** The versions whose readers may pause for long enough to meet a restart. */
+  Stream<Long> longPinned() {
+    return byHolder.values().stream().filter(Pin::isLong).map(Pin::version);
+  }
+
+  private void place(Snapshot snapshot, long holder, long millis, long nowNanos) {
+    Pin old = byHolder.get(holder);
     long firstNanos = old == null ? nowNanos : old.firstNanos;
     long endNanos = nowNanos + Math.min(millis, Timings.MAX_PIN_MILLIS) * 1_000_000;
-    var pin = new Pin(snapshot.version, firstNanos, endNanos, nowNanos - firstNanos > REPEAT_NANOS);
+    boolean renewed = nowNanos - firstNanos > REPEAT_NANOS;
+    boolean isLong = millis >= Timings.READER_PAUSE_MILLIS;
+    var pin = new Pin(snapshot.version, firstNanos, endNanos, renewed, isLong);
     byHolder.put(holder, pin);
     byVersion.computeIfAbsent(snapshot.version, _ -> new Kept(snapshot));
     count(pin, 1);

@@ -1,5 +1,8 @@
 package blackboard.core.snapshot;
 
+import java.util.stream.Stream;
+import java.util.TreeSet;
+import java.util.List;
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.ledger.Life;
 import blackboard.core.ledger.Past;
@@ -34,6 +37,9 @@ public final class Snapshots {
   private final OldStateBudget budget;
   private final TreeMap<Long, Recent> recent = new TreeMap<>();
   private final Pins pins;
+
+  /** The versions that were pinned before a restart, and that the replay has yet to reach. */
+  private final TreeSet<Long> expected = new TreeSet<>();
 
   /** How many runs it may have left that later tiers have not, and that nobody has read yet. */
   private volatile int ahead;
@@ -111,6 +117,7 @@ public final class Snapshots {
   private void reach(long closed) {
     if (closed > newestClosed) {
       newestClosed = closed;
+      expected.headSet(closed, true).clear();
       early.reach(closed);
     }
   }
@@ -159,6 +166,16 @@ public final class Snapshots {
     } else {
       pins.pin(get(version), holder, millis, nanos.getAsLong());
     }
+  }
+
+  /** The versions that should outlast a restart, in their order. */
+  public synchronized List<Long> longPinned() {
+    return Stream.concat(pins.longPinned(), expected.stream()).distinct().sorted().toList();
+  }
+
+  /** Notes what {@link #longPinned} said before a restart. */
+  public synchronized void expect(List<Long> versions) {
+    expected.addAll(versions);
   }
 
   /** Gives back what the pins have charged. */
@@ -236,7 +253,11 @@ public final class Snapshots {
       state.close();
       return;
     }
-    recent.put(version, new Recent(new Snapshot(version, state, late), nanos.getAsLong()));
+    var snapshot = new Snapshot(version, state, late);
+    recent.put(version, new Recent(snapshot, nanos.getAsLong()));
+    if (expected.remove(version)) {
+      pins.inherit(snapshot, nanos.getAsLong());
+    }
     rankNewest();
     trim(USUALLY_KEPT);
   }
