@@ -57,6 +57,10 @@ class PrivacyTest {
     Map<String, String> secured = Map.of("BLACKBOARD_CREDENTIALS", keys);
     run(Map.of(), "credentials", keys).ok();
     up(secured).ok();
+    String app = folder.resolve("app").toString();
+    run(secured, "access", "add", "app", "--role", "admin", "--all-spaces", "--out", app).ok();
+    assertThat(run(Map.of("BLACKBOARD_CREDENTIALS", app), "cluster", "roll").err())
+        .contains("member.p12");
     run(secured, "cluster", "down").ok();
 
     Command.Result plain = up(Map.of());

@@ -12,4 +12,4 @@
 
 **Test.** `TrustTest`, whose outside authority now has such a name. One of its two cases failed before the fix.
 
-**On the way.** Counting the file's first authority as the cluster's own would also serve handmade credentials during a change of authority. But whoever put the outside one first would open the hole again, so that stays a known issue.
+**On the way.** Counting the file's first authority as the cluster's own would also serve handmade credentials during a change of authority. But whoever put the outside one first would open the hole again, so [only clients do that](change-of-handmade-authority-cuts-clients.md).

@@ -6,7 +6,22 @@ import os
 import shutil
 import time
 
-from harness.nodes import CONTROL, Node, cluster, deploy, forget_witness, healthy, join, need, report, rows, run, say, until, write
+from harness.nodes import (
+    CONTROL,
+    Node,
+    cluster,
+    deploy,
+    forget_witness,
+    healthy,
+    join,
+    need,
+    report,
+    rows,
+    run,
+    say,
+    until,
+    write,
+)
 
 
 def main():

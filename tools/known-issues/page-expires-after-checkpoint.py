@@ -4,7 +4,20 @@
 
 import time
 
-from harness.nodes import CONTROL, Node, call, cluster, deploy, healthy, join, need, run, say, until, write
+from harness.nodes import (
+    CONTROL,
+    Node,
+    call,
+    cluster,
+    deploy,
+    healthy,
+    join,
+    need,
+    run,
+    say,
+    until,
+    write,
+)
 
 ROWS = "/v1/spaces/s/tuples/Row"
 

@@ -67,7 +67,7 @@ public record Access(Client client) {
     if (!unaware.isEmpty()) {
       throw new Unknown(
           Reason.UNAVAILABLE,
-          ("%s, but these have not confirmed it, and may accept it for as long as they are cut off:"
+          ("%s, but these have not confirmed it, and may accept it until they hear from the others:"
                   + " %s. Revoke it again to check")
               .formatted(
                   exists ? "the token " + name + " is revoked" : "there is no token " + name,

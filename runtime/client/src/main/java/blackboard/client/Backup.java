@@ -1,10 +1,9 @@
 package blackboard.client;
 
-import blackboard.client.BlackboardException.Refused;
-import blackboard.client.backup.Draft;
-import java.util.function.Supplier;
 import blackboard.client.BlackboardException.Reason;
+import blackboard.client.BlackboardException.Refused;
 import blackboard.client.backup.BackupFile;
+import blackboard.client.backup.Draft;
 import blackboard.client.backup.Export;
 import blackboard.client.deploy.LostLayouts;
 import blackboard.client.streams.Descent;
@@ -26,6 +25,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Saves one snapshot of a live space: its program, the tuples of every type that it has ever had,
@@ -109,7 +109,9 @@ public final class Backup {
   @Internal
   public static CompletableFuture<Summary> saveAnewIfLost(
       Client client, String name, Supplier<OutputStream> streams) {
-    return client.map().thenCompose(map -> saveAnewIfLost(client, name, streams, 2 + map.members().size() / 3));
+    return client
+        .map()
+        .thenCompose(map -> saveAnewIfLost(client, name, streams, 2 + map.members().size() / 3));
   }
 
   private static CompletableFuture<Summary> saveAnewIfLost(
@@ -117,7 +119,8 @@ public final class Backup {
     return CompletableFuture.supplyAsync(streams, client.background)
         .thenCompose(out -> save(client, name, out))
         .exceptionallyCompose(failure -> {
-          if (!Futures.isRefusal(failure, Reason.EXPIRED)) return CompletableFuture.failedFuture(failure);
+          if (!Futures.isRefusal(failure, Reason.EXPIRED))
+            return CompletableFuture.failedFuture(failure);
           if (tries > 1) return saveAnewIfLost(client, name, streams, tries - 1);
           throw new Refused(
               Reason.EXPIRED,

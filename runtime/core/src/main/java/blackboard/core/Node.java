@@ -11,6 +11,7 @@ import blackboard.core.agent.Redemption;
 import blackboard.core.mesh.Handshake;
 import blackboard.wire.Envelope;
 import blackboard.wire.Network;
+import blackboard.wire.access.Grant;
 import blackboard.wire.access.Grants;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
@@ -103,8 +104,15 @@ public final class Node implements Network.Receiver, AutoCloseable {
     } else if (from.isMember()
         && Codec.of(Envelope.class).decode(frame)
             instanceof Envelope.ToNode(long call, long _, byte[] body)) {
+      NodeRequest request = Codec.of(NodeRequest.class).decodeAtMost(Envelope.MAX_ITEMS, body);
+      if (request instanceof NodeRequest.Create) {
+        parts
+            .events()
+            .log(
+                "audit: %s at %s asks to create the cluster".formatted(Grant.OWNER.holder(), from));
+      }
       enrolment.answer(
-          Codec.of(NodeRequest.class).decodeAtMost(Envelope.MAX_ITEMS, body),
+          request,
           given ->
               given
                   .map(reply -> new Envelope.Answer(call, Codec.of(NodeReply.class).encode(reply)))

@@ -34,6 +34,9 @@ public final class Credentials {
 
   private static final int MIN_TOKEN_CHARS = 16;
 
+  /** A shorter token was chosen by hand, and its digest would let anyone test guesses. */
+  private static final int UNGUESSABLE_CHARS = 32;
+
   private final KeyFolder keys;
   private final String token;
   private final boolean isMember;
@@ -116,6 +119,13 @@ public final class Credentials {
   /** Whether these have the owner's token, and it is the one shown. */
   boolean isOwners(String shown) {
     return Token.parse(token).isEmpty() && Token.digest(token).equals(Token.digest(shown));
+  }
+
+  /** The digest of the owner's token, if these have that and its digest gives nothing away. */
+  public Optional<String> ownersDigest() {
+    return Optional.of(token)
+        .filter(it -> isOwners(it) && it.length() >= UNGUESSABLE_CHARS)
+        .map(Token::digest);
   }
 
   /** The certificates of the authorities, as their file has them. */

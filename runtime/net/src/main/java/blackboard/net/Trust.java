@@ -18,14 +18,15 @@ final class Trust {
   /**
    * A member's name is not checked, so whoever has any certificate of a trusted authority owns the
    * cluster. Only the cluster's own count therefore: those that {@link Authority} has made, and the
-   * one behind this process's key. A file with neither is a client's copy of handmade credentials.
+   * one behind this process's key. A client has no key to know a handmade authority by, and admits
+   * nobody. It also trusts those that its file begins with, since any other is appended.
    *
    * @param ownChain that of the member's key, or empty
    */
   static X509TrustManager ofMembers(List<X509Certificate> listed, List<X509Certificate> ownChain)
       throws IOException, GeneralSecurityException {
-    List<X509Certificate> own = listed.stream().filter(it -> isOwn(it, ownChain)).toList();
-    return of(own.isEmpty() && ownChain.isEmpty() ? listed : own);
+    var handmade = listed.stream().takeWhile(it -> ownChain.isEmpty() && !isOwn(it, ownChain));
+    return of(Stream.concat(handmade, listed.stream().filter(it -> isOwn(it, ownChain))).toList());
   }
 
   private static boolean isOwn(X509Certificate authority, List<X509Certificate> ownChain) {

@@ -52,6 +52,19 @@ class TrustTest {
   }
 
   @Test
+  void appendingNeitherAddsNorDropsOneForAClient(@TempDir Path client) throws IOException {
+    SSLContext member = Credentials.load(ours).membersContext();
+    SSLContext handmade = Credentials.load(outside).membersContext();
+    Authority.writeToken(client, "the token of some client");
+    for (Path first : List.of(ours, outside)) {
+      Files.write(client.resolve("ca.pem"), Files.readAllBytes(first.resolve("ca.pem")));
+      SSLContext caller = Credentials.load(client).membersContext();
+      assertThat(connects(caller, member, false)).isTrue();
+      assertThat(connects(caller, handmade, false)).isEqualTo(first.equals(outside));
+    }
+  }
+
+  @Test
   void oneThatJavaKnowsIsGoodOnlyForHttps(@TempDir Path feed) throws IOException {
     Files.writeString(feed.resolve("ca.pem"), ownAuthority);
     Authority.writeToken(feed, "the token of some feed");

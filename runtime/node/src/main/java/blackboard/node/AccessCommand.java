@@ -127,6 +127,11 @@ final class AccessCommand {
         throw new CommandException("no node has a token " + name + "; see 'access list'");
       }
       print("revoked " + name);
+      command
+          .commandLine()
+          .getErr()
+          .println(
+              "Every node has saved that. A service that reaches no node accepts the token until it does.");
     }
   }
 

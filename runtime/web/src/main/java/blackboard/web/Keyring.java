@@ -1,27 +1,26 @@
 package blackboard.web;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import blackboard.net.Credentials;
 import blackboard.wire.access.Grant;
 import blackboard.wire.access.Grants;
 import blackboard.wire.access.Token;
-import java.security.MessageDigest;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The tokens that a server accepts. Any thread may use it. */
 public final class Keyring {
-  private final Optional<byte[]> ownersToken;
+  /** The digest of the server's own token, if that is the owner's. */
+  private final Optional<String> ownDigest;
 
   /** The connections on which a named token has been used. */
   private final Set<Guard> guards = ConcurrentHashMap.newKeySet();
 
   private volatile Grants grants = Grants.UNKNOWN;
+  private volatile Optional<String> learnedDigest = Optional.empty();
 
   private Keyring(Optional<String> ownersToken) {
-    this.ownersToken = ownersToken.map(token -> token.getBytes(UTF_8));
+    ownDigest = ownersToken.map(Token::digest);
   }
 
   /**
@@ -44,8 +43,13 @@ public final class Keyring {
     if (!before.all().equals(now.all())) guards.forEach(Guard::review);
   }
 
+  /** Tells a server that lacks the owner's token what to know it by. */
+  public void updateOwner(Optional<String> digest) {
+    learnedDigest = digest;
+  }
+
   Grants.Verdict judge(String token) {
-    return ownersToken.filter(it -> MessageDigest.isEqual(it, token.getBytes(UTF_8))).isPresent()
+    return ownDigest.or(() -> learnedDigest).filter(Token.digest(token)::equals).isPresent()
         ? new Grants.Admitted(Grant.OWNER)
         : grants.judge(token);
   }

@@ -313,7 +313,8 @@ class EmptiedDisksTest {
     } else {
       write(script, 20, 30);
       restartBesideWitnesses(original, List.of(lone), script);
-      assertThat(script.health().groups()).allMatch(it -> it.problem().contains("accept-data-loss"));
+      assertThat(script.health().groups())
+          .allMatch(it -> it.problem().contains("accept-data-loss"));
     }
   }
 

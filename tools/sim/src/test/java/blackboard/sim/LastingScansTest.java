@@ -1,8 +1,5 @@
 package blackboard.sim;
 
-import java.io.ByteArrayOutputStream;
-import blackboard.wire.FormatLevel;
-import blackboard.client.Backup;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.client.Backup;
 import blackboard.client.Match;
 import blackboard.client.Page;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.memory.Use;
-import java.time.Duration;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -82,8 +81,7 @@ class LastingScansTest {
     script.cluster.nodes().forEach(SimNode::start);
     script.rest();
     overwrite();
-    assertThat(script.cluster.nodes())
-        .allMatch(node -> node.memory().heldBytes(Use.PINS) > 0);
+    assertThat(script.cluster.nodes()).allMatch(node -> node.memory().heldBytes(Use.PINS) > 0);
     script.runFor(75 * SECONDS);
     assertThat(script.cluster.nodes()).allMatch(node -> node.memory().heldBytes(Use.PINS) == 0);
     script.cluster.nodes().getFirst().kill();
@@ -107,14 +105,18 @@ class LastingScansTest {
               files.add(new ByteArrayOutputStream());
               return files.getLast();
             });
-    script.world.timeline().runUntil(() -> files.stream().anyMatch(it -> it.size() > 0), 9 * SECONDS);
+    script
+        .world
+        .timeline()
+        .runUntil(() -> files.stream().anyMatch(it -> it.size() > 0), 9 * SECONDS);
     command.process.pause();
     script.cluster.nodes().forEach(SimNode::kill);
     script.cluster.nodes().forEach(SimNode::start);
     script.rest();
     overwrite();
     command.process.resume();
-    assertThat(script.await(backup).tuples()).isEqualTo(script.await(script.space.count(Match.of(Item.class))));
+    assertThat(script.await(backup).tuples())
+        .isEqualTo(script.await(script.space.count(Match.of(Item.class))));
     assertThat(files).hasSize(2);
   }
 

@@ -2,16 +2,18 @@ package meridian.service;
 
 import blackboard.client.Client;
 import blackboard.web.Keyring;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.access.Grants;
 import blackboard.wire.control.ClusterMap;
+import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Keeps a service's copy of the cluster's named tokens fresh, so that no lookup waits for a node to
- * judge its token. While no node answers, the last copy stands. It runs on the client's loop.
+ * Keeps a service's copy of the cluster's tokens fresh, so that no lookup waits for a node to judge
+ * its token. While no node answers, the last copy stands. It runs on the client's loop.
  */
 final class TokenFeed implements AutoCloseable {
   private static final long ASK_MILLIS = 250;
@@ -34,6 +36,7 @@ final class TokenFeed implements AutoCloseable {
     if (client.isBarred()) {
       // The service's own token is revoked, so it would never hear of another revocation.
       keyring.update(Grants.UNKNOWN);
+      keyring.updateOwner(Optional.empty());
       closed = true;
       return;
     }
@@ -53,7 +56,17 @@ final class TokenFeed implements AutoCloseable {
                   .thenAcceptAsync(
                       reply -> reply.advance(Optional.of(map)).ifPresent(this::learn),
                       client.network);
+          if (map.level().isAtLeast(FormatLevel.V6)) {
+            var _ =
+                client
+                    .node(member.address(), new NodeRequest.GetOwnersDigest())
+                    .thenAcceptAsync(this::learnOwner, client.network);
+          }
         });
+  }
+
+  private void learnOwner(NodeReply reply) {
+    if (!closed && reply instanceof NodeReply.OwnersDigest(var digest)) keyring.updateOwner(digest);
   }
 
   private void learn(ClusterMap map) {

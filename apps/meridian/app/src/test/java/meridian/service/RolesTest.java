@@ -7,6 +7,7 @@ import blackboard.client.Blackboard;
 import blackboard.net.Authority;
 import blackboard.net.Credentials;
 import blackboard.wire.access.Role;
+import blackboard.wire.access.Token;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -218,6 +219,13 @@ class RolesTest {
       if (scrape.contains(text)) return scrape;
       Thread.sleep(20);
     }
+  }
+
+  @Test
+  void theOwnersTokenIsGoodThoughTheServiceLacksIt() {
+    String token = Credentials.load(folder.resolve("owner")).token();
+    assertThat(send(token, "GET /v1/status")).isEqualTo(200);
+    assertThat(send(Token.digest(token), "GET /v1/status")).isEqualTo(401);
   }
 
   @Test

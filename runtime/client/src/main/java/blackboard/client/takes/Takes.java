@@ -178,7 +178,18 @@ public record Takes<T extends Record>(
     }
 
     CompletableFuture<Boolean> take(Taking.Order order) {
-      return begin(order).thenCompose(outcome -> receive(order, outcome));
+      // A repeat must get what its first attempt took, even if a limit has come since.
+      var begun =
+          keyed
+              ? begin(order).thenCompose(this::unlessEmptyAndForbidden)
+              : typing.requireNoLimitOnTakes(types).thenCompose(_ -> begin(order));
+      return begun.thenCompose(outcome -> receive(order, outcome));
+    }
+
+    private CompletableFuture<Taking.Outcome> unlessEmptyAndForbidden(Taking.Outcome outcome) {
+      return outcome.tuples().isEmpty()
+          ? typing.requireNoLimitOnTakes(types).thenApply(_ -> outcome)
+          : completedFuture(outcome);
     }
 
     /** For a call that only the program of its first attempt accepts. On the loop thread. */

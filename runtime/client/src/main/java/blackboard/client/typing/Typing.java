@@ -161,12 +161,15 @@ public record Typing(OpenSpace open, ProgramCopy program) {
                 open.client.background));
   }
 
-  /**
-   * The search for a match needs only the role read, so no node would refuse an empty take. A limit
-   * on writers is left to the leaders, since it may have been lifted.
-   */
+  /** The search for a match needs only the role read, so no node would refuse an empty take. */
   public void requireRoleToTake() {
     open.client.refusal(Need.WRITE, program.last().spec.finalName()).ifPresent(Typing::forbid);
+  }
+
+  /** The same for a limit on writers, unless a deploy has lifted it. */
+  public CompletableFuture<Boolean> requireNoLimitOnTakes(Types types) {
+    if (refusalOfTake(types).isEmpty()) return completedFuture(true);
+    return forbidIfDeployedDoes(types, this::refusalOfTake);
   }
 
   /**
@@ -176,10 +179,15 @@ public record Typing(OpenSpace open, ProgramCopy program) {
   public CompletableFuture<Boolean> requireRoleToWrite(Types types, List<? extends Record> tuples) {
     if (refusalOfWrite(types, tuples).isEmpty()) return completedFuture(true);
     List<Record> copies = Types.copies(tuples);
+    return forbidIfDeployedDoes(types, deployed -> refusalOfWrite(deployed, copies));
+  }
+
+  private CompletableFuture<Boolean> forbidIfDeployedDoes(
+      Types known, Function<Types, Optional<String>> refusal) {
     return new Typing(open, open.downloaded)
-        .deployedTypes(types.spec)
+        .deployedTypes(known.spec)
         .thenApply(deployed -> {
-          refusalOfWrite(deployed, copies).ifPresent(Typing::forbid);
+          refusal.apply(deployed).ifPresent(Typing::forbid);
           return true;
         });
   }
@@ -188,6 +196,13 @@ public record Typing(OpenSpace open, ProgramCopy program) {
     return open.client
         .map()
         .thenCompose(_ -> program.at(open.client.knownSpec(open.partitions.space).orElse(known)));
+  }
+
+  private Optional<String> refusalOfTake(Types types) {
+    return types
+        .schema
+        .writersLimit()
+        .flatMap(_ -> open.client.refusal(Need.ADMIN, types.spec.finalName()));
   }
 
   private Optional<String> refusalOfWrite(Types types, List<? extends Record> tuples) {

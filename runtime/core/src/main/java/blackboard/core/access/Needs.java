@@ -146,6 +146,7 @@ public final class Needs {
           NodeRequest.GetLevels _,
           NodeRequest.GetWallClock _,
           NodeRequest.GetSecurity _,
+          NodeRequest.GetOwnersDigest _,
           NodeRequest.Echo _ ->
           anywhere(Need.ANY_TOKEN);
       case NodeRequest.Reserve it -> new ById(Need.ADMIN, it.space());

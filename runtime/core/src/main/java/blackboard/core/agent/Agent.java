@@ -541,6 +541,8 @@ public final class Agent implements Owner {
         long version = (!saving && saved.tokens().equals(map().tokens()) ? map() : saved).version();
         answer(caller, new NodeReply.Security(version, parts.events().certificateWarnings()));
       }
+      case NodeRequest.GetOwnersDigest _ ->
+          answer(caller, new NodeReply.OwnersDigest(parts.events().ownersDigest()));
       case NodeRequest.GetJar(String program) -> programs.giveJar(caller, program, map());
       case NodeRequest.TryProgram trial -> programs.tryToLoad(caller, trial);
       case NodeRequest.Reserve room -> answer(caller, meter.overload.reserve(room, host::wake));

@@ -121,6 +121,9 @@ public final class Enrolment {
     isCreating = true;
     int id = Math.max(1, config.id());
     long cluster = parts.random().nextLong() | 1;
+    parts
+        .events()
+        .log("audit: node %d at %s creates the cluster (map 1)".formatted(id, config.address()));
     adopt(id, alone(cluster, 1, id, List.of(new Placement.Founder(id, storage.bootId()))));
   }
 

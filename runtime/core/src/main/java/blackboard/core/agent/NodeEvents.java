@@ -2,6 +2,7 @@ package blackboard.core.agent;
 
 import blackboard.wire.access.Grants;
 import java.util.List;
+import java.util.Optional;
 
 /** What the process around a node hears, on the loop thread. */
 public interface NodeEvents {
@@ -28,6 +29,11 @@ public interface NodeEvents {
   /** Asks the process what is amiss with its certificates, in words for a user. */
   default List<String> certificateWarnings() {
     return List.of();
+  }
+
+  /** The digest of the owner's token, if any token's holder may see it. */
+  default Optional<String> ownersDigest() {
+    return Optional.empty();
   }
 
   /** Something that an operator may want in the node's log. */

@@ -6,7 +6,9 @@ import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.MapDelta;
 import blackboard.wire.control.Member;
 import blackboard.wire.space.Pauses;
+import blackboard.wire.space.SpaceSpec;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -17,7 +19,7 @@ import java.util.stream.Stream;
 final class Audit {
   private Audit() {}
 
-  static String request(ControlRequest.Change change, ClusterMap before) {
+  static String request(ControlRequest.Change change, ControlState before) {
     return "asks for change %s, which %s".formatted(name(change.token()), deed(change, before));
   }
 
@@ -63,22 +65,23 @@ final class Audit {
   /**
    * Says what a change does.
    *
-   * @param before the map without it
+   * @param before the state without it
    */
-  static String describe(ControlRequest.Change change, ClusterMap before, ControlReply reply) {
+  static String describe(ControlRequest.Change change, ControlState before, ControlReply reply) {
     String revision =
         reply instanceof ControlReply.Deployed(var spec, long _)
             ? "revision %d, program %.12s, ".formatted(spec.revision(), spec.program())
             : "";
-    return "%s (%smap %d)".formatted(deed(change, before), revision, before.version() + 1);
+    return "%s (%smap %d)".formatted(deed(change, before), revision, before.map().version() + 1);
   }
 
-  private static String deed(ControlRequest.Change change, ClusterMap map) {
+  private static String deed(ControlRequest.Change change, ControlState before) {
+    ClusterMap map = before.map();
     return switch (change) {
       case ControlRequest.CreateSpace it -> "creates the space " + it.name();
       case ControlRequest.StartRestore it -> "starts to restore the space " + it.space().name();
       case ControlRequest.FinishRestore it -> "finishes restoring " + space(it.space(), map);
-      case ControlRequest.UpgradeSpace it -> "deploys to " + space(it.space(), map);
+      case ControlRequest.UpgradeSpace it -> upgrade(it, before);
       case ControlRequest.Revise it -> "fences " + space(it.space(), map);
       case ControlRequest.PauseRule it when it.rule().equals(Pauses.holdsName()) ->
           (it.paused() ? "holds " : "lets go of ") + space(it.space(), map);
@@ -99,6 +102,18 @@ final class Audit {
           "adds %s, with %s".formatted(it.grant().holder(), it.grant().rights());
       case ControlRequest.RevokeToken it -> "revokes the token " + it.name();
     };
+  }
+
+  /** A rollback is the same request as a deploy, and is known by what it does. */
+  private static String upgrade(ControlRequest.UpgradeSpace change, ControlState before) {
+    String space = space(change.space(), before.map());
+    String program = OperatorChanges.nameOf(change.jar());
+    List<SpaceSpec> history = before.historyOf(change.space());
+    int last = history.stream().map(SpaceSpec::program).toList().lastIndexOf(program);
+    return last < 0 || last == history.size() - 1
+        ? "deploys to " + space
+        : "rolls %s back to the program of revision %d"
+            .formatted(space, history.get(last).revision());
   }
 
   private static String space(int id, ClusterMap map) {

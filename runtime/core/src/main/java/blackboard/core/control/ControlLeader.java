@@ -261,9 +261,8 @@ final class ControlLeader {
       MapDraft draft = new MapDraft(latest.map());
       OperatorChanges.Outcome outcome = OperatorChanges.decide(change, draft, loads);
       reply = outcome.reply();
-      caller.audit(Audit.request(change, latest.map()));
-      deedsByToken.put(
-          change.token(), new Deed(caller, Audit.describe(change, latest.map(), reply)));
+      caller.audit(Audit.request(change, latest));
+      deedsByToken.put(change.token(), new Deed(caller, Audit.describe(change, latest, reply)));
       Optional<Jar> newJar = outcome.jar().filter(jar -> !latest.everyReplicaHas(jar.program()));
       propose(draft, newJar, Optional.of(new Receipt(change.token(), reply)));
       mustPlan = true;

@@ -90,7 +90,8 @@ public final class Recovery {
     }
     groups.values().forEach(this::checkWhole);
     replaced = Witness.decode(disk.readReplacedWitness());
-    isOldCopy = standIn().isEmpty() && replaced.filter(it -> it.own().outdates(reach())).isPresent();
+    isOldCopy =
+        standIn().isEmpty() && replaced.filter(it -> it.own().outdates(reach())).isPresent();
     if (isOldCopy) {
       loseEnd("it lacks what this node has written since, to another copy of the folder");
       // It goes on beyond the other, so that the folder which ran last is always the further.

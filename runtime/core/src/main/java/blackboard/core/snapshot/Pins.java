@@ -1,6 +1,5 @@
 package blackboard.core.snapshot;
 
-import java.util.stream.Stream;
 import blackboard.core.store.Purpose;
 import blackboard.core.verbs.Refusal;
 import blackboard.wire.memory.Account;
@@ -15,6 +14,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The versions that readers have asked one replica to keep. */
@@ -23,7 +23,8 @@ final class Pins {
 
   private static final long REPEAT_NANOS = Timings.REPEATED_PIN_MILLIS * 1_000_000;
 
-  private record Pin(long version, long firstNanos, long endNanos, boolean renewed, boolean isLong) {}
+  private record Pin(
+      long version, long firstNanos, long endNanos, boolean renewed, boolean isLong) {}
 
   private static final class Kept {
     final Snapshot snapshot;
@@ -68,7 +69,8 @@ final class Pins {
   }
 
   void pin(Snapshot snapshot, long holder, long millis, long nowNanos) {
-    if (!byHolder.containsKey(holder) && memory.heldBytes(Use.PINS) > memory.readersRoomBytes() / 8 * 7) {
+    if (!byHolder.containsKey(holder)
+        && memory.heldBytes(Use.PINS) > memory.readersRoomBytes() / 8 * 7) {
       throw new Refusal(Reply.Why.BUSY, "too many snapshots are being read; try again");
     }
     place(snapshot, holder, millis, nowNanos);

@@ -1,8 +1,5 @@
 package blackboard.core.snapshot;
 
-import java.util.stream.Stream;
-import java.util.TreeSet;
-import java.util.List;
 import blackboard.core.ledger.EntryHeader;
 import blackboard.core.ledger.Life;
 import blackboard.core.ledger.Past;
@@ -19,8 +16,11 @@ import blackboard.wire.memory.Account;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Timings;
+import java.util.List;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The closed versions that one replica can serve. Readers' threads share it with the replica's. */

@@ -411,6 +411,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Makes room in the folder for more nodes, under the lowest free ids, and returns those. */
   private List<Integer> addNodes(int count, IntPredicate isFree) {
+    if (count > 0) Processes.requireNodesCredentials();
     List<Integer> added = new ArrayList<>();
     folder.update(settings -> {
       Processes.checkRoom(settings.nodes().size() + count);

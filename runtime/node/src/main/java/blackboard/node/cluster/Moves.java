@@ -322,6 +322,12 @@ final class Moves {
   }
 
   private void tell(Health health, List<Integer> nodes, Removal removal) {
+    if (removal.risky().contains(Group.CONTROL)
+        && !told.contains(Group.CONTROL)
+        && !health.map().tokens().isEmpty()) {
+      progress.accept(
+          "a revocation that every remaining data folder missed is lost; check 'access list'");
+    }
     told.addAll(removal.waitingGroups());
     var abandon = removal.word(health, nodes);
     for (int node : removal.survivors()) {

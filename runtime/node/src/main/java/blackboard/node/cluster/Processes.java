@@ -128,9 +128,19 @@ final class Processes {
     found.putAll(folder.local().processes());
   }
 
+  /** Nodes get this command's credentials, and could not start with a client's. */
+  static void requireNodesCredentials() {
+    if (Credentials.find(null).filter(it -> !it.isMember()).isPresent()) {
+      throw new CommandException(
+          "starting a node needs the folder that has member.p12; set %s to that"
+              .formatted(Credentials.VARIABLE));
+    }
+  }
+
   /** Starts a node in a session of its own, so that it outlives the terminal. */
   ProcessHandle start(Settings settings, int node) throws IOException {
     checkPorts(settings, node);
+    requireNodesCredentials();
     folder.keepSecured(Credentials.find(null).isPresent());
     List<String> command = new ArrayList<>();
     command.add(Files.isExecutable(SETSID) ? SETSID.toString() : "nohup");

@@ -71,6 +71,7 @@ final class RollCommand implements Callable<Integer> {
   }
 
   private void check(LocalCluster cluster) throws IOException {
+    Processes.requireNodesCredentials();
     if (earlier != null && !Files.isExecutable(earlier.resolve("blackboard"))) {
       throw new CommandException(earlier + " holds no release: it has no 'blackboard' command");
     }

@@ -3,6 +3,8 @@ package blackboard.node.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.client.AsyncSpace;
+import blackboard.client.Completion;
+import blackboard.client.CompletionSource;
 import blackboard.client.Match;
 import blackboard.client.TupleSource;
 import blackboard.node.data.Documents;
@@ -113,6 +115,16 @@ record SpaceCall(Call call, AsyncSpace space, TupleJson json, Executor workers) 
       public OptionalLong fingerprint() {
         return text.fingerprint();
       }
+    };
+  }
+
+  /** Whoever leased a tuple before a deploy brought the limit may still complete that lease. */
+  CompletionSource withAllowedOutputs(CompletionSource text) {
+    return earlier -> {
+      List<Completion> completions = text.under(earlier);
+      requireAdminUnless(limit ->
+          completions.stream().flatMap(it -> it.outputs().stream()).allMatch(limit::allowsWriteOf));
+      return completions;
     };
   }
 

@@ -122,7 +122,6 @@ final class TupleVerbs {
   }
 
   static CompletableFuture<Response> completeMany(SpaceCall to) {
-    to.requireRightToConsume();
     return expired(
         to,
         to.withBody(body ->
@@ -133,7 +132,7 @@ final class TupleVerbs {
       SpaceCall to, Function<TupleJson, CompletionSource> source) {
     var meter = new BodyMeter(to.space().room);
     CompletionSource text = source.apply(to.json().metered(meter));
-    return earlier -> meter.reading(() -> text.under(earlier));
+    return to.withAllowedOutputs(earlier -> meter.reading(() -> text.under(earlier)));
   }
 
   static CompletableFuture<Response> renewMany(SpaceCall to) {
@@ -160,7 +159,6 @@ final class TupleVerbs {
   }
 
   static CompletableFuture<Response> complete(SpaceCall to) {
-    to.requireRightToConsume();
     return done(
         to,
         to.withBody(body ->

@@ -403,6 +403,11 @@ public final class RunningNode implements AutoCloseable {
       }
 
       @Override
+      public Optional<String> ownersDigest() {
+        return settings.credentials().flatMap(Credentials::ownersDigest);
+      }
+
+      @Override
       public void returnedLate(int tuples) {
         lateReturns.add(tuples);
       }

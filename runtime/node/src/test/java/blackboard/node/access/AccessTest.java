@@ -293,7 +293,9 @@ class AccessTest {
       assertThat(cluster.send(token, "GET /v1/spaces/shop").join().statusCode()).isEqualTo(200);
       assertThat(waits).noneMatch(CompletableFuture::isDone);
 
-      assertThat(cluster.run(OWNER, "access revoke leaver").out()).contains("revoked leaver");
+      Ran revoked = cluster.run(OWNER, "access revoke leaver");
+      assertThat(revoked.out()).contains("revoked leaver");
+      assertThat(revoked.err()).contains("A service that reaches no node");
 
       for (var wait : waits) {
         assertThat(Futures.cause(catchThrowable(() -> wait.get(1, TimeUnit.MINUTES))))
@@ -331,6 +333,8 @@ class AccessTest {
   @Test
   void changesAreLoggedWithWhoMadeThemAndNoSecretIs() {
     clients.get("other").deploy("other", Workshop.class, Deployment.withPartitions(1));
+    clients.get("other").deploy("other", Refitted.class, Deployment.withPartitions(1));
+    clients.get("all").rollback("other", OptionalInt.empty());
     assertThat(cluster.send(tokens.get("all"), "DELETE /v1/spaces/other").join().statusCode())
         .isEqualTo(200);
 
@@ -339,6 +343,9 @@ class AccessTest {
             "audit: the cluster's owner at \\S+ adds the token other, with admin for other")
         .containsPattern("audit: the token other at \\S+ creates the space other")
         .containsPattern("audit: the token all at \\S+ asks over HTTP: DELETE /v1/spaces/other")
+        .containsPattern("audit: node 1 at \\S+ creates the cluster")
+        .containsPattern("audit: the token other at \\S+ deploys to the space other")
+        .containsPattern("all at \\S+ rolls the space other back to the program of revision 1")
         .containsPattern("audit: the token all at \\S+ drops the space other")
         .doesNotContain(tokens.values());
   }

@@ -173,6 +173,8 @@ class DoorsTest {
     assertForbidden(() -> space.once("key").write(new Rate(2)));
     assertForbidden(() -> space.remove(rate));
     assertForbidden(() -> space.take(rate));
+    assertForbidden(() -> space.take(Match.of(Draft.class)));
+    assertForbidden(() -> space.once("none").take(Match.of(Draft.class)));
     assertForbidden(() -> space.lease(Match.of(Order.class), LONG, Duration.ZERO));
     assertForbidden(() -> space.discard(task));
     assertForbidden(space::discardAll);
@@ -189,8 +191,8 @@ class DoorsTest {
             "tuples/Rate/take",
             "tuples/Order/lease",
             "parked/all/discard",
-            "leases/complete []",
-            "leases/x/complete")) {
+            "leases/complete {\"lease\":\"x\",\"outputs\":{\"Rate\":[{\"id\":2}]}}",
+            "leases/x/complete {\"Rate\":[{\"id\":2}]}")) {
       assertThat(status("write", "POST", "limited/" + call)).as(call).isEqualTo(403);
     }
     assertThat(status("write", "DELETE", "limited/tuples/Rate?id=1")).isEqualTo(403);
@@ -204,6 +206,26 @@ class DoorsTest {
     assertThat(space.retryAll()).isEqualTo(TASKS);
     assertThat(status("admin", "POST", "limited/tuples/Rate {\"id\":2}")).isEqualTo(200);
     assertThat(clients.get("admin").space("limited").take(rate)).isPresent();
+  }
+
+  @Test
+  void aWriterSettlesWhatItTookBeforeTheLimit() {
+    deploy("settled", Payments.Unlimited.class)
+        .write(new Rate(1), new Order(1, new Plain(), List.of(), Map.of()));
+    Space before = clients.get("write").space("settled");
+    String lease = before.lease(Match.of(Order.class), LONG, LONG).orElseThrow().lease();
+    assertThat(before.once("rate").take(Match.of(Rate.class))).contains(new Rate(1));
+    Space owners = deploy("settled", Payments.Limited.class);
+
+    Space after = clients.get("write").space("settled");
+    assertThat(after.once("rate").take(Match.of(Rate.class))).contains(new Rate(1));
+    String completion = "settled/leases/" + lease + "/complete ";
+    String order =
+        "{\"Order\":[{\"id\":2,\"one\":{\"@type\":\"Plain\"},\"many\":[],\"named\":{}}]}";
+    assertThat(status("write", "POST", completion + order.replace("Plain", "Drastic")))
+        .isEqualTo(403);
+    assertThat(status("write", "POST", completion + order)).isEqualTo(200);
+    assertThat(owners.readAll(Match.of(Order.class))).map(Order::id).containsExactly(2L);
   }
 
   @Test

@@ -132,6 +132,10 @@ public sealed interface NodeReply {
   @Since(value = 6, anyLevel = true)
   record WallClock(long epochMillis) implements NodeReply {}
 
+  /** What a service can know the owner's token by, without holding it. */
+  @Since(6)
+  record OwnersDigest(Optional<String> digest) implements NodeReply {}
+
   /** What a node says in place of a status while it waits to join. Clients know it by its words. */
   String NOT_JOINED = "it has not joined a cluster yet";
 

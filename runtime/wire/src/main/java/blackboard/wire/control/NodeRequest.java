@@ -151,4 +151,8 @@ public sealed interface NodeRequest {
   /** Gets {@link NodeReply.WallClock}, or a refusal from a node of 0.5.0. */
   @Since(value = 6, anyLevel = true)
   record GetWallClock() implements NodeRequest {}
+
+  /** Gets {@link NodeReply.OwnersDigest}. */
+  @Since(6)
+  record GetOwnersDigest() implements NodeRequest {}
 }
