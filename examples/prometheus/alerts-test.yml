@@ -216,6 +216,25 @@ tests:
     alert_rule_test:
       - { alertname: BlackboardNoLeader, eval_time: 9m, exp_alerts: [] }
 
+  - name: a partition whose nodes are all down has no replica left to miss its leader
+    interval: 1m
+    input_series:
+      - series: blackboard_replicas_leaderless{instance="a"}
+        values: 0x9
+      - series: blackboard_groups_down{instance="a"}
+        values: 0x4 1x4
+      - series: blackboard_replicas_leading{instance="a"}
+        values: 12x9
+      - series: blackboard_groups{instance="a"}
+        values: 13x9
+    alert_rule_test:
+      - { alertname: BlackboardNoLeader, eval_time: 4m, exp_alerts: [] }
+      - alertname: BlackboardNoLeader
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations: { summary: "A partition or the control group has no leader." }
+
   - name: a disk that fills
     interval: 1m
     input_series:
@@ -336,4 +355,22 @@ tests:
         eval_time: 20m
         exp_alerts:
           - exp_labels: { severity: warning, instance: a, route: /v1/route }
+            exp_annotations: { summary: "Over 1% of the lookups at a take more than 1 s." }
+
+  - name: OSRM's routes count as lookups, and its tables do not
+    interval: 1m
+    input_series:
+      - series: meridian_http_request_seconds_bucket{instance="a",route="/route/v1/{profile}/{coordinates}",le="2.5"}
+        values: 0x9
+      - series: meridian_http_request_seconds_bucket{instance="a",route="/route/v1/{profile}/{coordinates}",le="+Inf"}
+        values: 0+100x9
+      - series: meridian_http_request_seconds_bucket{instance="a",route="/{service}/v1/{profile}/{coordinates}",le="2.5"}
+        values: 0x9
+      - series: meridian_http_request_seconds_bucket{instance="a",route="/{service}/v1/{profile}/{coordinates}",le="+Inf"}
+        values: 0+100x9
+    alert_rule_test:
+      - alertname: MeridianLookupsSlow
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a, route: "/route/v1/{profile}/{coordinates}" }
             exp_annotations: { summary: "Over 1% of the lookups at a take more than 1 s." }

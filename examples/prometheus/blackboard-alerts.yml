@@ -79,7 +79,7 @@ groups:
       # Neither half is enough: a node that is cut off knows no leader, and one that leads may miss a scrape.
       - alert: BlackboardNoLeader
         expr: >
-          max by (job) (blackboard_replicas_leaderless) > 0
+          (max by (job) (blackboard_replicas_leaderless) > 0 or max by (job) (blackboard_groups_down) > 0)
           and sum by (job) (blackboard_replicas_leading) < max by (job) (blackboard_groups)
         for: 1m
         labels: { severity: critical }

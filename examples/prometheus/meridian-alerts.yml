@@ -38,7 +38,7 @@ groups:
           summary: "Lookups are refused after a loss of data. Run 'meridian load --replace'."
 
       - alert: MeridianLookupsSlow
-        expr: histogram_quantile(0.99, rate(meridian_http_request_seconds_bucket{route="/v1/route"}[5m])) > 1
+        expr: histogram_quantile(0.99, rate(meridian_http_request_seconds_bucket{route=~"/v1/route|/route/v1/.+"}[5m])) > 1
         for: 5m
         labels: { severity: warning }
         annotations:

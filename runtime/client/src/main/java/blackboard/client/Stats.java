@@ -45,7 +45,8 @@ public record Stats(
   /** A key, as text, and its share of a recent sample of tasks. */
   public record HotKey(String type, String key, double share) {}
 
-  static Stats of(Reply.Stats reply) {
+  @Internal
+  public static Stats of(Reply.Stats reply) {
     return new Stats(
         reply.term(),
         reply.version(),

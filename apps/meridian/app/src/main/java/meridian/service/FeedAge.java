@@ -6,6 +6,7 @@ import blackboard.web.Metrics;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import meridian.index.MeridianSpace;
 import meridian.rules.Catalog;
@@ -17,6 +18,7 @@ import meridian.rules.FeedTime;
  */
 final class FeedAge {
   private static final long NOTE_MILLIS = 1000;
+  private static final long FLUSH_SECONDS = 10;
 
   /** The newest time of one kind that this service has seen. */
   private static final class Newest {
@@ -36,11 +38,13 @@ final class FeedAge {
   private final Newest saved = new Newest(FeedTime.SAVED);
   private final Newest observed = new Newest(FeedTime.OBSERVED);
   private CompletableFuture<?> exchange = CompletableFuture.completedFuture(true);
+  private volatile boolean hasNoted;
 
   /** Notes that speeds have been saved, of which the newest was measured at this time, or at 0. */
   void note(long observedMillis) {
     saved.millis.accumulateAndGet(System.currentTimeMillis(), Math::max);
     observed.millis.accumulateAndGet(observedMillis, Math::max);
+    hasNoted = true;
   }
 
   /**
@@ -48,14 +52,28 @@ final class FeedAge {
    */
   void share(Space space, MirrorView latest) {
     if (exchange.isDone() && MeridianSpace.has(space, FeedTime.class)) {
-      exchange =
-          latest
-              .compute(this::merge)
-              .thenCompose(newer ->
-                  newer.isEmpty()
-                      ? CompletableFuture.completedFuture(true)
-                      : space.async().write(newer).thenApply(_ -> true));
+      exchange = exchangeTimes(space, latest);
     }
+  }
+
+  /** Waits a while for the space to have the times noted here. Their speeds are saved anyway. */
+  void flush(Space space, MirrorView latest) {
+    if (hasNoted && MeridianSpace.has(space, FeedTime.class)) {
+      var _ =
+          exchangeTimes(space, latest)
+              .exceptionally(_ -> false)
+              .completeOnTimeout(false, FLUSH_SECONDS, TimeUnit.SECONDS)
+              .join();
+    }
+  }
+
+  private CompletableFuture<Boolean> exchangeTimes(Space space, MirrorView latest) {
+    return latest
+        .compute(this::merge)
+        .thenCompose(newer ->
+            newer.isEmpty()
+                ? CompletableFuture.completedFuture(true)
+                : space.async().write(newer).thenApply(_ -> true));
   }
 
   private List<FeedTime> merge(MirrorView view) {

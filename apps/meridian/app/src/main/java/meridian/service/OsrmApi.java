@@ -34,9 +34,14 @@ final class OsrmApi {
     this.lookups = lookups;
   }
 
-  /** Add these last, since the first pattern fits any service's name. */
+  /** Add these last, since one pattern fits any service's name. */
   void addTo(Routes routes) {
-    add(routes, "/{service}/v1/{profile}/{coordinates}", this::answer);
+    // Each pattern is timed by itself, and the alert for slow routes must not count tables.
+    add(routes, "/route/v1/{profile}/{coordinates}", call -> answer("route", call));
+    add(
+        routes,
+        "/{service}/v1/{profile}/{coordinates}",
+        call -> answer(call.path("service"), call));
     for (String service : SERVICES) {
       refuse(
           routes,
@@ -60,14 +65,13 @@ final class OsrmApi {
     add(routes, pattern, _ -> CompletableFuture.failedFuture(error));
   }
 
-  private CompletableFuture<Response> answer(Call call) {
+  private CompletableFuture<Response> answer(String service, Call call) {
     return CompletableFuture.completedFuture(call)
-        .thenCompose(this::dispatch)
+        .thenCompose(it -> dispatch(service, it))
         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(coded(failure)));
   }
 
-  private CompletableFuture<Response> dispatch(Call call) {
-    String service = call.path("service");
+  private CompletableFuture<Response> dispatch(String service, Call call) {
     return switch (service) {
       case "route" -> {
         lookups.increment();

@@ -154,8 +154,12 @@ public final class Service implements AutoCloseable {
             _ -> {},
             Memory.UNSIZED,
             Optional.of(token))) {
-      return action.applyAsInt(
-          new ServiceClient(service.url(), Optional.empty(), Optional.of(token)));
+      try {
+        return action.applyAsInt(
+            new ServiceClient(service.url(), Optional.empty(), Optional.of(token)));
+      } finally {
+        service.link.flushFeedAge();
+      }
     }
   }
 

@@ -329,6 +329,18 @@ final class SpaceLink implements AutoCloseable {
     }
   }
 
+  /** For a service that is about to end, and so cannot leave this to its next round. */
+  void flushFeedAge() {
+    Open now = open;
+    try {
+      if (now != null) {
+        feedAge.flush(now.space(), now.mirror().latest());
+      }
+    } catch (BlackboardException _) {
+      // The space is gone.
+    }
+  }
+
   /** This also keeps the rows cached that each run's first lookup needs for its own check. */
   private CompletableFuture<?> checkForLoss(Open now) {
     boolean mayNote = MeridianSpace.has(now.space(), BuildStart.class);

@@ -29,6 +29,10 @@ final class AlertRules {
             .as("%s with %s", metric, labels)
             .anyMatch(series -> labels.stream().allMatch(series::contains));
       }
+      for (String choices : all("route=~\"([^\"]*)\"", alert)) {
+        all("([^|]+)", choices)
+            .forEach(route -> assertThat(scrape).containsPattern("route=\"" + route + "\""));
+      }
     }
   }
 

@@ -22,6 +22,7 @@ import meridian.index.Graphs;
 import meridian.index.MeridianSpace;
 import meridian.osm.MapText;
 import meridian.rules.Catalog;
+import meridian.rules.FeedTime;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -234,6 +235,21 @@ class FeedsTest {
       }
       rig.node.advance(Duration.ofSeconds(10_000));
       assertThat(rig.changes()).isEmpty();
+    }
+  }
+
+  @Test
+  void aCommandsOwnServiceSharesTheFeedsAgeBeforeItEnds() throws Exception {
+    try (FeedRig rig = servedTown()) {
+      for (long seconds = 1_700_000_000; seconds < 1_700_000_003; seconds++) {
+        String target = "/v1/speeds?by=way&observed_at=" + seconds;
+        Service.serveOnly(
+            client -> client.post(target, "20,forward,50").size(),
+            rig.node.client(),
+            FeedRig.SPACE);
+        assertThat(rig.space().readAll(Match.of(FeedTime.class)))
+            .contains(new FeedTime(FeedTime.OBSERVED, 1000 * seconds));
+      }
     }
   }
 

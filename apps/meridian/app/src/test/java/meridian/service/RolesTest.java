@@ -201,6 +201,8 @@ class RolesTest {
     String speeds = "POST /v1/speeds?observed_at=1700000000 1,2,50";
     assertThat(send(tokens.get("write"), speeds)).isEqualTo(200);
     assertThat(send(tokens.get("read"), "GET /v1/route?from=1&to=2")).isEqualTo(200);
+    // A call is timed whether or not it finds a route.
+    assertThat(send(tokens.get("read"), "GET /route/v1/driving/0,0;0,0")).isIn(200, 400);
     AlertRules.requireFedBy(
         "meridian-alerts.yml", scrapeWith("/v1/route\"", service.resolve("/metrics")));
     // A lone node has no link that could be bad, so NodeMetricsTest covers that series.

@@ -422,7 +422,7 @@ public final class Agent implements Owner {
   }
 
   public Readings readings() {
-    return meter.readings(map());
+    return meter.readings(map(), feed.missesControl());
   }
 
   @Override

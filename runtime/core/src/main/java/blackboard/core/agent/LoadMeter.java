@@ -106,7 +106,7 @@ final class LoadMeter {
     return gauge == null ? 0 : gauge.partition.load().parked();
   }
 
-  Readings readings(ClusterMap map) {
+  Readings readings(ClusterMap map, boolean missesControl) {
     var replicas = new LinkedHashMap<LocalSpace, List<Partition>>();
     for (Gauge gauge : gauges.values()) {
       replicas.computeIfAbsent(gauge.space, _ -> new ArrayList<>()).add(gauge.partition);
@@ -117,9 +117,23 @@ final class LoadMeter {
     int groups = 1 + map.spaces().stream().mapToInt(it -> it.spec().partitions()).sum();
     return new Readings(
         groups,
+        countGroupsDown(map, missesControl),
         parts.storage().sizeBytes(),
         parts.storage().freeBytes(),
         List.copyOf(byName.values()));
+  }
+
+  /** The control group cannot put its own end on the map, so only those who call it can tell. */
+  private static int countGroupsDown(ClusterMap map, boolean missesControl) {
+    long partitions =
+        map.spaces().stream()
+            .flatMap(space -> space.partitions().stream())
+            .filter(it ->
+                it.holders().stream()
+                    .flatMap(node -> map.member(node).stream())
+                    .noneMatch(Member::up))
+            .count();
+    return (int) partitions + (missesControl ? 1 : 0);
   }
 
   List<AwaitedRun> awaitedRuns() {

@@ -58,6 +58,7 @@ final class MapFeed {
 
   private int parent;
   private boolean inTouch;
+  private boolean missesControl;
   private int beatsWithoutWord;
   private boolean closed;
 
@@ -162,6 +163,7 @@ final class MapFeed {
     calls.report(
         new ControlRequest.Follow(request()),
         reply -> {
+          missesControl = !(reply instanceof ControlReply.Followed);
           if (reply instanceof ControlReply.Followed(NodeReply news)) {
             proceed(news, this::askAnyone);
           } else {
@@ -313,6 +315,7 @@ final class MapFeed {
     if (reply instanceof NodeReply.Refused && !closed) {
       otherwise.run();
     } else {
+      missesControl = false;
       learn(reply);
       follow();
     }
@@ -356,6 +359,11 @@ final class MapFeed {
   /** Whether it has only just started, so that the first word from another node may be near. */
   boolean awaitsFirstWord() {
     return !inTouch && beatsWithoutWord <= BEATS_FOR_FIRST_WORD;
+  }
+
+  /** Whether it has had to ask the control group itself, and got no answer the last time. */
+  boolean missesControl() {
+    return missesControl;
   }
 
   /** Why the node's map may be far behind, if so. */

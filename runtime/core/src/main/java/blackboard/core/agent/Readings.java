@@ -2,14 +2,20 @@ package blackboard.core.agent;
 
 import blackboard.core.partition.Partition;
 import blackboard.core.room.SpaceDelays;
+import blackboard.wire.Group;
+import blackboard.wire.space.Reply;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
  * What a node measures only for its own metrics. It never leaves the process, so it is no format.
+ *
+ * @param groupsDown those of which no node is up, as far as this one knows
  */
-public record Readings(int groups, long diskUsedBytes, long diskFreeBytes, List<Space> spaces) {
+public record Readings(
+    int groups, int groupsDown, long diskUsedBytes, long diskFreeBytes, List<Space> spaces) {
   /**
    * A space that has replicas here.
    *
@@ -24,6 +30,14 @@ public record Readings(int groups, long diskUsedBytes, long diskFreeBytes, List<
         replica.bagAgesMillis().forEach((bag, millis) -> ages.merge(bag, millis, Math::max));
       }
       return ages;
+    }
+
+    /** What a partition's leader here has last published. */
+    public Optional<Reply.Stats> lastFigures(Group group) {
+      return replicas.stream()
+          .filter(replica -> replica.group().equals(group))
+          .findAny()
+          .flatMap(Partition::lastFigures);
     }
   }
 }

@@ -21,6 +21,7 @@ import blackboard.core.verbs.Calls;
 import blackboard.core.verbs.LeaderInspection;
 import blackboard.core.verbs.Refusal;
 import blackboard.wire.Group;
+import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Optional;
@@ -494,6 +495,10 @@ final class Leader {
 
   long busyNanos() {
     return busyNanos;
+  }
+
+  Optional<Reply.Stats> figures() {
+    return report.figures(busyNanos);
   }
 
   long backlog() {

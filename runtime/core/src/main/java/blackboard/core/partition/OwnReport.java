@@ -13,6 +13,8 @@ import blackboard.core.room.Remedy;
 import blackboard.core.room.Surroundings.Loaded;
 import blackboard.core.verbs.LeaderInspection;
 import blackboard.program.Schema;
+import blackboard.wire.space.Reply;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +88,13 @@ final class OwnReport {
               .formatted(context.partition);
     }
     return new LeaderInspection(context, current, ledger.phase(), waitsFor);
+  }
+
+  /** Only the numbers of its statistics, which take no user code. They need the program. */
+  Optional<Reply.Stats> figures(long busyNanos) {
+    return Optional.ofNullable(parts.currentEngine())
+        .map(engine -> new LeaderInspection(context, engine, ledger.phase(), ""))
+        .map(inspection -> inspection.stats(parts.term, busyNanos, List.of()));
   }
 
   /** Why the space needs its operator, or which rule can make no progress for lack of room. */

@@ -99,6 +99,7 @@ public final class Partition implements Machine {
   private final Subscriptions subscriptions;
   private final Committed committed;
   private final Footprint footprint;
+  private final LastFigures lastFigures = new LastFigures();
 
   private EntryHeader position;
   private @Nullable Term term;
@@ -148,6 +149,15 @@ public final class Partition implements Machine {
     footprint.setOwn(PartitionCosts.REPLICA_BYTES);
     position = new EntryHeader(Phase.first(spec.firstVersion()));
     trimNanos = surroundings.nanos();
+  }
+
+  public Group group() {
+    return group;
+  }
+
+  /** Its figures as of a recent step, if it leads. Any thread may ask. */
+  public Optional<Reply.Stats> lastFigures() {
+    return lastFigures.get();
   }
 
   /** Any thread may ask. */
@@ -294,6 +304,7 @@ public final class Partition implements Machine {
     }
     leader = null;
     oldest = null;
+    lastFigures.clear();
     footprint.setOwn(PartitionCosts.REPLICA_BYTES);
     subscriptions.clear();
   }
@@ -317,6 +328,10 @@ public final class Partition implements Machine {
   public void call(Caller caller, byte[] body) {
     try {
       Request request = request(body);
+      if (request instanceof Request.GetStats) {
+        // Otherwise a counter could fall from this answer to the next scrape.
+        lastFigures.makeDue(surroundings.nanos());
+      }
       if (leader == null) {
         throw Objects.requireNonNull(term).revival.refusal();
       } else if (request instanceof Request.ExportHeld export) {
@@ -388,6 +403,9 @@ public final class Partition implements Machine {
                 footprint.sizeBytes(),
                 leader.stall(),
                 leader.runWait(now));
+    if (leader != null) {
+      lastFigures.renewIfDue(leader, load.parked(), now);
+    }
     return mayTrimLater || committed.isBehind() || isBehindItsNode() || footprint.hasReservation()
         ? Math.min(dueMillis, TRIM_MILLIS)
         : dueMillis;

@@ -21,6 +21,10 @@ public record LeaderInspection(Context context, Engine engine, Phase phase, Stri
   private static final int MAX_LISTED = 1000;
 
   public Reply stats(long term, long busyNanos) {
+    return stats(term, busyNanos, engine.hotKeys());
+  }
+
+  public Reply.Stats stats(long term, long busyNanos, List<Reply.HotKey> hotKeys) {
     Store store = context.store;
     return new Reply.Stats(
         term,
@@ -37,7 +41,7 @@ public record LeaderInspection(Context context, Engine engine, Phase phase, Stri
             .map(type -> new Reply.TypeStats(type.name(), store.rowCount(Trees.tuples(type.id()))))
             .toList(),
         engine.ruleStats(),
-        engine.hotKeys(),
+        hotKeys,
         engine.firedInAll());
   }
 

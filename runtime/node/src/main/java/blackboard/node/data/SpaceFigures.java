@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -95,11 +96,12 @@ public record SpaceFigures(
       String waitsFor) {}
 
   public static CompletableFuture<SpaceFigures> gather(AsyncSpace space) {
-    return gather(space, IntStream.range(0, space.spec().partitions()).boxed().toList());
+    return gather(IntStream.range(0, space.spec().partitions()).boxed().toList(), space::stats);
   }
 
-  public static CompletableFuture<SpaceFigures> gather(AsyncSpace space, List<Integer> partitions) {
-    List<CompletableFuture<Stats>> calls = partitions.stream().map(space::stats).toList();
+  public static CompletableFuture<SpaceFigures> gather(
+      List<Integer> partitions, Function<Integer, CompletableFuture<Stats>> ask) {
+    List<CompletableFuture<Stats>> calls = partitions.stream().map(ask).toList();
     return CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
         .handle((_, _) -> sum(partitions, calls));
   }

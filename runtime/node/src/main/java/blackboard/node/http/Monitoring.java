@@ -4,7 +4,9 @@ import static blackboard.node.data.Documents.object;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
+import blackboard.client.AsyncSpace;
 import blackboard.client.Client;
+import blackboard.client.Stats;
 import blackboard.core.agent.Readings;
 import blackboard.node.data.SpaceFigures;
 import blackboard.web.Call;
@@ -192,16 +194,17 @@ final class Monitoring {
 
   /** Each node reports only the partitions that it leads, so sums over nodes count each once. */
   CompletableFuture<Response> metrics(Call call) {
+    CompletableFuture<Optional<Readings>> read = fromNode(readings);
     return ownDiagnosis()
         .thenCompose(node ->
-            ledFigures(node.status())
+            read.thenCompose(
+                    it -> ledFigures(node.status(), it.map(Readings::spaces).orElse(List.of())))
                 .thenApplyAsync(spaces -> NodeMetrics.of(node, spaces), workers))
-        .thenCombineAsync(measured(), (reported, measured) -> measured.after(reported), workers);
-  }
-
-  private CompletableFuture<Metrics> measured() {
-    return fromNode(readings)
-        .thenCompose(it -> it.map(this::measured).orElseGet(() -> completedFuture(new Metrics())));
+        .thenCombineAsync(
+            read.thenCompose(
+                it -> it.map(this::measured).orElseGet(() -> completedFuture(new Metrics()))),
+            (reported, measured) -> measured.after(reported),
+            workers);
   }
 
   private CompletableFuture<Metrics> measured(Readings node) {
@@ -209,25 +212,43 @@ final class Monitoring {
   }
 
   private CompletableFuture<List<Map.Entry<SpaceSpec, SpaceFigures>>> ledFigures(
-      NodeStatus status) {
+      NodeStatus status, List<Readings.Space> here) {
     // Such a node may have no map to give.
     if (led(status).findAny().isEmpty()) return completedFuture(List.of());
     return client
         .map()
         .thenCompose(map ->
-            all(map.spaces().stream().map(space -> ledFigures(status, space.spec())).toList()))
+            all(
+                map.spaces().stream()
+                    .map(space -> ledFigures(status, space.spec(), here))
+                    .toList()))
         .thenApply(spaces -> spaces.stream().flatMap(Optional::stream).toList());
   }
 
   private CompletableFuture<Optional<Map.Entry<SpaceSpec, SpaceFigures>>> ledFigures(
-      NodeStatus status, SpaceSpec spec) {
+      NodeStatus status, SpaceSpec spec, List<Readings.Space> here) {
     List<Integer> partitions =
         led(status).filter(group -> group.space() == spec.id()).map(Group::partition).toList();
     if (partitions.isEmpty()) return completedFuture(Optional.empty());
     return client
         .space(spec.name())
-        .thenCompose(space -> SpaceFigures.gather(space.within(PATIENCE), partitions))
+        .thenCompose(space -> SpaceFigures.gather(partitions, it -> freshOrLast(space, it, here)))
         .handle((figures, _) -> Optional.ofNullable(figures).map(known -> Map.entry(spec, known)));
+  }
+
+  /** A leader answers only between tasks, and its figures matter most when those are slow. */
+  private static CompletableFuture<Stats> freshOrLast(
+      AsyncSpace space, int partition, List<Readings.Space> here) {
+    var group = new Group(space.spec().id(), partition);
+    return space
+        .within(PATIENCE)
+        .stats(partition)
+        .exceptionallyCompose(failure ->
+            here.stream()
+                .flatMap(it -> it.lastFigures(group).stream())
+                .findAny()
+                .map(last -> completedFuture(Stats.of(last)))
+                .orElseGet(() -> CompletableFuture.failedFuture(failure)));
   }
 
   private static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> calls) {

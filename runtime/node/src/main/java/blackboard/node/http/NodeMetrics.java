@@ -41,6 +41,11 @@ final class NodeMetrics {
         "The whole cluster's partitions, and its control group.",
         Labels.EMPTY,
         readings.groups());
+    node.gauge(
+        "groups_down",
+        "Those of which no node is up, as far as this one knows.",
+        Labels.EMPTY,
+        readings.groupsDown());
     readings.spaces().forEach(node::addReadings);
     agesMillis.forEach((bag, millis) ->
         node.gauge(

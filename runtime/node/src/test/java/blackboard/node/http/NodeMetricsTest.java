@@ -24,7 +24,8 @@ class NodeMetricsTest {
   void aBucketCountsEveryDelayUpToItsBound() {
     var delays = new SpaceDelays();
     List.of(1_000_000L, 1_000_001L, 100_000_000_000L).forEach(delays.commits::note);
-    var readings = new Readings(1, 0, 0, List.of(new Readings.Space("a", 0, 0, delays, List.of())));
+    var readings =
+        new Readings(1, 0, 0, 0, List.of(new Readings.Space("a", 0, 0, delays, List.of())));
     byte[] scrape = NodeMetrics.of(readings, Map.of()).response().body();
     assertThat(new String(scrape, UTF_8).replace('"', '\'').lines())
         .contains(

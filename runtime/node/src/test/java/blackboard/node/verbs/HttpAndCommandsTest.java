@@ -139,6 +139,51 @@ class HttpAndCommandsTest extends OnCluster {
     send("DELETE", url(1, space), "").ok();
   }
 
+  record Toil(long id, long rounds) {}
+
+  record Toils() implements Program {
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.hashed(Long.class);
+      var chores = rules.bag(Chore.class, ids, Chore::id);
+      rules
+          .rule("toil", rules.bag(Toil.class, ids, Toil::id))
+          .fire((toil, out) -> {
+            long sum = 1 / toil.rounds();
+            for (long i = 0; i < toil.rounds(); i++) sum = (sum * 31 + i) % 1_000_003;
+            out.emit(chores, new Chore(sum));
+          });
+    }
+  }
+
+  @Test
+  void aPartitionThatIsTooBusyToAnswerStillCountsInTheMetrics() throws Exception {
+    Space space = deploy(new Toils());
+    while (!nodes.health().orElseThrow().isAtRest()) Thread.sleep(50);
+    space.write(new Toil(1, 0));
+    assertThat(space.await(LONG).parked()).isEqualTo(1);
+    // This task runs until its time is up.
+    var saved = space.async().write(new Toil(1, Long.MAX_VALUE));
+    String series = "blackboard_failed_tasks{space='%s'} ".formatted(space.spec().name());
+    double failed;
+    do {
+      failed = 0;
+      for (int node : nodes.nodes()) failed += metric(node, series);
+      assertThat(failed).isPositive();
+    } while (failed < 2);
+    saved.join();
+    send("DELETE", url(1, space), "").ok();
+  }
+
+  private static double metric(int node, String series) throws Exception {
+    return get(nodes.http(node).orElseThrow() + "/metrics")
+        .ok()
+        .lines()
+        .filter(line -> line.startsWith(series))
+        .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+        .sum();
+  }
+
   @Test
   void everyKindOfFieldGoesInAndComesOutTheSame() throws Exception {
     String parts = url(1, deploy(new Workshop())) + "/tuples/Part";
@@ -368,13 +413,7 @@ class HttpAndCommandsTest extends OnCluster {
       get(http + "/health").ok();
       get(http + "/ready").ok();
       String series = "blackboard_tuples{space='%s',type='Note'} ".formatted(space.spec().name());
-      counted +=
-          get(http + "/metrics")
-              .ok()
-              .lines()
-              .filter(line -> line.startsWith(series))
-              .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
-              .sum();
+      counted += metric(node, series);
     }
     assertThat(counted).isEqualTo(100);
     assertThat(get(url(1, space) + "/stats").json().at("/tuples/Note").asLong()).isEqualTo(100);
