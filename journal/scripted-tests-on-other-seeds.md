@@ -28,13 +28,20 @@ Every class but `CampaignTest` and `AcceptedLossTest` ran once, mostly with far 
 
 | Test | Failed | Cause | Now |
 |---|--:|---|---|
-| `LostMachineTest` | 10 of 36 | As above. | With the product's fix, 1 of 15 still fails. |
+| `LostMachineTest` | 10 of 36 | As above. | With the product's fix, 1 of 15 still failed; see below. |
 | `SlowCheckpointTest.aLeaderWaits…` | 2 of 12 | It counted old rows in the middle of a later checkpoint. | It first waits up to a second for that to close. 16 of 16 pass. |
 | `EmptiedDisksTest.aNewGroupWaits…` | 7 of 12 | It looked for a new space before any node's map had it. | It waits for the map. |
 | `PartialCutTest.fourVoters…` | 2 of 13 | The only node that reached both sides was being drained, and left. | Another joins. 40 of 40 pass, and it still fails without the detours. |
 
-130 classes also ran once in one other history. Five more depend on theirs, and are unchanged.
-`LostLayoutsTest` and `KeysWithoutHomeTest` mostly failed in their set-up, which needs replicas in certain places. In `LateCallsTest`, a large write took 40 calls or more. `NoDiskRestoredTest` and `UnfinishedUpgradesTest` failed one case each. None was traced further.
+130 classes also ran once in one other history, and five more failed. Another model later ran those five in about 30 histories each, and traced them. `-Dsim.history=N` now does what the line in `World.of` did.
+
+| Test | Failed | Cause | Now |
+|---|--:|---|---|
+| `LostMachineTest` | 2 of 5 | The product's: [a dial to a dead node](bugs/dial-to-dead-node-stalls-stage.md). The test's client also drew up to twice a real one's patience, which the bound does not allow for. | With the fix and a real client's patience, 50 losses took 277 to 543 ms of the 600. |
+| `NoDiskRestoredTest` | 12 of 30 | The product's: [an emptied node waited for a dead seed again](bugs/emptied-node-waits-for-dead-seed.md). | Unchanged, and 41 of 41 pass. |
+| `KeysWithoutHomeTest`, `UnfinishedUpgradesTest`, `LostLayoutsTest` | 18 of 30 for the first two | The tests'. The control group lies on the first three nodes to join, which is a race, and their set-ups need it apart from some partition. | `Script.withVoters` fixes who joins first. |
+| `LateCallsTest.thePiecesOfALargeWrite…` | 12 of 100 | The test's. Its client drew a patience far below the second for which its connection was held, and then rightly sent all again. | The client waits 2 s. 251 of 251 pass, and it still fails if a copy's life ignores the queue. |
+| `LateCallsTest.aCallThatWaitsForALongBatch…` | 9 of 600 | The test's. A renewal may cross the answer on the wire. In one more, the simulated leader's clock leapt ahead. | No further copy gets through after the batch, and the call must end all the same. 251 of 251 pass, and it still fails without renewals. |
 
 ## A low disk beside a narrow link
 

@@ -12,7 +12,7 @@
   | **400** | 24 | 284 to 507 |
   | 600 | 67 | 268 to 806 |
 
-- **Open.** Of three more histories on a later commit, one still took 682 ms longer. It was not traced.
+- **What remained.** Of three more histories on a later commit, one still took 682 ms longer. [A dial to a dead node](dial-to-dead-node-stalls-stage.md) does that.
 - **Cost.** In a cluster of over 80 nodes, about a tenth more beats: 111 a second for each node in place of 101. That is interpolated from the earlier measurements.
   During a roll from 0.5.0, a frame between the two releases does not bring the doubt forward.
 - **Test.** `LostMachineTest`, unchanged, which shows it only in some histories. `IdleBeatsTest` counts the beats, and now expects 30 in place of 20.

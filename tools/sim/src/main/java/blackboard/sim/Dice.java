@@ -17,6 +17,12 @@ final class Dice implements RandomGenerator {
     return random.nextLong();
   }
 
+  void skip(int draws) {
+    for (int i = 0; i < draws; i++) {
+      var _ = nextLong();
+    }
+  }
+
   Dice fork() {
     return new Dice(nextLong());
   }

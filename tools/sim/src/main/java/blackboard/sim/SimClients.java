@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -40,6 +41,16 @@ final class SimClients {
 
   SimClients(
       String name, World world, SimCluster cluster, BiFunction<byte[], Layout, Schema> loader) {
+    this(name, world, cluster, loader, () -> world.dice().spread(500, 2000));
+  }
+
+  /** Each of its clients takes a node for dead after the silence that is supplied. */
+  SimClients(
+      String name,
+      World world,
+      SimCluster cluster,
+      BiFunction<byte[], Layout, Schema> loader,
+      LongSupplier silenceMillis) {
     this.world = world;
     this.cluster = cluster;
     process =
@@ -53,7 +64,7 @@ final class SimClients {
     List<String> seeds =
         IntStream.rangeClosed(1, Nemesis.MAX_NODES).mapToObj(SimNode::addressOf).toList();
     for (int i = 0; i < CLIENT_COUNT; i++) {
-      var settings = new Client.Settings(5000, world.dice().spread(500, 2000), 1 << 20);
+      var settings = new Client.Settings(5000, silenceMillis.getAsLong(), 1 << 20);
       clients.add(new Client(process, seeds, world.dice().fork(), process, loader, settings));
     }
   }

@@ -12,10 +12,14 @@ record World(
     Coverage coverage,
     Consumer<String> log) {
 
+  /** Keeps a seed's speeds, but orders its events otherwise, as any change of the product may. */
+  private static final String HISTORY_PROPERTY = "sim.history";
+
   static World of(long seed, Consumer<String> log) {
     Dice dice = new Dice(seed);
     Timeline timeline = new Timeline();
     Weather weather = new Weather(timeline, dice);
+    dice.skip(Integer.getInteger(HISTORY_PROPERTY, 0));
     Coverage coverage = new Coverage();
     SimNetwork network = new SimNetwork(timeline, dice, weather, coverage);
     return new World(timeline, dice, weather, network, coverage, log);

@@ -62,7 +62,7 @@ class KeysWithoutHomeTest {
     }
   }
 
-  private final Script script = new Script(5, PARTITIONS, new Shop(false));
+  private final Script script = Script.withVoters(Set.of(1, 3, 5), 5, PARTITIONS, new Shop(false));
   private AsyncSpace space = script.space.within(Duration.ofSeconds(8));
   private List<SimNode> two = List.of();
   private int lost;

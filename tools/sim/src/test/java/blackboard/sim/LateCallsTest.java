@@ -71,8 +71,12 @@ class LateCallsTest {
 
   /** The quitter knows its leader and that one's clock, as after any earlier change. */
   private void start(Script started) {
+    start(started, new SimClients("quitter " + ++quitterCount, started.world, started.cluster));
+  }
+
+  private void start(Script started, SimClients clients) {
     script = started;
-    quitter = new SimClients("quitter " + ++quitterCount, script.world, script.cluster);
+    quitter = clients;
     quitters = script.await(quitter.operator().space("test")).within(Duration.ofSeconds(30));
     script.await(quitters.write(new Row(1, 1)));
     script.finish();
@@ -386,16 +390,19 @@ class LateCallsTest {
       CompletableFuture<?> call = takes ? quitters.take(JOBS) : quitters.write(new Row(1, 2));
       script.runFor(50 * MILLIS);
       leader.starveOfProcessor(1);
-      script.await(call);
+      assertThat(script.world.timeline().runUntil(() -> !calls.isEmpty(), 20 * SECONDS)).isTrue();
+      Runnable mend = script.world.network().hold(quitter.process.address(), leader.address());
+      script.runFor(100 * MILLIS);
 
-      assertThat(calls).containsOnly(calls.getFirst());
+      assertThat(call).as("without another copy").isCompleted();
+      mend.run();
     }
   }
 
   /** Gives a list that gains the time at which each write or take is handed to the leader. */
   private List<Long> startNotingCalls(int partitions) {
     List<Long> calls = new ArrayList<>();
-    start(
+    Script noting =
         new Script(
             1,
             partitions,
@@ -412,7 +419,13 @@ class LateCallsTest {
                         calls.add(world.timeline().nanos());
                       }
                       machine.call((Caller) call[0], (byte[]) call[1]);
-                    })));
+                    }));
+    // A client that took its node for dead within the second would rightly send everything again.
+    start(
+        noting,
+        new SimClients("patient", noting.world, noting.cluster, noting.cluster::load, () -> 2000));
+    // A leader whose clock leaps ahead of its client's would rightly send copies back.
+    var _ = noting.world.weather().makeClocksAgree();
     return calls;
   }
 }

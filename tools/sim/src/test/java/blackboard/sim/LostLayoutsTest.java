@@ -20,7 +20,9 @@ import blackboard.wire.space.SpaceSpec;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,9 +85,14 @@ class LostLayoutsTest {
     }
   }
 
-  private final Script script = AcceptedLossTest.unaudited(9, 1, new First());
+  private final Script script = Script.withVoters(Set.of(1, 2, 3), 9, 1, new First());
   private String name;
   private List<SimNode> others;
+
+  @BeforeEach
+  void allowTwoHistories() {
+    AcceptedLossTest.stopAuditing(script);
+  }
 
   private void loseADeploy() {
     loseADeploy(new Lost(), new Lost.Row(1, 42), new Lost.Salary(7));

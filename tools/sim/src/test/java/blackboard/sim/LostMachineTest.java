@@ -4,13 +4,17 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.client.AsyncSpace;
+import blackboard.client.Client;
 import blackboard.core.limits.Tuning;
 import blackboard.wire.control.ClusterMap;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,16 +31,42 @@ class LostMachineTest {
   @ValueSource(longs = {3, 10, 11})
   void noRunWaitsUntilALinkThatBeatsRarelyIsGivenUp(long seed) {
     Script script = new Script(seed, NODES, NODES, new Walk(true, 4), Tuning.DEFAULT);
+    AsyncSpace space = asRealClientHasIt(script);
     for (int round = 0; round < 2; round++) {
-      long calmNanos = slowestRunNanos(script, 4 * SECONDS);
+      long calmNanos = slowestRunNanos(script, space, 4 * SECONDS);
       List<SimNode> lost = sharingNoGroup(script, round);
       lost.forEach(SimNode::cutPower);
-      assertThat(slowestRunNanos(script, 6 * SECONDS))
+      assertThat(slowestRunNanos(script, space, 6 * SECONDS))
           .isLessThan(SECONDS)
           .isLessThan(calmNanos + FAILOVER_NANOS);
       lost.forEach(SimNode::start);
       script.rest();
     }
+  }
+
+  /** The failover is over, but the map still has the node, and few have had a link to it. */
+  @Test
+  void noRunWaitsUntilADialToADeadNodeIsOverdue() {
+    Tuning usual = Tuning.DEFAULT;
+    var relaying =
+        new Tuning(
+            usual.beatMillis(),
+            usual.rebuildAfterMillis(),
+            usual.forgetAfterMillis(),
+            usual.loadWindowMillis(),
+            usual.movesPerNode(),
+            8);
+    Script script = new Script(3, 36, 36, new Walk(true, 1), relaying);
+    script.leader(script.partition(20)).cutPower();
+    script.await(script.space.write(LongStream.range(0, 500).mapToObj(Walk.Arrived::new).toList()));
+    script.finish();
+
+    long began = script.world.timeline().nanos();
+    script.await(
+        script.space.write(
+            LongStream.range(0, 1000).mapToObj(key -> new Walk.Walker(key, 0)).toList()));
+    script.finish();
+    assertThat(script.world.timeline().nanos() - began).isLessThan(350 * MILLIS);
   }
 
   /**
@@ -67,6 +97,18 @@ class LostMachineTest {
     }
   }
 
+  /** The script's own client may be twice as slow to doubt a node, and a run can meet two. */
+  private static AsyncSpace asRealClientHasIt(Script script) {
+    var clients =
+        new SimClients(
+            "real",
+            script.world,
+            script.cluster,
+            script.cluster::load,
+            Client.Settings.DEFAULT::silenceMillis);
+    return script.await(clients.operator().space("test"));
+  }
+
   /** The first is partition 0's leader in the first round. */
   private static List<SimNode> sharingNoGroup(Script script, int round) {
     ClusterMap map = script.cluster.map().orElseThrow();
@@ -84,17 +126,17 @@ class LostMachineTest {
   }
 
   /** Each run uses channels that were never used before. */
-  private static long slowestRunNanos(Script script, long forNanos) {
+  private static long slowestRunNanos(Script script, AsyncSpace space, long forNanos) {
     Timeline timeline = script.world.timeline();
     long slowest = 0;
     for (long end = timeline.nanos() + forNanos; timeline.nanos() < end; ) {
       long began = timeline.nanos();
       script.await(
-          script.space.write(
+          space.write(
               LongStream.range(began, began + NODES / 2)
                   .mapToObj(key -> new Walk.Walker(key, 0))
                   .toList()));
-      script.finish();
+      assertThat(script.await(space.await(Duration.ofSeconds(50))).finished()).isTrue();
       slowest = Math.max(slowest, timeline.nanos() - began);
       script.runFor(100 * MILLIS);
     }

@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -27,6 +28,8 @@ import java.util.stream.LongStream;
 
 /** A simulated cluster with one space, in which a test causes each fault itself. */
 final class Script {
+  private static final long LOG_BYTES = 512 << 10;
+
   final World world;
   final SimCluster cluster;
   final SimClients clients;
@@ -143,7 +146,24 @@ final class Script {
         heapBytes,
         Tuning.DEFAULT,
         FormatLevel.NEWEST,
-        logBytes);
+        logBytes,
+        Set.of());
+  }
+
+  /** Its control group lies on these nodes, not on those that happen to join first. One is 1. */
+  static Script withVoters(Set<Integer> voters, int nodes, int partitions, Program program) {
+    return new Script(
+        1,
+        nodes,
+        partitions,
+        program,
+        Limits.forHeap(1L << 30),
+        (_, it) -> it,
+        1L << 30,
+        Tuning.DEFAULT,
+        FormatLevel.NEWEST,
+        LOG_BYTES,
+        voters);
   }
 
   /** It has a real node's timings, and a log small enough to be trimmed. */
@@ -158,7 +178,17 @@ final class Script {
       Tuning tuning,
       FormatLevel firstLevel) {
     this(
-        seed, nodes, partitions, program, limits, tamper, heapBytes, tuning, firstLevel, 512 << 10);
+        seed,
+        nodes,
+        partitions,
+        program,
+        limits,
+        tamper,
+        heapBytes,
+        tuning,
+        firstLevel,
+        LOG_BYTES,
+        Set.of());
   }
 
   private Script(
@@ -171,8 +201,9 @@ final class Script {
       long heapBytes,
       Tuning tuning,
       FormatLevel firstLevel,
-      long logBytes) {
-    world = World.of(seed, _ -> {});
+      long logBytes,
+      Set<Integer> voters) {
+    world = World.of(seed, Boolean.getBoolean("sim.story") ? System.out::println : _ -> {});
     var storage = new Storage.Options(64 << 10, logBytes, 1 << 20, 64 << 20);
     Sizes sizes =
         new Sizes(
@@ -187,10 +218,25 @@ final class Script {
     cluster = new SimCluster(world, sizes, nodes, machine -> tamper.apply(world, machine));
     clients = new SimClients("clients", world, cluster);
     operator = new Operator(world, cluster, clients);
+    if (!voters.isEmpty()) {
+      letJoinFirst(voters);
+    }
     rest();
     spec = await(clients.create("test", program, partitions, false));
     space = await(clients.operator().space("test")).within(Duration.ofSeconds(50));
     rest();
+  }
+
+  private void letJoinFirst(Set<Integer> first) {
+    cluster.nodes().stream().filter(it -> !first.contains(it.id())).forEach(SimNode::kill);
+    cluster.await(
+        "a control group",
+        PROGRESS_NANOS,
+        () ->
+            cluster.map().isPresent() && placement(Group.CONTROL).replicas().containsAll(first)
+                ? Optional.empty()
+                : Optional.of("it lacks some of " + first));
+    cluster.nodes().forEach(SimNode::start);
   }
 
   <T> T await(CompletableFuture<T> call) {

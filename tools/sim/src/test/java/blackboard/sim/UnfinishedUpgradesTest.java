@@ -20,6 +20,7 @@ import blackboard.wire.control.NodeRequest;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -87,7 +88,9 @@ class UnfinishedUpgradesTest {
 
   private void start(int nodes, boolean runs) {
     inRuns = runs;
-    script = new Script(nodes, PARTITIONS, new Adding(runs, 1));
+    script =
+        Script.withVoters(
+            nodes == 5 ? Set.of(1, 3, 5) : Set.of(1, 2, 3), nodes, PARTITIONS, new Adding(runs, 1));
     space = script.space;
     script.runFor(10 * SECONDS);
     script.rest();

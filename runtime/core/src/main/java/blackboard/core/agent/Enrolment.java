@@ -363,15 +363,19 @@ public final class Enrolment {
     }
   }
 
+  /** The place that this node may take without the control group's word. */
+  private Optional<Member> ownPlace(ClusterMap map) {
+    return map.members().stream()
+        .filter(member -> member.address().equals(config.address()))
+        .filter(member ->
+            config.id() == 0
+                ? refusals >= PATIENT_REFUSALS && !map.roll().isRemoved(member.id())
+                : config.id() == member.id())
+        .findFirst();
+  }
+
   private void apply(String seed, ClusterMap map) {
-    Optional<Member> place =
-        map.members().stream()
-            .filter(member -> member.address().equals(config.address()))
-            .filter(member ->
-                config.id() == 0
-                    ? refusals >= PATIENT_REFUSALS && !map.roll().isRemoved(member.id())
-                    : config.id() == member.id())
-            .findFirst();
+    Optional<Member> place = ownPlace(map);
     if (place.isPresent()) {
       adopt(place.get().id(), map);
       return;
@@ -387,7 +391,11 @@ public final class Enrolment {
                 adopt(id, current);
             case NodeReply.Forwarded(ControlReply.Refused refused) -> {
               refusals++;
-              replaceOrRetry(seed, map, refused.message());
+              // Another round of the seeds would wait for each dead one again.
+              ownPlace(map)
+                  .ifPresentOrElse(
+                      it -> adopt(it.id(), map),
+                      () -> replaceOrRetry(seed, map, refused.message()));
             }
             case null, default -> retry(seed + " has stopped answering");
           }

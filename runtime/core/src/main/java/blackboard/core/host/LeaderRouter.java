@@ -88,24 +88,46 @@ final class LeaderRouter {
       if (post.lingerMillis() != Leadership.DIRECT
           && (post.hops() == 0 || !links.linked().contains(next))) {
         dispatch(next, onward);
+        copyIfSlowToOpen(firstHop(next), next, onward);
       } else {
         detours.send(next, onward);
+        copyIfSlowToOpen(next, next, onward);
       }
     }
   }
 
+  /**
+   * A dial shows only late that its node is dead, and each stage of a run may make another. So a
+   * copy goes over open links to another replica, which knows who leads.
+   */
+  private void copyIfSlowToOpen(int firstHop, int node, Post post) {
+    if (owner.isLargeCluster() && links.isSlowToOpen(firstHop)) {
+      owner.replicas(post.to()).stream()
+          .filter(other -> other != self && other != node)
+          .filter(other -> links.isLively(other) && links.isOpen(firstHop(other)))
+          .findFirst()
+          .ifPresent(other -> dispatch(other, post));
+    }
+  }
+
   private void dispatch(int node, PeerMessage message) {
+    int first = firstHop(node);
+    if (first != node) {
+      links.send(first, new Relayed(node, message));
+    } else {
+      detours.send(node, message);
+    }
+  }
+
+  /** The best relay to a node, or else the node itself. */
+  private int firstHop(int node) {
     int chosen = 0;
     for (int relay : owner.relays(node)) {
       if (isFitToRelay(relay) && (chosen == 0 || (!links.isOpen(chosen) && links.isOpen(relay)))) {
         chosen = relay;
       }
     }
-    if (chosen != 0) {
-      links.send(chosen, new Relayed(node, message));
-    } else {
-      detours.send(node, message);
-    }
+    return chosen == 0 ? node : chosen;
   }
 
   private boolean isFitToRelay(int node) {
@@ -142,6 +164,9 @@ final class LeaderRouter {
       route(post);
     } else if (relayed.node() != self) {
       detours.send(relayed.node(), relayed.message());
+      if (relayed.message() instanceof Post post && post.hops() < MAX_HOPS) {
+        copyIfSlowToOpen(relayed.node(), relayed.node(), post.onward());
+      }
     }
   }
 

@@ -58,6 +58,7 @@ final class Link implements Network.Receiver {
   private @Nullable Incarnation peer;
 
   private String dialled = "";
+  private long dialledNanos;
   private long session;
   private long inboundFrames;
   private boolean flushDue;
@@ -155,6 +156,11 @@ final class Link implements Network.Receiver {
 
   boolean isOpening() {
     return outbound != null && !welcomed && !down;
+  }
+
+  /** For how long it has been opening, or 0. */
+  long openingNanos() {
+    return isOpening() ? links.nanos() - dialledNanos : 0;
   }
 
   /** Whether it has only just dialled. One that has waited longer may have dialled into a cut. */
@@ -535,6 +541,7 @@ final class Link implements Network.Receiver {
     heardPromiseMillis = Math.max(rhythm.beatMillis(), HostTimings.LOOSE_BEAT_MILLIS);
     silentMillis = 0;
     dialled = known.get();
+    dialledNanos = links.nanos();
     delivery.beginConnection();
     outbound = links.connect(dialled, this);
   }

@@ -38,6 +38,8 @@ public final class Links implements Detours.Direct {
 
   private static final int MOST_OPENING = 2;
 
+  private static final long SLOW_DIAL_NANOS = 30_000_000;
+
   private static final int TRIAL_GAP_MILLIS = 2000;
 
   private static final int REFUSAL_LINGER_MILLIS = 1000;
@@ -140,6 +142,12 @@ public final class Links implements Detours.Direct {
   public boolean isOpen(int node) {
     Link link = byNode.get(node);
     return link != null && link.isOpen();
+  }
+
+  /** Whether a dial has gone unanswered for most of a beat, though it may yet succeed. */
+  public boolean isSlowToOpen(int node) {
+    Link link = byNode.get(node);
+    return link != null && link.openingNanos() > SLOW_DIAL_NANOS && !rhythm.isShortOfTime();
   }
 
   public int beatMillis() {
