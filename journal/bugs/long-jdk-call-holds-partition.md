@@ -7,5 +7,5 @@
   The estimates are a third of the measured times, so a call that is let through may take about 15 s.
 - **Considered.** Stoppable copies of the methods, as for `pow`. That would rewrite much of `java.math`, and each copy could differ from it. Fixed limits on operands would refuse a huge number times a small one, which is quick.
 - **Cost.** A comparison or two for each call; not measured. Huge operands that happen to be easy, as in `x.gcd(x)` with a million bits, are refused too.
-- **Open.** Calls that the JDK makes itself have no guard, as when a huge number is joined to a string. Nor have searches in texts and lists, whose time is the product of two sizes.
+- **Open.** Calls that the JDK makes itself have no guard, as when a huge number is joined to a string. Nor have searches in lists, whose time is the product of two sizes. Those [in texts](long-search-holds-partition.md) are mended.
 - **Test.** `LongArithmeticTest`. `BadRuleTest` needs a call that cannot be stopped, and now uses such a search.

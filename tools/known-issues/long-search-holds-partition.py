@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # flake8: noqa: E501
-# One tuple that makes a rule search for one long text in another stops its partition, and the
-# task is not parked at the 5 s limit.
+# One tuple that makes a rule search one long list for the members of another stops its
+# partition, and the task is not parked at the 5 s limit.
 # CONTROL=1 spends the time in a loop of the rule's own.
 
 import os
@@ -15,7 +15,7 @@ def main():
     work = (
         "long n = 0; while (job.size() > 0) n++;"
         if CONTROL
-        else 'long n = "a".repeat(4 * job.size()).lastIndexOf("b" + "a".repeat(job.size()));'
+        else 'long n = Collections.disjoint(Arrays.asList(new Long[job.size()]), Collections.nCopies(job.size(), 1L)) ? 0 : 1;'
     )
     deploy(
         "s",

@@ -1,4 +1,6 @@
 package blackboard.node.process;
+import java.util.Arrays;
+import java.util.Collections;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -68,7 +70,7 @@ class BadRuleTest {
       return switch (mood) {
         case "boxes" -> IntStream.range(0, 1 << 30).boxed().map(List::of).distinct().count();
         // One call that takes hours, and that no stand-in covers.
-        case "sticks" -> "a".repeat(1 << 23).lastIndexOf("b" + "a".repeat(1 << 22));
+        case "sticks" -> Collections.disjoint(Collections.nCopies(1 << 30, 1L), Arrays.asList(new Long[1 << 20])) ? 0 : 1;
         default -> sum;
       };
     }

@@ -118,13 +118,7 @@ public final class LongArithmetic {
   public static void pow(BigDecimal base, int exponent, MathContext context) {
     double digits = 0.3 * (bits(base) - 1) * Math.abs((double) exponent);
     limit(
-        shift(
-            (long)
-                Math.max(
-                    0,
-                    context.getPrecision() == 0
-                        ? digits
-                        : Math.min(digits, context.getPrecision()))));
+power(context.getPrecision() == 0 ? digits : Math.min(digits, context.getPrecision())));
   }
 
   public static void precision(BigDecimal value) {
@@ -156,7 +150,7 @@ public final class LongArithmetic {
   }
 
   public static void sqrt(BigDecimal value, MathContext context) {
-    if (value.signum() != 0) limit(shift(context.getPrecision()));
+    if (value.signum() != 0) limit(power(context.getPrecision()));
   }
 
   public static void sqrtAndRemainder(BigInteger value) {
@@ -223,9 +217,13 @@ public final class LongArithmetic {
     return 2 * product(bits - divisorBits, divisorBits);
   }
 
-  /** Moving the point by some places takes that power of ten. */
+  /** Moving the point takes a power of ten, and the JDK at once refuses one that cannot fit. */
   private static double shift(long places) {
-    return square(1.2 * Math.abs(places));
+    return 3 * Math.abs(places) >= Integer.MAX_VALUE ? 0 : power(Math.abs(places));
+  }
+
+  private static double power(double digits) {
+    return square(1.2 * digits);
   }
 
   private static double euclid(double bits) {

@@ -31,7 +31,7 @@ import java.util.regex.Pattern;
  * Turns a program's calls of the JDK's shuffling factories, and its references to them, to {@link
  * FixedOrder}. They go through a generated class, which has a method for each overload in use.
  * Calls that would start threads or ask the machine's locale go to {@link Portable}, and those that
- * could run for ever to {@link Stoppable} or {@link Ranges}. Arithmetic gets {@link GuardedCalls}.
+ * could run for ever to {@link Stoppable}, {@link TextSearches} or {@link Ranges}. Arithmetic gets {@link GuardedCalls}.
  * Hashed maps and sets become {@link SteadyMap}s and {@link SteadySet}s.
  */
 public final class StandIns {
@@ -83,6 +83,14 @@ public final class StandIns {
           java/lang/String\\.(matches|replaceAll|replaceFirst|split|splitWithDelimiters|repeat)\\(.*
           | java/util/regex/Pattern\\.(matcher|split\\w*|as\\w*Predicate)\\(.*
           | java/util/regex/Matcher\\.reset\\(L.*
+          """,
+          Pattern.COMMENTS);
+  private static final ClassDesc TEXT_SEARCHES = ClassDesc.of(TextSearches.class.getName());
+  private static final Pattern TEXT_SEARCH =
+      Pattern.compile(
+          """
+          java/lang/String(Builder)?\\.(indexOf|lastIndexOf)\\(L.*
+          | java/lang/String\\.(contains|replace)\\(L.*
           """,
           Pattern.COMMENTS);
   private static final ClassDesc RANGES = ClassDesc.of(Ranges.class.getName());
@@ -268,6 +276,8 @@ public final class StandIns {
       return Optional.of(withReceiver(STOPPABLE, member));
     } else if (whole.startsWith("java/util/regex/Pattern.matches(")) {
       return Optional.of(handle(STOPPABLE, member, ""));
+    } else if (TEXT_SEARCH.matcher(whole).matches()) {
+      return Optional.of(withReceiver(TEXT_SEARCHES, member));
     } else if (RANGE.matcher(whole).matches()) {
       return Optional.of(handle(RANGES, member, ""));
     }

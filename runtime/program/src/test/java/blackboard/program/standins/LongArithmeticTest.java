@@ -68,6 +68,22 @@ class LongArithmeticTest {
         .hasMessageContaining("arithmetic");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "new BigDecimal(\"1e999999999\").setScale(2, RoundingMode.HALF_UP);",
+        "new BigDecimal(\"1e-999999999\").setScale(2, RoundingMode.HALF_UP);",
+        "new BigDecimal(\"1e715827883\").toBigInteger();",
+        "new BigDecimal(\"1e999999999\").add(BigDecimal.ONE);",
+        "new BigDecimal(\"1e999999999\").divide(new BigDecimal(3), 2, RoundingMode.UP);",
+        "new BigDecimal(\"1e999999999\").remainder(new BigDecimal(3));",
+        "BigDecimal.ONE.movePointRight(999_999_999);",
+      })
+  void aCallThatTheJdkRefusesAtOnceThrowsWhatARuleCanCatch(String body) {
+    Schema schema = load(body);
+    assertThatThrownBy(() -> Sources.run(schema)).isInstanceOf(ArithmeticException.class);
+  }
+
   @Test
   void quickCallsAreLeftAsTheyAre() {
     Schema schema =
