@@ -46,7 +46,7 @@ final class TaskCopy {
       throw new IllegalArgumentException("the task's trigger cannot be read: " + why);
     }
     type = declared;
-    trigger = (Record) LookAlikes.convert(task.trigger(), type.recordClass(), "the trigger");
+    trigger = (Record) LookAlikes.READ.convert(task.trigger(), type.recordClass(), "the trigger");
     rule.ifPresentOrElse(it -> readInputs(source, it), () -> readWaitingTuple(source));
   }
 

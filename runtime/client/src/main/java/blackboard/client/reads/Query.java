@@ -41,7 +41,7 @@ public record Query(
         types,
         definition,
         question.getClass(),
-        LookAlikes.convert(question, definition.question(), "the question"));
+        LookAlikes.ASKED.convert(question, definition.question(), "the question"));
   }
 
   public <R> CompletableFuture<R> run(Class<R> answer, Executor mayBlock) {

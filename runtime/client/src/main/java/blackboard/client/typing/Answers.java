@@ -39,7 +39,7 @@ public record Answers(Class<?> question, Class<?> programs) {
   public <R> R convert(Object answer, Class<R> wanted) {
     var boxed = (Class<R>) MethodType.methodType(wanted).wrap().returnType();
     Object own = isContainer(answer) && isForeign(answer) ? copy(answer) : answer;
-    return boxed.cast(LookAlikes.convert(own, boxed, "the answer"));
+    return boxed.cast(LookAlikes.READ.convert(own, boxed, "the answer"));
   }
 
   private boolean isContainer(Object value) {
@@ -75,6 +75,7 @@ public record Answers(Class<?> question, Class<?> programs) {
         List<?> items = all.stream().map(this::own).toList();
         Collection<@Nullable Object> copy = emptyLike(all, items);
         copy.addAll(items);
+        LookAlikes.requireAllMembers(all, copy);
         yield copy;
       }
       case Object[] items when !isPrograms(items) ->
@@ -84,11 +85,12 @@ public record Answers(Class<?> question, Class<?> programs) {
         Map<@Nullable Object, @Nullable Object> copy = emptyLike(map, keys);
         Iterator<?> values = map.values().iterator();
         keys.forEach(key -> copy.put(key, own(values.next())));
+        LookAlikes.requireAllMembers(keys, copy.keySet());
         yield copy;
       }
       case Map.Entry<?, ?> entry ->
           new AbstractMap.SimpleImmutableEntry<>(own(entry.getKey()), own(entry.getValue()));
-      default -> LookAlikes.convert(foreign, callersClassOf(foreign), "a part of the answer");
+      default -> LookAlikes.READ.convert(foreign, callersClassOf(foreign), "a part of the answer");
     };
   }
 

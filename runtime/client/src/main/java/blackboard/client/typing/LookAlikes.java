@@ -1,4 +1,8 @@
 package blackboard.client.typing;
+import java.util.function.Function;
+import java.util.Objects;
+import blackboard.wire.codec.Defaults;
+import blackboard.wire.codec.RecordShape;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -21,11 +25,16 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns values of the caller's classes into those of the downloaded program, and back. */
-public final class LookAlikes {
-  private LookAlikes() {}
+public enum LookAlikes {
+  /** For keys and templates, where a default in place of a missing field would change the match. */
+  SAME_FIELDS,
+  /** Either copy of a record may have further fields, as when a tuple is read. */
+  READ,
+  /** The same, but a field that the program lacks must hold its default, or it would be ignored. */
+  ASKED;
 
   /** A value as the program's type: a smaller integer is widened, a look-alike record copied. */
-  public static Object convert(Object value, Type wanted, String what) {
+  public Object convert(Object value, Type wanted, String what) {
     if (wanted instanceof ParameterizedType generic) return convertParts(value, generic, what);
     if (!(wanted instanceof Class<?> plain)) return value;
     Class<?> boxed = MethodType.methodType(plain).wrap().returnType();
@@ -48,14 +57,56 @@ public final class LookAlikes {
         return Codec.ofType(plain)
             .decode(exactly(what, () -> Codec.ofType(given).encodeExactly(value)));
       }
-      throw new Refused(
-          Reason.INVALID,
-          "%s is a %s, but your copy of that class differs from the program's"
-              .formatted(what, plain.getSimpleName()));
+      if (this == SAME_FIELDS || !plain.isRecord() || !(value instanceof Record record)) {
+        throw differs(plain, what);
+      }
+      return asOtherRevision(record, plain, what);
     }
     throw new Refused(
         Reason.INVALID,
         "%s is a %s, not a %s".formatted(what, plain.getSimpleName(), given.getSimpleName()));
+  }
+
+  private Record asOtherRevision(Record record, Class<?> wanted, String what) {
+    RecordShape from = RecordShape.of(record.getClass());
+    RecordShape to = RecordShape.of(wanted);
+    int shared = Math.min(from.names().size(), to.names().size());
+    if (!from.names().subList(0, shared).equals(to.names().subList(0, shared))) {
+      throw differs(wanted, what);
+    }
+    Function<String, RuntimeException> refusal =
+        why -> new Refused(Reason.INVALID, what + ": " + why);
+    for (int i = shared; this == ASKED && i < from.names().size(); i++) {
+      Optional<Object> unset = Defaults.of(from.accessors().get(i).getReturnType());
+      if (unset.isEmpty() || !Objects.deepEquals(from.get(record, i, refusal), unset.get())) {
+        throw refusal.apply(
+            "the program lacks %s.%s".formatted(wanted.getSimpleName(), from.names().get(i)));
+      }
+    }
+    var values = new Object[to.names().size()];
+    Arrays.setAll(
+        values,
+        i ->
+            i < shared
+                ? convertPart(from.get(record, i, refusal), to.types().get(i), what)
+                : Defaults.of(to.accessors().get(i).getReturnType())
+                    .orElseThrow(() -> differs(wanted, what)));
+    return to.make(values, refusal);
+  }
+
+  private static Refused differs(Class<?> type, String what) {
+    return new Refused(
+        Reason.INVALID,
+        "%s is a %s, but your copy of that class differs from the program's"
+            .formatted(what, type.getSimpleName()));
+  }
+
+  /** Refuses the copy of a set, or of a map's keys, in which two members have become one. */
+  static void requireAllMembers(Collection<?> original, Collection<?> copy) {
+    if (copy.size() < original.size()) {
+      throw new Refused(
+          Reason.INVALID, "a set or map holds records that differ only in fields that yours lack");
+    }
   }
 
   /** Refuses a value that cannot be encoded as it is. */
@@ -67,26 +118,29 @@ public final class LookAlikes {
     }
   }
 
-  private static Object convertParts(Object value, ParameterizedType wanted, String what) {
+  private Object convertParts(Object value, ParameterizedType wanted, String what) {
     var raw = (Class<?>) wanted.getRawType();
     Type[] parts = wanted.getActualTypeArguments();
     return switch (convert(value, raw, what)) {
       case Optional<?> optional -> optional.map(part -> convertPart(part, parts[0], what));
       case Collection<?> all -> {
         List<Object> items = all.stream().map(item -> convertPart(item, parts[0], what)).toList();
-        yield raw == Set.class ? new LinkedHashSet<>(items) : items;
+        Collection<Object> copy = raw == Set.class ? new LinkedHashSet<>(items) : items;
+        requireAllMembers(all, copy);
+        yield copy;
       }
       case Map<?, ?> map -> {
         var copy = new LinkedHashMap<Object, Object>();
         map.forEach((key, item) ->
             copy.put(convertPart(key, parts[0], what), convertPart(item, parts[1], what)));
+        requireAllMembers(map.keySet(), copy.keySet());
         yield copy;
       }
       case Object other -> other;
     };
   }
 
-  private static Object convertPart(@Nullable Object part, Type wanted, String whole) {
+  private Object convertPart(@Nullable Object part, Type wanted, String whole) {
     if (part == null) throw new Refused(Reason.INVALID, whole + " holds a null");
     return convert(part, wanted, "a part of " + whole);
   }

@@ -265,7 +265,7 @@ public final class Types {
 
   public Key key(TupleType type, Object key) {
     String what = "the key of " + type;
-    return LookAlikes.exactly(what, () -> type.key(LookAlikes.convert(key, type.keyClass(), what)));
+    return LookAlikes.exactly(what, () -> type.key(LookAlikes.SAME_FIELDS.convert(key, type.keyClass(), what)));
   }
 
   /**
@@ -295,7 +295,7 @@ public final class Types {
         continue;
       }
       Object value =
-          LookAlikes.convert(equal.value(), field.getGenericType(), type + "." + equal.field());
+          LookAlikes.SAME_FIELDS.convert(equal.value(), field.getGenericType(), type + "." + equal.field());
       if (key.isEmpty() && type.keyField().equals(OptionalInt.of(index))) {
         key = Optional.of(key(type, value));
       }
@@ -338,7 +338,7 @@ public final class Types {
     }
     String what = type + "." + equal.field();
     Type declared = callers.getRecordComponents()[field].getGenericType();
-    Object value = LookAlikes.convert(equal.value(), declared, what);
+    Object value = LookAlikes.SAME_FIELDS.convert(equal.value(), declared, what);
     Codec<Object> codec = known.templateCodec(field, declared);
     return Optional.of(
         new Filter.Equal(field, LookAlikes.exactly(what, () -> codec.encodeExactly(value))));
@@ -349,7 +349,7 @@ public final class Types {
     String what = type + "." + order.field();
     Type wanted = type.fields().get(field).getGenericType();
     Function<Object, byte[]> encode =
-        value -> type.equal(field, LookAlikes.convert(value, wanted, what)).value();
+        value -> type.equal(field, LookAlikes.SAME_FIELDS.convert(value, wanted, what)).value();
     Layout.Type stored = schema.layout().types().get(type.id());
     return LookAlikes.exactly(
         what,

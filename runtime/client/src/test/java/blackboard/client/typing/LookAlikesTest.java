@@ -44,17 +44,17 @@ class LookAlikesTest {
 
   @Test
   void aConstantIsCopiedByItsName() {
-    assertThat(LookAlikes.convert(Newer.Verdict.DENIED, Older.Verdict.class, "the answer"))
+    assertThat(LookAlikes.SAME_FIELDS.convert(Newer.Verdict.DENIED, Older.Verdict.class, "the answer"))
         .isEqualTo(Older.Verdict.DENIED);
     assertThatThrownBy(
-            () -> LookAlikes.convert(Newer.Verdict.UNKNOWN, Older.Verdict.class, "the answer"))
+            () -> LookAlikes.SAME_FIELDS.convert(Newer.Verdict.UNKNOWN, Older.Verdict.class, "the answer"))
         .hasMessageContaining("UNKNOWN");
   }
 
   @Test
   void anArrayOfConstantsIsNotCopiedByTheirPlaces() {
     Newer.Verdict[] answer = {Newer.Verdict.DENIED};
-    assertThat(LookAlikes.convert(answer, Older.Verdict[].class, "the answer"))
+    assertThat(LookAlikes.SAME_FIELDS.convert(answer, Older.Verdict[].class, "the answer"))
         .isEqualTo(new Older.Verdict[] {Older.Verdict.DENIED});
   }
 
@@ -66,14 +66,14 @@ class LookAlikesTest {
     var fields = Older.Cart.class.getRecordComponents();
     assertThat(
             IntStream.range(0, 3)
-                .mapToObj(i -> LookAlikes.convert(given.get(i), fields[i].getGenericType(), "it")))
+                .mapToObj(i -> LookAlikes.SAME_FIELDS.convert(given.get(i), fields[i].getGenericType(), "it")))
         .containsExactly(Set.of(theirs), Map.of("a", List.of(theirs)), Optional.of(theirs));
   }
 
   @Test
   void halfASurrogatePairIsNeitherCopiedNorTakenForAnotherKey() {
     var card = new Newer.Card("\uD83D");
-    assertThatThrownBy(() -> LookAlikes.convert(card, Older.Card.class, "the key"))
+    assertThatThrownBy(() -> LookAlikes.SAME_FIELDS.convert(card, Older.Card.class, "the key"))
         .isInstanceOf(BlackboardException.Refused.class);
     assertThatThrownBy(() -> Types.copies(List.of(card))).hasMessageContaining("surrogate");
     assertThat(Stream.of("?", "\uD83D", "\uD83C").map(key -> new Replay.Content(key).finish()))

@@ -1,4 +1,5 @@
 package blackboard.node.data;
+import blackboard.wire.codec.RecordShape;
 
 import blackboard.client.ReplyRoom;
 import blackboard.client.typing.Prefix;
@@ -159,7 +160,7 @@ record ValueReader(JsonMapper mapper, JsonParser in, LongConsumer meter, Nested 
               .filter(_ -> !needed)
               .orElseThrow(() -> new JsonMistake("it is missing").inField(name));
     }
-    return shape.make(values);
+    return shape.make(values, JsonMistake::new);
   }
 
   private void properties(Consumer<String> each) {

@@ -1,4 +1,5 @@
 package blackboard.node.data;
+import blackboard.wire.codec.RecordShape;
 
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -61,8 +62,9 @@ record ValueWriter(JsonGenerator out) {
     }
     RecordShape shape = RecordShape.of(record.getClass());
     for (int i = 0; i < shape.names().size(); i++) {
-      out.writeName(shape.names().get(i));
-      write(shape.get(record, i), naming(shape.types().get(i), naming));
+      String name = shape.names().get(i);
+      out.writeName(name);
+      write(shape.get(record, i, why -> new JsonMistake(why).inField(name)), naming(shape.types().get(i), naming));
     }
     out.writeEndObject();
   }

@@ -1,4 +1,5 @@
-package blackboard.node.data;
+package blackboard.wire.codec;
+import java.util.function.Function;
 
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
@@ -8,7 +9,7 @@ import java.lang.reflect.Type;
 import java.util.List;
 
 /** A record's fields and its canonical constructor, whatever else it declares or implements. */
-record RecordShape(
+public record RecordShape(
     List<String> names, List<Type> types, List<Method> accessors, Constructor<?> constructor) {
   // A ClassValue hangs its value on the class, so a retired program's loader can be collected.
   private static final ClassValue<RecordShape> SHAPES =
@@ -34,23 +35,23 @@ record RecordShape(
         }
       };
 
-  static RecordShape of(Class<?> type) {
+  public static RecordShape of(Class<?> type) {
     return SHAPES.get(type);
   }
 
-  Record make(Object[] values) {
+  public Record make(Object[] values, Function<String, RuntimeException> refusal) {
     try {
       return (Record) constructor.newInstance(values);
     } catch (ReflectiveOperationException e) {
-      throw new JsonMistake("its constructor threw " + thrown(e));
+      throw refusal.apply("its constructor threw " + thrown(e));
     }
   }
 
-  Object get(Record record, int field) {
+  public Object get(Record record, int field, Function<String, RuntimeException> refusal) {
     try {
       return accessors.get(field).invoke(record);
     } catch (ReflectiveOperationException e) {
-      throw new JsonMistake("its accessor threw " + thrown(e)).inField(names.get(field));
+      throw refusal.apply("its accessor threw " + thrown(e));
     }
   }
 
