@@ -44,9 +44,10 @@ public final class Space {
   }
 
   /**
-   * The same space for one write, take or removal under an idempotency key. Repeated with the same
-   * key within ten minutes, by any client, the call applies once in all and returns its first
-   * result. Calls under keys are not ordered with other calls that are under way at the same time.
+   * The same space for one write, removal, take or lease under an idempotency key. Repeated with
+   * the same key within ten minutes, by any client, the call applies once in all and returns its
+   * first result. Calls under keys are not ordered with other calls that are under way at the same
+   * time.
    */
   public Space once(String idempotencyKey) {
     return new Space(async.once(idempotencyKey), queries);

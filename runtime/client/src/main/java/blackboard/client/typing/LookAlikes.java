@@ -1,13 +1,11 @@
 package blackboard.client.typing;
-import java.util.function.Function;
-import java.util.Objects;
-import blackboard.wire.codec.Defaults;
-import blackboard.wire.codec.RecordShape;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.program.Layout;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Defaults;
+import blackboard.wire.codec.RecordShape;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
 import java.lang.reflect.ParameterizedType;
@@ -18,8 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

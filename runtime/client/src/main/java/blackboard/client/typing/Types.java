@@ -265,7 +265,8 @@ public final class Types {
 
   public Key key(TupleType type, Object key) {
     String what = "the key of " + type;
-    return LookAlikes.exactly(what, () -> type.key(LookAlikes.SAME_FIELDS.convert(key, type.keyClass(), what)));
+    return LookAlikes.exactly(
+        what, () -> type.key(LookAlikes.SAME_FIELDS.convert(key, type.keyClass(), what)));
   }
 
   /**
@@ -295,7 +296,8 @@ public final class Types {
         continue;
       }
       Object value =
-          LookAlikes.SAME_FIELDS.convert(equal.value(), field.getGenericType(), type + "." + equal.field());
+          LookAlikes.SAME_FIELDS.convert(
+              equal.value(), field.getGenericType(), type + "." + equal.field());
       if (key.isEmpty() && type.keyField().equals(OptionalInt.of(index))) {
         key = Optional.of(key(type, value));
       }

@@ -44,10 +44,12 @@ class LookAlikesTest {
 
   @Test
   void aConstantIsCopiedByItsName() {
-    assertThat(LookAlikes.SAME_FIELDS.convert(Newer.Verdict.DENIED, Older.Verdict.class, "the answer"))
+    assertThat(
+            LookAlikes.SAME_FIELDS.convert(Newer.Verdict.DENIED, Older.Verdict.class, "the answer"))
         .isEqualTo(Older.Verdict.DENIED);
-    assertThatThrownBy(
-            () -> LookAlikes.SAME_FIELDS.convert(Newer.Verdict.UNKNOWN, Older.Verdict.class, "the answer"))
+    assertThatThrownBy(() ->
+            LookAlikes.SAME_FIELDS.convert(
+                Newer.Verdict.UNKNOWN, Older.Verdict.class, "the answer"))
         .hasMessageContaining("UNKNOWN");
   }
 
@@ -66,7 +68,8 @@ class LookAlikesTest {
     var fields = Older.Cart.class.getRecordComponents();
     assertThat(
             IntStream.range(0, 3)
-                .mapToObj(i -> LookAlikes.SAME_FIELDS.convert(given.get(i), fields[i].getGenericType(), "it")))
+                .mapToObj(i ->
+                    LookAlikes.SAME_FIELDS.convert(given.get(i), fields[i].getGenericType(), "it")))
         .containsExactly(Set.of(theirs), Map.of("a", List.of(theirs)), Optional.of(theirs));
   }
 

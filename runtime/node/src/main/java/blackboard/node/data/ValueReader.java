@@ -1,5 +1,4 @@
 package blackboard.node.data;
-import blackboard.wire.codec.RecordShape;
 
 import blackboard.client.ReplyRoom;
 import blackboard.client.typing.Prefix;
@@ -7,6 +6,7 @@ import blackboard.program.StoredFields;
 import blackboard.program.TupleType;
 import blackboard.wire.codec.Defaults;
 import blackboard.wire.codec.ObjectSizes;
+import blackboard.wire.codec.RecordShape;
 import java.io.StringWriter;
 import java.lang.reflect.Array;
 import java.lang.reflect.ParameterizedType;

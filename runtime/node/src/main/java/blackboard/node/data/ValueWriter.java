@@ -1,6 +1,6 @@
 package blackboard.node.data;
-import blackboard.wire.codec.RecordShape;
 
+import blackboard.wire.codec.RecordShape;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
 import java.util.Arrays;
@@ -64,7 +64,9 @@ record ValueWriter(JsonGenerator out) {
     for (int i = 0; i < shape.names().size(); i++) {
       String name = shape.names().get(i);
       out.writeName(name);
-      write(shape.get(record, i, why -> new JsonMistake(why).inField(name)), naming(shape.types().get(i), naming));
+      write(
+          shape.get(record, i, why -> new JsonMistake(why).inField(name)),
+          naming(shape.types().get(i), naming));
     }
     out.writeEndObject();
   }

@@ -1,6 +1,4 @@
 package blackboard.node.process;
-import java.util.Arrays;
-import java.util.Collections;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +12,8 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -70,7 +70,10 @@ class BadRuleTest {
       return switch (mood) {
         case "boxes" -> IntStream.range(0, 1 << 30).boxed().map(List::of).distinct().count();
         // One call that takes hours, and that no stand-in covers.
-        case "sticks" -> Collections.disjoint(Collections.nCopies(1 << 30, 1L), Arrays.asList(new Long[1 << 20])) ? 0 : 1;
+        case "sticks" ->
+            Collections.disjoint(Collections.nCopies(1 << 30, 1L), Arrays.asList(new Long[1 << 20]))
+                ? 0
+                : 1;
         default -> sum;
       };
     }

@@ -1,6 +1,4 @@
 package blackboard.node.verbs;
-import java.util.Set;
-import java.util.List;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +10,8 @@ import blackboard.client.Parked;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 @SuppressWarnings("SameNameButDifferent") // A type keeps its name through an upgrade.

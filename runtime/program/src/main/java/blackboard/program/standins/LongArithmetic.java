@@ -117,8 +117,7 @@ public final class LongArithmetic {
 
   public static void pow(BigDecimal base, int exponent, MathContext context) {
     double digits = 0.3 * (bits(base) - 1) * Math.abs((double) exponent);
-    limit(
-power(context.getPrecision() == 0 ? digits : Math.min(digits, context.getPrecision())));
+    limit(power(context.getPrecision() == 0 ? digits : Math.min(digits, context.getPrecision())));
   }
 
   public static void precision(BigDecimal value) {
@@ -219,7 +218,7 @@ power(context.getPrecision() == 0 ? digits : Math.min(digits, context.getPrecisi
 
   /** Moving the point takes a power of ten, and the JDK at once refuses one that cannot fit. */
   private static double shift(long places) {
-    return 3 * Math.abs(places) >= Integer.MAX_VALUE ? 0 : power(Math.abs(places));
+    return 3 * Math.abs(places) >= Integer.MAX_VALUE ? 0 : power(Math.abs((double) places));
   }
 
   private static double power(double digits) {

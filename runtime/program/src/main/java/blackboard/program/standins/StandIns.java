@@ -31,8 +31,8 @@ import java.util.regex.Pattern;
  * Turns a program's calls of the JDK's shuffling factories, and its references to them, to {@link
  * FixedOrder}. They go through a generated class, which has a method for each overload in use.
  * Calls that would start threads or ask the machine's locale go to {@link Portable}, and those that
- * could run for ever to {@link Stoppable}, {@link TextSearches} or {@link Ranges}. Arithmetic gets {@link GuardedCalls}.
- * Hashed maps and sets become {@link SteadyMap}s and {@link SteadySet}s.
+ * could run for ever to {@link Stoppable}, {@link TextSearches} or {@link Ranges}. Arithmetic gets
+ * {@link GuardedCalls}. Hashed maps and sets become {@link SteadyMap}s and {@link SteadySet}s.
  */
 public final class StandIns {
   private static final String BRIDGES = "blackboard/program/Bridges";

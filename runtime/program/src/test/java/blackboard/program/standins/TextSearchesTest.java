@@ -47,7 +47,8 @@ class TextSearchesTest {
       assertThat(TextSearches.indexOf(built, part)).isEqualTo(built.indexOf(part));
       assertThat(TextSearches.indexOf(text, part, start / 2, end))
           .isEqualTo(text.indexOf(part, start / 2, end));
-      assertThat(TextSearches.lastIndexOf(text, part, from)).isEqualTo(text.lastIndexOf(part, from));
+      assertThat(TextSearches.lastIndexOf(text, part, from))
+          .isEqualTo(text.lastIndexOf(part, from));
       assertThat(TextSearches.lastIndexOf(built, part)).isEqualTo(built.lastIndexOf(part));
       assertThat(TextSearches.replace(text, part, "-")).isEqualTo(text.replace(part, "-"));
     }

@@ -1,5 +1,4 @@
 package blackboard.wire.codec;
-import java.util.function.Function;
 
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
@@ -7,6 +6,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.List;
+import java.util.function.Function;
 
 /** A record's fields and its canonical constructor, whatever else it declares or implements. */
 public record RecordShape(
