@@ -167,6 +167,14 @@ class LostLayoutsTest {
     assertThat(rows()).containsExactly(row);
   }
 
+  /** This shows a known issue: no node makes a deploy's checks by itself. */
+  @Test
+  void aLostKeyFunctionStillStopsASpaceWhoseTuplesAllFit() {
+    loseADeploy(new OtherKey(), new First.Row(1));
+    startOthers();
+    assertThatThrownBy(this::rows).hasMessageContaining("needs a deploy");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void eitherProgramFreesASpaceWhoseTuplesFitIt(boolean deploysTheLostOne) {
