@@ -364,10 +364,11 @@ paths:
   /v1/roads:
     get:
       operationId: roads
-      summary: The edges with an end in a box, fastest first.
+      summary: The edges that touch a box, fastest first.
       parameters:
         - { name: box, in: query, required: true, schema: { type: string }, example: "7.40,43.72,7.44,43.75" }
         - { name: most, in: query, schema: { type: integer, minimum: 1, maximum: 100000, default: 10000 } }
+        - { name: closed, in: query, description: Lists only the closed edges and in no order., schema: { type: boolean, default: false } }
         - $ref: "#/components/parameters/stale"
         - $ref: "#/components/parameters/min_run"
         - $ref: "#/components/parameters/wait_ms"
@@ -382,6 +383,7 @@ paths:
                 type: object
                 required: [run, roads]
                 properties:
+                  more: { type: boolean, description: "With closed=true, whether the search stopped at a limit. A smaller box gives the rest." }
                   run: { $ref: "#/components/schemas/Whole" }
                   roads: { type: array, items: { type: array, items: { type: [string, number] } } }
         default: { $ref: "#/components/responses/Error" }

@@ -78,8 +78,23 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
         http.newWebSocketBuilder()
             .buildAsync(URI.create(tab.get("webSocketDebuggerUrl").asString()), this)
             .join();
+    // A secured cluster makes its own authority, which a new profile does not know.
+    call("Security.setIgnoreCertificateErrors", Map.of("ignore", true));
+    open(url);
+  }
+
+  void open(String url) {
+    // An address that differs only after its # would not load the page anew.
+    call("Page.navigate", Map.of("url", "about:blank"));
     call("Page.navigate", Map.of("url", url));
     run("window.confirm = () => true");
+  }
+
+  void resize(int width, int height) {
+    call(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+    await("innerWidth === " + width);
   }
 
   /** The value of a JavaScript expression. */

@@ -5,6 +5,7 @@ import blackboard.api.Rules;
 import blackboard.client.Deployment;
 import blackboard.client.Space;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -24,10 +25,14 @@ class DashboardTest {
 
   record Guess(long id) {}
 
+  @SuppressWarnings("IdentifierName") // The HTTP API has an option of that name.
+  record Book(long id, BigDecimal price, long page_size, String text) {}
+
   static class Failing implements Program {
     @Override
     public void define(Rules rules) {
       var ids = rules.hashed(Long.class);
+      rules.table(Book.class, ids, Book::id);
       var notes = rules.table(Note.class, ids, Note::id);
       rules
           .rule("fail", rules.bag(Job.class, ids, Job::id))
@@ -95,8 +100,11 @@ class DashboardTest {
   @Test
   void withoutAMajorityTheFiguresAreUnknown() {
     parkForty();
+    page.run(
+        "document.querySelector('#partition-tiles span').dispatchEvent(new Event('pointerover', {bubbles: true}))");
     cluster.kill(1, 2);
     try {
+      page.awaitText("#partition", "Partition 0: leader none");
       page.awaitText("#parked", "Unknown: 4 of 4 partitions did not answer");
       assertThat(page.text("#figures")).contains("unknown\nparked", "unknown\ntuples");
       assertThat(page.run("document.querySelector('#graph').textContent").asString())
@@ -148,6 +156,61 @@ class DashboardTest {
     page.awaitText("#tuples-age", "1 to 20 of more");
     page.click("#next");
     page.await("document.querySelector('#tuples').rows.length === 11");
+
+    filter("id", "5");
+    page.click("#explain");
+    page.await("document.querySelector('#tuples').rows.length === 2");
+    space.write(new Note(5));
+    page.awaitText("#tuples", "No tuple matches.");
+  }
+
+  @Test
+  void aRowIsShownWholeAndAsItIsNow() {
+    space.write(
+        new Book(1, new BigDecimal("99999999999999.99"), 3, "word ".repeat(40) + "finale"),
+        new Book(2, new BigDecimal("19.90"), 5, "before"));
+    choose("Book");
+    page.awaitText("#tuples", "before");
+    assertThat(page.text("#tuples")).contains("99999999999999.99", "19.90");
+
+    page.click("#tuples summary");
+    space.write(new Book(2, BigDecimal.ONE, 5, "after"));
+    page.awaitText("#tuples", "after");
+    assertThat(page.text("#tuples")).contains("finale");
+
+    filter("page_size", "5");
+    page.click("#browse [type=submit]");
+    page.awaitText("#tuples", "after");
+    assertThat(page.text("#tuples")).doesNotContain("word");
+  }
+
+  @Test
+  void theLabelsAgreeOnABlockedTaskAndOnAMissingSpace() {
+    space.write(new Waiter(1));
+    page.awaitText("#waiting", "No task can fire at this moment. 1 trigger waits");
+    assertThat(page.text("#hot")).doesNotContain("Waiter");
+    assertThat(page.run("document.querySelector('#graph').textContent").asString())
+        .containsSubsequence("Waiter", "No rule reads these", "Book");
+
+    page.run("location.hash = 'space=nosuch'");
+    page.awaitText("main", "There is no space named nosuch");
+    assertThat(page.text("main")).doesNotContain("Tuples");
+  }
+
+  @Test
+  void aRetryThatFailsAgainIsAcknowledgedAndNamesStayWhole() {
+    space.write(new Job(1, "some words ".repeat(30)));
+    page.click("#parked button");
+    page.awaitText("#parked-note", "Retried");
+    page.await("document.querySelector('#parked button')?.disabled === false");
+    page.await(
+        """
+        [...document.querySelectorAll('#parked td:first-child')].some((cell) => {
+          const name = new Range();
+          name.selectNodeContents(cell);
+          return name.getClientRects().length === 1;
+        })\
+        """);
   }
 
   @Test
@@ -157,6 +220,10 @@ class DashboardTest {
     String advice = "The guard of 'guess' was retried in vain 2000 times";
     page.awaitText("#waiting", advice);
     assertThat(cluster.ok("explain", "--space", "failing")).contains(advice);
+  }
+
+  private void filter(String field, String value) {
+    page.run("document.querySelector('[placeholder=%s]').value = '%s'".formatted(field, value));
   }
 
   private void choose(String type) {

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** The map, kept open in a real browser while its ends, its service and its cluster go wrong. */
 class MapPageTest {
@@ -79,7 +80,103 @@ class MapPageTest {
       page.run(press("shiftKey: true"));
       page.awaitText("#directions", "North Road");
       assertThat(page.run(incidents).asString()).doesNotContain("map-2-3");
+
+      keepsItsAreasInItsAddress(page, service);
+      closesALongSegmentAndLeavesOthersClosuresAlone(page, service);
+      routesBetweenIdsOnAPhone(page, service);
+      forgetsARouteThatAReleaseDoesNotCover(page, service);
+      marksAClosedLaneAmongMoreRoadsThanItDraws(page);
     }
+  }
+
+  private static void keepsItsAreasInItsAddress(Browser page, MapService service) {
+    page.open(service.url + "/" + page.run("location.search").asString());
+    page.awaitText("#shades", "3 min");
+  }
+
+  private static void closesALongSegmentAndLeavesOthersClosuresAlone(Browser page, MapService service) {
+    page.resize(800, 700);
+    page.open(service.url + "/#7.0035,45,1e6");
+    page.awaitText("#status", "edges");
+    page.run("document.querySelector('canvas').setPointerCapture = () => {}");
+    page.run(press("shiftKey: true"));
+    page.await(
+        "document.querySelector('canvas').getContext('2d').getImageData(600, 350, 1, 1).data[0] === 0xd3");
+
+    send(page, "DELETE /v1/incidents/map-2-3", "");
+    send(page, "PUT /v1/incidents/crash", "{\"edges\":[[2,3],[3,2]]}");
+    send(page, "POST /v1/traffic", "2,3,closed\n3,2,closed");
+    awaitLatestRun(page);
+    page.run(press("shiftKey: true"));
+    page.awaitText("#write", "still closed for another reason");
+    send(page, "DELETE /v1/incidents/crash", "");
+    assertThat(send(page, "GET /v1/traffic", "").path("rows")).hasSize(2);
+    send(page, "POST /v1/traffic", "2,3,open\n3,2,open");
+    page.await("document.querySelector('#write').innerText === ''");
+  }
+
+  private static void routesBetweenIdsOnAPhone(Browser page, MapService service) {
+    String laidOut =
+        """
+        ((map, panel, step) => (map.bottom <= panel.top + 1 || map.right <= panel.left + 1)
+            && step.height > 0 && step.bottom <= panel.bottom)(
+          ...['canvas', 'main', '#directions'].map((it) => document.querySelector(it).getBoundingClientRect()))\
+        """;
+    page.open(service.url + "/?from=1&to=9");
+    page.awaitText("#directions", "North Road");
+    page.resize(390, 720);
+    page.await(laidOut);
+    page.resize(844, 390);
+    page.await(laidOut);
+  }
+
+  private void forgetsARouteThatAReleaseDoesNotCover(Browser page, MapService service) throws IOException {
+    page.open(service.url + "/?from=7.001,45&to=7.006,45.003");
+    page.awaitText("#directions", "North Road");
+    service.release(Files.writeString(folder.resolve("map.osm"), city()));
+    page.awaitText("#answer", "from the nearest road");
+    assertThat(page.text("main")).doesNotContain("North Road", "larger radius");
+  }
+
+  private static void marksAClosedLaneAmongMoreRoadsThanItDraws(Browser page) {
+    send(page, "POST /v1/traffic", "99,100,closed");
+    awaitLatestRun(page);
+    page.click("#fit");
+    page.await(
+        "document.querySelector('canvas').getContext('2d').getImageData(0, 0, innerWidth, innerHeight).data"
+            + ".some((red, i, all) => i % 4 === 0 && red === 0xd3 && all[i + 1] === 0x26)");
+  }
+
+  /** A fast road of over 60,000 edges, far from the town, and a slow lane from node 99 to it. */
+  private static String city() {
+    var nodes = new StringBuilder("<node id='99' lon='6.999' lat='46'/>");
+    var road = new StringBuilder();
+    for (int i = 0; i < 30_100; i++) {
+      int row = i / 200;
+      int column = row % 2 == 0 ? i % 200 : 199 - i % 200;
+      nodes.append("<node id='%d' lon='7.%03d' lat='46.%03d'/>".formatted(100 + i, column, row));
+      road.append("<nd ref='%d'/>".formatted(100 + i));
+    }
+    return """
+    <osm version='0.6'>%s<way id='1'>%s<tag k='highway' v='primary'/></way>
+    <way id='2'><nd ref='99'/><nd ref='100'/><tag k='highway' v='living_street'/></way></osm>
+    """
+        .formatted(nodes, road);
+  }
+
+  private static void awaitLatestRun(Browser page) {
+    long run = send(page, "GET /v1/traffic", "").path("run").asLong();
+    page.await("parseInt(document.querySelector('#status').innerText.slice(4)) >= " + run);
+  }
+
+  private static JsonNode send(Browser page, String request, String body) {
+    String[] words = request.split(" ", 2);
+    JsonNode reply =
+        page.run(
+            "fetch('%s', {method: '%s', body: `%s` || null}).then((reply) => reply.json())"
+                .formatted(words[1], words[0], body));
+    assertThat(reply.has("message")).as("%s", reply).isFalse();
+    return reply;
   }
 
   private static String choose(String id, String value) {

@@ -17,6 +17,10 @@ final class MapService implements AutoCloseable {
     url = process.inputReader().readLine().replace("Serving on ", "");
   }
 
+  void release(Path map) {
+    Command.run(meridian("load", map.toString(), "--replace")).ok();
+  }
+
   private ProcessBuilder meridian(String... arguments) {
     var builder = new ProcessBuilder(Cluster.HOME.resolve("meridian").toString());
     builder.command().addAll(List.of(arguments));

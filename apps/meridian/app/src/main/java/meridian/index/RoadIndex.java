@@ -680,10 +680,16 @@ public final class RoadIndex {
     return atlas().flatMap(atlas -> atlas.road(segment.tails()[0], segment.heads()[0]));
   }
 
-  /** Up to {@code most} edges with an end in a box, fastest first. */
+  /** Up to {@code most} edges that touch a box, fastest first. */
   public List<Road> roads(Box box, int most) {
     refuseIfDamaged();
     return atlas().map(atlas -> atlas.roads(box, most)).orElse(List.of());
+  }
+
+  /** Up to {@code most} closed edges that touch a box. */
+  public Atlas.Closures closures(Box box, int most) {
+    refuseIfDamaged();
+    return atlas().map(atlas -> atlas.closures(box, most)).orElse(new Atlas.Closures(List.of(), false));
   }
 
   /** A change that has failed, or was lost, would make answers wrong without a sign. */

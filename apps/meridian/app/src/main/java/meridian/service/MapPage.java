@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import meridian.index.Road;
 import meridian.index.RoadIndex;
+import meridian.index.position.Atlas;
 import meridian.index.position.Box;
 
 /** The map's files, and the roads that it draws. */
@@ -25,7 +26,7 @@ final class MapPage {
       serve(routes, "/" + file, file);
     }
     routes.get(
-        "/v1/roads", Need.READ, Service.AT_A_RUN.and("box", "most"), call -> roads(call, link));
+        "/v1/roads", Need.READ, Service.AT_A_RUN.and("box", "most", "closed"), call -> roads(call, link));
   }
 
   private static void serve(Routes routes, String path, String file) {
@@ -45,14 +46,22 @@ final class MapPage {
             Place.longitude(sides[2]),
             Place.latitude(sides[3]));
     int most = (int) call.number("most", 1, MAX_ROADS).orElse(10_000);
+    boolean onlyClosed = call.flag("closed");
     return link.longJob(
         call,
         view -> {
-          List<Road> roads = RoadIndex.of(view).roads(box, most);
+          RoadIndex index = RoadIndex.of(view);
+          if (!onlyClosed) {
+            return Response.json(Map.of("run", view.version(), "roads", rows(index.roads(box, most))));
+          }
+          Atlas.Closures closed = index.closures(box, most);
           return Response.json(
-              Map.of(
-                  "run", view.version(), "roads", roads.stream().map(MapPage::columns).toList()));
+              Map.of("run", view.version(), "roads", rows(closed.roads()), "more", closed.mayBeMore()));
         });
+  }
+
+  private static List<List<Object>> rows(List<Road> roads) {
+    return roads.stream().map(MapPage::columns).toList();
   }
 
   /** Ids are strings, because JavaScript's numbers have only 53 bits. */

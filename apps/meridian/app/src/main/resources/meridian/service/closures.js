@@ -24,13 +24,28 @@ export async function close(edges, seconds) {
   }
 }
 
-// Ends the page's own incident if there is one, and otherwise lifts a row's closure.
+// An id may have more digits than a number holds.
+const asDigits = (_, value, context) =>
+  typeof value === "number" ? (context?.source ?? value) : value;
+
+async function hasIncident(edges) {
+  const names = new Set(edges.map(String));
+  for (let next = "/v1/incidents"; next; ) {
+    const page = await call(next, TIMEOUT_MS, { reviver: asDigits });
+    if (page.incidents.some((each) => each.edges.some((edge) => names.has(`${edge}`)))) return true;
+    next = page.next;
+  }
+  return false;
+}
+
+// Ends the page's own incident if there is one. Otherwise it lifts a row's closure, unless the road
+// would stay closed for another's incident. It then changes nothing, and gives run 0.
 export async function reopen(edges) {
   try {
     await call(incidentOf(edges), TIMEOUT_MS);
   } catch (error) {
     if (error.cause !== 404 && error.cause !== 400) throw error;
-    return sendRows(edges, "open");
+    return error.cause === 404 && (await hasIncident(edges)) ? 0 : sendRows(edges, "open");
   }
   return (await call(incidentOf(edges), TIMEOUT_MS, { method: "DELETE" })).run;
 }

@@ -22,6 +22,8 @@ const canvas = element("map");
 const pen = canvas.getContext("2d");
 const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 
+// On a small screen the map has only what the panel leaves.
+let size = canvas.getBoundingClientRect();
 // The centre in degrees, and pixels for each degree of latitude.
 const view = { lon: 0, lat: 0, scale: 0 };
 const state = {
@@ -32,6 +34,10 @@ const state = {
   roads: [],
   roadsRun: -1,
   roadsDue: 0,
+  closures: [],
+  // The road that a click has tried to reopen, until it is seen open.
+  stillClosed: null,
+  // Each is a longitude and a latitude, or only a vertex's id.
   ends: [],
   route: null,
   before: null,
@@ -41,12 +47,12 @@ const state = {
 
 const squeeze = () => Math.cos((view.lat * Math.PI) / 180);
 const toScreen = ([lon, lat]) => [
-  innerWidth / 2 + (lon - view.lon) * view.scale * squeeze(),
-  innerHeight / 2 - (lat - view.lat) * view.scale,
+  size.width / 2 + (lon - view.lon) * view.scale * squeeze(),
+  size.height / 2 - (lat - view.lat) * view.scale,
 ];
 const toDegrees = (x, y) => [
-  Math.max(-180, Math.min(180, view.lon + (x - innerWidth / 2) / view.scale / squeeze())),
-  Math.max(-90, Math.min(90, view.lat - (y - innerHeight / 2) / view.scale)),
+  Math.max(-180, Math.min(180, view.lon + (x - size.width / 2) / view.scale / squeeze())),
+  Math.max(-90, Math.min(90, view.lat - (y - size.height / 2) / view.scale)),
 ];
 const metres = (a, b) => Math.hypot((a[0] - b[0]) * squeeze(), a[1] - b[1]) * METRES_PER_DEGREE;
 
@@ -107,8 +113,8 @@ function mark(point, name, label) {
 
 const draw = coalesced(async () => {
   await new Promise(requestAnimationFrame);
-  canvas.width = innerWidth * devicePixelRatio;
-  canvas.height = innerHeight * devicePixelRatio;
+  canvas.width = size.width * devicePixelRatio;
+  canvas.height = size.height * devicePixelRatio;
   pen.scale(devicePixelRatio, devicePixelRatio);
   Object.assign(pen, { lineJoin: "round", textAlign: "center", textBaseline: "middle" });
   pen.font = "bold 13px system-ui, sans-serif";
@@ -120,22 +126,24 @@ const draw = coalesced(async () => {
   pen.lineCap = "round";
   if (state.before?.reachable) stroke([state.before.geometry], "before", 5);
   if (state.route?.reachable) stroke([state.route.geometry], "route", 5);
-  const closed = linesOf("closed");
+  const closed = state.closures.map((road) => road.line);
   stroke(closed, "closed", 5);
   for (const [a, b] of closed.length <= 20 ? closed : []) {
     mark([(a[0] + b[0]) / 2, (a[1] + b[1]) / 2], "closed", "×");
   }
   const path = state.route?.geometry;
   for (const [i, end] of (path ? [path[0], path.at(-1)] : state.ends).entries()) {
-    mark(end, "route", "AB"[i]);
+    if (end.length === 2) mark(end, "route", "AB"[i]);
   }
 });
 
 const knownRun = () => `stale=ok&min_run=${Math.max(0, state.run)}`;
 
-async function roadsIn(left, top, right, bottom) {
-  const box = [...toDegrees(left, bottom), ...toDegrees(right, top)];
-  const reply = await call(`/v1/roads?box=${box}&most=${MOST_ROADS}&${knownRun()}`);
+const boxOf = (left, top, right, bottom) => [...toDegrees(left, bottom), ...toDegrees(right, top)];
+const isShut = (road) => road.weight < 0;
+
+async function roadsIn(box, options = "") {
+  const reply = await call(`/v1/roads?box=${box}&most=${MOST_ROADS}&${knownRun()}${options}`);
   const degrees = new Map();
   for (const id of reply.roads.flatMap((road) => road.slice(0, 2))) {
     degrees.set(id, (degrees.get(id) ?? 0) + 1);
@@ -150,25 +158,47 @@ async function roadsIn(left, top, right, bottom) {
       ];
       return { from, to, line, weight, loaded, speed: metres(...line) / Math.max(1, loaded) };
     });
-  return { roads, run: reply.run };
+  return { roads, run: reply.run, isCut: reply.more || reply.roads.length === MOST_ROADS };
 }
 
-const loadRoads = coalesced(async () => {
-  const began = performance.now();
-  state.roadsDue = Number.POSITIVE_INFINITY;
-  const { roads, run } = await roadsIn(0, 0, innerWidth, innerHeight).finally(() => {
-    // Under steady traffic the page rests for as long as it fetches.
-    state.roadsDue = 2 * performance.now() - began;
-  });
+// A wide view holds only the fastest roads, so it must ask for the closed ones.
+async function closuresIn(box, fastest) {
+  const known = fastest.roads.filter(isShut);
+  if (!fastest.isCut) return { roads: known };
+  const found = await roadsIn(box, "&closed=true").catch(() => ({ roads: [], isCut: true }));
+  return found.isCut ? { ...found, roads: [...known, ...found.roads] } : found;
+}
+
+function showRoads({ roads, run }) {
   const speeds = Float64Array.from(roads, (road) => road.speed).sort();
   const brisk = speeds[speeds.length >> 2] * 1.3;
   for (const road of roads) {
-    if (road.weight < 0) road.kind = "closed";
-    else if (road.loaded >= 0 && road.weight > road.loaded * 2) road.kind = "slow";
+    if (road.loaded >= 0 && road.weight > road.loaded * 2) road.kind = "slow";
     else road.kind = road.speed > brisk ? "main" : "street";
   }
   Object.assign(state, { roads, roadsRun: run });
   draw();
+}
+
+function showClosures({ roads, isCut }) {
+  state.closures = roads;
+  element("partial").textContent = isCut ? "Zoom in to be sure of seeing every closure." : "";
+  draw();
+}
+
+const loadRoads = coalesced(async () => {
+  const began = performance.now();
+  const box = boxOf(0, 0, size.width, size.height);
+  state.roadsDue = Number.POSITIVE_INFINITY;
+  try {
+    const fastest = await roadsIn(box);
+    await reviewStillClosed();
+    showRoads(fastest);
+    showClosures(await closuresIn(box, fastest));
+  } finally {
+    // Under steady traffic the page rests for as long as it fetches.
+    state.roadsDue = 2 * performance.now() - began;
+  }
 });
 
 function describe(route) {
@@ -191,8 +221,10 @@ async function cutOffEnds(route, [from, to]) {
 }
 
 async function describeEnds(route, ends) {
-  const cutOff = route.reachable ? [] : await cutOffEnds(route, ends);
-  const notes = [route.from_snap, route.to_snap].flatMap(({ distance, closed }, i) => [
+  // An end that is given by its id is not snapped.
+  const areSnapped = route.from_snap && route.to_snap;
+  const cutOff = route.reachable || !areSnapped ? [] : await cutOffEnds(route, ends);
+  const notes = [route.from_snap ?? {}, route.to_snap ?? {}].flatMap(({ distance, closed }, i) => [
     closed && `The road at ${"AB"[i]} is closed.`,
     !closed && cutOff[i] && `${"AB"[i]} is cut off from the other roads.`,
     distance >= NOTABLE_METRES && `${"AB"[i]} is ${Math.round(distance)} m from its road.`,
@@ -227,6 +259,9 @@ function showDirections(steps) {
   }
 }
 
+const placesOf = (ends, route) =>
+  ends.map((end, i) => (end.length === 2 ? end : route.geometry.at(-i)));
+
 const loadRoute = coalesced(async () => {
   const ends = state.ends;
   if (ends.length < 2) return;
@@ -234,14 +269,12 @@ const loadRoute = coalesced(async () => {
     `/v1/route?from=${ends[0]}&to=${ends[1]}&geometry=true&${knownRun()}`,
   ).catch((error) => {
     // Asking again would not mend a mistake in the ends.
-    if (error.cause !== 400) throw error;
-    if (ends !== state.ends) return;
-    state.ends = [];
-    element("answer").textContent = error.message;
-    draw();
+    if (error.cause !== 400 && error.cause !== 404) throw error;
+    // The page has no way to give a radius.
+    if (ends === state.ends) setEnds([], error.message.replace(", or give a larger radius", ""));
   });
   const notes = route ? await describeEnds(route, ends) : "";
-  const steps = route?.reachable && state.isMap ? await directions(ends) : [];
+  const steps = route?.reachable && state.isMap ? await directions(placesOf(ends, route)) : [];
   if (ends !== state.ends) return;
   element("ends").textContent = notes;
   showDirections(steps);
@@ -269,32 +302,62 @@ const loadAreas = coalesced(async () => {
       state.areasDue = 2 * performance.now() - began + AREAS_REST_MS;
     });
   if (start !== state.ends[0] || minutes !== element("reach").value) return;
-  state.areas = areas;
-  element("areas").textContent = areas.refusal ?? "";
-  draw();
+  showAreas(areas, areas.refusal ? [] : minutes.split(","));
 });
 
-function changeAreas() {
-  state.areas = null;
-  element("areas").textContent = "";
+function showAreas(areas, minutes) {
+  state.areas = areas;
+  element("areas").textContent = areas?.refusal ?? "";
+  const layer = "linear-gradient(var(--area), var(--area))";
+  const keys = minutes.map((each, i) => {
+    const key = Object.assign(document.createElement("li"), { textContent: `${each} min` });
+    key.style.setProperty("--key", minutes.slice(i).fill(layer).join());
+    return key;
+  });
+  element("shades").replaceChildren(...keys);
   draw();
+}
+
+function changeAreas() {
+  showAreas(null, []);
   loadAreas();
 }
 
-function pickEnd(x, y) {
-  const ends = [...(state.ends.length === 1 ? state.ends : []), toDegrees(x, y)];
+// Takes away all that belongs to the earlier ends.
+function setEnds(ends, words) {
+  const keepsStart = ends[0] === state.ends[0];
   Object.assign(state, { ends, route: null, before: null });
-  element("answer").textContent = ends.length === 1 ? "Now click where to go." : "…";
+  element("answer").textContent = words;
   element("change").textContent = "";
   element("ends").textContent = "";
   showDirections([]);
-  history.replaceState(
-    null,
-    "",
-    `?${ends.length === 2 ? `from=${ends[0]}&to=${ends[1]}` : ""}${location.hash}`,
-  );
-  if (ends.length === 1) changeAreas();
+  if (!keepsStart) changeAreas();
   draw();
+}
+
+function saveAddress() {
+  const [from, to] = state.ends;
+  const query = Object.entries({ from, to, reach: element("reach").value })
+    .filter(([, value]) => value)
+    .map(([name, value]) => `${name}=${value}`);
+  history.replaceState(null, "", `?${query.join("&")}${location.hash}`);
+}
+
+function followQuery() {
+  const query = new URLSearchParams(location.search);
+  const reach = element("reach");
+  reach.value = query.get("reach");
+  if (reach.selectedIndex < 0) reach.value = "";
+  if (!query.get("from")) return;
+  const given = [query.get("from"), query.get("to")].filter(Boolean);
+  chooseEnds(given.map((end) => end.split(",").map(encodeURIComponent)));
+}
+
+const chooseEnds = (ends) => setEnds(ends, ends.length === 1 ? "Now click where to go." : "…");
+
+function pickEnd(x, y) {
+  chooseEnds([...(state.ends.length === 1 ? state.ends : []), toDegrees(x, y)]);
+  saveAddress();
   loadRoute();
 }
 
@@ -312,29 +375,30 @@ function pixelsFrom(x, y, road) {
 function roadAt(x, y, roads) {
   const path = state.route?.geometry ?? [];
   const onRoute = new Set(path.map((at, i) => `${path[i - 1]},${at}`));
-  const lead = (road) => (road.weight < 0 ? 9 : onRoute.has(`${road.line}`) ? 4 : 0);
+  const lead = (road) => (isShut(road) ? 9 : onRoute.has(`${road.line}`) ? 4 : 0);
   return roads
     .filter((road) => pixelsFrom(x, y, road) < CLICK_PIXELS)
     .sort((a, b) => pixelsFrom(x, y, a) - lead(a) - (pixelsFrom(x, y, b) - lead(b)))[0];
 }
 
 async function toggleRoad(x, y) {
-  // A wide view holds only the fastest roads, and a small box misses the long ones.
+  // A wide view holds only the fastest roads, and a small box may miss a DIMACS graph's long ones.
   const near = await roadsIn(
-    x - CLICK_PIXELS,
-    y - CLICK_PIXELS,
-    x + CLICK_PIXELS,
-    y + CLICK_PIXELS,
+    boxOf(x - CLICK_PIXELS, y - CLICK_PIXELS, x + CLICK_PIXELS, y + CLICK_PIXELS),
   );
   const roads = [...near.roads, ...state.roads];
   const road = roadAt(x, y, roads);
-  if (!road) return;
+  // Polling leaves a write's outcome alone: it stands until the next click.
+  const message = element("write");
+  state.stillClosed = null;
+  if (!road) {
+    message.textContent = "No road was found there.";
+    return;
+  }
   const edges = [[road.from, road.to]];
   if (roads.some((r) => r.from === road.to && r.to === road.from)) edges.push([road.to, road.from]);
-  const opening = road.weight < 0;
+  const opening = isShut(road);
   const done = opening ? "reopened" : "closed";
-  // Polling leaves this message alone: it stands until the next write.
-  const message = element("write");
   message.textContent = `The road is not ${done} yet…`;
   try {
     const run = await (opening ? reopen(edges) : close(edges, Number(element("ttl").value)));
@@ -344,16 +408,21 @@ async function toggleRoad(x, y) {
     message.textContent = `The road ${mayPass(error) ? "may not have been" : "was not"} ${done}: ${why}.`;
     return;
   }
+  message.textContent = "";
+  state.stillClosed = opening ? road : null;
   loadRoute();
   loadRoads();
-  message.textContent =
-    opening && (await isClosed(road)) ? "The road is still closed for another reason." : "";
 }
 
-async function isClosed({ from, to, line }) {
-  const [x, y] = toScreen(line[0]);
-  const { roads } = await roadsIn(x - 2, y - 2, x + 2, y + 2);
-  return roads.some((road) => road.from === from && road.to === to && road.weight < 0);
+async function reviewStillClosed() {
+  const clicked = state.stillClosed;
+  if (!clicked) return;
+  const corner = (extreme) => [0, 1].map((i) => extreme(...clicked.line.map((end) => end[i])));
+  const { roads } = await roadsIn([...corner(Math.min), ...corner(Math.max)], "&closed=true");
+  if (clicked !== state.stillClosed) return;
+  const isClosed = roads.some((r) => r.from === clicked.from && r.to === clicked.to);
+  element("write").textContent = isClosed ? "The road is still closed for another reason." : "";
+  if (!isClosed) state.stillClosed = null;
 }
 
 let settling;
@@ -370,7 +439,7 @@ function moved() {
   }, 150);
 }
 
-function zoom(factor, x = innerWidth / 2, y = innerHeight / 2) {
+function zoom(factor, x = size.width / 2, y = size.height / 2) {
   const before = toDegrees(x, y);
   view.scale = Math.max(4, Math.min(1e6, view.scale * factor));
   const after = toDegrees(x, y);
@@ -382,8 +451,8 @@ function zoom(factor, x = innerWidth / 2, y = innerHeight / 2) {
 function fit() {
   const [west, south, east, north] = state.bounds;
   Object.assign(view, { lon: (west + east) / 2, lat: (south + north) / 2 });
-  const wide = innerWidth / ((east - west) * squeeze());
-  view.scale = Math.min(1e6, 0.94 * Math.min(wide, innerHeight / (north - south)));
+  const wide = size.width / ((east - west) * squeeze());
+  view.scale = Math.min(1e6, 0.94 * Math.min(wide, size.height / (north - south)));
 }
 
 // Shows the view that the address names, or the whole map if it names none that exists.
@@ -484,7 +553,10 @@ canvas.addEventListener("wheel", (event) => {
   event.preventDefault();
   zoom(Math.exp(-event.deltaY / 400), event.x, event.y);
 });
-element("reach").addEventListener("change", changeAreas);
+element("reach").addEventListener("change", () => {
+  saveAddress();
+  changeAreas();
+});
 element("zoom-in").addEventListener("click", () => zoom(2));
 element("zoom-out").addEventListener("click", () => zoom(0.5));
 for (const [target, type, show] of [
@@ -497,10 +569,10 @@ for (const [target, type, show] of [
     moved();
   });
 }
-addEventListener("resize", moved);
-const linked = new URLSearchParams(location.search);
-if (linked.has("from") && linked.has("to")) {
-  state.ends = ["from", "to"].map((end) => linked.get(end).split(",").map(Number));
-}
+addEventListener("resize", () => {
+  size = canvas.getBoundingClientRect();
+  moved();
+});
+followQuery();
 poll();
 watchRuns();

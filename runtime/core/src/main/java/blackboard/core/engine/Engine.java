@@ -144,7 +144,7 @@ public final class Engine {
     matcher.mayStartTasks = mayStartTasks;
     runner.openRun = plan.schema.inRuns() ? version : 0;
     intake.defers = !plan.ordersTasks && mayStartTasks && stage >= 0;
-    tally.beginBatch();
+    tally.beginBatch(context.clockMillis);
     this.timerMillis = timerMillis;
     openAgenda(stage);
     matcher.paused.open(timerMillis);
@@ -446,7 +446,7 @@ public final class Engine {
     turns.wakeCrowds();
     matcher.storeFresh();
     runner.endBatch();
-    tally.endBatch();
+    tally.endBatch(context.clockMillis);
   }
 
   private void startRounds() {
@@ -580,7 +580,7 @@ public final class Engine {
   }
 
   public List<Reply.HotKey> hotKeys() {
-    return tally.hotKeys();
+    return tally.hotKeys(context.nowMillis());
   }
 
   /** Why a stored tuple has not fired; {@code otherwise} is what holds up an enabled task. */

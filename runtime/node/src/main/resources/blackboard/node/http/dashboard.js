@@ -1,8 +1,8 @@
 // Everything from the cluster is set as text, never as markup: users name the rules and tuples.
 import { drawRules } from "./graph.js";
 import { ask, byId, bytes, clock, count, element, fillTable, pathOf, show } from "./page.js";
-import { showParked, showParkedUnknown } from "./parked.js";
-import { followTuples } from "./tuples.js";
+import { forgetParked, showParked, showParkedUnknown } from "./parked.js";
+import { followTuples, forgetTuples } from "./tuples.js";
 
 const REFRESH_MS = 1000;
 // A refresh calls every node and every partition, so a large cluster is refreshed less often.
@@ -18,6 +18,9 @@ const MOST_LINKS = 8;
 
 const chosenSpace = () => new URLSearchParams(location.hash.slice(1)).get("space");
 
+/** The space that the page is about, even if it has been dropped. */
+let spaceName = null;
+let pointedPartition = -1;
 let program = null;
 let servingNode = 0;
 let answers = true;
@@ -129,9 +132,23 @@ function showNodes(cluster) {
   );
 }
 
+/** Nothing of one space may stand under another's name, even if that one never answers. */
+function forgetSpace() {
+  program = null;
+  pointedPartition = -1;
+  for (const id of ["figures", "silent", "graph", "hot"]) byId(id).replaceChildren();
+  byId("waiting").textContent = "Asking the partitions…";
+  showPartitions([]);
+  forgetParked();
+  forgetTuples();
+}
+
 /** Returns the space that is chosen, if there is any. */
 function showSpaces(cluster) {
-  const chosen = cluster.spaces.find((each) => each.name === chosenSpace()) ?? cluster.spaces[0];
+  const wanted = chosenSpace() || spaceName || cluster.spaces[0]?.name;
+  const chosen = cluster.spaces.find((each) => each.name === wanted);
+  if (wanted !== spaceName || !chosen) forgetSpace();
+  spaceName = wanted;
   const links = cluster.spaces.map(({ name }) => {
     const link = element("a", name);
     link.href = `#${new URLSearchParams({ space: name })}`;
@@ -140,6 +157,7 @@ function showSpaces(cluster) {
   });
   show(byId("spaces"), links);
   byId("no-space").hidden = Boolean(chosen);
+  byId("missing").textContent = wanted ? `There is no space named ${wanted}` : "No spaces yet";
   for (const section of document.querySelectorAll(".space")) section.hidden = !chosen;
   return chosen;
 }
@@ -188,9 +206,10 @@ function waitsFor(stats, rules) {
     return `${subject} waits for ${waiting.length} of ${stats.partitions.length} partitions: ${waiting[0].waits_for}`;
   // A partition whose only work is a paused rule's calls itself quiet.
   const held = rules.find((rule) => rule.paused && stats.tuples[rule.trigger] > 0);
-  return held
-    ? `${subject} waits for the paused rule "${held.name}"; resume it.`
-    : "No partition has work waiting at this moment.";
+  if (held) return `${subject} waits for the paused rule "${held.name}"; resume it.`;
+  const blocked = rules.reduce((sum, rule) => sum + rule.blocked, 0);
+  const triggers = blocked === 1 ? "1 trigger waits" : `${count(blocked)} triggers wait`;
+  return `No task can fire at this moment.${blocked ? ` ${triggers} for an input or a guard.` : ""}`;
 }
 
 function showPartitions(placements, stats) {
@@ -211,6 +230,12 @@ function showPartitions(placements, stats) {
     };
   });
   fillTiles("partition-tiles", tiles);
+  showPointedPartition();
+}
+
+function showPointedPartition() {
+  byId("partition").textContent =
+    byId("partition-tiles").children[pointedPartition]?.title ?? "Point at one for its details.";
 }
 
 function showHotKeys(stats) {
@@ -254,7 +279,8 @@ async function showSpace(space) {
   await showParked(space.name, stats);
 }
 
-function showSpaceUnknown(error) {
+function showSpaceUnknown(space, error) {
+  showPartitions(space.partitions);
   document.body.classList.add("space-stale");
   byId("figures").replaceChildren();
   byId("silent").textContent = `The space's figures are unknown: ${error.message}`;
@@ -271,7 +297,7 @@ async function refresh() {
   showHealth(cluster);
   showNodes(cluster);
   const space = showSpaces(cluster);
-  if (space) await showSpace(space).catch(showSpaceUnknown);
+  if (space) await showSpace(space).catch((error) => showSpaceUnknown(space, error));
   return cluster.nodes.length + (space?.partitions.length ?? 0);
 }
 
@@ -308,7 +334,7 @@ function showFailure(error) {
 async function takePulse() {
   try {
     if (!document.hidden) {
-      servingNode = (await ask("/health", "GET", PULSE_PATIENCE_MS)).node || servingNode;
+      servingNode = (await ask("/health", { patienceMs: PULSE_PATIENCE_MS })).node || servingNode;
       answers = true;
     }
   } catch (error) {
@@ -348,7 +374,9 @@ async function start() {
 }
 
 byId("partition-tiles").onpointerover = (event) => {
-  if (event.target.title) byId("partition").textContent = event.target.title;
+  if (!event.target.title) return;
+  pointedPartition = [...event.currentTarget.children].indexOf(event.target);
+  showPointedPartition();
 };
 // A hidden page is not refreshed, so what it shows on its return is old.
 document.addEventListener("visibilitychange", () => {

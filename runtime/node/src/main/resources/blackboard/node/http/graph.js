@@ -5,6 +5,8 @@ const ROW = 56;
 const BOX_HEIGHT = 44;
 const TYPE_WIDTH = 150;
 const RULE_WIDTH = 280;
+const CAPTION_HEIGHT = 28;
+const OTHERS_PER_ROW = 5;
 
 function shape(tag, attributes, text = "") {
   const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
@@ -34,29 +36,29 @@ function edge(fromX, fromY, toX, toY, kind) {
 export function drawRules(svg, types, tuples, rules, count) {
   const emitted = [...new Set(rules.flatMap((rule) => rule.emits))];
   const inputs = rules.flatMap((rule) => [rule.trigger, ...rule.inputs.map((input) => input.type)]);
-  const read = [
-    ...new Set([
-      ...inputs,
-      ...types.map((type) => type.name).filter((name) => !emitted.includes(name)),
-    ]),
-  ];
-  const height = ROW * Math.max(read.length, rules.length, emitted.length, 1);
+  const read = [...new Set(inputs)];
+  // A program does not declare what its rules emit, so these may belong on the right, or nowhere.
+  const others = types
+    .map((type) => type.name)
+    .filter((name) => !read.includes(name) && !emitted.includes(name));
+  const height = ROW * Math.max(read.length, rules.length, emitted.length);
   const yOf = (column, item) => (height * (column.indexOf(item) + 0.5)) / column.length;
   const ruleX = (WIDTH - RULE_WIDTH) / 2;
   const rightX = WIDTH - TYPE_WIDTH - 1;
-  const typeBox = (x, column) => (name) => {
+  const typeBox = (x, y, name) => {
     const kind = types.find((type) => type.name === name)?.kind.startsWith("table")
       ? "table"
       : "bag";
-    return box(
-      x,
-      yOf(column, name),
-      TYPE_WIDTH,
-      name,
-      `${kind} of ${count(tuples[name] ?? 0)}`,
-      "",
-    );
+    return box(x, y, TYPE_WIDTH, name, `${kind} of ${count(tuples[name] ?? 0)}`, "");
   };
+  const othersY = height + (others.length ? CAPTION_HEIGHT : 0);
+  const otherBox = (name, i) =>
+    typeBox(
+      1 + ((i % OTHERS_PER_ROW) * (rightX - 1)) / (OTHERS_PER_ROW - 1),
+      othersY + ROW * (Math.floor(i / OTHERS_PER_ROW) + 0.5),
+      name,
+    );
+  const caption = others.length ? "No rule reads these, or has been seen to emit them:" : "";
   const ruleShapes = (rule) => {
     const y = yOf(rules, rule);
     const live = rule.rate > 0 ? "live" : "";
@@ -75,10 +77,13 @@ export function drawRules(svg, types, tuples, rules, count) {
       ),
     ];
   };
-  svg.setAttribute("viewBox", `0 0 ${WIDTH} ${height}`);
+  const bottom = othersY + ROW * Math.ceil(others.length / OTHERS_PER_ROW);
+  svg.setAttribute("viewBox", `0 0 ${WIDTH} ${Math.max(ROW, bottom)}`);
   svg.replaceChildren(
     ...rules.flatMap(ruleShapes),
-    ...read.flatMap(typeBox(1, read)),
-    ...emitted.flatMap(typeBox(rightX, emitted)),
+    ...read.flatMap((name) => typeBox(1, yOf(read, name), name)),
+    ...emitted.flatMap((name) => typeBox(rightX, yOf(emitted, name), name)),
+    shape("text", { x: 1, y: othersY - 4, class: "quiet caption" }, caption),
+    ...others.flatMap(otherBox),
   );
 }

@@ -9,8 +9,10 @@ export const byId = (id) => document.getElementById(id);
 export const pathOf = (space) => `/v1/spaces/${encodeURIComponent(space)}`;
 export const clock = (millis) => new Date(millis).toLocaleTimeString("en-GB");
 
+export const textOf = (value) => (typeof value === "string" ? value : JSON.stringify(value));
+
 export function cell(value, most = CELL_LENGTH) {
-  const text = typeof value === "string" ? value : JSON.stringify(value);
+  const text = textOf(value);
   return text.length > most ? `${text.slice(0, most)}…` : text;
 }
 
@@ -21,20 +23,25 @@ export function bytes(value) {
   return `${Number((value / 1000 ** power).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB"][power]}`;
 }
 
-/** Keeps the digits of an integer that a JavaScript number cannot hold. */
-function exactly(_, value, context) {
-  const rounded = Number.isInteger(value) && !Number.isSafeInteger(value);
-  return rounded && context ? JSON.rawJSON(context.source) : value;
-}
-
-export async function ask(url, method = "GET", patienceMs = PATIENCE_MS) {
-  const response = await fetch(url, { method, signal: AbortSignal.timeout(patienceMs) }).catch(() =>
-    Promise.reject(new Error("The node that serves this page does not answer.")),
+/** A refusal's cause is its status. */
+export async function ask(url, { method = "GET", patienceMs = PATIENCE_MS, reviver } = {}) {
+  // A relative URL would inherit any token in the page's address, which fetch refuses.
+  const target = new URL(url, location.origin);
+  const response = await fetch(target, { method, signal: AbortSignal.timeout(patienceMs) }).catch(
+    () => Promise.reject(new Error("The node that serves this page does not answer.")),
   );
-  const reply = JSON.parse(await response.text(), exactly);
-  if (!response.ok) throw new Error(reply.message);
+  const reply = JSON.parse(await response.text(), reviver);
+  if (!response.ok) throw new Error(reply.message, { cause: response.status });
   return reply;
 }
+
+/** Keeps the digits of a number that JavaScript would write otherwise. */
+function exactly(_, value, context) {
+  const differs = typeof value === "number" && context && context.source !== String(value);
+  return differs ? JSON.rawJSON(context.source) : value;
+}
+
+export const askForTuples = (url) => ask(url, { reviver: exactly });
 
 export function element(tag, ...children) {
   const made = document.createElement(tag);
@@ -42,12 +49,22 @@ export function element(tag, ...children) {
   return made;
 }
 
+/** A brief text, which opens on a click if there is more. */
+export const expandable = (brief, whole, render = (text) => text) =>
+  brief === whole ? render(brief) : element("details", element("summary", render(brief)), whole);
+
+/** Each shown element's markup, before the user opened or pressed anything in it. */
+const markupOf = new WeakMap();
+
 /** Leaves what has not changed alone, so that a refresh does not swallow a click or a selection. */
 export function show(parent, children) {
-  const same =
-    children.length === parent.children.length &&
-    children.every((child, i) => child.isEqualNode(parent.children[i]));
-  if (!same) parent.replaceChildren(...children);
+  while (parent.children.length > children.length) parent.lastElementChild.remove();
+  children.forEach((child, i) => {
+    const old = parent.children[i];
+    markupOf.set(child, child.outerHTML);
+    if (!old) parent.append(child);
+    else if (markupOf.get(old) !== markupOf.get(child)) old.replaceWith(child);
+  });
 }
 
 export function fillTable(table, headings, rows, ifEmpty = "") {

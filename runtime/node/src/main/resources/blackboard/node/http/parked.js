@@ -1,5 +1,5 @@
 // The card of parked tasks.
-import { ask, byId, cell, element, fillTable, pathOf } from "./page.js";
+import { ask, askForTuples, byId, cell, clock, element, expandable, fillTable, pathOf, textOf } from "./page.js";
 
 const PAGE_SIZE = 10;
 const HEADINGS = ["rule", "trigger", "error", ""];
@@ -12,24 +12,42 @@ let latest = null;
 /** A task, or all of them. */
 async function act(id, verb, what) {
   if (verb === "discard" && !confirm(`Remove ${what} for good?`)) return;
-  await ask(`${pathOf(space)}/parked/${id}/${verb}`, "POST").catch((error) => alert(error.message));
+  const asked = space;
+  byId("parked-note").textContent = "";
+  try {
+    await ask(`${pathOf(space)}/parked/${id}/${verb}`, { method: "POST" });
+    if (verb === "retry" && asked === space) {
+      byId("parked-note").textContent =
+        `Retried ${what} at ${clock(Date.now())}. What fails again returns to this list.`;
+    }
+  } catch (error) {
+    alert(error.message);
+  }
   await list();
 }
+
+/** Lets a line of JSON, or a class's full name, break between its names. */
+const breakable = (text) =>
+  element("span", ...text.split(/(?<=[,.])(?=\D)/).flatMap((part) => [part, element("wbr")]));
 
 function row(task) {
   const buttons = ["retry", "discard"].map((verb) => {
     const button = element("button", verb);
     // Without its id, a row would pass for the equal one that it replaces, and be left as it was.
     button.dataset.task = task.id;
-    button.onclick = () => {
+    button.onclick = async () => {
       button.disabled = true;
-      act(task.id, verb, cell(task.trigger));
+      await act(task.id, verb, cell(task.trigger));
+      button.disabled = false;
     };
     return button;
   });
-  const title = [task.error, ...task.stack].join("\n");
-  const error = Object.assign(element("span", cell(task.error)), { title });
-  return [task.rule, cell(task.trigger), error, element("nobr", ...buttons)];
+  return [
+    task.rule,
+    expandable(cell(task.trigger), textOf(task.trigger), breakable),
+    expandable(cell(task.error), [task.error, ...task.stack].join("\n"), breakable),
+    element("nobr", ...buttons),
+  ];
 }
 
 function showPage({ total, tasks }, ifEmpty) {
@@ -50,13 +68,14 @@ export function showParkedUnknown(why) {
 }
 
 async function list() {
+  if (!stats) return;
   const silent = stats.partitions.filter((each) => !each.answered).length;
   if (silent) {
     showParkedUnknown(`${silent} of ${stats.partitions.length} partitions did not answer.`);
     return;
   }
   const asked = stats.parked
-    ? ask(`${pathOf(space)}/parked?max_tasks=${first + PAGE_SIZE}`)
+    ? askForTuples(`${pathOf(space)}/parked?max_tasks=${first + PAGE_SIZE}`)
     : Promise.resolve({ total: 0, tasks: [] });
   latest = asked;
   await asked.then(
@@ -66,10 +85,16 @@ async function list() {
 }
 
 export function showParked(name, figures) {
-  if (name !== space) first = 0;
   space = name;
   stats = figures;
   return list();
+}
+
+export function forgetParked() {
+  space = null;
+  stats = null;
+  byId("parked-note").textContent = "";
+  showParkedUnknown("the space has not answered yet.");
 }
 
 function turn(by) {
@@ -79,5 +104,5 @@ function turn(by) {
 
 byId("parked-back").onclick = () => turn(-PAGE_SIZE);
 byId("parked-next").onclick = () => turn(PAGE_SIZE);
-byId("retry-all").onclick = () => act("all", "retry");
+byId("retry-all").onclick = () => act("all", "retry", "every parked task");
 byId("discard-all").onclick = () => act("all", "discard", "every parked task");

@@ -1,27 +1,29 @@
 // The browser of tuples. What it shows is from one moment, so it says when that was.
-import { ask, byId, cell, clock, element, fillTable, pathOf } from "./page.js";
+import { askForTuples, byId, cell, clock, element, expandable, fillTable, pathOf, textOf } from "./page.js";
 
 const PAGE_SIZE = 20;
 // A page of tuples takes a snapshot of every partition, which a large space must be asked for.
 const MOST_PARTITIONS_READ_UNASKED = 64;
 const BRIEF_LENGTH = 20;
-const HINT_LENGTH = 1000;
+// Even a short list can take a search of a large space.
+const REST_PER_READ = 10;
+const RETRY_MS = 5000;
 
 let program = null;
-let counts = {};
 let latestRead = null;
-/** What is on show: when it was read, how to go on from it, and how to read it again if short. */
+/** What is on show: when it was read, and how to go on from it. */
 let shown = null;
+/** How to read a short list again, and from when. */
+let repeat = null;
 
 const chosenType = () => program.types.find((type) => type.name === byId("type").value);
 const isSmall = () => program.partitions <= MOST_PARTITIONS_READ_UNASKED;
 
-/** Arrays and records would crowd out the other fields, so the pointer shows more of them. */
+/** Arrays and records would crowd out the other fields, so less of them shows at first. */
 function fieldCell(value) {
-  if (typeof value !== "object" || JSON.isRawJSON?.(value)) return cell(value);
-  const brief = element("nobr", cell(value, BRIEF_LENGTH));
-  brief.title = cell(value, HINT_LENGTH);
-  return brief;
+  return typeof value !== "object" || JSON.isRawJSON?.(value)
+    ? expandable(cell(value), textOf(value))
+    : expandable(cell(value, BRIEF_LENGTH), textOf(value), (text) => element("nobr", text));
 }
 
 function showAge() {
@@ -34,6 +36,7 @@ function showAge() {
 function clear(words) {
   latestRead = null;
   shown = null;
+  repeat = null;
   fillTable(byId("tuples"), [], [], words);
   byId("next").hidden = true;
   showAge();
@@ -46,33 +49,44 @@ function templateUrl(verb) {
 }
 
 /** Shows a reply, unless another has been asked for meanwhile. */
-async function load(url, describe) {
+async function load(url, isFirstPage, describe) {
   const names = chosenType().fields.map((field) => field.name);
   const values = (tuple) => names.map((name) => fieldCell(tuple[name]));
-  const then = { at: Date.now(), count: counts[chosenType().name], note: "" };
-  const read = ask(url).catch((error) => error);
+  const at = Date.now();
+  const read = askForTuples(url).catch((error) => error);
   latestRead = read;
+  repeat = null;
   const reply = await read;
   if (read !== latestRead) return;
-  if (reply instanceof Error) return clear(reply.message);
-  shown = { ...then, ...describe(reply, values) };
+  const again = isFirstPage && {
+    due: at + REST_PER_READ * (Date.now() - at),
+    run: () => load(url, true, describe),
+  };
+  if (reply instanceof Error) {
+    clear(reply.message);
+    if ([undefined, 429, 503].includes(reply.cause)) {
+      repeat = again && { ...again, due: Date.now() + RETRY_MS };
+    }
+    return;
+  }
+  shown = { at, note: "", ...describe(reply, values) };
+  if (!shown.next) repeat = again;
   fillTable(byId("tuples"), [...names, ...(shown.more ?? [])], shown.rows, "No tuple matches.");
   byId("next").hidden = !shown.next;
   showAge();
 }
 
 function read(url, isFirstPage) {
-  return load(url, (page, values) => ({
+  return load(url, isFirstPage, (page, values) => ({
     rows: page.tuples.map(values),
     next: page.next && (() => read(page.next, false)),
-    again: isFirstPage && !page.next && (() => read(url, true)),
   }));
 }
 
 /** Explanations have no cursor, so a later page is the end of a longer list. */
 function explain(url, first) {
   const end = first + PAGE_SIZE;
-  return load(url("max_tuples", end + 1), ({ tuples }, values) => ({
+  return load(url("max_tuples", end + 1), first === 0, ({ tuples }, values) => ({
     more: ["why"],
     rows: tuples.slice(first, end).map((each) => [...values(each.tuple), each.reasons.join("; ")]),
     note: tuples.length > end ? `${first + 1} to ${end} of more, ` : "",
@@ -90,7 +104,8 @@ const readFirstPage = () => start(() => read(templateUrl("")("page_size", PAGE_S
 function chooseType() {
   const inputs = chosenType().fields.map((field) =>
     Object.assign(element("input"), {
-      name: field.name,
+      // The prefix keeps it from being taken for an option, such as page_size.
+      name: `field.${field.name}`,
       placeholder: field.name,
       ariaLabel: field.name,
       title: field.type,
@@ -101,20 +116,23 @@ function chooseType() {
   else clear("Press Read. With the key filled in, it asks only that key's partition.");
 }
 
-/** Hears each refresh. A short list is read again when its type's count has changed. */
-export function followTuples(latest, tuples, isNewProgram) {
+/** Hears each refresh. No figure tells that a row has changed, so a short list is read again. */
+export function followTuples(latest, counts, isNewProgram) {
   program = latest;
-  counts = tuples;
   if (isNewProgram) {
+    byId("browse").hidden = false;
     byId("type").replaceChildren(...program.types.map((type) => element("option", type.name)));
     const filled = program.types.findIndex((type) => counts[type.name] > 0);
     byId("type").selectedIndex = Math.max(0, filled);
     chooseType();
-  } else if (shown?.again && isSmall() && shown.count !== counts[chosenType().name]) {
-    const { again } = shown;
-    shown.again = null;
-    again();
+  } else if (repeat && isSmall() && Date.now() >= repeat.due) {
+    repeat.run();
   }
+}
+
+export function forgetTuples() {
+  byId("browse").hidden = true;
+  clear("Unknown.");
 }
 
 byId("type").onchange = chooseType;

@@ -35,6 +35,18 @@ class SpaceFiguresTest {
   }
 
   @Test
+  void aKeyIsNoLongerHotAfterAMinuteWithoutTasks() {
+    try (Embedded node = Embedded.start()) {
+      Space space = node.deploy(new First());
+      space.write(new First.Job(1));
+      assertThat(space.await(Duration.ofMinutes(1)).finished()).isTrue();
+      assertThat(SpaceFigures.gather(space.async()).join().hotKeys()).hasSize(1);
+      node.advance(Duration.ofMinutes(1));
+      assertThat(SpaceFigures.gather(space.async()).join().hotKeys()).isEmpty();
+    }
+  }
+
+  @Test
   void aPartitionsCountOfTasksOutlivesItsRules() {
     try (Embedded node = Embedded.start()) {
       long fired = 0;

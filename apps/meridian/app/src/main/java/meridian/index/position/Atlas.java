@@ -1,10 +1,14 @@
 package meridian.index.position;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import meridian.index.EdgeVisitor;
 import meridian.index.Nodes;
 import meridian.index.Road;
@@ -21,6 +25,13 @@ public final class Atlas {
   private record Subtree(long cell, double rank) {}
 
   private record Ranked(Road road, double speed) {}
+
+  /**
+   * The closed roads of a box.
+   *
+   * @param mayBeMore whether the search stopped at a limit
+   */
+  public record Closures(List<Road> roads, boolean mayBeMore) {}
 
   private final Tables tables;
   private final long root;
@@ -100,17 +111,11 @@ public final class Atlas {
         break;
       }
       Shape shape = tables.shape(next.cell());
-      collect(shape, box, kept);
+      collect(shape, box, _ -> true, road -> kept.add(new Ranked(road, speedOf(road))));
       while (kept.size() > most) {
         kept.remove();
       }
-      Places places = tables.places(next.cell());
-      long[] children = shape.children().cells();
-      for (int c = 0; c < children.length; c++) {
-        if (box.meets(Box.at(places.boxes(), c))) {
-          queue.add(new Subtree(children[c], places.speeds()[c]));
-        }
-      }
+      queue.addAll(childrenIn(shape, box));
     }
     List<Road> roads = new ArrayList<>();
     while (!kept.isEmpty()) {
@@ -119,18 +124,42 @@ public final class Atlas {
     return roads.reversed();
   }
 
-  private void collect(Shape shape, Box box, PriorityQueue<Ranked> kept) {
+  public Closures closures(Box box, int most) {
+    var queue = new ArrayDeque<>(List.of(new Subtree(root, 0)));
+    List<Road> roads = new ArrayList<>();
+    for (int read = 0; read < MAX_CELLS && roads.size() <= most && !queue.isEmpty(); read++) {
+      Shape shape = tables.shape(queue.remove().cell());
+      collect(shape, box, weight -> weight < 0, roads::add);
+      queue.addAll(childrenIn(shape, box));
+    }
+    return new Closures(roads.stream().limit(most).toList(), roads.size() > most || !queue.isEmpty());
+  }
+
+  private List<Subtree> childrenIn(Shape shape, Box box) {
+    Places places = tables.places(shape.cell());
+    long[] children = shape.children().cells();
+    return IntStream.range(0, children.length)
+        .filter(c -> box.meets(Box.at(places.boxes(), c)))
+        .mapToObj(c -> new Subtree(children[c], places.speeds()[c]))
+        .toList();
+  }
+
+  private void collect(Shape shape, Box box, IntPredicate wantsWeight, Consumer<Road> found) {
     EdgeVisitor.visit(
         shape,
         tables.weights(shape.cell()),
         (tail, head, weight, loaded) -> {
-          Located from = spot(tail);
-          Located to = spot(head);
-          if ((box.contains(from) || box.contains(to)) && tables.standsForSegment(tail, head)) {
-            double metres = from.metresTo(to.longitude(), to.latitude());
-            Road road = new Road(from, to, weight, loaded);
-            kept.add(new Ranked(road, speed(metres, loaded < 0 ? weight : loaded)));
+          if (wantsWeight.test(weight)) {
+            Road road = new Road(spot(tail), spot(head), weight, loaded);
+            if (box.touches(road.from(), road.to()) && tables.standsForSegment(tail, head)) {
+              found.accept(road);
+            }
           }
         });
+  }
+
+  private static float speedOf(Road road) {
+    double metres = road.from().metresTo(road.to().longitude(), road.to().latitude());
+    return speed(metres, road.loaded() < 0 ? road.weight() : road.loaded());
   }
 }

@@ -55,6 +55,23 @@ public record Box(int west, int south, int east, int north) {
     return Math.sqrt(across * across + along * along);
   }
 
+  /** Whether it holds any point of a straight line. One over the 180th meridian goes by its ends. */
+  boolean touches(Located from, Located to) {
+    long across = (long) to.longitude() - from.longitude();
+    long up = (long) to.latitude() - from.latitude();
+    if (Math.abs(across) > 180_000_000) {
+      return contains(from) || contains(to);
+    }
+    // The line misses the box if all four corners are on one side of it.
+    long bySouth = across * ((long) south - from.latitude());
+    long byNorth = across * ((long) north - from.latitude());
+    long byWest = up * ((long) west - from.longitude());
+    long byEast = up * ((long) east - from.longitude());
+    return meets(of(from.longitude(), from.latitude()).union(of(to.longitude(), to.latitude())))
+        && Math.min(bySouth, byNorth) <= Math.max(byWest, byEast)
+        && Math.min(byWest, byEast) <= Math.max(bySouth, byNorth);
+  }
+
   boolean meets(Box other) {
     return west <= other.east && other.west <= east && south <= other.north && other.south <= north;
   }

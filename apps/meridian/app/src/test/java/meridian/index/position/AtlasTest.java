@@ -75,6 +75,15 @@ class AtlasTest {
         .isEqualTo(all.stream().limit(50).map(AtlasTest::speed).toList());
   }
 
+  @Test
+  void aBoxTouchesALineThatCrossesItButNotOneThatPassesItsCorner() {
+    Box box = new Box(0, 0, 10, 10);
+    assertThat(box.touches(new Located(1, -5, 5), new Located(2, 15, 6))).isTrue();
+    assertThat(box.touches(new Located(1, 0, 20), new Located(2, 20, 0))).isTrue();
+    assertThat(box.touches(new Located(1, 0, 21), new Located(2, 21, 0))).isFalse();
+    assertThat(box.touches(new Located(1, 11, 5), new Located(2, 15, 5))).isFalse();
+  }
+
   private static float speed(Road road) {
     return Atlas.speed(
         road.from().metresTo(road.to().longitude(), road.to().latitude()), road.loaded());

@@ -26,6 +26,9 @@ public final class RuleCounters {
   /** Sampling all through a large batch cost a sixth of a tiny task. */
   private static final int SAMPLES_PER_BATCH = 4;
 
+  /** After so long without a task, no sample is recent. */
+  private static final long IDLE_MILLIS = 60_000;
+
   private static final int SAMPLES = 128;
   private static final int HOT_KEYS = 5;
   private static final int MAX_KEY_CHARS = 200;
@@ -50,6 +53,7 @@ public final class RuleCounters {
   private int nextSample;
   private int untilSample;
   private int samplesLeft;
+  private long samplesEndMillis = Long.MAX_VALUE;
 
   public RuleCounters(Store store, Schema schema, Emissions emissions) {
     this.store = store;
@@ -68,14 +72,23 @@ public final class RuleCounters {
     }
   }
 
-  public void beginBatch() {
+  public void beginBatch(long clockMillis) {
+    forgetOldSamples(clockMillis);
     samplesLeft = SAMPLES_PER_BATCH;
   }
 
+  private void forgetOldSamples(long clockMillis) {
+    if (clockMillis >= samplesEndMillis) {
+      samplesEndMillis = Long.MAX_VALUE;
+      Arrays.fill(samples, null);
+    }
+  }
+
   /** The counts commit with their tasks, so the next leader goes on from them. */
-  public void endBatch() {
+  public void endBatch(long clockMillis) {
     if (hasFired) {
       hasFired = false;
+      samplesEndMillis = clockMillis + IDLE_MILLIS;
       for (RuleDef rule : schema.rules()) {
         saved.put(rule.name(), new Counts(fired[rule.index()], retriedInVain[rule.index()]));
       }
@@ -123,7 +136,8 @@ public final class RuleCounters {
     return others + Arrays.stream(fired).sum();
   }
 
-  public List<Reply.HotKey> hotKeys() {
+  public List<Reply.HotKey> hotKeys(long clockMillis) {
+    forgetOldSamples(clockMillis);
     var counts = new LinkedHashMap<List<String>, Integer>();
     int total = 0;
     for (Sample sample : samples) {

@@ -312,10 +312,10 @@ public final class Runner {
           "a task may see at most %d bytes of tuples on another partition"
               .formatted(Letter.Grant.MAX_BYTES));
     }
-    tally.sample(role.type(), trigger);
     if (!attempt.fire(trigger)) {
       return Step.BLOCKED;
     }
+    tally.sample(role.type(), trigger);
     if (round != null && round.isPartial) {
       checkChangedRows(attempt);
     }
