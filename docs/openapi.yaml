@@ -567,9 +567,10 @@ components:
         partitions: { type: array, items: { type: object } }
     Cluster:
       type: object
-      required: [healthy, available, stalled, level, finalized, problems, links, nodes, spaces]
+      required: [healthy, replicated, available, stalled, level, finalized, problems, links, nodes, spaces]
       properties:
-        healthy: { type: boolean }
+        healthy: { type: boolean, description: "Whether it is replicated and not stalled, and no removal has left it one node." }
+        replicated: { type: boolean, description: Whether every replica has caught up. }
         available: { type: boolean }
         stalled: { type: boolean, description: Whether some space has waited 2 s for a run to end. }
         links: { type: array, items: { type: object }, description: The cut and lossy links between nodes. }

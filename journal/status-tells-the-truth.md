@@ -15,7 +15,7 @@
 A new leader counts from 0, so the figure is a lower bound. A free-running space has no runs, and is not timed.
 
 `healthy` keeps its meaning in the JSON. Scripts wait for it before they stop the next node, and a long load or a paused rule must not hold up a rolling restart. A separate `stalled` says the rest, and
-the last line of the text and the dashboard's badge go by both.
+the last line of the text and the dashboard's badge go by both. That [changed later](bugs/healthy-while-stalled-or-alone.md).
 
 ## Which links are bad
 

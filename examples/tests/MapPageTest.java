@@ -94,7 +94,8 @@ class MapPageTest {
     page.awaitText("#shades", "3 min");
   }
 
-  private static void closesALongSegmentAndLeavesOthersClosuresAlone(Browser page, MapService service) {
+  private static void closesALongSegmentAndLeavesOthersClosuresAlone(
+      Browser page, MapService service) {
     page.resize(800, 700);
     page.open(service.url + "/#7.0035,45,1e6");
     page.awaitText("#status", "edges");
@@ -130,7 +131,8 @@ class MapPageTest {
     page.await(laidOut);
   }
 
-  private void forgetsARouteThatAReleaseDoesNotCover(Browser page, MapService service) throws IOException {
+  private void forgetsARouteThatAReleaseDoesNotCover(Browser page, MapService service)
+      throws IOException {
     page.open(service.url + "/?from=7.001,45&to=7.006,45.003");
     page.awaitText("#directions", "North Road");
     service.release(Files.writeString(folder.resolve("map.osm"), city()));

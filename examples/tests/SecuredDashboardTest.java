@@ -24,13 +24,17 @@ class SecuredDashboardTest {
       ok("access", "add", "reader", "--role", "read", "--space", "ours", "--out", "reader");
       String token = Files.readString(folder.resolve("reader/token")).strip();
       String url =
-          JsonMapper.shared().readTree(ok("cluster", "status", "--json")).at("/nodes/0/http").asString();
+          JsonMapper.shared()
+              .readTree(ok("cluster", "status", "--json"))
+              .at("/nodes/0/http")
+              .asString();
 
       try (var page = new Browser(url.replace("//", "//user:" + token + "@") + "/#space=ours")) {
         page.awaitText("#tuples", "987654321");
         page.click("#spaces a[href$=theirs]");
         page.awaitText("#silent", "reader");
-        assertThat(page.run("document.body.textContent").asString()).doesNotContain("987654321", "table of 1");
+        assertThat(page.run("document.body.textContent").asString())
+            .doesNotContain("987654321", "table of 1");
       }
     } finally {
       ok("cluster", "down");

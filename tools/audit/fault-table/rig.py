@@ -297,7 +297,7 @@ class Rig:
         status = self.status()
         return (
             status
-            and status["healthy"]
+            and status.get("replicated", status["healthy"])
             and sum(node["state"] == "up" for node in status["nodes"]) == len(self.members)
         )
 

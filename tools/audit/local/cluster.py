@@ -180,7 +180,7 @@ class Cluster:
         while True:
             status = self.status()
             up = {node["address"] for node in status.get("nodes", []) if node["state"] == "up"}
-            if status["healthy"] and up >= wanted:
+            if status.get("replicated", status["healthy"]) and up >= wanted:
                 return status
             stopped = [slot for slot in self.members if self.running[slot].poll() is not None]
             if stopped or now() > end:

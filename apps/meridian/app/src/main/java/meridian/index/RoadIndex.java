@@ -689,7 +689,9 @@ public final class RoadIndex {
   /** Up to {@code most} closed edges that touch a box. */
   public Atlas.Closures closures(Box box, int most) {
     refuseIfDamaged();
-    return atlas().map(atlas -> atlas.closures(box, most)).orElse(new Atlas.Closures(List.of(), false));
+    return atlas()
+        .map(atlas -> atlas.closures(box, most))
+        .orElse(new Atlas.Closures(List.of(), false));
   }
 
   /** A change that has failed, or was lost, would make answers wrong without a sign. */

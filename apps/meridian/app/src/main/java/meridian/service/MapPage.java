@@ -26,7 +26,10 @@ final class MapPage {
       serve(routes, "/" + file, file);
     }
     routes.get(
-        "/v1/roads", Need.READ, Service.AT_A_RUN.and("box", "most", "closed"), call -> roads(call, link));
+        "/v1/roads",
+        Need.READ,
+        Service.AT_A_RUN.and("box", "most", "closed"),
+        call -> roads(call, link));
   }
 
   private static void serve(Routes routes, String path, String file) {
@@ -52,11 +55,18 @@ final class MapPage {
         view -> {
           RoadIndex index = RoadIndex.of(view);
           if (!onlyClosed) {
-            return Response.json(Map.of("run", view.version(), "roads", rows(index.roads(box, most))));
+            return Response.json(
+                Map.of("run", view.version(), "roads", rows(index.roads(box, most))));
           }
           Atlas.Closures closed = index.closures(box, most);
           return Response.json(
-              Map.of("run", view.version(), "roads", rows(closed.roads()), "more", closed.mayBeMore()));
+              Map.of(
+                  "run",
+                  view.version(),
+                  "roads",
+                  rows(closed.roads()),
+                  "more",
+                  closed.mayBeMore()));
         });
   }
 

@@ -4,6 +4,7 @@ import blackboard.core.control.ReplicaSpread;
 import blackboard.core.health.BadLinks;
 import blackboard.core.health.Health;
 import blackboard.core.health.RunWaits;
+import blackboard.core.health.Verdict;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeStatus;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What {@code cluster status} prints, as JSON or as text.
  *
+ * @param replicated whether all replicas are current
  * @param available whether every group has a leader, even if some replicas are behind
  * @param stalled whether some space has waited too long for a run to end
  * @param full whether some node has no room for some space
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 record StatusReport(
     boolean healthy,
+    boolean replicated,
     boolean available,
     boolean stalled,
     boolean full,
@@ -123,6 +126,7 @@ record StatusReport(
           false,
           false,
           false,
+          false,
           0,
           null,
           null,
@@ -133,6 +137,7 @@ record StatusReport(
           warnings);
     }
     Health found = health.get();
+    Verdict verdict = Verdict.of(found);
     RunWaits waits = found.runWaits();
     List<SpaceLine> spaces = new ArrayList<>();
     for (ClusterMap.Space space : found.map().spaces()) {
@@ -152,6 +157,7 @@ record StatusReport(
     }
     long moves = found.groups().stream().filter(group -> !group.placement().settled()).count();
     return new StatusReport(
+        verdict.healthy(),
         found.healthy(),
         found.available(),
         waits.anyStalled(),
@@ -162,7 +168,7 @@ record StatusReport(
         nodes,
         found.badLinks().all(),
         spaces,
-        Stream.concat(mismatches.stream(), found.problems().stream()).toList(),
+        Stream.concat(mismatches.stream(), verdict.problems().stream()).toList(),
         Stream.concat(warnings.stream(), tooFewNodes(found.map()).stream()).toList());
   }
 

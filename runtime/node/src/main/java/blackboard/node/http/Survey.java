@@ -6,6 +6,7 @@ import blackboard.client.Client;
 import blackboard.core.health.BadLinks;
 import blackboard.core.health.Health;
 import blackboard.core.health.RunWaits;
+import blackboard.core.health.Verdict;
 import blackboard.web.Call;
 import blackboard.web.Response;
 import blackboard.wire.FormatLevel;
@@ -102,15 +103,17 @@ final class Survey {
                   "problem", group.problem()));
     }
     ClusterMap map = health.map();
+    Verdict verdict = Verdict.of(health);
     RunWaits waits = health.runWaits();
     return Response.json(
         object(
-            "healthy", health.healthy(),
+            "healthy", verdict.healthy(),
+            "replicated", health.healthy(),
             "available", health.available(),
             "stalled", waits.anyStalled(),
             "level", map.level().number(),
             "finalized", map.level().isAtLeast(FormatLevel.NEWEST),
-            "problems", health.problems(),
+            "problems", verdict.problems(),
             "links", health.badLinks().all().stream().map(Survey::describe).toList(),
             "nodes",
                 map.members().stream()

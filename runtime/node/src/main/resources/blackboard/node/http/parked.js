@@ -1,5 +1,16 @@
 // The card of parked tasks.
-import { ask, askForTuples, byId, cell, clock, element, expandable, fillTable, pathOf, textOf } from "./page.js";
+import {
+  ask,
+  askForTuples,
+  byId,
+  cell,
+  clock,
+  element,
+  expandable,
+  fillTable,
+  pathOf,
+  textOf,
+} from "./page.js";
 
 const PAGE_SIZE = 10;
 const HEADINGS = ["rule", "trigger", "error", ""];

@@ -1,5 +1,15 @@
 // The browser of tuples. What it shows is from one moment, so it says when that was.
-import { askForTuples, byId, cell, clock, element, expandable, fillTable, pathOf, textOf } from "./page.js";
+import {
+  askForTuples,
+  byId,
+  cell,
+  clock,
+  element,
+  expandable,
+  fillTable,
+  pathOf,
+  textOf,
+} from "./page.js";
 
 const PAGE_SIZE = 20;
 // A page of tuples takes a snapshot of every partition, which a large space must be asked for.

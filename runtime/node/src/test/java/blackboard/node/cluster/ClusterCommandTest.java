@@ -361,7 +361,10 @@ class ClusterCommandTest {
     assertThat(fail("remove", "2")).contains("also waits for node 3");
     assertThat(fail("remove", "2,3")).contains("--accept-data-loss", "partitions 0-5 of post");
     succeed("remove", "2,3", "--accept-data-loss");
+    cluster.awaitHealthy(PATIENCE);
+    assertThat(succeed("status")).contains("one copy of everything", "but not healthy");
     succeed("scale", "--nodes", "3");
+    assertThat(succeed("status")).doesNotContain("one copy");
     send();
     assertEachArrivedOnce();
   }

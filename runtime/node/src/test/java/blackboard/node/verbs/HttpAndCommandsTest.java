@@ -130,7 +130,9 @@ class HttpAndCommandsTest extends OnCluster {
       Thread.sleep(100);
       survey = get(nodes.http(1).orElseThrow() + "/v1/cluster").ok();
     } while (!survey.contains("space " + name + " has waited"));
-    assertThat(survey).contains("'stalled':true").containsPattern("'run_wait_ms':\\d{4}");
+    assertThat(survey)
+        .contains("'stalled':true", "'healthy':false", "'replicated':true")
+        .containsPattern("'run_wait_ms':\\d{4}");
     var metrics = new StringBuilder();
     for (int node : nodes.nodes()) {
       metrics.append(get(nodes.http(node).orElseThrow() + "/metrics").ok());

@@ -132,7 +132,8 @@ public final class Atlas {
       collect(shape, box, weight -> weight < 0, roads::add);
       queue.addAll(childrenIn(shape, box));
     }
-    return new Closures(roads.stream().limit(most).toList(), roads.size() > most || !queue.isEmpty());
+    return new Closures(
+        roads.stream().limit(most).toList(), roads.size() > most || !queue.isEmpty());
   }
 
   private List<Subtree> childrenIn(Shape shape, Box box) {

@@ -55,7 +55,9 @@ public record Box(int west, int south, int east, int north) {
     return Math.sqrt(across * across + along * along);
   }
 
-  /** Whether it holds any point of a straight line. One over the 180th meridian goes by its ends. */
+  /**
+   * Whether it holds any point of a straight line. One over the 180th meridian goes by its ends.
+   */
   boolean touches(Located from, Located to) {
     long across = (long) to.longitude() - from.longitude();
     long up = (long) to.latitude() - from.latitude();
