@@ -8,6 +8,7 @@ import blackboard.core.agent.NodeConfig;
 import blackboard.core.agent.NodeParts;
 import blackboard.core.agent.Readings;
 import blackboard.core.agent.Redemption;
+import blackboard.core.agent.SavedPins;
 import blackboard.core.mesh.Handshake;
 import blackboard.wire.Envelope;
 import blackboard.wire.Network;
@@ -35,6 +36,7 @@ public final class Node implements Network.Receiver, AutoCloseable {
   private final NodeParts parts;
   private final Enrolment enrolment;
   private final Lineage lineage;
+  private final SavedPins savedPins;
   private final Redemption redemption;
   private volatile @Nullable Agent agent;
   private boolean closed;
@@ -45,13 +47,14 @@ public final class Node implements Network.Receiver, AutoCloseable {
     this.parts = parts;
     enrolment = new Enrolment(config, parts, this::serve);
     lineage = new Lineage(parts.storage());
+    savedPins = new SavedPins(parts.storage());
     redemption = new Redemption(parts, lineage, () -> Optional.ofNullable(agent));
     parts.network().execute(() -> redemption.start(enrolment::start));
   }
 
   private void serve(Incarnation self, ClusterMap map) {
     if (!closed) {
-      agent = new Agent(self, map, config, parts, lineage, this::dismissed);
+      agent = new Agent(self, map, config, parts, lineage, savedPins, this::dismissed);
       agent.start();
       parts.events().serving(self.node());
     }

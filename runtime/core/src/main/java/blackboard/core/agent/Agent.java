@@ -85,6 +85,7 @@ public final class Agent implements Owner {
       NodeConfig config,
       NodeParts parts,
       Lineage lineage,
+      SavedPins savedPins,
       Consumer<Dismissal> whenDismissed) {
     self = incarnation.node();
     this.incarnation = incarnation;
@@ -113,7 +114,8 @@ public final class Agent implements Owner {
         new MapFeed(this::incarnation, config, parts, calls, history, this::mapChanged, this::heed);
     jars = new Jars(parts.storage(), calls, this::anyPeer);
     meter = new LoadMeter(self, config, parts, host, calls);
-    replicas = new Replicas(self, map.cluster(), config, parts, host, calls, jars, meter, feed);
+    replicas =
+        new Replicas(self, map.cluster(), config, parts, host, calls, jars, meter, feed, savedPins);
     programs = new ProgramRequests(self, parts, jars, replicas);
     partners =
         new PartnerSurvey(self, parts.network(), host, config.tuning(), this::map, this::status);

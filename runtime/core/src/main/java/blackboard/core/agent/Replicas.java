@@ -96,7 +96,8 @@ final class Replicas {
       AgentCalls calls,
       Jars jars,
       LoadMeter meter,
-      MapFeed feed) {
+      MapFeed feed,
+      SavedPins savedPins) {
     this.self = self;
     this.config = config;
     oldStates =
@@ -109,7 +110,7 @@ final class Replicas {
     this.meter = meter;
     this.feed = feed;
     loneVoters = new LoneVoters(self, cluster, config, parts.network(), host, feed);
-    savedPins = new SavedPins(parts.storage());
+    this.savedPins = savedPins;
     strays = new TreeSet<>(host.stored());
   }
 

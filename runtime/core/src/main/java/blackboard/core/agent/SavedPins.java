@@ -17,7 +17,7 @@ import java.util.TreeMap;
  * The numbers of the versions that this node's replicas keep for scans and backups. The replay at a
  * start makes each version since the last checkpoint again, and must be told which to keep.
  */
-final class SavedPins {
+public final class SavedPins {
   @Since(6)
   record Pinned(Group group, long version) {}
 
@@ -32,7 +32,8 @@ final class SavedPins {
   private All saved;
   private boolean isSaving;
 
-  SavedPins(Storage storage) {
+  /** Reads the folder, which blocks. So a node that joins anew goes on with the one it has. */
+  public SavedPins(Storage storage) {
     this.storage = storage;
     saved = storage.readBlob(BLOB).map(CODEC::decode).orElse(new All(List.of()));
     atStart =
