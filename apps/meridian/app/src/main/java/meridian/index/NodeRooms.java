@@ -1,5 +1,7 @@
 package meridian.index;
 
+import java.util.stream.IntStream;
+import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import blackboard.client.Client;
@@ -26,8 +28,14 @@ public final class NodeRooms {
   /** Once one node has answered, the others get this long. */
   private static final long STRAGGLER_MILLIS = 300;
 
-  /** Incidents leave this much, since a full space would refuse the writes that end them. */
-  private static final long BYTES_FOR_ENDS = 256 << 10;
+  /** Growth leaves this much, since a full space would refuse the writes that undo it. */
+  public static final long BYTES_FOR_ENDS = 256 << 10;
+
+  /**
+   * A node's capacity plans for the longest log, so it may lie below what the node holds. Until the
+   * node is full, its disk still has its whole reserve, of which this is a small part.
+   */
+  private static final long LEAST_DISK_BYTES = 4 << 20;
 
   /** A task may hold a sixth of the heap, of which the account is three quarters. */
   private static final double TASK_SHARE_OF_ACCOUNT = 4.0 / 3 / 6;
@@ -100,6 +108,9 @@ public final class NodeRooms {
     long bytes = node.roomBytes(space);
     long quotaBytes = Account.quotaOf(Account.forTuples(node.memory().limitBytes()));
     long memoryBytes = bytes + Math.max(0, quotaBytes - node.load().holdings().capacityBytes());
+    if (!node.load().holdings().isFullFor(space)) {
+      bytes = Math.max(bytes, Math.min(memoryBytes, LEAST_DISK_BYTES));
+    }
     rooms.put(node.node(), new Room(node.node(), partitions, bytes, memoryBytes, taskBytes));
     return true;
   }
@@ -113,10 +124,7 @@ public final class NodeRooms {
   public Optional<String> shortageOf(long spreadBytes) {
     long[] bytes = new long[table.partitions()];
     Arrays.fill(bytes, spreadBytes / bytes.length);
-    return rooms.values().stream()
-        .flatMap(room -> shortage(room, 0, bytes, new long[bytes.length]).stream())
-        .map(Shortage::reason)
-        .findAny();
+    return shortage(0, bytes, new long[bytes.length]).map(Shortage::reason);
   }
 
   /** Why the run that makes some growth might not finish. A lasting reason comes first. */
@@ -126,10 +134,25 @@ public final class NodeRooms {
           new Shortage("a cell of the index would be too large for one task", false));
     }
     long[] bytes = growth.bytes(table.partitions(), this::partitionOf);
-    long anywhere = growth.incidentBytes() == 0 ? 0 : growth.incidentBytes() + BYTES_FOR_ENDS;
     long[] taskBytes = growth.taskBytes(table.partitions(), this::partitionOf);
-    return rooms.values().stream()
-        .flatMap(room -> shortage(room, anywhere, bytes, taskBytes).stream())
+    return shortage(growth.closingBytes(), bytes, taskBytes);
+  }
+
+  private Optional<Shortage> shortage(long anywhereBytes, long[] bytes, long[] taskBytes) {
+    List<Shortage> shortages = new ArrayList<>();
+    int[] roomy = new int[bytes.length];
+    int[] tight = new int[bytes.length];
+    for (Room room : rooms.values()) {
+      Optional<Shortage> one = shortage(room, anywhereBytes + BYTES_FOR_ENDS, bytes, taskBytes);
+      one.ifPresent(shortages::add);
+      int[] counts = one.isPresent() ? tight : roomy;
+      Arrays.stream(room.partitions()).forEach(partition -> counts[partition]++);
+    }
+    // A node whose disk alone is full withdraws, and the run goes on without it.
+    boolean doDisksMatter =
+        IntStream.range(0, bytes.length).anyMatch(it -> tight[it] > 0 && tight[it] >= roomy[it]);
+    return shortages.stream()
+        .filter(one -> doDisksMatter || !one.isOfDisk())
         .min(Comparator.comparing(Shortage::isOfDisk));
   }
 

@@ -1,5 +1,9 @@
 package meridian.service;
 
+import meridian.rules.IncidentReport;
+import meridian.rules.Change;
+import meridian.index.traffic.TrafficBatch;
+import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.web.HttpError;
@@ -15,7 +19,7 @@ import meridian.index.NodeRooms;
 import meridian.index.traffic.IndexGrowth;
 
 /**
- * Lets in new edges, origins and incidents only if the nodes have room for their run. A run that
+ * Lets in new edges, origins, incidents and closures only if the nodes have room for their run. A run that
  * stops for lack of room holds up every later one, even that which would undo it. The nodes know
  * what they hold; this knows what this service has let in since. It cannot know what other services
  * have, so it lets in more than a small share of the room only during one of the {@link
@@ -43,8 +47,11 @@ final class GrowthBudget {
   /** What a request gets. */
   sealed interface Verdict {}
 
-  /** It does not fit, whatever becomes of other requests. */
+  /** It cannot be judged now. */
   record Refused(HttpError reply) implements Verdict {}
+
+  /** The nodes have no room for it. */
+  record Unfitting(NodeRooms.Shortage shortage) implements Verdict {}
 
   /** It may fit once the runs of other requests show what those really take. */
   record Crowded() implements Verdict {}
@@ -78,6 +85,7 @@ final class GrowthBudget {
   private final NodeRooms nodes;
   private final Queue<Taken> taken = new ArrayDeque<>();
   private final AtomicLong draftedEdges = new AtomicLong();
+  private final AtomicLong unjudgedBytes = new AtomicLong();
   private volatile Look look = new Look(-1, System.nanoTime(), completedFuture(false));
   private long takenCells;
   private long forgottenRun;
@@ -107,6 +115,7 @@ final class GrowthBudget {
   private synchronized CompletableFuture<Boolean> look(long run) {
     if (look.run() < run || System.nanoTime() - look.nanos() > FRESH_NANOS) {
       look = new Look(run, System.nanoTime(), nodes.refresh().exceptionally(_ -> false));
+      var _ = look.answered().thenRun(() -> unjudgedBytes.set(0));
     }
     return look.answered();
   }
@@ -114,7 +123,7 @@ final class GrowthBudget {
   private synchronized Verdict judge(IndexGrowth growth, long run, boolean mayUseAll) {
     Optional<NodeRooms.Shortage> shortage = nodes.shortage(growth);
     if (shortage.isPresent()) {
-      return new Refused(refusal(shortage.get(), growth.incidentBytes() > 0));
+      return new Unfitting(shortage.get());
     }
     List<IndexGrowth> unseen =
         taken.stream().filter(one -> one.run > run).map(one -> one.growth).toList();
@@ -127,7 +136,7 @@ final class GrowthBudget {
 
   /** Other services may open other cells, or widen the same ones, whose cost is a square. */
   private boolean isWithinShare(IndexGrowth growth) {
-    if (growth.bytes(1, _ -> 0)[0] + growth.incidentBytes()
+    if (growth.bytes(1, _ -> 0)[0] + growth.closingBytes()
         > Math.max(0, nodes.leastBytes().orElse(0)) >> SHARE_DOUBLINGS) {
       return false;
     }
@@ -138,18 +147,31 @@ final class GrowthBudget {
     return nodes.shortage(ofAll).isEmpty();
   }
 
-  private static HttpError refusal(NodeRooms.Shortage shortage, boolean isIncident) {
-    String why =
-        "there is no room for %s: %s"
-            .formatted(
-                isIncident ? "this incident" : "these new edges or origins", shortage.reason());
+  /** The reply to a batch that has not been given room. */
+  static HttpError refusal(Verdict verdict, TrafficBatch batch) {
+    if (!(verdict instanceof Unfitting(NodeRooms.Shortage shortage))) {
+      return verdict instanceof Refused(HttpError reply) ? reply : GrowthTurns.crowded();
+    }
+    if (batch.tuples().getFirst() instanceof IncidentReport) {
+      return refusal(shortage, HttpError::tooLarge, "this incident", "End others, or add nodes or memory");
+    }
+    // Feeds must go on sending these, as they do when the space itself is full.
+    if (batch.tuples().getFirst() instanceof Change && batch.newEdges() == 0) {
+      return refusal(shortage, HttpError::busy, "these closures", "Open others, or add nodes or memory");
+    }
+    return refusal(
+        shortage,
+        HttpError::tooLarge,
+        "these new edges or origins",
+        "Reset or delete others, add nodes or memory, or put the edges in the graph's file and run 'meridian load --replace'");
+  }
+
+  private static HttpError refusal(
+      NodeRooms.Shortage shortage, Function<String, HttpError> status, String what, String remedy) {
+    String why = "there is no room for %s: %s. ".formatted(what, shortage.reason());
     return shortage.isOfDisk()
-        ? HttpError.unavailable(why + ". Send them again once that disk has room")
-        : HttpError.tooLarge(
-            why
-                + (isIncident
-                    ? ". End others, or add nodes or memory"
-                    : ". Reset or delete others, add nodes or memory, or put the edges in the graph's file and run 'meridian load --replace'"));
+        ? HttpError.unavailable(why + "Send them again once that disk has room")
+        : status.apply(why + remedy);
   }
 
   /** Counts growth that has been let in already. */
@@ -184,15 +206,31 @@ final class GrowthBudget {
     if (edges == 0) {
       return true;
     }
-    if (look.run() < 0 || System.nanoTime() - look.nanos() > FRESH_FOR_DRAFTS_NANOS) {
-      var _ = look(run);
-    }
     long bytes = DRAFT_EDGE_BYTES * draftedEdges.addAndGet(edges);
-    if (bytes <= nodes.leastBytes().orElse(0) / 2 && !isGrowingAfter(run)) {
+    if (bytes <= lastKnownRoomBytes(run) / 2 && !isGrowingAfter(run)) {
       return true;
     }
     endDraft(edges);
     return false;
+  }
+
+  /**
+   * Lets closures go without a judgement, which would wait for the nodes, while they are within
+   * this service's share of the room. A space that takes their write has more than that to spare
+   * past its quota, however old the nodes' word is.
+   */
+  boolean overlooks(long closureBytes, long run) {
+    return closureBytes == 0
+        || unjudgedBytes.addAndGet(closureBytes)
+            <= (lastKnownRoomBytes(run) - NodeRooms.BYTES_FOR_ENDS) >> SHARE_DOUBLINGS;
+  }
+
+  /** It never waits, and asks the nodes again if that is due. */
+  private long lastKnownRoomBytes(long run) {
+    if (look.run() < 0 || System.nanoTime() - look.nanos() > FRESH_FOR_DRAFTS_NANOS) {
+      var _ = look(run);
+    }
+    return nodes.leastBytes().orElse(0);
   }
 
   void endDraft(int edges) {

@@ -42,6 +42,9 @@ final class Origins implements AutoCloseable {
 
   private static final long KEPT_BYTES = 128 << 20;
 
+  /** It is short, since lists that wait for room are on the heap already. */
+  private static final Duration ROOM_WAIT = Duration.ofSeconds(5);
+
   private static final Duration FRESH_WAIT = Duration.ofSeconds(30);
   private static final int MOST_PAUSES = 100;
   private static final Executor AFTER_A_PAUSE =
@@ -49,22 +52,25 @@ final class Origins implements AutoCloseable {
 
   private final SpaceLink link;
   private final KeptSets kept;
+  private final SharedRead<Response> listing;
 
   Origins(SpaceLink link) {
     this.link = link;
+    listing =
+        new SharedRead<>(() -> Response.json(Map.of("origins", Standings.origins(link.space()))));
     long bytes = Math.min(KEPT_BYTES, link.memory().readersLimitBytes() / 4);
     kept = new KeptSets(link.memory().open(Use.PINS), bytes, Columns.TEMPORARY.folder());
   }
 
+  /** It holds no room while it waits for the cluster, since stale lookups need that in an outage. */
   CompletableFuture<Response> list(Call call) {
-    Space space = link.space();
     return link.admit(
         call,
         () ->
-            call.reserve(LongJobs.JOB_BYTES, LongJobs.PATIENCE)
-                .thenApplyAsync(
-                    _ -> Response.json(Map.of("origins", Standings.origins(space))),
-                    Thread::startVirtualThread));
+            call.whileConnected(listing.next())
+                .thenComposeAsync(
+                    reply -> call.reserve(reply.body().length, ROOM_WAIT).thenApply(_ -> reply),
+                    call.executor()));
   }
 
   CompletableFuture<Response> define(Call call) {

@@ -493,14 +493,19 @@ final class SpaceLink implements AutoCloseable {
     return atItsRun(call, view -> searchers.runAside(view, lookup));
   }
 
-  /** The same, once there is room for a reply of so many bytes. */
+  /**
+   * The same, once there is room for a reply of so many bytes. It holds no room while it waits for
+   * its run, and no run while it waits for room.
+   */
   <T> CompletableFuture<T> lookUpAside(Call call, long bytes, Searchers.Lookup<T> lookup) {
-    return admit(
+    return atItsRun(
         call,
-        () ->
-            call.reserve(bytes, LongJobs.PATIENCE)
-                .thenComposeAsync(_ -> view(call), call.executor())
-                .thenComposeAsync(view -> searchers.runAside(view, lookup), VIRTUAL_THREADS));
+        due -> {
+          Duration patience = due.patience();
+          return call.reserve(bytes, LongJobs.PATIENCE)
+              .thenComposeAsync(
+                  _ -> searchers.runAside(latest().within(patience), lookup), VIRTUAL_THREADS);
+        });
   }
 
   private <T> CompletableFuture<T> atItsRun(

@@ -201,6 +201,7 @@ final class Writer {
     TrafficBatch draft = hasLostData ? null : translator.draft(index, this::isLeft);
     if (draft != null
         && RoadIndex.addedEdges(view) < MOST_EDGES_FOR_DRAFTS
+        && open.budget().overlooks(IndexGrowth.closureBytes(draft), view.version())
         && open.budget().beginDraft(draft.newEdges(), view.version())) {
       return new Attempt(map, true, draft, view, safeUntil, IndexGrowth.NONE, view.version());
     }
@@ -208,7 +209,12 @@ final class Writer {
     if (hasLostData) {
       DataLoss.requireLiveCells(view, batch.tuples());
     }
-    return new Attempt(map, true, batch, null, safeUntil, index.growth(batch), view.version());
+    IndexGrowth growth = index.growth(batch);
+    long closureBytes = IndexGrowth.closureBytes(batch);
+    if (!open.budget().overlooks(closureBytes, view.version())) {
+      growth = growth.withClosures(closureBytes);
+    }
+    return new Attempt(map, true, batch, null, safeUntil, growth, view.version());
   }
 
   /** The view may be a later one than the draft's, in which the map is retired. */
@@ -331,8 +337,7 @@ final class Writer {
       return saveOnce(keyed, tuples, attempt.map());
     }
     if (!(verdict instanceof GrowthBudget.Taken room)) {
-      HttpError refusal =
-          verdict instanceof GrowthBudget.Refused(HttpError reply) ? reply : GrowthTurns.crowded();
+      HttpError refusal = GrowthBudget.refusal(verdict, batch);
       if (key.isEmpty()) {
         throw refusal;
       }

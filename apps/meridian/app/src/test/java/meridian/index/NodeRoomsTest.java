@@ -1,5 +1,7 @@
 package meridian.index;
 
+import org.junit.jupiter.api.BeforeEach;
+import blackboard.wire.control.Incarnation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Client;
@@ -20,32 +22,53 @@ class NodeRoomsTest {
 
   @AutoClose private final Embedded node = Embedded.start();
 
-  @Test
-  void aFullDiskIsToldApartFromGrowthThatWouldNeverFit() {
+  private NodeRooms rooms;
+  private NodeStatus status;
+
+  @BeforeEach
+  void askTheNode() {
     node.deploy("map", new Meridian(), Deployment.withPartitions(1)).await(Duration.ofSeconds(60));
     Client client = node.client().client();
-    var rooms = new NodeRooms(client, node.client().find("map").orElseThrow());
-    NodeStatus status =
+    rooms = new NodeRooms(client, node.client().find("map").orElseThrow());
+    status =
         NodeRooms.status(client, client.map().join().members().getFirst()).join().orElseThrow();
+  }
+
+  @Test
+  void aFullDiskIsToldApartFromGrowthThatWouldNeverFit() {
     assertThat(rooms.note(status)).isTrue();
     assertThat(rooms.shortage(LITTLE)).isEmpty();
 
-    rooms.note(withFullDisk(status));
+    rooms.note(pastItsCapacity(true));
     assertThat(rooms.shortage(LITTLE).orElseThrow().isOfDisk()).isTrue();
     assertThat(rooms.shortage(TOO_MUCH).orElseThrow().isOfDisk()).isFalse();
   }
 
-  private static NodeStatus withFullDisk(NodeStatus status) {
+  @Test
+  void aTightDiskTakesALittleAndStopsNothingWhereAMajorityHasRoom() {
+    var much = new IndexGrowth(Map.of(), 8 << 20);
+    rooms.note(pastItsCapacity(false));
+    assertThat(rooms.shortage(LITTLE)).isEmpty();
+    rooms.note(statusOf(2, status.load().holdings()));
+    assertThat(rooms.shortage(much).orElseThrow().isOfDisk()).isTrue();
+    rooms.note(statusOf(3, status.load().holdings()));
+    assertThat(rooms.shortage(much)).isEmpty();
+  }
+
+  private NodeStatus pastItsCapacity(boolean isFull) {
+    var replicas = status.load().holdings().replicas();
+    return statusOf(
+        status.node(), new NodeLoad.Holdings(0, isFull, false, false, replicas, NodeLoad.Spare.NONE));
+  }
+
+  private NodeStatus statusOf(int id, NodeLoad.Holdings holdings) {
     NodeLoad load = status.load();
-    var holdings =
-        new NodeLoad.Holdings(
-            0, true, false, false, load.holdings().replicas(), NodeLoad.Spare.NONE);
     return new NodeStatus(
         status.cluster(),
-        status.self(),
+        new Incarnation(id, 1, "", List.of(), 1),
         status.mapVersion(),
         status.cpuNanos(),
-        new NodeLoad(load.node(), load.cores(), load.work(), 0, load.leading(), holdings),
+        new NodeLoad(id, load.cores(), load.work(), 0, load.leading(), holdings),
         status.problems(),
         status.replicas(),
         status.memory(),

@@ -1,5 +1,6 @@
 package meridian.service;
 
+import meridian.rules.IdPage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -117,6 +118,32 @@ class RoomTest {
     for (int i = 1; i < count; i++) {
       accepted(send(incident.apply(i).DELETE()));
     }
+    accepted(post("traffic", "1,2,1"));
+    assertThat(time("from=1&to=2")).isOne();
+  }
+
+  @Test
+  void closuresAreRefusedWhileAnIncidentCanStillBeEnded() throws Exception {
+    serve(Graphs.grid(SIDE), 4);
+    var incident = HttpRequest.newBuilder(service.url().resolve("/v1/incidents/crash"));
+    accepted(send(incident.PUT(HttpRequest.BodyPublishers.ofString("{\"edges\":[[1,2]]}"))));
+    fillAnotherSpace();
+    Space space = node.client().space("map", new Meridian());
+    var rooms = new NodeRooms(node.client().client(), map());
+    long[] ids = new Random(1).longs(20_000).toArray();
+    for (long page = 1000; rooms.refresh().join(); page++) {
+      if (rooms.leastBytes().orElseThrow() < 900_000) break;
+      space.write(new IdPage(page, ids, new long[0]));
+    }
+    space.freshVersion();
+    startService();
+
+    IntFunction<String> bothWays = i -> "%d,%d,closed\n%2$d,%1$d,closed".formatted(i + 1, i + 2);
+    HttpResponse<String> refused = post("traffic", rows(VERTICES - 1, bothWays));
+    assertThat(refused.statusCode()).isEqualTo(429);
+    assertThat(refused.body()).contains("no room for these closures");
+    accepted(post("traffic", rows(10, bothWays)));
+    accepted(send(incident.DELETE()));
     accepted(post("traffic", "1,2,1"));
     assertThat(time("from=1&to=2")).isOne();
   }

@@ -1,5 +1,6 @@
 package meridian.service;
 
+import blackboard.client.Blackboard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -114,6 +115,30 @@ class SmallServiceTest {
         }
       }
       awaitWaiting(service, 0);
+    }
+  }
+
+  @Test
+  void requestsThatWaitForTheClusterLeaveStaleTablesTheirRoom(@TempDir Path folder)
+      throws Exception {
+    try (var shell = new Shell(folder, 1)) {
+      shell.write("g.gr", "a 1 2 10\na 2 1 10");
+      shell.succeed("load --cluster c g.gr");
+      URI service = shell.serve("--threads 2 --warm-up 0", "-Xmx128m").url();
+      var client = new ServiceClient(service, Optional.empty());
+      client.get("/v1/table?from=1&to=2");
+      try (var cluster = Blackboard.connect(folder.resolve("c").toString())) {
+        cluster.pauseRule("meridian", "repair cell", true);
+      }
+      client.post("/v1/traffic", "1,2,5");
+
+      int listings = 4;
+      for (int i = 0; i < listings; i++) {
+        var _ = status(service.resolve("/v1/origins"));
+      }
+      awaitWaiting(service, listings);
+      assertThat(status(service.resolve("/v1/table?from=1&to=2&stale=ok")).join()).isEqualTo(200);
+      awaitWaiting(service, listings);
     }
   }
 

@@ -1,5 +1,6 @@
 package meridian.index.traffic;
 
+import meridian.rules.Change;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongLongHashMap;
@@ -24,14 +25,17 @@ import meridian.rules.Weights;
  * as the rules will.
  *
  * @param looseBytes what the request's own tuples take, on any partition
- * @param incidentBytes what its incident takes, all of which may come to one node
+ * @param closingBytes what its incident or its closures take, all of which may come to one node
  */
 public record IndexGrowth(
-    Map<Long, IndexGrowth.OfCell> cells, long looseBytes, long incidentBytes) {
+    Map<Long, IndexGrowth.OfCell> cells, long looseBytes, long closingBytes) {
   /** An incident's edge is listed, blocked and closed, and is in two tuples on the way. */
   public static final long BLOCK_BYTES = 160;
 
   private static final long INCIDENT_BYTES = 2048;
+
+  /** A cell lists a closure in five ints, and keeps room for as many again. */
+  private static final long CLOSURE_BYTES = 2 * 5 * Integer.BYTES;
 
   public static final IndexGrowth NONE = new IndexGrowth(Map.of(), 0);
 
@@ -160,8 +164,25 @@ public record IndexGrowth(
         rising.size() / 2);
   }
 
+  /** What a batch's closures take, if none of their edges is closed yet. */
+  public static long closureBytes(TrafficBatch batch) {
+    long closures = 0;
+    for (Record tuple : batch.tuples()) {
+      if (tuple instanceof Change(_, Edit.Traffic rows, boolean areSpeeds, _) && !areSpeeds) {
+        for (int weight : rows.unpacked().weights()) {
+          closures += weight == Edit.Traffic.CLOSED ? 1 : 0;
+        }
+      }
+    }
+    return CLOSURE_BYTES * closures;
+  }
+
+  public IndexGrowth withClosures(long bytes) {
+    return new IndexGrowth(cells, looseBytes, closingBytes + bytes);
+  }
+
   public boolean isNone() {
-    return cells.isEmpty() && looseBytes == 0 && incidentBytes == 0;
+    return cells.isEmpty() && looseBytes == 0 && closingBytes == 0;
   }
 
   /** This and what earlier requests will add, which is more than the sum of their costs. */
@@ -174,7 +195,7 @@ public record IndexGrowth(
     return new IndexGrowth(
         all,
         looseBytes + earlier.stream().mapToLong(IndexGrowth::looseBytes).sum(),
-        incidentBytes + earlier.stream().mapToLong(IndexGrowth::incidentBytes).sum());
+        closingBytes + earlier.stream().mapToLong(IndexGrowth::closingBytes).sum());
   }
 
   /** The most that each partition grows by. */
