@@ -1,5 +1,6 @@
 package meridian.osrm;
 
+import java.util.BitSet;
 import blackboard.web.Call;
 import blackboard.web.Response;
 import java.util.ArrayList;
@@ -7,7 +8,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.directions.Drive;
@@ -159,7 +159,6 @@ public final class RouteQuery implements Query {
     return Arrays.binarySearch(waypoints, stop) >= 0 ? Onward.AFRESH : Onward.EITHER_WAY;
   }
 
-  /** If one leg has to move off a scrap of road then all do, so that each begins where one ends. */
   private List<Snap> points(RoadIndex index) {
     List<Stop> stops = request.stops;
     int legs = stops.size() - 1;
@@ -167,9 +166,7 @@ public final class RouteQuery implements Query {
         stops.stream().limit(legs).map(stop -> stop.snap(index, Snap.End.START)).toList();
     List<TripEnd> finishes =
         stops.stream().skip(1).map(stop -> stop.snap(index, Snap.End.FINISH)).toList();
-    boolean moves =
-        IntStream.range(0, legs).anyMatch(leg -> leavesScrap(starts.get(leg), finishes.get(leg)));
-    Function<TripEnd, Snap> point = moves ? TripEnd::onNetwork : TripEnd::nearest;
+    BitSet moved = offScraps(starts, finishes);
     // Stops that repeat the start or the finish need no more of a road than it does.
     int first = 0;
     while (first < legs && staysPut(starts.get(first), finishes.get(first))) {
@@ -182,14 +179,12 @@ public final class RouteQuery implements Query {
     List<Snap> points = new ArrayList<>();
     for (int stop = 0; stop <= legs; stop++) {
       if (stop >= last || stop <= first) {
-        points.add(point.apply(stop >= last ? finishes.getLast() : starts.getFirst()));
+        TripEnd end = stop >= last ? finishes.getLast() : starts.getFirst();
+        points.add(moved.get(stop >= last ? last : first) ? end.onNetwork() : end.nearest());
         continue;
       }
       Snap nearest = starts.get(stop).nearest();
-      boolean stays =
-          Stream.of(finishes.get(stop - 1), starts.get(stop))
-              .allMatch(end -> point.apply(end).equals(end.nearest()));
-      points.add(stays ? nearest : stops.get(stop).onThroughRoad(index).orElse(nearest));
+      points.add(moved.get(stop) ? stops.get(stop).onThroughRoad(index).orElse(nearest) : nearest);
     }
     return points;
   }
@@ -198,9 +193,25 @@ public final class RouteQuery implements Query {
     return start.nearest().isSameStop(finish.nearest());
   }
 
-  private static boolean leavesScrap(TripEnd start, TripEnd finish) {
-    return !start.startFor(finish).equals(start.nearest())
-        || !finish.finishFor(start).equals(finish.nearest());
+  /**
+   * The stops that leave their scraps of road. Each leg must begin where the last one ends, so a
+   * stop that moves takes with it any neighbour that only its scrap joined it to.
+   */
+  private static BitSet offScraps(List<TripEnd> starts, List<TripEnd> finishes) {
+    var moved = new BitSet();
+    int before;
+    do {
+      before = moved.cardinality();
+      for (int leg = 0; leg < starts.size(); leg++) {
+        TripEnd start = starts.get(leg);
+        TripEnd finish = finishes.get(leg);
+        Snap from = moved.get(leg + 1) ? start.onNetwork() : start.startFor(finish);
+        Snap to = moved.get(leg) ? finish.onNetwork() : finish.finishFor(start);
+        if (!from.equals(start.nearest())) moved.set(leg);
+        if (!to.equals(finish.nearest())) moved.set(leg + 1);
+      }
+    } while (moved.cardinality() > before);
+    return moved;
   }
 
   private static RuntimeException noRoute(List<Snap> points) {

@@ -1,5 +1,6 @@
 package meridian.index;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import blackboard.wire.control.Incarnation;
 import static org.assertj.core.api.Assertions.assertThat;

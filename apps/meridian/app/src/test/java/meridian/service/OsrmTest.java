@@ -155,6 +155,16 @@ class OsrmTest {
         .isEqualTo(route(trip).path("duration").asDouble());
   }
 
+  /** The first two lie on a road that only enters the map, the last two on one that only leaves. */
+  @Test
+  void stopsThatTheirScrapJoinsStayThoughAnotherStopMoves() {
+    String entering = "0.0101,0.0018;0.0103,0.0014";
+    String leaving = "0.023,0.002;0.025,0.002";
+    JsonNode legs = route(entering + ";0.004,0;0.0101,0.0018;0.004,0;" + leaving).path("legs");
+    assertThat(legs.at("/0/distance")).isEqualTo(route(entering).path("distance"));
+    assertThat(legs.at("/5/distance")).isEqualTo(route(leaving).path("distance"));
+  }
+
   @Test
   void aDurationIsThatOfMeridiansOwnRouteAfterTheLastWrite() {
     client.post("/v1/traffic", "2,10,123457");

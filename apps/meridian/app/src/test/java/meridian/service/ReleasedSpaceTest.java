@@ -68,12 +68,35 @@ class ReleasedSpaceTest {
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
         Embedded node = Embedded.start()) {
       Restore.from(fixture.getPath("backup"), node.client(), Optional.empty(), OptionalInt.empty());
-      List<String> lines = Files.readAllLines(fixture.getPath("exchanges"));
-      assertThat(lines).hasSizeGreaterThan(200);
       try (Service service = serve(node)) {
-        for (int i = 0; i < lines.size(); i += 2) {
-          assertThat(answer(service, lines.get(i))).as(lines.get(i)).isEqualTo(lines.get(i + 1));
+        assertAnswersOf(fixture, service);
+      }
+    }
+  }
+
+  private void assertAnswersOf(FileSystem fixture, Service service) throws Exception {
+    List<String> lines = Files.readAllLines(fixture.getPath("exchanges"));
+    assertThat(lines).hasSizeGreaterThan(200);
+    for (int i = 0; i < lines.size(); i += 2) {
+      assertThat(answer(service, lines.get(i))).as(lines.get(i)).isEqualTo(lines.get(i + 1));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {FIXTURE, TIERED_FIXTURE})
+  void aSpaceFromBeforeLevel4NeedsOnlyTheUpgradeToBeFinalized(String name) throws Exception {
+    Path zip = Path.of(getClass().getResource("/" + name).toURI());
+    try (FileSystem fixture = FileSystems.newFileSystem(zip);
+        Embedded node = Embedded.start(folder.resolve("node"), 4)) {
+      Restore.from(fixture.getPath("backup"), node.client(), Optional.empty(), OptionalInt.empty());
+      try (Service service = serve(node)) {
+        String route = "GET /v1/route?from=1&to=2";
+        assertThat(send(service, route).body()).contains("cluster finalize");
+        node.finalizeUpgrade();
+        while (send(service, route).statusCode() == 503) {
+          Thread.sleep(50);
         }
+        assertAnswersOf(fixture, service);
       }
     }
   }

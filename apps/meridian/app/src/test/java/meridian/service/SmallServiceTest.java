@@ -1,5 +1,8 @@
 package meridian.service;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import meridian.rules.Catalog;
 import blackboard.client.Blackboard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -155,6 +158,17 @@ class SmallServiceTest {
     assertThat(CacheFit.mostCacheBytes(96 << 20)).isBetween(16L << 20, 24L << 20);
     assertThat(CacheFit.mostCacheBytes(256 << 20)).isGreaterThan((256L << 20) * 2 / 5);
     assertThat(CacheFit.mostCacheBytes(32 << 20)).isPositive();
+  }
+
+  /** Utrecht's counts. Its index takes over 8 MiB, and a service fills three quarters of a cache. */
+  @Test
+  void theAdvisedCacheAndRegionsHoldACity() {
+    var city = new Catalog(Catalog.KEY, 33_000, 62_000, 0, new long[] {-1}, 0, 0);
+    String advice = new CacheFit(3 << 20, 1).judge(city, 3 << 20).orElseThrow();
+    Matcher sizes = Pattern.compile("--cache-mib (\\d+), .* I/(\\d+)$").matcher(advice);
+    assertThat(sizes.find()).as(advice).isTrue();
+    assertThat(Integer.parseInt(sizes.group(1))).isBetween(12, 16);
+    assertThat(Integer.parseInt(sizes.group(2))).isBetween(6, 12);
   }
 
   private static String joined(int count, String between, IntFunction<String> part) {
