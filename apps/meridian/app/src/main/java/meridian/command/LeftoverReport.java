@@ -126,6 +126,12 @@ final class LeftoverReport implements Leftovers, AutoCloseable {
         origin, vertices.isEmpty() ? "removed" : "set to " + shown(vertices));
   }
 
+  @Override
+  public void failedIncident(String incident, boolean wasEnd) {
+    System.out.printf(
+        "The incident %s was not %s, as its task had failed%n", incident, wasEnd ? "ended" : "put");
+  }
+
   private static String shown(List<Long> vertices) {
     return vertices.stream()
         .limit(MEMBERS_SHOWN)

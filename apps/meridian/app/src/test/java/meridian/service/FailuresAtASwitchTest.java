@@ -1,5 +1,6 @@
 package meridian.service;
 
+import meridian.rules.Relay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -125,6 +126,41 @@ class FailuresAtASwitchTest {
   }
 
   @Test
+  void whatIsParkedInFrontOfTheCellsAtTheSwitchIsReported() throws Exception {
+    serve(3);
+    long cell = firstCell();
+    rig.ok("PUT /v1/incidents/old", "{\"edges\":[[5,6]]}");
+    failAtTheGateOfADeadLoader();
+    // Its end would have to emit more than a task may.
+    long[] cells = LongStream.rangeClosed(0, 1_000_000).map(_ -> cell).toArray();
+    space.write(new Incident(1, "huge", new long[] {7, 8}, 0, cells, 0));
+    space.write(IncidentReport.ending(0, 1));
+    assertThat(space.freshVersion().parked()).isEqualTo(2);
+    rig.ok("POST /v1/traffic", "1,2,closed");
+    rig.ok("PUT /v1/incidents/new", "{\"edges\":[[3,4]]}");
+    rig.ok("DELETE /v1/incidents/old", "");
+    orderSwitch();
+
+    release(LENGTH, Map.of());
+    assertThat(heard.traffic)
+        .containsExactly(new Left(new TrafficRow(1, 2, TrafficRow.CLOSED), Reason.TASK_FAILED, 0));
+    assertThat(heard.incidents)
+        .containsExactly("huge is not ended", "new is not put", "old is not ended");
+    rig.ok("GET /v1/route?from=2&to=1", "");
+  }
+
+  /** This asserts an open bug: the rules cannot tell such a retry from a write that came late. */
+  @Test
+  void aRetryBeforeAnyLoaderHasLookedStillDropsWhatWasParkedAtAGate() throws Exception {
+    serve(3);
+    failAtTheGateOfADeadLoader();
+    rig.ok("POST /v1/traffic", "1,2,closed");
+    orderSwitch();
+    space.retryAll();
+    assertThat(rig.changes()).isEmpty();
+  }
+
+  @Test
   void aFailedChangeOfAnOriginIsReported() throws Exception {
     serve(3);
     rig.ok("POST /v1/origins", "depot,1,");
@@ -169,6 +205,15 @@ class FailuresAtASwitchTest {
             it -> it.endMillis() == 0 ? null : Duration.ofMillis(it.endMillis() - start).toHours())
         .containsExactlyInAnyOrder(
             tuple(501L, 1L), tuple(502L, 1L), tuple(503L, 2L), tuple(504L, null), tuple(505L, 2L));
+  }
+
+  private void failAtTheGateOfADeadLoader() {
+    long cell = firstCell();
+    assertThatThrownBy(() -> release(LENGTH, Map.of("ordering", this::die)))
+        .isInstanceOf(Killed.class);
+    var malformed = new Change(Names.NO_CELL, new Edit.Lift(0, 0));
+    long next = weights(cell).successors().orElseThrow().map();
+    space.write(new Relay(cell, next, List.of(malformed), List.of()));
   }
 
   private void serve(int count) throws Exception {

@@ -8,6 +8,7 @@ import meridian.index.release.Leftovers;
 final class HeardLeftovers implements Leftovers {
   final List<Left> traffic = new ArrayList<>();
   final List<String> origins = new ArrayList<>();
+  final List<String> incidents = new ArrayList<>();
 
   @Override
   public void traffic(Left left) {
@@ -22,5 +23,10 @@ final class HeardLeftovers implements Leftovers {
   @Override
   public void failedOrigin(String origin, List<Long> vertices) {
     origins.add(origin + " is not " + vertices);
+  }
+
+  @Override
+  public void failedIncident(String incident, boolean wasEnd) {
+    incidents.add(incident + (wasEnd ? " is not ended" : " is not put"));
   }
 }

@@ -175,7 +175,12 @@ class ReleaseTest {
       }
 
       @Override
-      public void failedOrigin(String origin, List<Long> vertices) {
+      public void failedIncident(String incident, boolean wasEnd) {
+ throw new AssertionError(incident);
+ }
+
+ @Override
+ public void failedOrigin(String origin, List<Long> vertices) {
         leftOver.add("failed " + origin + vertices);
       }
 

@@ -31,6 +31,9 @@ public interface Leftovers {
   /** A change of an origin whose task had failed. One without vertices was a removal. */
   void failedOrigin(String origin, List<Long> vertices);
 
+  /** An incident that was not put, or not ended, because its task had failed. */
+  void failedIncident(String incident, boolean wasEnd);
+
   /** Returns once what it has heard is safe, for the space then forgets it. */
   default void save() {}
 
@@ -45,5 +48,8 @@ public interface Leftovers {
 
         @Override
         public void failedOrigin(String origin, List<Long> vertices) {}
+
+        @Override
+        public void failedIncident(String incident, boolean wasEnd) {}
       };
 }

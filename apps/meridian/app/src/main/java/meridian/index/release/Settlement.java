@@ -1,5 +1,9 @@
 package meridian.index.release;
 
+import meridian.rules.IncidentReport;
+import meridian.rules.Relay;
+import meridian.rules.Delivery;
+import java.util.function.LongPredicate;
 import blackboard.client.Match;
 import blackboard.client.Mirror;
 import blackboard.client.MirrorView;
@@ -143,13 +147,7 @@ final class Settlement {
   private void discardFailures() {
     long count = 0;
     for (List<Parked.Task> tasks = failures(); !tasks.isEmpty(); tasks = failures()) {
-      for (Parked.Task task : tasks) {
-        if (task.trigger() instanceof Change change && old.has(change.cell())) {
-          read(view -> new LeftTraffic(view).inFailed(change)).forEach(leftovers::traffic);
-        } else if (task.trigger() instanceof Define(Standing origin, _)) {
-          leftovers.failedOrigin(origin.name(), LongStream.of(origin.ids()).boxed().toList());
-        }
-      }
+      tasks.forEach(task -> report(task.trigger()));
       leftovers.save();
       if (count == 0) {
         // A task that failed just at the switch may hold a block, and is the only sign of that.
@@ -164,6 +162,32 @@ final class Settlement {
     }
   }
 
+  private void report(Record failed) {
+    switch (failed) {
+      case Change change when old.has(change.cell()) -> reportRows(change);
+      case Delivery delivery -> delivery.changes().forEach(this::report);
+      case Relay relay when old.has(relay.cell()) -> relay.changes().forEach(this::reportRows);
+      case Define(Standing origin, _) ->
+          leftovers.failedOrigin(origin.name(), LongStream.of(origin.ids()).boxed().toList());
+      case IncidentReport(_, Incident incident, _) -> reportIncident(incident);
+      default -> {}
+    }
+  }
+
+  private void reportRows(Change failed) {
+    read(view -> new LeftTraffic(view).inFailed(failed)).forEach(leftovers::traffic);
+  }
+
+  /** An end does not carry the incident's name. */
+  private void reportIncident(Incident failed) {
+    if (failed.ends().length > 0) {
+      leftovers.failedIncident(failed.name(), false);
+    } else {
+      read(view -> view.at(Incident.class, Catalog.KEY).find(failed.id()))
+          .ifPresent(listed -> leftovers.failedIncident(listed.name(), true));
+    }
+  }
+
   /** The state is read after the tasks, so it knows of every later map that one may belong to. */
   private List<Parked.Task> failures() {
     List<Parked.Task> tasks = parkedTasks();
@@ -173,11 +197,15 @@ final class Settlement {
             && state.releases().retired().stream().noneMatch(one -> one.map() > old.map());
     // Once a map is forgotten, a later one may have its cells' numbers.
     boolean kept = state.releases().retirement(old.map()).isPresent();
+    LongPredicate isOld = cell -> (kept && old.has(cell)) || (last && !state.served().has(cell));
     return tasks.stream()
         .filter(task ->
             switch (task.trigger()) {
-              case Change change ->
-                  (kept && old.has(change.cell())) || (last && !state.served().has(change.cell()));
+              case Change change -> isOld.test(change.cell());
+              case Delivery(_, List<Change> changes) ->
+                  changes.stream().mapToLong(Change::cell).allMatch(isOld);
+              case Relay relay -> isOld.test(relay.cell());
+              case IncidentReport report -> report.map() <= old.map();
               case Define define -> isRetired(define.origin());
               default -> false;
             })
