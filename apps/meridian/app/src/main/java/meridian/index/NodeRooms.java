@@ -1,7 +1,5 @@
 package meridian.index;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import blackboard.client.Client;
@@ -12,6 +10,7 @@ import blackboard.wire.control.NodeRequest;
 import blackboard.wire.control.NodeStatus;
 import blackboard.wire.memory.Account;
 import blackboard.wire.space.PartitionTable;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -20,6 +19,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import meridian.index.traffic.IndexGrowth;
 import meridian.rules.Names;
 

@@ -1,10 +1,10 @@
 package meridian.osrm;
 
-import java.util.BitSet;
 import blackboard.web.Call;
 import blackboard.web.Response;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;

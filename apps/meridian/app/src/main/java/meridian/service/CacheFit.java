@@ -1,7 +1,7 @@
 package meridian.service;
 
-import meridian.index.Nodes;
 import java.util.Optional;
+import meridian.index.Nodes;
 import meridian.index.region.Directory;
 import meridian.rules.Catalog;
 

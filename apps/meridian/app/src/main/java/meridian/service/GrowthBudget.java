@@ -1,9 +1,5 @@
 package meridian.service;
 
-import meridian.rules.IncidentReport;
-import meridian.rules.Change;
-import meridian.index.traffic.TrafficBatch;
-import java.util.function.Function;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import blackboard.web.HttpError;
@@ -15,15 +11,19 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import meridian.index.NodeRooms;
 import meridian.index.traffic.IndexGrowth;
+import meridian.index.traffic.TrafficBatch;
+import meridian.rules.Change;
+import meridian.rules.IncidentReport;
 
 /**
- * Lets in new edges, origins, incidents and closures only if the nodes have room for their run. A run that
- * stops for lack of room holds up every later one, even that which would undo it. The nodes know
- * what they hold; this knows what this service has let in since. It cannot know what other services
- * have, so it lets in more than a small share of the room only during one of the {@link
- * GrowthTurns}.
+ * Lets in new edges, origins, incidents and closures only if the nodes have room for their run. A
+ * run that stops for lack of room holds up every later one, even that which would undo it. The
+ * nodes know what they hold; this knows what this service has let in since. It cannot know what
+ * other services have, so it lets in more than a small share of the room only during one of the
+ * {@link GrowthTurns}.
  */
 final class GrowthBudget {
   /** A request may always be judged at a run that is this much older than the last that was. */
@@ -153,11 +153,13 @@ final class GrowthBudget {
       return verdict instanceof Refused(HttpError reply) ? reply : GrowthTurns.crowded();
     }
     if (batch.tuples().getFirst() instanceof IncidentReport) {
-      return refusal(shortage, HttpError::tooLarge, "this incident", "End others, or add nodes or memory");
+      return refusal(
+          shortage, HttpError::tooLarge, "this incident", "End others, or add nodes or memory");
     }
     // Feeds must go on sending these, as they do when the space itself is full.
     if (batch.tuples().getFirst() instanceof Change && batch.newEdges() == 0) {
-      return refusal(shortage, HttpError::busy, "these closures", "Open others, or add nodes or memory");
+      return refusal(
+          shortage, HttpError::busy, "these closures", "Open others, or add nodes or memory");
     }
     return refusal(
         shortage,

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import blackboard.client.AsyncSpace;
 import blackboard.client.Mirror;
-import blackboard.client.Space;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import blackboard.web.Response;
@@ -62,7 +61,9 @@ final class Origins implements AutoCloseable {
     kept = new KeptSets(link.memory().open(Use.PINS), bytes, Columns.TEMPORARY.folder());
   }
 
-  /** It holds no room while it waits for the cluster, since stale lookups need that in an outage. */
+  /**
+   * It holds no room while it waits for the cluster, since stale lookups need that in an outage.
+   */
   CompletableFuture<Response> list(Call call) {
     return link.admit(
         call,

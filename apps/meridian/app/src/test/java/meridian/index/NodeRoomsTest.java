@@ -1,20 +1,20 @@
 package meridian.index;
 
-import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
-import blackboard.wire.control.Incarnation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.client.Client;
 import blackboard.client.Deployment;
 import blackboard.node.Embedded;
+import blackboard.wire.control.Incarnation;
 import blackboard.wire.control.NodeLoad;
 import blackboard.wire.control.NodeStatus;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import meridian.index.traffic.IndexGrowth;
 import meridian.rules.Meridian;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class NodeRoomsTest {
@@ -59,7 +59,8 @@ class NodeRoomsTest {
   private NodeStatus pastItsCapacity(boolean isFull) {
     var replicas = status.load().holdings().replicas();
     return statusOf(
-        status.node(), new NodeLoad.Holdings(0, isFull, false, false, replicas, NodeLoad.Spare.NONE));
+        status.node(),
+        new NodeLoad.Holdings(0, isFull, false, false, replicas, NodeLoad.Spare.NONE));
   }
 
   private NodeStatus statusOf(int id, NodeLoad.Holdings holdings) {

@@ -1,6 +1,5 @@
 package meridian.service;
 
-import meridian.rules.Relay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -30,6 +29,7 @@ import meridian.rules.Edit;
 import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
 import meridian.rules.Names;
+import meridian.rules.Relay;
 import meridian.rules.Standing;
 import meridian.rules.Steer;
 import meridian.rules.Switch;

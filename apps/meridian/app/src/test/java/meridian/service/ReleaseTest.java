@@ -176,11 +176,11 @@ class ReleaseTest {
 
       @Override
       public void failedIncident(String incident, boolean wasEnd) {
- throw new AssertionError(incident);
- }
+        throw new AssertionError(incident);
+      }
 
- @Override
- public void failedOrigin(String origin, List<Long> vertices) {
+      @Override
+      public void failedOrigin(String origin, List<Long> vertices) {
         leftOver.add("failed " + origin + vertices);
       }
 

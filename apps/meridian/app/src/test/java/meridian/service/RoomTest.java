@@ -1,6 +1,5 @@
 package meridian.service;
 
-import meridian.rules.IdPage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -36,6 +35,7 @@ import meridian.index.NodeRooms;
 import meridian.index.load.Loader;
 import meridian.index.traffic.IndexGrowth;
 import meridian.rules.GrowthClaim;
+import meridian.rules.IdPage;
 import meridian.rules.Meridian;
 import meridian.rules.Names;
 import meridian.rules.Places;
@@ -131,11 +131,14 @@ class RoomTest {
     Space space = node.client().space("map", new Meridian());
     var rooms = new NodeRooms(node.client().client(), map());
     long[] ids = new Random(1).longs(20_000).toArray();
-    for (long page = 1000; rooms.refresh().join(); page++) {
-      if (rooms.leastBytes().orElseThrow() < 900_000) break;
-      space.write(new IdPage(page, ids, new long[0]));
+    long page = 1000;
+    while (rooms.refresh().join() && rooms.leastBytes().orElseThrow() > 900_000) {
+      // A page takes under 200 KB, and the room is exact only once its run has ended.
+      for (long left = rooms.leastBytes().orElseThrow(); left > 900_000; left -= 300_000) {
+        space.write(new IdPage(page++, ids, new long[0]));
+      }
+      space.freshVersion();
     }
-    space.freshVersion();
     startService();
 
     IntFunction<String> bothWays = i -> "%d,%d,closed\n%2$d,%1$d,closed".formatted(i + 1, i + 2);

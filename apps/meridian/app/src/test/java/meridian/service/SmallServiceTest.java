@@ -1,12 +1,9 @@
 package meridian.service;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import meridian.rules.Catalog;
-import blackboard.client.Blackboard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.client.Blackboard;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -20,9 +17,12 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import meridian.rules.Catalog;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -160,7 +160,9 @@ class SmallServiceTest {
     assertThat(CacheFit.mostCacheBytes(32 << 20)).isPositive();
   }
 
-  /** Utrecht's counts. Its index takes over 8 MiB, and a service fills three quarters of a cache. */
+  /**
+   * Utrecht's counts. Its index takes over 8 MiB, and a service fills three quarters of a cache.
+   */
   @Test
   void theAdvisedCacheAndRegionsHoldACity() {
     var city = new Catalog(Catalog.KEY, 33_000, 62_000, 0, new long[] {-1}, 0, 0);

@@ -1,6 +1,5 @@
 package meridian.index.traffic;
 
-import meridian.rules.Change;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongHashSet;
 import com.carrotsearch.hppc.LongLongHashMap;
@@ -12,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.LongToIntFunction;
 import meridian.index.Tables;
 import meridian.rules.CellSize;
+import meridian.rules.Change;
 import meridian.rules.Define;
 import meridian.rules.Edit;
 import meridian.rules.IncidentReport;
@@ -27,8 +27,7 @@ import meridian.rules.Weights;
  * @param looseBytes what the request's own tuples take, on any partition
  * @param closingBytes what its incident or its closures take, all of which may come to one node
  */
-public record IndexGrowth(
-    Map<Long, IndexGrowth.OfCell> cells, long looseBytes, long closingBytes) {
+public record IndexGrowth(Map<Long, IndexGrowth.OfCell> cells, long looseBytes, long closingBytes) {
   /** An incident's edge is listed, blocked and closed, and is in two tuples on the way. */
   public static final long BLOCK_BYTES = 160;
 
