@@ -1,4 +1,5 @@
 package meridian.osm;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
@@ -11,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -22,8 +22,7 @@ import meridian.graph.Numbers;
 
 /** Reads the blocks of a PBF file in their order, and unpacks a few ahead on other cores. */
 final class PbfBlocks {
-  private static final String HEADER = "OSMHeader";
-  private static final Set<String> KNOWN_BLOCKS = Set.of(HEADER, "OSMData");
+  private static final String FEATURE_OF_EVERY_HEADER = "OsmSchema-V0.6";
 
   /** These are the format's own limits. */
   private static final int MAX_BLOCK_BYTES = 32 << 20;
@@ -53,7 +52,7 @@ final class PbfBlocks {
           .takeWhile(Optional::isPresent)
           .gather(
               Gatherers.mapConcurrent(BLOCKS_AT_ONCE, next -> blocks.unpack(next.orElseThrow())))
-          .forEachOrdered(out);
+          .forEachOrdered(block -> block.ifPresent(out));
     }
   }
 
@@ -66,12 +65,6 @@ final class PbfBlocks {
       in.reset();
       byte[] headBytes = read(in.readInt(), MAX_HEAD_BYTES);
       Fileformat.BlobHeader head = Fileformat.BlobHeader.parseFrom(headBytes);
-      // The format allows other kinds, but a damaged name looks the same and would lose roads.
-      if (!KNOWN_BLOCKS.contains(head.getType())) {
-        throw new BadInputException(
-            "%s: damaged after byte %d, or it has blocks of the unknown kind \"%s\""
-                .formatted(file, position, Numbers.shown(head.getType())));
-      }
       var block = new Packed(position, head.getType(), read(head.getDatasize(), MAX_BLOCK_BYTES));
       position += (long) Integer.BYTES + headBytes.length + block.blob().length;
       return Optional.of(block);
@@ -95,14 +88,28 @@ final class PbfBlocks {
     return bytes;
   }
 
-  private MessageLite unpack(Packed block) {
+  private Optional<MessageLite> unpack(Packed block) {
     try {
       byte[] data = contents(Fileformat.Blob.parseFrom(block.blob()), block.start());
-      return block.type().equals(HEADER)
-          ? Osmformat.HeaderBlock.parseFrom(data)
-          : Osmformat.PrimitiveBlock.parseFrom(data);
+      return switch (block.type()) {
+        case "OSMHeader" -> Optional.of(Osmformat.HeaderBlock.parseFrom(data));
+        case "OSMData" -> Optional.of(Osmformat.PrimitiveBlock.parseFrom(data));
+        case String other when isPartOfMap(data) ->
+            throw damaged(block.start(), "a part of the map is in a block of the unknown kind \"%s\"".formatted(Numbers.shown(other)));
+        default -> Optional.empty();
+      };
     } catch (InvalidProtocolBufferException _) {
       throw damaged(block.start(), "a block cannot be decoded; copy or download the file again");
+    }
+  }
+
+  /** Readers must skip other kinds of block, but the kind has no checksum and may be damaged. */
+  private static boolean isPartOfMap(byte[] data) {
+    if (new String(data, ISO_8859_1).contains(FEATURE_OF_EVERY_HEADER)) return true;
+    try {
+      return Osmformat.PrimitiveBlock.parseFrom(data).getPrimitivegroupCount() > 0;
+    } catch (InvalidProtocolBufferException _) {
+      return false;
     }
   }
 

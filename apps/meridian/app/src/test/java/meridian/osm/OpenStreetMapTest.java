@@ -91,6 +91,18 @@ class OpenStreetMapTest {
   }
 
   @Test
+  void aSoundBlockOfAnotherKindIsSkipped() throws IOException {
+    String whole = Files.readString(file, ISO_8859_1);
+    try (var out = new BlockOutputStream(Files.newOutputStream(file))) {
+      out.write(FileBlock.newInstance("SpatialIndex", ByteString.copyFromUtf8("tiles"), null));
+      out.write(FileBlock.newInstance("Padding", ByteString.EMPTY, null));
+    }
+    String others = Files.readString(file, ISO_8859_1);
+    Files.writeString(file, others + whole + others, ISO_8859_1);
+    assertThat(OpenStreetMap.read(file).heads()).containsExactly(1, 0, 1, 3);
+  }
+
+  @Test
   void anotherCompressionIsNamed() throws IOException {
     writeBlock(Fileformat.Blob.newBuilder().setRawSize(1).setLz4Data(ByteString.copyFromUtf8("x")));
     assertThatThrownBy(() -> OpenStreetMap.read(file)).hasMessageContaining("only zlib");
