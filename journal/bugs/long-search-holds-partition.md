@@ -12,4 +12,4 @@
 
 **Test.** `TextSearchesTest`. Without the fix it had not ended after ten minutes, and its own timeout never fired: probably the JDK's search reaches no safepoint, so that it can stop a whole node.
 
-**On the way.** Searches of one list for the members of another are still open. `BadRuleTest` and the known issue's script need a call that cannot be stopped, and now use that.
+**On the way.** Searches of one list for the members of another are still open. `BadRuleTest` and the known issue's script need a call that cannot be stopped, and now use that. Its first form searched a list of copies, which answers at once; the script showed that, and the test would not have.

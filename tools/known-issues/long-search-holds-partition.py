@@ -15,7 +15,7 @@ def main():
     work = (
         "long n = 0; while (job.size() > 0) n++;"
         if CONTROL
-        else "long n = Collections.disjoint(Arrays.asList(new Long[job.size()]), Collections.nCopies(job.size(), 1L)) ? 0 : 1;"
+        else "long n = Collections.disjoint(Arrays.asList(new Long[2 * job.size()]), Collections.nCopies(job.size(), 1L)) ? 0 : 1;"
     )
     deploy(
         "s",

@@ -1,4 +1,5 @@
 package meridian.osm;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -95,7 +96,10 @@ final class PbfBlocks {
         case "OSMHeader" -> Optional.of(Osmformat.HeaderBlock.parseFrom(data));
         case "OSMData" -> Optional.of(Osmformat.PrimitiveBlock.parseFrom(data));
         case String other when isPartOfMap(data) ->
-            throw damaged(block.start(), "a part of the map is in a block of the unknown kind \"%s\"".formatted(Numbers.shown(other)));
+            throw damaged(
+                block.start(),
+                "a part of the map is in a block of the unknown kind \"%s\""
+                    .formatted(Numbers.shown(other)));
         default -> Optional.empty();
       };
     } catch (InvalidProtocolBufferException _) {

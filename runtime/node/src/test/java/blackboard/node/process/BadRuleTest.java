@@ -71,7 +71,7 @@ class BadRuleTest {
         case "boxes" -> IntStream.range(0, 1 << 30).boxed().map(List::of).distinct().count();
         // One call that takes hours, and that no stand-in covers.
         case "sticks" ->
-            Collections.disjoint(Collections.nCopies(1 << 30, 1L), Arrays.asList(new Long[1 << 20]))
+            Collections.disjoint(Arrays.asList(new Long[1 << 22]), Collections.nCopies(1 << 21, 1L))
                 ? 0
                 : 1;
         default -> sum;
