@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import sys
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -73,3 +74,7 @@ def check_out(version: str) -> Path | None:
         subprocess.run(["tar", "-x", "-C", unfinished], input=archive.stdout, check=True)
         os.rename(unfinished, folder)
     return folder
+
+
+if __name__ == "__main__":
+    print(check_out(sys.argv[1]) or sys.exit("this checkout lacks the Git history"))
