@@ -42,5 +42,6 @@ filled from the log alone gets no pins. A scan is lost only if that befalls ever
 
 **The part that came back.** `SavedPins` alone writes no rows, so it cannot fill a disk. At level 6, a restarted replica keeps each pinned version that its replay makes again.
 That costs one small file, at most once a second while pins change, and 70 s more for an abandoned version. `LastingScansTest` shows it.
+At first a node that joined anew read that file again on its loop thread, which a storm of the simulator caught.
 
 **What is open.** A replica cannot replay a version from before its last checkpoint, so a busy space still loses its cursors: `page-expires-after-checkpoint`. Putting checkpoints off would let any reader lengthen the log and its index. Another try needs patches in the pieces, a bound on their bytes, and the earlier program. `git show a46b99bc` has the code and its tests.

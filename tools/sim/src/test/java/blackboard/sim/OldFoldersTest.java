@@ -46,6 +46,30 @@ class OldFoldersTest {
     assertThat(script.readAll(Note.class)).hasSize(4);
   }
 
+  /** Its first answers are lost, as peers refuse its link until it knows its age. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void allIdleGroupsOfAnEarlierFolderCatchUpAtOnce(boolean wasMislaid) {
+    Script script = new Script(3, 40, new TreeSum(false));
+    SimNode node = script.cluster.node(3);
+    script.runFor(3 * SECONDS);
+    node.cutPower();
+    SimDisk.Folder earlier = node.disk.folder();
+    if (wasMislaid) {
+      node.disk.restore(Map.of());
+    }
+    node.start();
+    script.runFor(10 * SECONDS);
+    script.await(script.space.write(script.onePerPartition()));
+    node.kill();
+    node.disk.exchange(earlier);
+    script.runFor(8 * SECONDS);
+
+    node.start();
+    script.runFor(10 * SECONDS);
+    assertThat(replicas(node)).hasSize(41).allMatch(it -> it.sure());
+  }
+
   @Test
   void theWitnessOfAFolderThatWasLeftDoesNotCoverACopyOfItsSuccessor() {
     Script script = new Script(3, 4, new TreeSum(false));

@@ -343,7 +343,7 @@ public final class Raft {
         if (leader == null) {
           send(from, new NotLeading(term()));
         }
-        peerFound(from);
+        turnTo(from);
       }
       case NotLeading _ -> {
         // Whatever its term: it may have been removed since it led, and have started again empty.
@@ -368,6 +368,14 @@ public final class Raft {
 
   /** A node is reachable again. */
   public void peerFound(int node) {
+    // If its answer to a probe was lost, a leader at rest still takes it for the folder it knew.
+    if (!log.sure() && (leader() == node || (leader() == 0 && members().contains(node)))) {
+      send(node, new Seek());
+    }
+    turnTo(node);
+  }
+
+  private void turnTo(int node) {
     if (leader != null) {
       leader.found(node);
     } else {
