@@ -62,6 +62,43 @@ class OtherPartitionsRoomTest {
     }
   }
 
+  record Forget(long account, byte[] reason) {}
+
+  /** Triggers fill the far partition, and triggers empty it. */
+  record Archive(Way way) implements Program {
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.ranged(2 * FAR);
+      var entries = rules.table(Entry.class, ids, Entry::account);
+      var done = rules.bag(Done.class, ids, Done::account);
+      var forget = rules.bag(Forget.class, ids, Forget::account);
+      var purges = rules.bag(Purge.class, ids, Purge::queue);
+      rules
+          .rule("render", rules.bag(Order.class, ids, Order::queue))
+          .fire((it, out) -> out.emit(done, new Done(FAR + it.id, it.id, new byte[TEXT_BYTES])));
+      rules
+          .rule("store", done)
+          .with(entries.slot(Done::account))
+          .fire((it, entry, _) -> entry.set(new Entry(it.account, it.id, it.text)));
+      rules
+          .rule("forget", forget)
+          .with(entries.slot(Forget::account))
+          .fire((_, entry, _) -> entry.remove());
+      if (way == Way.EMIT) {
+        rules.rule("purge", purges).fire((it, out) -> out.emit(forget, forgetting(it)));
+      } else if (way == Way.EMIT_IN_ROUND) {
+        rules
+            .rule("purge", purges)
+            .with(entries.slot(it -> FAR + it.id))
+            .fire((it, _, out) -> out.emit(forget, forgetting(it)));
+      }
+    }
+
+    static Forget forgetting(Purge purge) {
+      return new Forget(FAR + purge.id, new byte[2000]);
+    }
+  }
+
   enum Way {
     ROW,
     EMIT,
@@ -158,6 +195,32 @@ class OtherPartitionsRoomTest {
     }
     script.finish();
     assertThat(script.await(script.space.count(Match.of(Entry.class)))).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"EMIT", "EMIT_IN_ROUND", "LEASE"})
+  void triggersEmptyThePartitionThatOtherTriggersHaveFilled(Way way) {
+    Script script = start(new Archive(way), HEAP_BYTES);
+    int orders = 400;
+    LongStream.range(0, orders).forEach(id -> script.await(script.space.write(new Order(0, id))));
+    script.runFor(5 * SECONDS);
+    long held = script.await(script.space.count(Match.of(Order.class)));
+    script.runFor(10 * SECONDS);
+    assertThat(script.await(script.space.count(Match.of(Order.class))))
+        .isPositive()
+        .isEqualTo(held);
+    for (long id = 0; id < 200; id++) {
+      var purge = new Purge(0, id);
+      script.await(script.space.write(purge));
+      if (way == Way.LEASE) {
+        var lease = script.space.lease(Match.of(Purge.class), Duration.ofHours(1), Duration.ZERO);
+        script.await(
+            script.space.complete(
+                script.await(lease).orElseThrow().lease(), List.of(Archive.forgetting(purge))));
+      }
+    }
+    script.finish();
+    assertThat(script.await(script.space.count(Match.of(Entry.class)))).isEqualTo(orders - 200);
   }
 
   @Test

@@ -63,6 +63,7 @@ public final class Receivers {
   private final SequencedSet<Receiver> owedAck = new LinkedHashSet<>();
   private final SequencedSet<Receiver> owedIdleAck = new LinkedHashSet<>();
   private final SequencedSet<Receiver> withResting = new LinkedHashSet<>();
+  private final Relief relief = new Relief();
   private long restingBytes;
   private long arrivalBytes;
   private int arrivalsWithLetters;
@@ -92,6 +93,11 @@ public final class Receivers {
     long unacknowledgedBytes;
     long owedSinceMillis;
     long complainAfterMillis;
+
+    /** The last {@link Relief} that its sender was told of, and the last that a chunk followed. */
+    long toldRelief;
+
+    long usedRelief;
 
     Receiver(int from, long accepted) {
       this.from = from;
@@ -262,12 +268,14 @@ public final class Receivers {
   public void poked(int from, Message.Poke poke) {
     Receiver receiver = receiver(from);
     rouse(receiver);
-    acknowledge(receiver, receiver.held < poke.sent());
+    boolean invitesTrial = pressure != Pressure.NONE && receiver.usedRelief < relief.count();
+    acknowledge(receiver, invitesTrial || receiver.held < poke.sent());
   }
 
   /** Sets what acknowledgements tell senders from now on. */
-  public void report(Pressure now) {
+  public void report(Pressure now, long sizeBytes) {
     pressure = now;
+    relief.note(now != Pressure.NONE, sizeBytes, context.clockMillis);
   }
 
   public boolean hasArrivals() {
@@ -378,6 +386,7 @@ public final class Receivers {
       engine.receive(receiver.from, letter);
     }
     receiver.accepted++;
+    receiver.usedRelief = receiver.toldRelief;
     receiver.unacknowledgedBytes += arrival.bytes.length;
     if (receiver.unacknowledgedBytes >= ackBytes
         || pressure != Pressure.NONE
@@ -430,6 +439,9 @@ public final class Receivers {
 
   private void acknowledge(Receiver receiver, boolean resend) {
     noteAcknowledged(receiver);
+    if (resend || pressure == Pressure.NONE) {
+      receiver.toldRelief = relief.count();
+    }
     outgoing.send(
         receiver.from, new Message.Ack(receiver.accepted, receiver.held, resend, pressure));
   }

@@ -105,6 +105,7 @@ public final class Senders implements Post {
     long unacknowledgedParcels;
     int unsealedParcels;
     Pressure pressure = Pressure.NONE;
+    @Nullable Trials trials;
     long heardMillis;
     long resentFrom = -1;
     long resentMillis;
@@ -274,6 +275,36 @@ public final class Senders implements Post {
     return isOutOfRoom(partition) && sender(partition).pressure == Pressure.NO_ROOM;
   }
 
+  @Override
+  public boolean suitsTrial(int partition, long bytes) {
+    return isOutOfRoom(partition) && (bytes <= CHUNK_BYTES || !isOutOfRoomForTriggers(partition));
+  }
+
+  @Override
+  public boolean allowsTrial(int partition, String source) {
+    Sender sender = sender(partition);
+    long mostBytes = isOutOfRoomForTriggers(partition) ? CHUNK_BYTES : burstBytes(partition);
+    return sender.unacknowledgedBytes <= fullBytes
+        && isOutOfRoom(partition)
+        && (sender.trials == null || sender.trials.sentBytes(source) < mostBytes / 2);
+  }
+
+  @Override
+  public void noteTrial(int partition, String source, long bytes) {
+    Sender sender = sender(partition);
+    if (sender.trials == null) {
+      sender.trials = new Trials();
+    }
+    sender.trials.add(source, bytes, context.clockMillis);
+  }
+
+  /** Whether a partition may soon allow a trial that it does not allow now. */
+  public boolean mayAllowTrial(int partition, String source) {
+    Sender sender = sender(partition);
+    return sender.unacknowledgedBytes > fullBytes
+        || (sender.trials != null && sender.trials.awaitsVerdict(source, context.clockMillis));
+  }
+
   private boolean refusesGrowth(Sender sender) {
     return sender.pressure == Pressure.NO_ROOM || (sender.pressure == Pressure.NO_SPARE && hasRoom);
   }
@@ -359,7 +390,10 @@ public final class Senders implements Post {
       setParcels(sender, (long) (sender.unacknowledgedParcels * left));
       sender.acknowledged = upTo;
       sender.awaitedSinceMillis = context.clockMillis;
-      sender.heardMillis = context.clockMillis;
+      // Only the answer to a poke renews trials.
+      if (sender.trials == null) {
+        sender.heardMillis = context.clockMillis;
+      }
       untrimmed.add(sender);
       if (upTo == sender.sent && sender.pressure == Pressure.NONE) {
         unacknowledged.remove(sender);
@@ -372,6 +406,9 @@ public final class Senders implements Post {
     committed(from, ack.committed());
     Sender sender = sender(from);
     sender.pressure = ack.pressure();
+    if (ack.resend() || sender.pressure == Pressure.NONE) {
+      sender.trials = null;
+    }
     if (sender.pressure != Pressure.NONE) {
       // So it is asked until it has room again.
       awaitAck(sender);

@@ -128,6 +128,10 @@ public final class Engine {
     return plan.schema;
   }
 
+  public boolean mayMakeRoom(int type) {
+    return plan.mayMakeRoom(type);
+  }
+
   public TupleOverheads weights() {
     return plan.weights;
   }

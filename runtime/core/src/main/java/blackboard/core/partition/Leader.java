@@ -301,7 +301,7 @@ final class Leader {
     Phase phase = ledger.phase();
     boolean inRuns = parts.isInRuns();
     var batch = new Batch(surroundings, context.store, startNanos, parts.pace.spanMillis());
-    receivers.report(parts.room.pressure());
+    receivers.report(parts.room.pressure(), parts.room.sizeBytes());
     senders.beginBatch(parts.room.freeBytes() > 0, parts.predictor());
     if (phase.paused()) {
       receivers.rouseAll();

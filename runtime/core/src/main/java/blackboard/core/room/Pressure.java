@@ -4,10 +4,10 @@ package blackboard.core.room;
 public enum Pressure {
   NONE,
   /**
-   * A sender that has room itself sends only completions' small outputs. One that has none only
-   * passes tuples on.
+   * A sender that has room itself sends only completions' small outputs, and triggers on trial. One
+   * that has none only passes tuples on.
    */
   NO_SPARE,
-  /** No task may emit to it. */
+  /** It gets only a few small triggers, on trial. */
   NO_ROOM
 }

@@ -509,7 +509,7 @@ record Changes(
       complete.completions().get(index).outputs().forEach(it -> outputs.add(output(engine, it)));
     }
     try {
-      requireWayFor(outputs);
+      requireWayFor(outputs, engine);
       room.admitMerges(outputs.stream().map(Edit.Output::parcel).toList(), engine);
     } catch (Refusal refusal) {
       standing.keySet().forEach(leases::keepForNow);
@@ -530,7 +530,7 @@ record Changes(
     return new Ready(lapsed.isEmpty() ? saved : new Reply.Lapsed(lapsed));
   }
 
-  private void requireWayFor(List<Edit.Output> outputs) {
+  private void requireWayFor(List<Edit.Output> outputs, Engine engine) {
     if (!context.staysJoint
         && outputs.stream().anyMatch(it -> context.isInEarlierTier(it.partition()))) {
       throw new Refusal(
@@ -538,7 +538,7 @@ record Changes(
           "an output lies in an earlier tier, and must wait for the first joint run; try again");
     }
     deliveries.refuseIfSilent(outputs);
-    deliveries.refuseIfOutOfRoom(outputs);
+    deliveries.refuseIfOutOfRoom(outputs, engine);
   }
 
   private Reply exchange(List<Edit.Remove> consumed, List<Edit.Output> outputs, Engine engine) {

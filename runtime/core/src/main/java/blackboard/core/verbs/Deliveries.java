@@ -4,6 +4,7 @@ import static blackboard.program.TupleCosts.ROW_BYTES;
 
 import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Senders;
+import blackboard.core.engine.Engine;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.machine.Caller;
@@ -26,6 +27,8 @@ final class Deliveries {
   private static final int TRIGGER_BYTES = 1 << 10;
 
   private record Pending(Caller caller, byte[] reply, List<Due> dues) {}
+
+  private record Trial(int partition, String source, long bytes) {}
 
   private final Context context;
   private final Senders senders;
@@ -52,26 +55,41 @@ final class Deliveries {
 
   /**
    * A partition accepts all that it is sent, so its senders must refuse for it. Small outputs may
-   * go on after tasks have stopped, or a producer that is ahead would shut out its consumer.
+   * go on after tasks have stopped, or a producer that is ahead would shut out its consumer. Others
+   * go on trial, if they may make room.
    */
-  void refuseIfOutOfRoom(List<Edit.Output> outputs) {
-    long triggerBytes = 0;
-    for (Edit.Output output : outputs) {
-      int to = output.partition();
-      if (!senders.isOutOfRoom(to)) {
-        continue;
-      }
-      int bytes = output.parcel().bytes().length;
-      triggerBytes += bytes + ROW_BYTES;
-      if (bytes > TRIGGER_BYTES
-          || triggerBytes > senders.burstBytes(to)
-          || senders.isOutOfRoomForTriggers(to)) {
-        throw new Refusal(
-            Reply.Why.FULL,
-            "an output belongs to partition %d, which has no room; take tuples out there, or see cluster status"
-                .formatted(to));
-      }
+  void refuseIfOutOfRoom(List<Edit.Output> outputs, Engine engine) {
+    var trials = new ArrayList<Trial>();
+    elsewhere(outputs.stream().filter(it -> senders.isOutOfRoom(it.partition())).toList())
+        .forEach((to, parcels) -> {
+          long bytes = parcels.stream().mapToLong(it -> it.bytes().length + ROW_BYTES).sum();
+          if (parcels.stream().anyMatch(it -> it.bytes().length > TRIGGER_BYTES)
+              || bytes > senders.burstBytes(to)
+              || senders.isOutOfRoomForTriggers(to)) {
+            trials.add(trial(to, parcels, bytes, engine));
+          }
+        });
+    trials.forEach(it -> senders.noteTrial(it.partition, it.source, it.bytes));
+  }
+
+  private Trial trial(int to, List<Parcel> parcels, long bytes, Engine engine) {
+    String source =
+        parcels.stream()
+            .filter(it -> engine.mayMakeRoom(it.type()) && senders.suitsTrial(to, bytes))
+            .map(it -> "outputs of type " + it.type())
+            .findFirst()
+            .orElseThrow(() -> noRoom(to, Reply.Why.FULL));
+    if (!senders.allowsTrial(to, source)) {
+      throw noRoom(to, senders.mayAllowTrial(to, source) ? Reply.Why.BUSY : Reply.Why.FULL);
     }
+    return new Trial(to, source, bytes);
+  }
+
+  private static Refusal noRoom(int to, Reply.Why why) {
+    return new Refusal(
+        why,
+        "an output belongs to partition %d, which has no room; take tuples out there, or see cluster status"
+            .formatted(to));
   }
 
   /** For outputs that have just been emitted. */

@@ -11,9 +11,12 @@ import blackboard.core.engine.tuples.TupleOverheads;
 import blackboard.core.engine.tuples.TypePlan;
 import java.util.ArrayDeque;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,16 +51,35 @@ public final class Throttle {
   private static final int RETRIES = 4;
   private static final int NO_CHANNEL = -1;
 
+  /** What ends a wait for a channel, even though that stays full. */
+  private enum WayOut {
+    /** Its partition runs out of room, so the task may be due a trial. */
+    SHORTAGE,
+    TRIAL,
+    NONE
+  }
+
+  /** The rule is named only for a trial. */
+  private record Hold(int channel, WayOut wayOut, String rule) {
+    static final Comparator<Hold> ORDER =
+        Comparator.comparingInt(Hold::channel).thenComparing(Hold::wayOut).thenComparing(Hold::rule);
+  }
+
   private final Context context;
+  private final TypePlan plan;
   private final Post post;
   private final GrowthAllowance room;
   private final Agenda agenda;
   private final Intake intake;
   private final TupleOverheads weights;
-  private final TreeMap<Integer, ArrayDeque<Task>> byChannel = new TreeMap<>();
+  private final TreeMap<Hold, ArrayDeque<Task>> byChannel =
+      new TreeMap<>(Hold.ORDER);
   private final ArrayDeque<Task> wide = new ArrayDeque<>();
   private final TasksAwaitingMemory cramped = new TasksAwaitingMemory();
   final Byproducts byproducts;
+
+  /** The bytes that the present task would send on trial, by partition. */
+  private final Map<Integer, Long> trials = new TreeMap<>();
 
   /** The last task that was tried again in a stall, to no end. */
   private @Nullable Task retriedInVain;
@@ -84,6 +106,7 @@ public final class Throttle {
       Agenda agenda,
       Intake intake) {
     this.context = context;
+    this.plan = plan;
     this.post = post;
     this.room = room;
     this.agenda = agenda;
@@ -106,7 +129,7 @@ public final class Throttle {
     if (!byChannel.isEmpty()) {
       byChannel
           .entrySet()
-          .removeIf(held -> !post.isFull(held.getKey()) && release(held.getValue()));
+          .removeIf(held -> isOver(held.getKey()) && release(held.getValue()));
     }
     if (cramped.count() > 0) {
       releaseCramped();
@@ -122,20 +145,20 @@ public final class Throttle {
   /** Asked once a task without a round turns out to be wide. If not, {@link #holdWide} follows. */
   boolean mayFanOut(Attempt attempt) {
     attempt.task.wide = true;
-    return fullChannel(attempt) == NO_CHANNEL
+    return holdOn(attempt, false) == null
         && (attempt.task.resumed
             || (wide.isEmpty() && agenda.readyCount() + intake.emittedCount() < BACKLOG_TASKS));
   }
 
   void holdWide(Attempt attempt) {
-    if (!holdForChannel(attempt, fullChannel(attempt))) {
+    if (!holdForChannel(attempt, holdOn(attempt, false))) {
       wide.add(attempt.task);
     }
   }
 
   /** Charges for a task whose body has run, or holds it and returns false. */
   boolean admits(Attempt attempt, boolean inRound) {
-    if (holdForChannel(attempt, inRound ? overgrownPartition(attempt) : fullChannel(attempt))) {
+    if (holdForChannel(attempt, holdOn(attempt, inRound))) {
       return false;
     }
     Outputs outputs = attempt.outputs;
@@ -146,6 +169,9 @@ public final class Throttle {
       if (!chargeExactly(attempt)) {
         return false;
       }
+    }
+    if (!trials.isEmpty()) {
+      trials.forEach((to, bytes) -> post.noteTrial(to, attempt.task.rule.name(), bytes));
     }
     progressed = true;
     return true;
@@ -172,7 +198,7 @@ public final class Throttle {
   /** Whether the next batch could go on at once with a task that is not short of room. */
   public boolean hasWork() {
     return mayResumeWide()
-        || (!byChannel.isEmpty() && !byChannel.keySet().stream().allMatch(post::isFull));
+        || (!byChannel.isEmpty() && byChannel.keySet().stream().anyMatch(this::isOver));
   }
 
   /** Whether any task is held for a channel, or behind one that is. */
@@ -181,7 +207,7 @@ public final class Throttle {
   }
 
   public @Nullable Integer awaitedChannel() {
-    return byChannel.isEmpty() ? null : byChannel.firstKey();
+    return byChannel.isEmpty() ? null : byChannel.firstKey().channel;
   }
 
   /** Which rule waits for how much room, in words for a user. */
@@ -218,53 +244,79 @@ public final class Throttle {
     return wide.isEmpty() ? oldest : Math.min(oldest, wide.getFirst().enabledMillis);
   }
 
-  private int fullChannel(Attempt attempt) {
-    for (int i = 0; i < attempt.outputs.emittedCount(); i++) {
-      int partition = attempt.outputs.partition(i);
-      if (partition != context.partition && post.isFull(partition)) {
-        return partition;
-      }
-    }
-    return NO_CHANNEL;
-  }
-
   /**
-   * A round is dear to repeat, and may be what makes room elsewhere. So its task waits only if it
-   * leaves more than it takes at a partition that is out of room.
+   * What keeps a task's outputs from leaving, if anything. A round is dear to repeat, and may be
+   * what makes room elsewhere. So its task waits only if it leaves more than it takes at a
+   * partition that is out of room.
    */
-  private int overgrownPartition(Attempt attempt) {
+  private @Nullable Hold holdOn(Attempt attempt, boolean inRound) {
+    if (!trials.isEmpty()) {
+      trials.clear();
+    }
     int emitted = attempt.outputs.emittedCount();
+    int count = emitted + (inRound ? attempt.tableCount() : 0);
     BitSet weighed = null;
-    for (int i = 0; i < emitted + attempt.tableCount(); i++) {
-      int partition =
-          i < emitted ? attempt.outputs.partition(i) : partitionOf(attempt.table(i - emitted));
-      if (partition == context.partition || !post.isOutOfRoom(partition)) {
+    for (int i = 0; i < count; i++) {
+      int to = i < emitted ? attempt.outputs.partition(i) : partitionOf(attempt.table(i - emitted));
+      if (to == context.partition || !(inRound ? post.isOutOfRoom(to) : post.isFull(to))) {
         continue;
       }
       weighed = weighed == null ? new BitSet() : weighed;
-      if (!weighed.get(partition)
-          && TaskGrowth.at(it -> it == partition, attempt, weights, context.partitions).bytes()
-              > 0) {
-        return partition;
+      Hold hold = weighed.get(to) ? null : holdAt(to, attempt, inRound);
+      if (hold != null) {
+        return hold;
       }
-      weighed.set(partition);
+      weighed.set(to);
     }
-    return NO_CHANNEL;
+    return null;
+  }
+
+  private @Nullable Hold holdAt(int to, Attempt attempt, boolean inRound) {
+    if (!post.isOutOfRoom(to)) {
+      return new Hold(to, WayOut.SHORTAGE, "");
+    }
+    long bytes = TaskGrowth.at(it -> it == to, attempt, weights, context.partitions).bytes();
+    if (inRound && bytes <= 0) {
+      return null;
+    }
+    if (!mayMakeRoomAt(to, attempt.outputs) || !post.suitsTrial(to, bytes)) {
+      return new Hold(to, WayOut.NONE, "");
+    }
+    String rule = attempt.task.rule.name();
+    if (!post.allowsTrial(to, rule)) {
+      return new Hold(to, WayOut.TRIAL, rule);
+    }
+    trials.put(to, bytes);
+    return null;
+  }
+
+  private boolean mayMakeRoomAt(int to, Outputs outputs) {
+    return IntStream.range(0, outputs.emittedCount())
+        .anyMatch(i -> outputs.partition(i) == to && plan.mayMakeRoom(outputs.emitted(i).type));
+  }
+
+  private boolean isOver(Hold hold) {
+    return !post.isFull(hold.channel)
+        || switch (hold.wayOut) {
+          case SHORTAGE -> post.isOutOfRoom(hold.channel);
+          case TRIAL -> post.allowsTrial(hold.channel, hold.rule);
+          case NONE -> false;
+        };
   }
 
   private int partitionOf(TableAccess table) {
     return table.type.partitionOf(table.high, context.partitions);
   }
 
-  private boolean holdForChannel(Attempt attempt, int channel) {
-    if (channel == NO_CHANNEL) {
+  private boolean holdForChannel(Attempt attempt, @Nullable Hold hold) {
+    if (hold == null) {
       return false;
     }
     Task task = attempt.task;
     task.resumed = false;
-    byChannel.computeIfAbsent(channel, _ -> new ArrayDeque<>()).add(task);
+    byChannel.computeIfAbsent(hold, _ -> new ArrayDeque<>()).add(task);
     if (task.wide && pausedFor == NO_CHANNEL) {
-      pausedFor = channel;
+      pausedFor = hold.channel;
       pauseEndMillis = context.clockMillis + PAUSE_MILLIS;
     }
     return true;

@@ -20,6 +20,18 @@ public interface Post {
     return false;
   }
 
+  /** Whether a partition is out of room, but could bear so much that may make room there. */
+  default boolean suitsTrial(int partition, long bytes) {
+    return false;
+  }
+
+  /** Whether a source, such as a rule, may send it more of that now. */
+  default boolean allowsTrial(int partition, String source) {
+    return false;
+  }
+
+  default void noteTrial(int partition, String source, long bytes) {}
+
   /** How much all of this partition's rounds should have on loan at once. */
   default long borrowableBytes() {
     return Long.MAX_VALUE;

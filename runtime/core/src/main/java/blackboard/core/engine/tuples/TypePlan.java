@@ -107,6 +107,12 @@ public final class TypePlan {
             || inputs.stream().anyMatch(input -> input.kind() == InputDef.Kind.GATHER);
   }
 
+  /** Whether a tuple's arrival could leave its partition smaller. */
+  public boolean mayMakeRoom(int type) {
+    Role role = roles[type];
+    return role != null && (role.triggers || role.type.merge() != null);
+  }
+
   /** None for a type that only an earlier revision had. */
   public @Nullable Role role(int type) {
     return roles[type];
