@@ -7,6 +7,7 @@ import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Match;
 import blackboard.client.streams.Appender;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.memory.Use;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Small tuples merge into stored ones that together take nearly half of a node's heap. */
@@ -27,27 +29,37 @@ class LargeMergesTest {
 
   record Job(long id) {}
 
+  /** Its task adds two lines at each key. */
+  record Stamp(long id) {}
+
   record Logs(boolean inRuns) implements Program {
     @Override
     public void define(Rules rules) {
       if (inRuns) rules.inRuns();
       var ids = rules.hashed(Long.class);
       rules.bag(Job.class, ids, Job::id);
-      rules.bag(Lines.class, ids, Lines::key).merge((a, b) -> new Lines(a.key, b.text + a.text));
+      var lines =
+          rules.bag(Lines.class, ids, Lines::key).merge((a, b) -> new Lines(a.key, b.text + a.text));
+      rules
+          .rule("stamp", rules.bag(Stamp.class, ids, Stamp::id))
+          .fire((_, out) -> {
+            for (int i = 0; i < 2 * KEYS; i++) out.emit(lines, new Lines(i % KEYS, i < KEYS ? "a" : "b"));
+          });
     }
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aWriteIsSavedInPartsAndInOrder(boolean inRuns) {
-    Script script = filled(inRuns);
+  @CsvSource({"false,5", "true,5", "false,6", "true,6"})
+  void aWriteIsSavedInPartsAndInOrder(boolean inRuns, int level) {
+    Script script = filled(inRuns, new FormatLevel(level), 1);
     requireSmallEntries(script, script.space.write(lines("a", "b")));
     requireEach(script, "ba");
   }
 
-  @Test
-  void soIsAConnectorsBatch() {
-    Script script = filled(false);
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void soIsAConnectorsBatch(int level) {
+    Script script = filled(false, new FormatLevel(level), 1);
     List<Lines> lines = lines("a", "b");
     Appender.Batch batch =
         script.await(Appender.open(script.space, "topic")).batch(0, lines.size());
@@ -59,18 +71,44 @@ class LargeMergesTest {
     requireEach(script, "ba");
   }
 
-  @Test
-  void manyCallsAtOnceDoNotShareOneEntry() {
-    Script script = filled(false);
+  @ParameterizedTest
+  @ValueSource(ints = {5, 6})
+  void manyCallsAtOnceDoNotShareOneEntry(int level) {
+    Script script = filled(false, new FormatLevel(level), 1);
     var calls = lines("a").stream().map(it -> script.space.once("k" + it.key).write(it));
     requireSmallEntries(
         script, CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)));
     requireEach(script, "a");
   }
 
+  @ParameterizedTest
+  @CsvSource({"false,1", "true,1", "false,2", "true,2"})
+  void aTasksOutputsAreMergedInPartsAndInOrder(boolean inRuns, int partitions) {
+    Script script = filled(inRuns, FormatLevel.NEWEST, partitions);
+    requireSmallEntries(script, script.space.write(new Stamp(0)));
+    requireEach(script, "ba");
+  }
+
   @Test
-  void aCallThatCannotBeCutIsRefusedWhole() {
-    Script script = filled(false);
+  void soAreThoseOfAKeyedWrite() {
+    Script script = filled(false, FormatLevel.NEWEST, 1);
+    requireSmallEntries(script, script.space.once("k").write(lines("a", "b")));
+    requireEach(script, "ba");
+  }
+
+  @Test
+  void theNextLeaderMergesTheRestBeforeAnybodyLooks() {
+    Script script = filled(false, FormatLevel.NEWEST, 1);
+    script.await(script.space.write(new Stamp(0)));
+    script.leader(script.partition(0)).kill();
+    var last = Match.of(Lines.class).where(Lines::key, KEYS - 1L);
+    assertThat(script.await(script.space.take(last, 1, Duration.ZERO)))
+        .containsExactly(new Lines(KEYS - 1, "ba" + TEXT));
+  }
+
+  @Test
+  void belowLevel6ACallThatCannotBeCutIsRefusedWhole() {
+    Script script = filled(false, FormatLevel.V5, 1);
     assertThatThrownBy(() -> script.await(script.space.once("k").write(lines("a"))))
         .hasMessageContainingAll("Refused", "send fewer tuples");
     script.await(script.space.write(new Job(1)));
@@ -84,8 +122,8 @@ class LargeMergesTest {
     requireEach(script, "");
   }
 
-  private static Script filled(boolean inRuns) {
-    var script = new Script(3, 1, new Logs(inRuns), HEAP_BYTES);
+  private static Script filled(boolean inRuns, FormatLevel level, int partitions) {
+    var script = Script.atLevel(level, partitions, new Logs(inRuns), HEAP_BYTES);
     lines(TEXT).forEach(it -> script.await(script.space.write(it)));
     script.finish();
     return script;

@@ -134,6 +134,11 @@ final class Script {
         FormatLevel.NEWEST);
   }
 
+  static Script atLevel(FormatLevel level, int partitions, Program program, long heapBytes) {
+    return new Script(
+        1, 3, partitions, program, Limits.forHeap(heapBytes), (_, it) -> it, heapBytes, Tuning.DEFAULT, level);
+  }
+
   /** Its nodes keep this much of their logs. */
   static Script withLog(int partitions, Program program, long heapBytes, long logBytes) {
     return new Script(

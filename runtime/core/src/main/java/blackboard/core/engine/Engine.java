@@ -149,6 +149,7 @@ public final class Engine {
     runner.openRun = plan.schema.inRuns() ? version : 0;
     intake.defers = !plan.ordersTasks && mayStartTasks && stage >= 0;
     tally.beginBatch(context.clockMillis);
+    matcher.owed.beginBatch();
     this.timerMillis = timerMillis;
     openAgenda(stage);
     matcher.paused.open(timerMillis);
@@ -183,6 +184,15 @@ public final class Engine {
       audience.arrived(new Parcel(type, placed.high(), placed.low(), placed.row(), tuple.bytes()));
     }
     audience.returned(placed);
+  }
+
+  /** While it does, nothing may look at the tuples, and only {@link #mergeOwed} may follow. */
+  public boolean owesMerges() {
+    return matcher.owed.any();
+  }
+
+  public void mergeOwed() {
+    standStill(matcher::mergeOwed);
   }
 
   public Handovers handovers() {
@@ -331,6 +341,9 @@ public final class Engine {
 
   /** Does the next small thing; false if there is none. */
   public boolean work() {
+    if (owesMerges()) {
+      return false;
+    }
     if (turns.hasUndecided()) {
       turns.decideNext();
       return true;
@@ -397,7 +410,7 @@ public final class Engine {
 
   /** Readies a task that was held back, for when nothing else is left; false if none may go. */
   public boolean resume() {
-    Task task = mayRunTasks() ? throttle.resume() : null;
+    Task task = mayRunTasks() && !owesMerges() ? throttle.resume() : null;
     if (task == null) {
       return false;
     }
@@ -407,6 +420,7 @@ public final class Engine {
 
   public boolean hasWork() {
     return locks.hasGranted()
+        || owesMerges()
         || turns.hasUndecided()
         || (mayRunTasks()
             && (matcher.isRebuilding()
@@ -434,14 +448,14 @@ public final class Engine {
     runner.storeDecodedRows();
     rounds.callOffOverdue();
     startRounds();
-    while (locks.runGranted()) {
+    while (!owesMerges() && locks.runGranted()) {
       // Rounds that begin with keys of this partition send their next request in this batch.
     }
     startRounds();
     intake.addAll();
     turns.wakeCrowds();
     if (!matcher.isRebuilding()) {
-      fences.release();
+      fences.release(this::owesMerges);
     }
     storeBatch();
   }
@@ -472,7 +486,7 @@ public final class Engine {
     if (rounds.anyUnderWay() || locks.hasGranted()) {
       return Activity.RESERVATIONS;
     }
-    if (!mayStartTasks) {
+    if (!mayStartTasks && !owesMerges()) {
       return Activity.NONE;
     }
     if (hasWork() || rounds.taskCount() > 0) {

@@ -90,7 +90,8 @@ final class Batch {
       }
       step();
       overtimeNanos += STORING_NANOS;
-    } while (hasRoom() || (engine.isRunningUnstoredTasks() && hasRoom(overtimeNanos)));
+    } while (!engine.owesMerges()
+        && (hasRoom() || (engine.isRunningUnstoredTasks() && hasRoom(overtimeNanos))));
   }
 
   void runWithoutChunks(Engine engine) {

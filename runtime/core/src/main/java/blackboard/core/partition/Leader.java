@@ -5,6 +5,7 @@ import blackboard.core.channel.Outgoing;
 import blackboard.core.channel.Receivers;
 import blackboard.core.channel.Senders;
 import blackboard.core.engine.Engine;
+import blackboard.core.engine.matching.OwedMerges;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.TupleOverheads;
 import blackboard.core.ledger.Ledger;
@@ -67,6 +68,9 @@ final class Leader {
 
   /** The last cut that was put off for a batch, in favour of the changes that waited. */
   private long putOffCut = Signal.NO_CUT;
+
+  /** Whether calls have left merges for several batches, so that it is the tasks' turn. */
+  private boolean callsHadTurn;
 
   Leader(
       Group group,
@@ -173,8 +177,10 @@ final class Leader {
   private long runBatch(Optional<Loaded> loaded, long startNanos) {
     context.raiseLevel(surroundings.level());
     calls.beginBatch();
-    boolean awaitsEngine = runNeedsEngine();
-    Standing heard = tracker.heard();
+    // No version may lack a merge whose arrival it has.
+    boolean owesMerges = OwedMerges.anyIn(context.store);
+    boolean awaitsEngine = owesMerges ? parts.currentEngine() == null : runNeedsEngine();
+    Standing heard = owesMerges ? ledger.standing() : tracker.heard();
     if (servesBefore(heard.first().cut(), startNanos)) {
       return endSilentBatch(loaded);
     }
@@ -193,6 +199,11 @@ final class Leader {
     if (engine != null) {
       reviewTiers(engine, loaded);
       work(engine, entered, startNanos);
+      if (engine.owesMerges()) {
+        entryIsOpen = false;
+        var _ = senders.endBatch();
+        return endSilentBatch(loaded);
+      }
       dueMillis = Math.min(dueMillis, calls.endBatch(engine));
       entryIsOpen = !entered.mustBeLogged && sharesEntryWithNext(engine);
       if (entryIsOpen) {
@@ -280,6 +291,7 @@ final class Leader {
 
   /** Ends a batch without a report, so that the space waits as for a leader whose log is full. */
   private long endSilentBatch(Optional<Loaded> loaded) {
+    calls.endSilentBatch();
     boolean hasChanged = proposer.hasChanges();
     if (hasChanged) {
       proposer.propose(false);
@@ -317,6 +329,13 @@ final class Leader {
   /** Does all that changes tuples in one batch. */
   private void work(Engine engine, Entered entered, long startNanos) {
     Batch batch = beginBatch(engine, startNanos);
+    if (engine.owesMerges()) {
+      engine.mergeOwed();
+      if (!engine.owesMerges() && parts.mode() != Mode.CUTTING) {
+        engine.endBatch();
+      }
+      return;
+    }
     if (parts.mode() == Mode.CUTTING) {
       engine.standStill(() -> {
         calls.endHandovers(engine);
@@ -341,10 +360,11 @@ final class Leader {
       calls.admitRun(engine);
     }
     calls.endHandovers(engine);
-    if (mayServe()) {
+    if (mayServe() && !callsHadTurn) {
       calls.serve(
           engine, inRuns ? batch.mostBytes : Math.min(batch.mostBytes, CALL_BYTES_PER_BATCH));
     }
+    callsHadTurn = engine.owesMerges();
   }
 
   private void runTasks(Engine engine, Entered entered, Batch batch) {
@@ -355,7 +375,7 @@ final class Leader {
             && context.partition == 0
             && context.partitions > 1;
     // No task, here or elsewhere, may see this partition with only some of its run's writes.
-    if (decides || parts.blockers.ofRun() != Blockers.OfRun.NONE) {
+    if (decides || engine.owesMerges() || parts.blockers.ofRun() != Blockers.OfRun.NONE) {
       return;
     }
     parts.opening.pass(ledger.phase(), engine, batch.mostBytes);

@@ -1,6 +1,7 @@
 package blackboard.core.room;
 
 import blackboard.core.engine.tuples.GrowthAllowance;
+import blackboard.core.engine.tuples.Rewrites;
 import blackboard.core.machine.Allowance;
 import blackboard.core.machine.Leadership;
 import blackboard.wire.memory.Account;
@@ -62,6 +63,11 @@ public final class LeadersRoom implements GrowthAllowance {
   @Override
   public void charge(long bytes) {
     footprint.setSize(footprint.sizeBytes() + bytes);
+  }
+
+  @Override
+  public long rewriteBytes() {
+    return Math.max(Rewrites.LEAST_BYTES, node.limits().batchBytes());
   }
 
   @Override

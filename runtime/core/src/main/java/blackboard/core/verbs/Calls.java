@@ -286,6 +286,7 @@ public final class Calls implements Audience {
         bytes < mostBytes
             && attempts.replyBytes() < mostReplyBytes
             && context.store.putBytes() < mostPutBytes
+            && !engine.owesMerges()
             && hasDueCall(); ) {
       boolean isFreed = order.hasFreed();
       bytes += (isFreed ? order.oldest() : arrived.element()).sizeBytes;
@@ -310,7 +311,7 @@ public final class Calls implements Audience {
     if (inRuns && arrived.isEmpty()) {
       gathering.served(before, context.clockMillis, Math.floorDiv(clock.getAsLong(), 1_000_000));
     }
-    if (!searches.isEmpty()) {
+    if (!searches.isEmpty() && !engine.owesMerges()) {
       searches.goOn(call -> goOn(call, engine, Set.of()));
     }
   }
@@ -346,6 +347,11 @@ public final class Calls implements Audience {
     long servingMillis =
         Math.min(holdMillis, arrived.isEmpty() ? Long.MAX_VALUE : gathering.restEndMillis());
     return Math.min(servingMillis, Math.min(watches.endBatch(), peeks.nextDeadlineMillis()));
+  }
+
+  /** Stores what must share an entry with this batch's changes, in place of {@link #endBatch}. */
+  public void endSilentBatch() {
+    watches.save();
   }
 
   /** Keeps the leases whose replies have waited from running out. It comes before any is judged. */

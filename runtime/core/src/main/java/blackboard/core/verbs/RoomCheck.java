@@ -10,6 +10,7 @@ import blackboard.core.room.LeadersRoom;
 import blackboard.core.room.LeadersRoom.Level;
 import blackboard.core.store.Store;
 import blackboard.program.Schema;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Tuple;
@@ -73,9 +74,9 @@ record RoomCheck(Context context, LeadersRoom room, Leases leases, long batchByt
     admit(Level.QUOTA, bytes);
   }
 
-  /** A change is one entry, however much its merges rewrite. A run lets it in by parts instead. */
+  /** Below level 6 a change is one entry, however much it rewrites, unless a run lets it in. */
   void admitMerges(List<Parcel> parcels, Engine engine) {
-    if (engine.schema().inRuns()) {
+    if (engine.schema().inRuns() || context.level().isAtLeast(FormatLevel.V6)) {
       return;
     }
     var rewrites = new Rewrites(context.store, engine.schema(), batchBytes);

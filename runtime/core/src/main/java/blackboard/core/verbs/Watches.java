@@ -265,24 +265,32 @@ final class Watches {
             Math.min(poll.mostBytes(), Search.MAX_BYTES)));
   }
 
+  /** Must come before each entry, or the next leader would number other events alike. */
+  void save() {
+    chargedBytes = store.sizeBytes(Trees.EVENTS);
+    addedBytes = 0;
+    for (Watch watch : watches.values()) {
+      watch.addedBytes = 0;
+      if (watch.changed) {
+        var stored = new Stored(watch.filter, watch.first, watch.next, watch.polledMillis);
+        store.put(Trees.WATCHES, watch.id, 0, 0, STORED.encode(stored));
+        watch.changed = false;
+      }
+    }
+  }
+
   /** Stores the watches and answers their polls; returns when a wait or a watch next ends. */
   long endBatch() {
-    chargedBytes = store.sizeBytes(Trees.EVENTS);
+    save();
     if (watches.isEmpty() && polls.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    addedBytes = 0;
-    watches.values().forEach(watch -> watch.addedBytes = 0);
     keepWithin(MOST_BYTES);
     makeRoom();
     for (Watch watch : List.copyOf(watches.values())) {
       if (context.clockMillis >= watch.idleEndMillis()
           && polls.stream().noneMatch(poll -> poll.watch == watch)) {
         stop(watch.id);
-      } else if (watch.changed) {
-        var stored = new Stored(watch.filter, watch.first, watch.next, watch.polledMillis);
-        store.put(Trees.WATCHES, watch.id, 0, 0, STORED.encode(stored));
-        watch.changed = false;
       }
     }
     polls.removeIf(this::answer);

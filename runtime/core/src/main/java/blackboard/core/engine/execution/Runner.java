@@ -272,6 +272,10 @@ public final class Runner {
     }
   }
 
+  boolean owesMerges() {
+    return matcher.owed.any();
+  }
+
   /** What all committed tasks have written. */
   long outputBytes() {
     return outputBytes;

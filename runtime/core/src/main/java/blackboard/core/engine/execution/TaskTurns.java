@@ -150,7 +150,7 @@ public final class TaskTurns {
 
   private void decideSoon(Round round) {
     boolean isLate = context.nowMillis() - context.clockMillis > ROUND_MILLIS;
-    if (standsStill || (isLate && !round.isCalledOff)) {
+    if (standsStill || ((isLate || runner.owesMerges()) && !round.isCalledOff)) {
       undecided.add(round);
     } else {
       decide(round);
@@ -163,7 +163,7 @@ public final class TaskTurns {
     long mostBytes = runner.outputBytes() + Math.min(ROUND_OUTPUT_BYTES, rounds.burstBytes(round));
     long endMillis = context.nowMillis() + ROUND_MILLIS;
     BooleanSupplier hasRoom =
-        () -> runner.outputBytes() <= mostBytes && context.nowMillis() <= endMillis;
+        () -> runner.outputBytes() <= mostBytes && context.nowMillis() <= endMillis && !runner.owesMerges();
     wakeCrowds();
     boolean mayRun = current;
     for (Task task : round.tasks) {
@@ -171,6 +171,7 @@ public final class TaskTurns {
       if (mayRun) {
         var _ = dozers.wakeAheadOf(task);
         runThoseAhead(task, round, hasRoom);
+        mayRun = !runner.owesMerges();
       }
       if (!lanes.admits(task)) {
         if (mayRun && round.isPartial) {

@@ -61,6 +61,7 @@ public final class Matcher {
   private final Audience audience;
   private final GrowthAllowance room;
   public final PausedTriggers paused;
+  public final OwedMerges owed;
 
   /** The tasks of this batch whose triggers may not be stored yet. */
   private final List<Task> fresh = new ArrayList<>();
@@ -102,6 +103,7 @@ public final class Matcher {
     this.reservations = reservations;
     this.handovers = handovers;
     this.audience = audience;
+    owed = new OwedMerges(context, room.rewriteBytes());
     paused = new PausedTriggers(store, plan, this::dueMillis);
     for (TupleType type : plan.schema.types()) {
       // A paused rule gets no tasks, but its timers must start.
@@ -114,12 +116,16 @@ public final class Matcher {
 
   /** Adds a tuple to its bag, or stores a row in its table. */
   public void add(Parcel parcel) {
-    place(parcel);
+    place(parcel, true);
     audience.arrived(parcel);
   }
 
   /** The same, telling nobody. */
   public void place(Parcel parcel) {
+    place(parcel, false);
+  }
+
+  private void place(Parcel parcel, boolean mayPutOff) {
     Role role = plan.role(parcel.type());
     if (role == null) {
       Tuples.add(store, plan.schema, parcel, context::newNumber);
@@ -128,7 +134,9 @@ public final class Matcher {
     if (role.fleeting() && mayStartTasks) {
       addFleeting(role.rules()[0], parcel);
     } else if (role.type().merge() != null) {
-      addMerged(role, parcel);
+      if (!handovers.keepsBack(parcel) && !(mayPutOff && owed.putsOff(parcel))) {
+        addMerged(role, parcel);
+      }
     } else {
       Parcel placed = Tuples.add(store, plan.schema, parcel, context::newNumber);
       schedule(role, placed);
@@ -206,9 +214,6 @@ public final class Matcher {
   }
 
   private void addMerged(Role role, Parcel parcel) {
-    if (handovers.keepsBack(parcel)) {
-      return;
-    }
     int type = parcel.type();
     boolean joins = store.contains(Trees.tuples(type), parcel.high(), parcel.low(), parcel.row());
     boolean hasTasks =
@@ -222,6 +227,7 @@ public final class Matcher {
       returned(type, parcel.high(), parcel.low(), parcel.row());
       return;
     }
+    owed.noteMerge(parcel, placed);
     // One that is retried has been dated already.
     if (!joins
         && !store.isEmpty(Trees.parked(type))
@@ -238,6 +244,13 @@ public final class Matcher {
     changed(type, parcel.high(), parcel.low());
     if (joins && audience.isListening()) {
       audience.returned(placed);
+    }
+  }
+
+  /** Makes as many of the owed merges as this batch may. */
+  public void mergeOwed() {
+    for (Parcel arrival; (arrival = owed.poll()) != null; ) {
+      place(arrival);
     }
   }
 

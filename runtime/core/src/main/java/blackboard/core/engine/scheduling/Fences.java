@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 
@@ -56,15 +57,18 @@ public final class Fences {
     fences.add(new Fence(context.newNumber(), new ArrayDeque<>(spots), job));
   }
 
-  /** Runs the jobs that have no older task left to wait for. */
-  public void release() {
+  /** Runs the jobs that have no older task left to wait for, until it must stop. */
+  public void release(BooleanSupplier mustStop) {
     if (fences.isEmpty()) {
       return;
     }
     ToLongFunction<Spot> readySince = readySince();
-    var passed = new ArrayList<Fence>();
+    var passed = new ArrayDeque<Fence>();
     fences.removeIf(fence -> isClear(fence, readySince) && passed.add(fence));
-    passed.forEach(fence -> fence.job.run());
+    while (!passed.isEmpty() && !mustStop.getAsBoolean()) {
+      passed.remove().job.run();
+    }
+    fences.addAll(0, passed);
   }
 
   /**

@@ -14,6 +14,11 @@ public interface GrowthAllowance {
   /** What it has left for the indexes and lanes of tasks that wait. */
   long freeBytesForWaits();
 
+  /** How much of the stored tuples one batch's merges may replace. */
+  default long rewriteBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** Charges for growth that is about to happen. The batch's end settles what it really was. */
   void charge(long bytes);
 }

@@ -84,6 +84,9 @@ public final class Trees {
    */
   public static final long META_INDEXES = 96;
 
+  /** Also in {@link #META}, from level 6 on, at (this, 0, number): arrivals yet to be merged. */
+  public static final long META_OWED_MERGES = 120;
+
   /** (partition, 0, sequence): chunks that were sent and are not yet acknowledged. */
   public static final int OUTBOX = 1;
 
