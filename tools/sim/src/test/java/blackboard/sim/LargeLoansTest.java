@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Match;
+import java.util.Collections;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A burst of tasks needs every row of a nearly full space. A node fails the test if its grants take
@@ -57,5 +60,43 @@ class LargeLoansTest {
         .filteredOn(it -> it.source == 0)
         .map(Gone::id)
         .isSorted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soAreRowsThatManyTasksName(boolean inTurn) {
+    var script = new Script(3, 3, new Purges(false), 8 << 20);
+    int rows = 200;
+    for (long id = 0; id < rows; id++) {
+      script.await(script.space.write(new Entry(id, new byte[20_000])));
+    }
+    script.await(
+        script.space.write(
+            LongStream.range(0, 5 * rows)
+                .mapToObj(i -> new Purge(0, inTurn ? i % rows : i / 5))
+                .toList()));
+    script.finish();
+    assertThat(script.await(script.space.count(Match.of(Entry.class)))).isZero();
+    assertThat(script.await(script.space.count(Match.of(Gone.class)))).isEqualTo(5L * rows);
+  }
+
+  @Test
+  void soAreTheTuplesThatTasksTakeFromOneKey() {
+    Program program =
+        rules -> {
+          var ids = rules.ranged(2);
+          var entries = rules.bag(Entry.class, ids, Entry::id);
+          rules
+              .rule("purge", rules.bag(Purge.class, ids, Purge::source))
+              .with(entries.take(Purge::id))
+              .fire((_, _, _) -> {});
+        };
+    var script = new Script(3, 2, program, 8 << 20);
+    for (int i = 0; i < ROWS; i++) {
+      script.await(script.space.write(new Entry(1, new byte[5000])));
+    }
+    script.await(script.space.write(Collections.nCopies(ROWS, new Purge(0, 1))));
+    script.finish();
+    assertThat(script.await(script.space.count(Match.of(Entry.class)))).isZero();
   }
 }

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Match;
+import blackboard.client.Progress;
 import blackboard.client.streams.Appender;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.memory.Use;
 import java.time.Duration;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -120,6 +123,41 @@ class LargeMergesTest {
         .hasMessageContainingAll("Refused", "send fewer tuples");
     script.await(script.space.complete(job.lease(), List.of()));
     requireEach(script, "");
+  }
+
+  record Sample(long sensor, long minute, byte[] bins) {}
+
+  record Samples(boolean merges) implements Program {
+    @Override
+    public void define(Rules rules) {
+      var samples = rules.bag(Sample.class, rules.hashed(Long.class), Sample::sensor);
+      if (merges) {
+        samples.merge(Sample::minute, (a, _) -> new Sample(a.sensor, a.minute, new byte[300_000]));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anArrivalIsParkedIfItsMergeMakesMoreThanFits(boolean mergeIsNew) {
+    var script = new Script(3, 1, new Samples(!mergeIsNew), 4 * HEAP_BYTES);
+    int minutes = 30_000;
+    int pairs = 100;
+    // A deploy's trial samples none of these.
+    LongStream again =
+        LongStream.range(20_000, minutes)
+            .filter(it -> new SplittableRandom(it).nextLong() % 2 != 0)
+            .limit(pairs);
+    LongStream.concat(LongStream.range(0, minutes), again)
+        .mapToObj(minute -> new Sample(1, minute, new byte[0]))
+        .gather(Gatherers.windowFixed(1000))
+        .forEach(it -> script.await(script.space.write(it)));
+    if (mergeIsNew) script.deploy(new Samples(true));
+    Progress progress = script.await(script.space.await(Duration.ofSeconds(30)));
+    assertThat(progress.finished()).isTrue();
+    assertThat(progress.parked()).isBetween(1L, pairs / 2L);
+    assertThat(script.await(script.space.count(Match.of(Sample.class))))
+        .isEqualTo(minutes + progress.parked());
   }
 
   private static Script filled(boolean inRuns, FormatLevel level, int partitions) {

@@ -15,6 +15,7 @@ import blackboard.core.room.LeadersSurroundings;
 import blackboard.core.room.Pressure;
 import blackboard.core.store.Row;
 import blackboard.wire.codec.Output;
+import blackboard.wire.memory.Account;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -62,6 +63,8 @@ public final class Senders implements Post {
 
   /** A lent row is copied several times on its way, and a full node must bear that. */
   private static final int LOANS_PER_ACCOUNT = 48;
+
+  private static final int SPARE_LOANS_PER_FREE = 16;
 
   private final Context context;
   private final LeadersSurroundings surroundings;
@@ -262,6 +265,21 @@ public final class Senders implements Post {
   @Override
   public long borrowableBytes() {
     return surroundings.room().shareOf(surroundings.memory().limitBytes() / LOANS_PER_ACCOUNT);
+  }
+
+  @Override
+  public long spareLoanBytes() {
+    Account memory = surroundings.memory();
+    long allBytes = Math.max(0, memory.freeTupleBytesWithReserve()) / SPARE_LOANS_PER_FREE;
+    // Other leaders may be counting on the same bytes.
+    return Math.max(0, allBytes - surroundings.quota().spareLoanBytes()) / 2;
+  }
+
+  @Override
+  public void useSpareLoans(long bytes) {
+    if (bytes != 0) {
+      surroundings.room().addSpareLoans(bytes);
+    }
   }
 
   @Override

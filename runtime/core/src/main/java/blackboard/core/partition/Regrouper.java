@@ -60,11 +60,11 @@ final class Regrouper {
     }
     // All of a node's partitions regroup at once, so they share one batch's bytes.
     long mostBytes = room.shareOf(surroundings.limits().batchBytes());
-    // It grows only by what merges make, such as the errors of those that fail.
+    // Merges that would grow it fail before this, but their errors take room too.
     stall =
         context.store.sizeBytes() - startBytes <= FREE_GROWTH_BYTES
             ? Optional.empty()
-            : room.admit(LeadersRoom.Level.RESERVE, 0)
+            : room.admit(LeadersRoom.Level.LIMIT, 0)
                 .map(
                     why -> "a bag's new merge makes more than it takes, as by failing, and " + why);
     if (stall.isPresent()) {
@@ -78,6 +78,7 @@ final class Regrouper {
         code.schema(),
         room.freeBytes() <= 0
             || room.shareOfFreeBytes() < SIZES_FOR_WHOLE_ERRORS * room.sizeBytes(),
+        room::chargeMerge,
         () -> {
           batch.step();
           return batch.hasRoom() && context.store.putBytes() < endBytes;

@@ -26,6 +26,7 @@ public final class Footprint {
   private volatile long unbuiltBytes;
   private long comingBytes;
   private long ownBytes;
+  private long spareLoanBytes;
   private boolean closed;
 
   public Footprint(Quota quota) {
@@ -159,10 +160,23 @@ public final class Footprint {
     return fits;
   }
 
+  synchronized void addSpareLoans(long bytes) {
+    if (!closed) {
+      spareLoanBytes += bytes;
+      quota.spareLoanBytes.addAndGet(bytes);
+    }
+  }
+
+  /** For when its rounds are dropped unreleased. */
+  public synchronized void forgetLoans() {
+    addSpareLoans(-spareLoanBytes);
+  }
+
   /** Gives everything back for good, though the replica's thread may still be at work. */
   public synchronized void close() {
     reservation = null;
     chargeReservation();
+    forgetLoans();
     setOwn(0);
     setEvents(0);
     setSize(0);

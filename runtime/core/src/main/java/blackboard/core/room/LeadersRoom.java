@@ -91,6 +91,23 @@ public final class LeadersRoom implements GrowthAllowance {
         reservedBytes > 0 ? reservedBytes + Math.max(0, sharedBytes) : sharedBytes);
   }
 
+  @Override
+  public boolean chargeMerge(long bytes) {
+    boolean fits = sizeBytes() + bytes <= mostBytes(Level.RESERVE);
+    if (fits) {
+      charge(bytes);
+    }
+    return fits;
+  }
+
+  public void addSpareLoans(long bytes) {
+    footprint.addSpareLoans(bytes);
+  }
+
+  public void forgetLoans() {
+    footprint.forgetLoans();
+  }
+
   /** Its part of what is left of the quota, if all the space's replicas here grow alike. */
   public long shareOfFreeBytes() {
     return shareOf(allowance().quotaBytes() - sizeBytes());
@@ -108,14 +125,7 @@ public final class LeadersRoom implements GrowthAllowance {
 
   /** Charges for a client's call, or says why there is no room for it. */
   public Optional<String> admit(Level level, long bytes) {
-    Allowance allowance = allowance();
-    long mostBytes =
-        switch (level) {
-          case QUOTA -> allowance.quotaBytes();
-          case CEILING -> (allowance.spareBytes() + allowance.mostBytes()) / 2;
-          case RESERVE -> (allowance.mostBytes() + allowance.lastBytes()) / 2;
-          case LIMIT -> allowance.lastBytes();
-        };
+    long mostBytes = mostBytes(level);
     // Giving tuples up is what mends a full disk or heap.
     if ((level != Level.RESERVE && nodeFull().isPresent()) || sizeBytes() + bytes > mostBytes) {
       return Optional.of(whyNot());
@@ -124,6 +134,16 @@ public final class LeadersRoom implements GrowthAllowance {
     if (level == Level.QUOTA && refusedSizeBytes <= mostBytes) refusedSizeBytes = 0;
     charge(bytes);
     return Optional.empty();
+  }
+
+  private long mostBytes(Level level) {
+    Allowance allowance = allowance();
+    return switch (level) {
+      case QUOTA -> allowance.quotaBytes();
+      case CEILING -> (allowance.spareBytes() + allowance.mostBytes()) / 2;
+      case RESERVE -> (allowance.mostBytes() + allowance.lastBytes()) / 2;
+      case LIMIT -> allowance.lastBytes();
+    };
   }
 
   /** Whether every replica, with nothing else to do, could replace so much in one entry. */

@@ -24,6 +24,8 @@ public final class Quota {
   /** What their channels have under way will take this much once it has arrived. */
   final AtomicLong comingBytes = new AtomicLong();
 
+  final AtomicLong spareLoanBytes = new AtomicLong();
+
   final AtomicInteger replicaCount = new AtomicInteger();
 
   final OldStateBudget.Tally oldStates = new OldStateBudget.Tally();
@@ -50,6 +52,11 @@ public final class Quota {
 
   public long heldBytes() {
     return heldBytes.get();
+  }
+
+  /** What the rounds of its leaders here borrow beyond their shares. */
+  public long spareLoanBytes() {
+    return spareLoanBytes.get();
   }
 
   /** How much the space may still grow here. */

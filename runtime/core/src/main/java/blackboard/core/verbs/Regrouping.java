@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,7 @@ public final class Regrouping {
   private final Schema schema;
   private final int id;
   private final boolean shortensErrors;
+  private final LongPredicate mayGrow;
 
   /** Absent if the bag is to be plain, which takes no code. */
   private final @Nullable TupleType merging;
@@ -72,7 +74,8 @@ public final class Regrouping {
   private Position at;
   private Turn turn;
 
-  private Regrouping(Context context, Schema schema, Row saved, boolean shortensErrors) {
+  private Regrouping(Context context, Schema schema, Row saved, boolean shortensErrors, LongPredicate mayGrow) {
+    this.mayGrow = mayGrow;
     this.context = context;
     this.schema = schema;
     this.shortensErrors = shortensErrors;
@@ -150,10 +153,10 @@ public final class Regrouping {
    * @param shortensErrors whether a merge that fails leaves only the start of its error
    */
   public static void advance(
-      Context context, Schema schema, boolean shortensErrors, BooleanSupplier goesOn) {
+      Context context, Schema schema, boolean shortensErrors, LongPredicate mayGrow, BooleanSupplier goesOn) {
     Store store = context.store;
     for (Row saved = next(store); saved != null; saved = next(store)) {
-      var bag = new Regrouping(context, schema, saved, shortensErrors);
+      var bag = new Regrouping(context, schema, saved, shortensErrors, mayGrow);
       do {
         bag.step();
       } while (bag.stage != Stage.DONE && goesOn.getAsBoolean());
@@ -265,7 +268,7 @@ public final class Regrouping {
     }
     boolean startsToWait =
         !store.contains(Trees.tuples(id), parcel.high(), parcel.low(), parcel.row());
-    Parcel placed = Tuples.add(store, schema, parcel, context::newNumber);
+    Parcel placed = Tuples.add(store, schema, parcel, context::newNumber, mayGrow);
     if (startsToWait) {
       parkedArrivals()
           .dateBefore(

@@ -53,7 +53,7 @@ class RegroupingTest {
 
   private void regroup(Schema schema, int revision, long version) {
     Regrouping.prepare(context, schema, revision, version);
-    Regrouping.advance(context, schema, false, () -> true);
+    Regrouping.advance(context, schema, false, _ -> true, () -> true);
   }
 
   @Test
@@ -65,7 +65,7 @@ class RegroupingTest {
     for (int steps = 1; steps < 25; steps++) {
       Regrouping.prepare(context, merged, 2 * steps, 0);
       var left = new AtomicInteger(steps);
-      Regrouping.advance(context, merged, false, () -> left.decrementAndGet() > 0);
+      Regrouping.advance(context, merged, false, _ -> true, () -> left.decrementAndGet() > 0);
       assertThat(Regrouped.isUnderWay(context.store)).isTrue();
       long firstNumber = context.nextNumber;
       regroup(without, 2 * steps + 1, 0);

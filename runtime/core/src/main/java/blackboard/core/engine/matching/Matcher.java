@@ -220,7 +220,7 @@ public final class Matcher {
         joins
             && !Tuples.isAside(store, type, parcel.high(), parcel.low(), parcel.row())
             && !blocked.drop(type, parcel.high(), parcel.low(), parcel.row());
-    Parcel placed = Tuples.add(store, plan.schema, parcel, context::newNumber);
+    Parcel placed = Tuples.add(store, plan.schema, parcel, context::newNumber, room::chargeMerge);
     context.trace(time -> new TraceEvent.Merged(time, parcel.tuple()));
     if (placed.row() != parcel.row()) {
       // The merge failed. The waiting tuple is as it was, but may have lost its blocked tasks.

@@ -2,12 +2,15 @@ package blackboard.core.engine.reservations;
 
 import blackboard.core.engine.scheduling.Need;
 import blackboard.core.engine.scheduling.Task;
+import blackboard.core.engine.tuples.Letter.Wanted;
 import blackboard.core.engine.tuples.Spot;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
  * Foresees how much a round will be lent, from what its rules' last rounds got. An owner cannot
@@ -19,9 +22,12 @@ final class LoanSizes {
   /** One round of small rows does not prove that all are small. */
   private static final int MOST_SHRINKING = 8;
 
+  /** At most so many tasks, and what they are expected to be lent. */
+  record Portion(int count, long bytes) {}
+
   private final int home;
 
-  /** For one task of each rule, by its index. */
+  /** By each rule's index: for a whole key, or for one task's part of a key. */
   private final Map<Integer, Long> bytesByRule = new HashMap<>();
 
   LoanSizes(int home) {
@@ -29,30 +35,54 @@ final class LoanSizes {
   }
 
   void learn(Round round) {
-    if (round.loans.stream().allMatch(loan -> loan.partition == home)) {
+    long parts = 0;
+    for (Loan loan : round.loans) {
+      if (loan.partition != home) {
+        parts += loan.most.values().stream().mapToLong(it -> it == Wanted.ALL ? 1 : Math.abs(it)).sum();
+      }
+    }
+    if (parts == 0) {
       return;
     }
     var rules = new BitSet();
     round.tasks.forEach(task -> rules.set(task.rule.index()));
-    long each = round.lentBytes / round.tasks.size();
+    long each = round.lentBytes / parts;
     rules.stream()
         .forEach(rule -> bytesByRule.put(rule, Math.max(each, of(rule) / MOST_SHRINKING)));
   }
 
   /**
-   * How many of the first tasks can share a round that is lent about so many bytes: at least one.
-   * Tasks that share their keys stay together, since each part would borrow those again.
+   * The first tasks that can share a round that is lent about so many bytes: at least one. Tasks
+   * that share their keys may have the spare bytes too, since each part would borrow those again.
    */
-  int countWithin(long bytes, Iterable<Task> waiting, int most) {
-    int count = 0;
-    long leftBytes = bytes;
-    for (Iterator<Task> rest = waiting.iterator(); count < most && rest.hasNext(); count++) {
-      leftBytes -= of(rest.next().rule.index());
-      if (leftBytes < 0 && count > 0) {
-        return shareKeys(waiting, most) ? most : count;
-      }
+  Portion within(long bytes, LongSupplier spareBytes, Iterable<Task> waiting, int most) {
+    Portion plain = first(bytes, waiting, most, _ -> true);
+    if (plain.count == most) {
+      return plain;
     }
-    return most;
+    var whole = new HashSet<Spot>();
+    return first(
+        bytes + (shareKeys(waiting, most) ? spareBytes.getAsLong() : 0),
+        waiting,
+        most,
+        need -> need.most() != Wanted.ALL || whole.add(need.spot()));
+  }
+
+  private Portion first(long bytes, Iterable<Task> waiting, int most, Predicate<Need> asksForMore) {
+    long sum = 0;
+    Iterator<Task> rest = waiting.iterator();
+    for (int count = 0; count < most && rest.hasNext(); count++) {
+      Task task = rest.next();
+      long more = 0;
+      for (Need need : task.keys) {
+        more += need.partition() != home && asksForMore.test(need) ? of(task.rule.index()) : 0;
+      }
+      if (count > 0 && more > 0 && sum + more > bytes) {
+        return new Portion(count, sum);
+      }
+      sum += more;
+    }
+    return new Portion(most, sum);
   }
 
   private long of(int rule) {

@@ -49,6 +49,7 @@ public final class Round {
 
   int loansGranted;
   long lentBytes;
+  long spareBytes;
   Locks.@Nullable Claim localClaim;
 
   Round(long number, long version, RoundGrouping.Kind kind, List<Task> tasks, Post post) {

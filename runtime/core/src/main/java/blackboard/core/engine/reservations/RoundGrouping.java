@@ -2,6 +2,7 @@ package blackboard.core.engine.reservations;
 
 import blackboard.core.engine.scheduling.Lanes;
 import blackboard.core.engine.scheduling.Task;
+import blackboard.core.engine.tuples.Post;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.LongSupplier;
 
 /**
  * Decides which tasks share a round. A task takes along the followers in its lane that need no
@@ -48,7 +48,8 @@ final class RoundGrouping {
   /** Tasks of one kind share their rounds. */
   record Kind(List<Integer> partitions, Manner manner) {}
 
-  record Load(Kind kind, List<Task> tasks) {}
+  /** {@code spareBytes} are what it has taken of {@link Post#spareLoanBytes}. */
+  record Load(Kind kind, List<Task> tasks, long spareBytes) {}
 
   private record Convoy(Task head, List<Task> followers) {}
 
@@ -84,27 +85,30 @@ final class RoundGrouping {
   }
 
   /** Takes out the tasks of one round for each kind that has none under way. */
-  List<Load> take(Set<Kind> underWay, LongSupplier borrowableBytes) {
+  List<Load> take(Set<Kind> underWay, Post post) {
     if (count == 0) {
       return List.of();
     }
     gatherHeads();
     long kinds =
         underWay.size() + gathering.keySet().stream().filter(it -> !underWay.contains(it)).count();
-    long bytes = Math.max(LEAST_LOAN_BYTES, borrowableBytes.getAsLong() / Math.max(1, kinds));
+    long bytes = Math.max(LEAST_LOAN_BYTES, post.borrowableBytes() / Math.max(1, kinds));
     var loads = new ArrayList<Load>();
     gathering.forEach((kind, waiting) -> {
       if (!underWay.contains(kind)) {
-        loads.add(new Load(kind, oneRound(kind, waiting, bytes)));
+        loads.add(oneRound(kind, waiting, bytes, post));
       }
     });
     gathering.values().removeIf(ArrayDeque::isEmpty);
     return loads;
   }
 
-  private List<Task> oneRound(Kind kind, ArrayDeque<Task> waiting, long bytes) {
+  private Load oneRound(Kind kind, ArrayDeque<Task> waiting, long bytes, Post post) {
     int usual = Math.min(MAX_TASKS, TASKS_PER_PARTITION * Math.max(2, kind.partitions.size()));
-    int most = sizes.countWithin(bytes, waiting, usual);
+    LoanSizes.Portion portion = sizes.within(bytes, post::spareLoanBytes, waiting, usual);
+    int most = portion.count();
+    long spareBytes = Math.max(0, portion.bytes() - bytes);
+    post.useSpareLoans(spareBytes);
     var tasks = new ArrayList<Task>();
     do {
       tasks.add(waiting.remove());
@@ -116,7 +120,7 @@ final class RoundGrouping {
         && !tasks.getFirst().needsOwnRound
         && !waiting.element().needsOwnRound);
     count -= tasks.size();
-    return tasks;
+    return new Load(kind, tasks, spareBytes);
   }
 
   private void gatherHeads() {

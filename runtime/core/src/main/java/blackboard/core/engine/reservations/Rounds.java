@@ -65,8 +65,9 @@ public final class Rounds {
 
   /** Starts a round for each kind that has tasks and none under way. */
   public void start(long version) {
-    for (RoundGrouping.Load load : convoys.take(underWay.keySet(), post::borrowableBytes)) {
+    for (RoundGrouping.Load load : convoys.take(underWay.keySet(), post)) {
       var round = new Round(context.newNumber(), version, load.kind(), load.tasks(), post);
+      round.spareBytes = load.spareBytes();
       if (round.loans.isEmpty()) {
         // It has only followers that could name no key, and only a grant decides a round.
         round.loans.add(new Loan(context.partition, round.number, post));
@@ -140,6 +141,7 @@ public final class Rounds {
     if (round.localClaim != null) {
       locks.release(round.localClaim);
     }
+    post.useSpareLoans(-round.spareBytes);
     underWay.remove(round.kind);
     byNumber.remove(round.number);
     taskCount -= round.tasks.size();

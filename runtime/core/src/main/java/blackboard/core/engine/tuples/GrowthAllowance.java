@@ -19,6 +19,11 @@ public interface GrowthAllowance {
     return Long.MAX_VALUE;
   }
 
+  /** Charges for what a merge makes beyond its two tuples, if there is room. It cannot wait. */
+  default boolean chargeMerge(long bytes) {
+    return true;
+  }
+
   /** Charges for growth that is about to happen. The batch's end settles what it really was. */
   void charge(long bytes);
 }

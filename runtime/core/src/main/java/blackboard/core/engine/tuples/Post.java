@@ -37,6 +37,14 @@ public interface Post {
     return Long.MAX_VALUE;
   }
 
+  /** How much more one round may have, of what the space's leaders on this node share. */
+  default long spareLoanBytes() {
+    return 0;
+  }
+
+  /** Takes some of that, or gives it back. */
+  default void useSpareLoans(long bytes) {}
+
   /** How much a partition may be sent before it has had a chance to say that it is out of room. */
   default long burstBytes(int partition) {
     return Long.MAX_VALUE;

@@ -16,6 +16,7 @@ import blackboard.wire.space.Position;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BinaryOperator;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /**
@@ -32,6 +33,12 @@ public final class Tuples {
 
   private static final String MERGE = "merge ";
 
+  /** Its first word tells replicas not to repeat the merge: see {@link OvertaxedMerges}. */
+  private static final String NO_ROOM = "OutOfMemoryError: no room for its result";
+
+  /** A merge that makes no more than this costs less than parking its arrival. */
+  private static final int PARKING_BYTES = 160;
+
   private Tuples() {}
 
   /**
@@ -39,6 +46,12 @@ public final class Tuples {
    * that the program has dropped is kept too, for a rollback to find.
    */
   public static Parcel add(Store store, Schema schema, Parcel parcel, LongSupplier numbers) {
+    return add(store, schema, parcel, numbers, _ -> true);
+  }
+
+  /** The same, but a merge that makes more than it takes fails unless it is granted the bytes. */
+  public static Parcel add(
+      Store store, Schema schema, Parcel parcel, LongSupplier numbers, LongPredicate mayGrow) {
     TupleType type = schema.type(parcel.type());
     BinaryOperator<Object> merge = type == null ? null : type.merge();
     int tree = Trees.tuples(parcel.type());
@@ -46,7 +59,7 @@ public final class Tuples {
     if (type != null && merge != null) {
       byte[] waiting = store.get(tree, parcel.high(), parcel.low(), parcel.row());
       if (waiting != null) {
-        placed = merged(store, schema, type, merge, waiting, parcel, numbers);
+        placed = merged(store, schema, type, merge, waiting, parcel, numbers, mayGrow);
       }
     } else if (type == null) {
       placed = undeclared(store, schema.layout().types().get(parcel.type()), parcel, numbers);
@@ -98,7 +111,8 @@ public final class Tuples {
       BinaryOperator<Object> merge,
       byte[] waiting,
       Parcel parcel,
-      LongSupplier numbers) {
+      LongSupplier numbers,
+      LongPredicate mayGrow) {
     Failure failure;
     try {
       byte[] arrived = parcel.bytes();
@@ -106,11 +120,14 @@ public final class Tuples {
           Budget.current()
               .run(() -> Merges.fold(schema, type, merge, waiting, arrived, Parcel::of));
       Outputs.checkSize(type, folded.bytes().length);
-      if (folded.spot().equals(parcel.spot()) && folded.row() == parcel.row()) {
+      int madeBytes = folded.bytes().length - waiting.length - arrived.length;
+      if (!folded.spot().equals(parcel.spot()) || folded.row() != parcel.row()) {
+        failure = new Failure(MERGE + type.name(), "the merge changed the key or the row");
+      } else if (madeBytes > PARKING_BYTES && !mayGrow.test(madeBytes - Store.ROW_OVERHEAD_BYTES)) {
+        failure = new Failure(MERGE + type.name(), NO_ROOM);
+      } else {
         failure = null;
         parcel = folded;
-      } else {
-        failure = new Failure(MERGE + type.name(), "the merge changed the key or the row");
       }
     } catch (Throwable thrown) {
       failure = Failure.of(MERGE + type.name(), thrown);
