@@ -62,11 +62,10 @@ final class Regrouper {
     long mostBytes = room.shareOf(surroundings.limits().batchBytes());
     // Merges that would grow it fail before this, but their errors take room too.
     stall =
-        context.store.sizeBytes() - startBytes <= FREE_GROWTH_BYTES
+        context.store.sizeBytes() - startBytes <= FREE_GROWTH_BYTES || room.isWithinLimit()
             ? Optional.empty()
-            : room.admit(LeadersRoom.Level.LIMIT, 0)
-                .map(
-                    why -> "a bag's new merge makes more than it takes, as by failing, and " + why);
+            : Optional.of(
+                "a bag's new merge makes more than it takes, as by failing, and " + room.whyNot());
     if (stall.isPresent()) {
       return Optional.empty();
     }

@@ -136,6 +136,10 @@ public final class LeadersRoom implements GrowthAllowance {
     return Optional.empty();
   }
 
+  public boolean isWithinLimit() {
+    return sizeBytes() <= mostBytes(Level.LIMIT);
+  }
+
   private long mostBytes(Level level) {
     Allowance allowance = allowance();
     return switch (level) {
