@@ -8,4 +8,4 @@
 - **What failed on the way.** With rounds forced down to a few tasks, one simulated storm in 300 ended a node. The cut had parted an escort from followers that named no key, so their round asked nobody. Size no longer parts them, and a round without keys gets an empty loan at home. `CampaignTest` met the same crash.
 - **Cost.** A new leader's first few rounds are small, and large rows take more rounds.
 - **Test.** `LargeLoansTest`.
-- **Left.** Tasks that name each key four times or more stay in one round, since its parts would borrow the same rows again: `shared-loans-end-full-node`. Nor does the estimate foresee rows far larger than the last ones. Owners that put off grants while memory is short would cover more.
+- **Left.** The estimate does not foresee rows far larger than the last ones. Owners that put off grants while memory is short would cover that. [Tasks that share keys](shared-loans-end-full-node.md) were mended later.

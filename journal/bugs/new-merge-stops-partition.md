@@ -7,4 +7,4 @@
 - **Considered.** Keeping every row. Partitions are tried side by side, and a node may be the one that deploys, so that could fill its heap.
 - **Cost.** Up to 512 KiB more for each partition's trial.
 - **Test.** `FullSpaceTest.aNewMergeIsJudgedByItsResultsWhereverInAKeyTheyCome`.
-- **Left.** A few rows with huge results can all miss the sample: `rare-merge-stops-partition`.
+- **Later.** [Rows that miss the sample](rare-merge-stops-partition.md) are parked if their results do not fit.

@@ -7,4 +7,4 @@
 - **Considered.** A fixed limit. It would refuse keyed writes that large nodes serve today.
 - **Cost.** One more look-up for each tuple written to a merged bag that is larger than a batch. A completion or a keyed write is one entry, so it stays refused, as does an older client's write.
 - **Test.** `LargeMergesTest`.
-- **Left.** In a free-running space, a task's outputs and a chunk are also one entry each: `emits-to-merges-end-node`. Letting them in by parts needs a stored place for the rest, which snapshots and reads would have to know.
+- **Later.** From level 6 on, [merges span several entries](../owed-merges.md) instead.
