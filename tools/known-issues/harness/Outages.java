@@ -13,8 +13,6 @@ public class Outages extends Lab {
 
   record Convert(long id) {}
 
-  record Sample(long sensor, long minute, long[] bins) {}
-
   static final int LANES = 16;
 
   static String deploy(String records, String body) throws Exception {
@@ -176,6 +174,118 @@ public class Outages extends Lab {
     return !failures.isEmpty();
   }
 
+  public static void main(String[] args) throws Exception {
+      Space space = Blackboard.connect(args[0]).space("s");
+      for (int i = 0; i < 30; i++) space.take(Match.of(Job.class).where(Job::lane, 0L));
+      say("ready");
+      System.in.read();
+      var taken = space.async().take(Match.of(Job.class).where(Job::lane, 0L));
+      say("sent");
+      say("got " + taken.join());
+    }
+  }
+
+  static boolean deadTaker() throws Exception {
+    Space space = jobs(1);
+    for (int round = 0; round < 3; round++) {
+      Process taker = spawn(jvm("128m", Taker.class, everyone));
+      BufferedReader lines = taker.inputReader();
+      if (!"ready".equals(lines.readLine())) throw new IllegalStateException("no taker");
+      space.write(new Job(0, round));
+      signal("STOP", nodes.get(0));
+      if (!CONTROL) {
+        taker.getOutputStream().close();
+        lines.readLine();
+      }
+      Thread.sleep(60);
+      signal("STOP", taker);
+      signal("CONT", nodes.get(0));
+      Thread.sleep(500);
+      taker.toHandle().destroyForcibly();
+      if (lines.readLine() != null) throw new IllegalStateException("the take returned");
+      if (space.take(Match.of(Job.class), seconds(15)).isEmpty()) {
+        say("the take never returned, and the job is gone");
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static boolean keyUsedTwice() throws Exception {
+    Space space = jobs(5);
+    LongStream.range(0, 320)
+        .mapToObj(i -> space.once("key" + i).async().write(new Job(i % LANES, i)))
+        .toList()
+        .forEach(CompletableFuture::join);
+    if (!CONTROL) {
+      kill(3);
+      kill(4);
+    }
+    long lane = liveLanes(space).getFirst();
+    long accepted =
+        LongStream.range(0, 320)
+            .mapToObj(
+                i ->
+                    space
+                        .once("key" + i)
+                        .within(seconds(15))
+                        .async()
+                        .write(new Job(lane, 1000 + i))
+                        .handle((_, e) -> e == null))
+            .toList()
+            .stream()
+            .filter(CompletableFuture::join)
+            .count();
+    say(accepted + " of 320 different writes under a used key were accepted");
+    return accepted > 0;
+  }
+
+  static boolean takeAtLostPartition() throws Exception {
+    Space space = jobs(5);
+    space.write(LongStream.range(0, 160_000).mapToObj(i -> new Job(i % LANES, i)).toList());
+    var failures = new ConcurrentLinkedQueue<String>();
+    long end = System.nanoTime() + 4_000_000_000L;
+    var takers =
+        IntStream.range(0, 48)
+            .mapToObj(
+                _ ->
+                    Thread.ofPlatform()
+                        .start(
+                            () -> {
+                              for (int i = 0; i < 1000 && System.nanoTime() < end; i++) {
+                                long began = System.nanoTime();
+                                try {
+                                  space
+                                      .within(seconds(5))
+                                      .take(Match.of(Job.class), seconds(15))
+                                      .orElseThrow();
+                                } catch (BlackboardException | NoSuchElementException e) {
+                                  failures.add(
+                                      "after "
+                                          + (System.nanoTime() - began) / 1_000_000
+                                          + " ms: "
+                                          + e);
+                                }
+                              }
+                            }))
+            .toList();
+    Thread.sleep(1500);
+    if (!CONTROL) {
+      nodes.get(3).destroyForcibly();
+      kill(4);
+    }
+    for (Thread taker : takers) taker.join();
+    space
+        .take(Match.of(Job.class).where(Job::lane, liveLanes(space).getFirst()))
+        .filter(it -> it.id() >= 0)
+        .orElseThrow();
+    say(
+        failures.size()
+            + " of 48 takers got nothing, while live partitions had jobs; "
+            + failures.peek());
+    return !failures.isEmpty();
+  }
+
   static boolean newMerge() throws Exception {
     heap = "256m";
     Blackboard cluster = cluster(1);
@@ -214,9 +324,7 @@ public class Outages extends Lab {
                 "keyUsedTwice",
                 Outages::keyUsedTwice,
                 "takeAtLostPartition",
-                Outages::takeAtLostPartition,
-                "newMerge",
-                Outages::newMerge)
+                Outages::takeAtLostPartition)
             .get(System.getProperty("case")));
   }
 }

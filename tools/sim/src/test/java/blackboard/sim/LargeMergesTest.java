@@ -42,11 +42,14 @@ class LargeMergesTest {
       var ids = rules.hashed(Long.class);
       rules.bag(Job.class, ids, Job::id);
       var lines =
-          rules.bag(Lines.class, ids, Lines::key).merge((a, b) -> new Lines(a.key, b.text + a.text));
+          rules
+              .bag(Lines.class, ids, Lines::key)
+              .merge((a, b) -> new Lines(a.key, b.text + a.text));
       rules
           .rule("stamp", rules.bag(Stamp.class, ids, Stamp::id))
           .fire((_, out) -> {
-            for (int i = 0; i < 2 * KEYS; i++) out.emit(lines, new Lines(i % KEYS, i < KEYS ? "a" : "b"));
+            for (int i = 0; i < 2 * KEYS; i++)
+              out.emit(lines, new Lines(i % KEYS, i < KEYS ? "a" : "b"));
           });
     }
   }
@@ -152,7 +155,10 @@ class LargeMergesTest {
         .mapToObj(minute -> new Sample(1, minute, new byte[0]))
         .gather(Gatherers.windowFixed(1000))
         .forEach(it -> script.await(script.space.write(it)));
-    if (mergeIsNew) script.deploy(new Samples(true));
+    if (mergeIsNew) {
+      script.await(script.clients.upgradeJudged(script.spec.id(), new Samples(true)));
+      script.runFor(30 * Timeline.SECONDS);
+    }
     Progress progress = script.await(script.space.await(Duration.ofSeconds(30)));
     assertThat(progress.finished()).isTrue();
     assertThat(progress.parked()).isBetween(1L, pairs / 2L);

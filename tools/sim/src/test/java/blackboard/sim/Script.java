@@ -136,7 +136,15 @@ final class Script {
 
   static Script atLevel(FormatLevel level, int partitions, Program program, long heapBytes) {
     return new Script(
-        1, 3, partitions, program, Limits.forHeap(heapBytes), (_, it) -> it, heapBytes, Tuning.DEFAULT, level);
+        1,
+        3,
+        partitions,
+        program,
+        Limits.forHeap(heapBytes),
+        (_, it) -> it,
+        heapBytes,
+        Tuning.DEFAULT,
+        level);
   }
 
   /** Its nodes keep this much of their logs. */

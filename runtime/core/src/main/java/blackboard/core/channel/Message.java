@@ -20,8 +20,8 @@ public sealed interface Message {
   /**
    * How many chunks the receiver has committed, and how many it holds in all.
    *
-   * @param resend whether the sender should go on from {@code held}: later ones were lost, or it may
-   *     begin new {@link Trials}
+   * @param resend whether the sender should go on from {@code held}: later ones were lost, or it
+   *     may begin new {@link Trials}
    */
   record Ack(long committed, long held, boolean resend, Pressure pressure) implements Message {}
 

@@ -62,7 +62,9 @@ final class RunAdmission implements Receivers.Doorstep {
       return;
     }
     Row waiting;
-    while (!engine.owesMerges() && !Handovers.holdsRun(context.store) && (waiting = next()) != null) {
+    while (!engine.owesMerges()
+        && !Handovers.holdsRun(context.store)
+        && (waiting = next()) != null) {
       if (Inbox.isHoldForReleases(waiting) && calls.returnLeases(engine)) {
         break;
       }

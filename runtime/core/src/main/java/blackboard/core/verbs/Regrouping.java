@@ -74,7 +74,8 @@ public final class Regrouping {
   private Position at;
   private Turn turn;
 
-  private Regrouping(Context context, Schema schema, Row saved, boolean shortensErrors, LongPredicate mayGrow) {
+  private Regrouping(
+      Context context, Schema schema, Row saved, boolean shortensErrors, LongPredicate mayGrow) {
     this.mayGrow = mayGrow;
     this.context = context;
     this.schema = schema;
@@ -153,7 +154,11 @@ public final class Regrouping {
    * @param shortensErrors whether a merge that fails leaves only the start of its error
    */
   public static void advance(
-      Context context, Schema schema, boolean shortensErrors, LongPredicate mayGrow, BooleanSupplier goesOn) {
+      Context context,
+      Schema schema,
+      boolean shortensErrors,
+      LongPredicate mayGrow,
+      BooleanSupplier goesOn) {
     Store store = context.store;
     for (Row saved = next(store); saved != null; saved = next(store)) {
       var bag = new Regrouping(context, schema, saved, shortensErrors, mayGrow);

@@ -163,7 +163,10 @@ public final class TaskTurns {
     long mostBytes = runner.outputBytes() + Math.min(ROUND_OUTPUT_BYTES, rounds.burstBytes(round));
     long endMillis = context.nowMillis() + ROUND_MILLIS;
     BooleanSupplier hasRoom =
-        () -> runner.outputBytes() <= mostBytes && context.nowMillis() <= endMillis && !runner.owesMerges();
+        () ->
+            runner.outputBytes() <= mostBytes
+                && context.nowMillis() <= endMillis
+                && !runner.owesMerges();
     wakeCrowds();
     boolean mayRun = current;
     for (Task task : round.tasks) {

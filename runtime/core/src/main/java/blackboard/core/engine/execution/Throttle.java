@@ -62,7 +62,9 @@ public final class Throttle {
   /** The rule is named only for a trial. */
   private record Hold(int channel, WayOut wayOut, String rule) {
     static final Comparator<Hold> ORDER =
-        Comparator.comparingInt(Hold::channel).thenComparing(Hold::wayOut).thenComparing(Hold::rule);
+        Comparator.comparingInt(Hold::channel)
+            .thenComparing(Hold::wayOut)
+            .thenComparing(Hold::rule);
   }
 
   private final Context context;
@@ -72,8 +74,7 @@ public final class Throttle {
   private final Agenda agenda;
   private final Intake intake;
   private final TupleOverheads weights;
-  private final TreeMap<Hold, ArrayDeque<Task>> byChannel =
-      new TreeMap<>(Hold.ORDER);
+  private final TreeMap<Hold, ArrayDeque<Task>> byChannel = new TreeMap<>(Hold.ORDER);
   private final ArrayDeque<Task> wide = new ArrayDeque<>();
   private final TasksAwaitingMemory cramped = new TasksAwaitingMemory();
   final Byproducts byproducts;
@@ -127,9 +128,7 @@ public final class Throttle {
       pausedFor = NO_CHANNEL;
     }
     if (!byChannel.isEmpty()) {
-      byChannel
-          .entrySet()
-          .removeIf(held -> isOver(held.getKey()) && release(held.getValue()));
+      byChannel.entrySet().removeIf(held -> isOver(held.getKey()) && release(held.getValue()));
     }
     if (cramped.count() > 0) {
       releaseCramped();

@@ -38,7 +38,8 @@ final class LoanSizes {
     long parts = 0;
     for (Loan loan : round.loans) {
       if (loan.partition != home) {
-        parts += loan.most.values().stream().mapToLong(it -> it == Wanted.ALL ? 1 : Math.abs(it)).sum();
+        parts +=
+            loan.most.values().stream().mapToLong(it -> it == Wanted.ALL ? 1 : Math.abs(it)).sum();
       }
     }
     if (parts == 0) {

@@ -1,11 +1,13 @@
 #!/usr/bin/env python3
 # flake8: noqa: E501
 # One partition holds 1,500 merged tuples of 100 kB, half of a node's capacity. One task emits a
-# line to each. CONTROL=1: the same lines come from tasks that emit 20.
+# line to each, in a cluster of 0.5.0 that is upgraded. CONTROL=1 finalizes the upgrade first.
 
+import os
 import time
 
-from harness.sized_nodes import CONTROL, call, cluster, dead, healthy, judge, ok
+from harness import sized_nodes
+from harness.sized_nodes import CONTROL, JOIN, call, cli, cluster, dead, healthy, judge, nodes, ok
 
 SOURCE = b"""import blackboard.api.*;
 public class Logs implements Program {
@@ -22,7 +24,15 @@ KEYS = 1500
 
 
 def attempt():
+    new, sized_nodes.BIN = sized_nodes.BIN, os.environ["OLD"]
     cluster(*["512m"] * 3)
+    sized_nodes.BIN = new
+    for i in range(3):
+        nodes[i].terminate()
+        nodes[i].wait()
+        sized_nodes.start(i, "512m", "--join", JOIN)
+        healthy()
+    assert not CONTROL or cli("cluster", "finalize").returncode == 0
     ok("PUT", S + "?partitions=1&source=Logs.java", SOURCE)
     healthy()
     for first in range(0, KEYS, 20):
@@ -32,9 +42,7 @@ def attempt():
             [{"key": k, "text": "x" * 100000} for k in range(first, first + 20)],
         )
     healthy()
-    step = 20 if CONTROL else KEYS
-    for first in range(0, KEYS, step):
-        reply = call("POST", S + "/tuples/Stamp", [{"first": first, "count": step}])
+    reply = call("POST", S + "/tuples/Stamp", [{"first": 0, "count": KEYS}])
     print("the write:", reply)
     time.sleep(15)
     later = call("POST", S + "/tuples/Lines", [{"key": -1, "text": ""}])
