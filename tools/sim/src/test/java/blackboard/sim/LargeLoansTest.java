@@ -72,7 +72,7 @@ class LargeLoansTest {
     }
     script.await(
         script.space.write(
-            LongStream.range(0, 5 * rows)
+            LongStream.range(0, 5L * rows)
                 .mapToObj(i -> new Purge(0, inTurn ? i % rows : i / 5))
                 .toList()));
     script.finish();
