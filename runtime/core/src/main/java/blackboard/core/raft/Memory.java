@@ -11,7 +11,8 @@ final class Memory {
 
   private final Log log;
   private Saved saved;
-  private int votesBeingSaved;
+  private int openSyncs;
+  private long savedBootId;
   private long fencedEpoch = -1;
 
   /** The founders are kept only if the log has no saved state. */
@@ -45,9 +46,20 @@ final class Memory {
     return fencedEpoch;
   }
 
-  /** Whether a change of term or vote is not yet durable. */
+  /** Whether a change of term, vote or boot id is not yet durable. */
   boolean isSaving() {
-    return votesBeingSaved > 0;
+    return openSyncs > 0;
+  }
+
+  /**
+   * A leader names any boot id that it hears of. Were that then lost in a crash, this replica would
+   * take it for another folder's, and itself for one that has lost entries.
+   */
+  void saveBootId() {
+    if (!log.sure() && log.bootId() != savedBootId) {
+      savedBootId = log.bootId();
+      sync();
+    }
   }
 
   void enterTerm(long term) {
@@ -116,8 +128,12 @@ final class Memory {
 
   private void saveVote(long term, int node, long bootId) {
     save(saved.withVote(term, node, bootId));
-    votesBeingSaved++;
-    log.sync(() -> votesBeingSaved--);
+    sync();
+  }
+
+  private void sync() {
+    openSyncs++;
+    log.sync(() -> openSyncs--);
   }
 
   private void save(Saved state) {

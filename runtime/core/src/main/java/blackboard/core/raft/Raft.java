@@ -556,6 +556,7 @@ public final class Raft {
   }
 
   void send(int node, Message message) {
+    memory.saveBootId();
     if (memory.isSaving()) {
       log.sync(() -> environment.send(node, message));
     } else {
