@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -84,5 +85,37 @@ class ManyTakersTest {
       all.addAll(script.await(script.space.take(ANY, 1000, Duration.ZERO)));
     takes.forEach(it -> all.add(it.join().orElseThrow().tuple()));
     assertThat(all).containsExactlyInAnyOrderElementsOf(jobs(1, 1001));
+  }
+
+  /** Each take has a fresh hint, and finds that its partition has just gone. */
+  @Test
+  void takesLeaveALostPartitionThatTheyCannotHaveReached() {
+    var script = new Script(6, 2, new Jobs());
+    script.await(script.space.write(jobs(1, 101)));
+    List<SimNode> doomed = script.placement(script.partition(1)).replicas().stream().map(script.cluster::node).toList();
+    var all = new ArrayList<>(script.await(script.space.take(ANY, 1, Duration.ZERO)));
+    doomed.forEach(SimNode::kill);
+    script.runFor(20 * MILLIS);
+    var takes = IntStream.range(0, 15).mapToObj(_ -> script.space.take(ANY, 1, Duration.ofSeconds(30))).toList();
+    script.runFor(5 * SECONDS);
+    assertThat(takes).allMatch(it -> it.isDone() && it.join().size() == 1);
+
+    doomed.forEach(SimNode::start);
+    script.runFor(10 * SECONDS);
+    takes.forEach(it -> all.addAll(it.join()));
+    all.addAll(script.readAll(Job.class));
+    assertThat(all).containsExactlyInAnyOrderElementsOf(jobs(1, 101));
+  }
+
+  @Test
+  void takesThatLookTogetherDoNotWaitForALostPartition() {
+    var script = new Script(6, 2, new Jobs());
+    script.await(script.space.write(jobs(1, 101)));
+    script.placement(script.partition(1)).replicas().forEach(id -> script.cluster.node(id).kill());
+    script.runFor(SECONDS);
+    var takes = IntStream.range(0, 15).mapToObj(_ -> script.space.take(ANY, 1, Duration.ZERO)).toList();
+    script.runFor(SECONDS / 2);
+
+    assertThat(takes).allMatch(it -> it.isDone() && it.join().size() == 1);
   }
 }

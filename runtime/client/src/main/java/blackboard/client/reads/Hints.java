@@ -33,10 +33,11 @@ public final class Hints {
   private static final int MAX_TEMPLATES = 256;
   private static final long RETRY_MILLIS = 100;
 
-  /** A take stays with the partition that it has tried, so an older hint is checked first. */
+  /** A take stays with a partition that it may have reached, so an older hint is checked first. */
   private static final long FRESH_MILLIS = 200;
 
   private static final long CHECK_MILLIS = 500;
+  private static final long SPREAD_MILLIS = 50;
 
   private record Lookout(String template, boolean takeable, int partition) {}
 
@@ -107,11 +108,24 @@ public final class Hints {
   private CompletableFuture<OptionalInt> askAll(
       ResolvedMatch search, ArrayDeque<Integer> known, long timeoutMillis) {
     var result = new CompletableFuture<OptionalInt>();
+    // Looks that overlap spread over the partitions, but none waits long for one that is silent.
+    var fallback = new CompletableFuture<Integer>();
+    Futures.then(
+        fallback,
+        result,
+        partition -> {
+          if (result.isDone()) return;
+          partitions.network.schedule(SPREAD_MILLIS, () -> result.complete(OptionalInt.of(partition)));
+        });
     List<CompletableFuture<Void>> peeks =
         search.onEach(partition ->
             glance(partition, search, DEPTH, timeoutMillis)
                 .thenAccept(found -> {
-                  if (found == 0 || known.contains(partition)) return;
+                  if (found == 0) return;
+                  if (known.contains(partition)) {
+                    fallback.complete(partition);
+                    return;
+                  }
                   int used = result.isDone() ? 0 : 1;
                   known.addAll(Collections.nCopies(found - used, partition));
                   result.complete(OptionalInt.of(partition));

@@ -14,7 +14,9 @@ import blackboard.client.idempotency.Replay;
 import blackboard.client.reads.Hints;
 import blackboard.client.reads.Reads;
 import blackboard.client.transport.Futures;
+import blackboard.client.transport.Outages;
 import blackboard.client.transport.Partitions;
+import blackboard.client.transport.Router;
 import blackboard.client.typing.ResolvedMatch;
 import blackboard.client.typing.Types;
 import blackboard.wire.space.Away;
@@ -461,6 +463,7 @@ final class Taking {
     long patienceMillis = Partitions.patience(patience());
     long endMillis = partitions.millis() + patienceMillis;
     var awaited = new CompletableFuture<Reply>();
+    var elsewhere = new CompletableFuture<Integer>();
     Function<RequestId, Request.Change> take =
         id -> {
           if (awaited.isCancelled()) return new Request.Withdraw(id);
@@ -485,18 +488,27 @@ final class Taking {
         replay.isPresent()
             ? replay.get().change(stepNumber + 1, partition, take, Reply.class, patienceMillis)
             : partitions
-                .change(partition, take, Reply.class, patienceMillis)
+                .change(partition, new Router.Leader(false, elsewhere::isDone), take, patienceMillis)
                 .exceptionallyCompose(
                     failure -> awaited.isCancelled() ? awaited : failAndLearnOutcome(failure));
     Futures.when(sending, awaited::complete, awaited::completeExceptionally);
-    // A tuple that was consumed there would be lost if the caller exited before it could go back.
-    if (order.leaseMillis() > 0
-        && replay.isEmpty()
+    if (replay.isEmpty()
         && !order.needsSnapshot()
         && !order.search().inOnePartition()
         && order.search().order().isEmpty()) {
-      giveBack.ifPresent(
-          it -> moveOnIfSilent(partition, awaited, sent -> it.accept(outcomeAfter(sending, sent))));
+      lookElsewhereIfSilent(partition, awaited, elsewhere);
+    }
+    // A tuple that was consumed there would be lost if the caller exited before it could go back.
+    // So only a lease leaves an attempt that may have had an effect.
+    if (order.leaseMillis() > 0) {
+      giveBack.ifPresent(it -> Futures.then(elsewhere, result, other -> {
+        Sent sent = underWay;
+        underWay = null;
+        awaited.cancel(false);
+        room.settleTake(0);
+        if (sent != null) it.accept(outcomeAfter(sending, sent));
+        propose(other);
+      }));
     }
     Futures.then(
         partitions
@@ -528,9 +540,9 @@ final class Taking {
         });
   }
 
-  /** Cancels an attempt that goes unanswered while another partition has a match. */
-  private void moveOnIfSilent(
-      int partition, CompletableFuture<Reply> awaited, Consumer<Sent> leave) {
+  /** Finds another partition with a match while an attempt goes unanswered. */
+  private void lookElsewhereIfSilent(
+      int partition, CompletableFuture<Reply> awaited, CompletableFuture<Integer> found) {
     // Once it is answered, the timer keeps neither this call nor its tuples.
     CompletableFuture<Boolean> silence = partitions.pause(MOVE_ON_MILLIS);
     var _ = awaited.whenComplete((_, _) -> silence.cancel(false));
@@ -544,15 +556,10 @@ final class Taking {
             .thenAccept(other -> {
               if (awaited.isDone() || caller.isDone()) return;
               if (other.orElse(partition) == partition) {
-                moveOnIfSilent(partition, awaited, leave);
-                return;
+                lookElsewhereIfSilent(partition, awaited, found);
+              } else {
+                found.complete(other.getAsInt());
               }
-              Sent sent = underWay;
-              underWay = null;
-              awaited.cancel(false);
-              room.settleTake(0);
-              if (sent != null) leave.accept(sent);
-              propose(other.getAsInt());
             });
   }
 
@@ -576,6 +583,9 @@ final class Taking {
 
   /** Nobody can repeat a take without a key, so what it may have taken has to go back. */
   private CompletableFuture<Reply> failAndLearnOutcome(Throwable failure) {
+    if (Futures.cause(failure) instanceof Outages.Lost) {
+      return CompletableFuture.completedFuture(NOTHING.reply());
+    }
     Sent sent = underWay;
     if (sent == null || !(Futures.cause(failure) instanceof Unknown unknown)) {
       return CompletableFuture.failedFuture(failure);

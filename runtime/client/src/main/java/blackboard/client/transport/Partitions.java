@@ -237,13 +237,20 @@ public final class Partitions {
       Function<RequestId, Request.Change> change,
       Class<R> reply,
       long timeoutMillis) {
+    return change(partition, new Router.Leader(), change, timeoutMillis).thenApply(reply::cast);
+  }
+
+  public CompletableFuture<Reply> change(
+      int partition,
+      Router.Leader target,
+      Function<RequestId, Request.Change> change,
+      long timeoutMillis) {
     long sequence = ++lastSequence;
     TreeSet<Long> open = unsettled.computeIfAbsent(partition, _ -> new TreeSet<>());
     open.add(sequence);
     return sendChange(
-            partition, age -> id(session, sequence, open.first(), age), change, timeoutMillis)
-        .whenComplete((_, _) -> open.remove(sequence))
-        .thenApply(reply::cast);
+            partition, target, age -> id(session, sequence, open.first(), age), change, timeoutMillis)
+        .whenComplete((_, _) -> open.remove(sequence));
   }
 
   /**

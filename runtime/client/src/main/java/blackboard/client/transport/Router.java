@@ -41,10 +41,15 @@ public final class Router {
    * The group's leader.
    *
    * @param unlessLost whether to fail with {@link Outages.Lost} once the group counts as lost
+   * @param mayLeave whether to fail like that now, provided that no copy can have had an effect
    */
-  public record Leader(boolean unlessLost) implements Target {
+  public record Leader(boolean unlessLost, BooleanSupplier mayLeave) implements Target {
     public Leader() {
       this(false);
+    }
+
+    public Leader(boolean unlessLost) {
+      this(unlessLost, () -> false);
     }
   }
 
@@ -260,11 +265,8 @@ public final class Router {
         fail(lacking.reason(), lacking.message());
         return;
       }
-      if (errand.target() instanceof Leader(boolean unlessLost)
-          && unlessLost
-          && pursuit.tries() > 0
-          && outages.isLong(errand.group(), now)
-          && holders.stream().allMatch(it -> pursuit.hasFailed(it) || !isLively(map, it))) {
+      if (errand.target() instanceof Leader(boolean unlessLost, BooleanSupplier mayLeave)
+          && ((unlessLost && isLost(map, holders, now)) || (mayLeave.getAsBoolean() && !isInDoubt()))) {
         result.completeExceptionally(new Outages.Lost());
         return;
       }
@@ -282,6 +284,16 @@ public final class Router {
       } else {
         send(node, member.get().address(), now);
       }
+    }
+
+    private boolean isLost(ClusterMap map, List<Integer> holders, long now) {
+      return pursuit.tries() > 0
+          && outages.isLong(errand.group(), now)
+          && holders.stream().allMatch(it -> pursuit.hasFailed(it) || !isLively(map, it));
+    }
+
+    private boolean isInDoubt() {
+      return mayHaveApplied || openRenewed > 0;
     }
 
     private void sendInTurn(int node, String address) {
@@ -594,7 +606,7 @@ public final class Router {
       long doubtMillis = expiry == null ? 0 : expiry.millisInDoubt();
       if (doubtMillis > 0) {
         network.schedule(doubtMillis, () -> fail(why, message));
-      } else if (expiry != null && (mayHaveApplied || openRenewed > 0)) {
+      } else if (expiry != null && isInDoubt()) {
         result.completeExceptionally(new Unknown(why, message));
       } else {
         result.completeExceptionally(new Refused(why, message));
