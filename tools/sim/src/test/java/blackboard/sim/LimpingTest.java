@@ -149,6 +149,20 @@ class LimpingTest {
     assertThat(store.cluster.leader(store.partition(0))).contains(loads ? fresh : leader);
   }
 
+  /** Each leader takes memory, so a small node could be filled by a thousand of them. */
+  @Test
+  void partnersAreHandedNoLeadsThatWouldFillThem() {
+    Script wide = new Script(3, 300, new TreeSum(false));
+    wide.runFor(6 * SECONDS);
+    var _ = wide.cluster.node(2).crowd(1 << 20);
+    var _ = wide.cluster.node(3).crowd(1 << 20);
+    wide.cluster.node(1).starveOfProcessor(10);
+    wide.runFor(4 * SECONDS);
+
+    assertThat(wide.health().slowNodes()).containsExactly(1);
+    assertThat(wide.cluster.nodes()).allMatch(node -> node.memory().freeTupleBytes() > 0);
+  }
+
   private Runnable slowDown(SimNode node, Part part) {
     return switch (part) {
       case LINK -> script.world.network().delay(node.address(), 50 * MILLIS);

@@ -58,7 +58,7 @@ public final class Receivers {
   private final Doorstep doorstep;
   private final long ackBytes;
   private final long enoughBytes;
-  private final @Nullable Receiver[] receivers;
+  private final ByPartition<Receiver> receivers;
   private final ArrayDeque<Arrival> arrivals = new ArrayDeque<>();
   private final SequencedSet<Receiver> owedAck = new LinkedHashSet<>();
   private final SequencedSet<Receiver> owedIdleAck = new LinkedHashSet<>();
@@ -120,7 +120,7 @@ public final class Receivers {
     this.doorstep = doorstep;
     ackBytes = channelBytes / 16;
     enoughBytes = channelBytes / 2;
-    receivers = new Receiver[context.partitions];
+    receivers = new ByPartition<>(context.partitions);
     // What the last leader held and had not accepted is lost; its senders need not wait to find
     // out.
     ledger.forEachSource(from -> acknowledge(receiver(from), true));
@@ -423,7 +423,7 @@ public final class Receivers {
 
   /** How many chunks were accepted from a partition, for a message that is going there anyway. */
   long ackInPassing(int partition) {
-    Receiver receiver = receivers[partition];
+    Receiver receiver = receivers.get(partition);
     if (receiver == null) {
       return 0;
     }
@@ -447,10 +447,10 @@ public final class Receivers {
   }
 
   private Receiver receiver(int partition) {
-    Receiver receiver = receivers[partition];
+    Receiver receiver = receivers.get(partition);
     if (receiver == null) {
       receiver = new Receiver(partition, ledger.accepted(partition));
-      receivers[partition] = receiver;
+      receivers.put(partition, receiver);
     }
     return receiver;
   }

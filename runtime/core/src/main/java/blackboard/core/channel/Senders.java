@@ -72,7 +72,7 @@ public final class Senders implements Post {
   private final Outgoing outgoing;
   private final Receivers receivers;
   private final long fullBytes;
-  private final @Nullable Sender[] senders;
+  private final ByPartition<Sender> senders;
   private final List<Sender> filling = new ArrayList<>();
   private final Set<Sender> unacknowledged = new LinkedHashSet<>();
   private final Set<Sender> untrimmed = new LinkedHashSet<>();
@@ -139,7 +139,7 @@ public final class Senders implements Post {
     this.receivers = receivers;
     this.surroundings = surroundings;
     fullBytes = surroundings.limits().channelBytes();
-    senders = new Sender[context.partitions];
+    senders = new ByPartition<>(context.partitions);
     context.store.scan(
         Trees.OUTBOX,
         row -> {
@@ -206,7 +206,7 @@ public final class Senders implements Post {
 
   /** What a partition has yet to acknowledge of the awaited chunks, if anything. */
   public Optional<Due> awaitedFrom(int partition) {
-    return Optional.ofNullable(senders[partition])
+    return Optional.ofNullable(senders.get(partition))
         .filter(sender -> sender.acknowledged < sender.awaited)
         .map(sender -> new Due(context.partition, partition, sender.awaited));
   }
@@ -251,7 +251,7 @@ public final class Senders implements Post {
 
   @Override
   public boolean isFull(int partition) {
-    Sender sender = senders[partition];
+    Sender sender = senders.get(partition);
     return sender != null
         && (sender.unacknowledgedBytes > fullBytes
             || (refusesGrowth(sender) && !sharesShortDisk(sender)));
@@ -284,7 +284,7 @@ public final class Senders implements Post {
 
   @Override
   public boolean isOutOfRoom(int partition) {
-    Sender sender = senders[partition];
+    Sender sender = senders.get(partition);
     return sender != null && refusesGrowth(sender) && liesApart(sender);
   }
 
@@ -482,10 +482,10 @@ public final class Senders implements Post {
   }
 
   private Sender sender(int partition) {
-    Sender sender = senders[partition];
+    Sender sender = senders.get(partition);
     if (sender == null) {
       sender = new Sender(partition, ledger.sent(partition));
-      senders[partition] = sender;
+      senders.put(partition, sender);
     }
     return sender;
   }

@@ -6,6 +6,7 @@ import blackboard.core.mesh.Durations;
 import blackboard.core.mesh.Links;
 import blackboard.core.mesh.Loop;
 import blackboard.core.mesh.Vitals;
+import blackboard.wire.memory.Account;
 import java.util.List;
 import java.util.Optional;
 
@@ -25,6 +26,7 @@ final class Checkup {
   private final Loop loop;
   private final Links links;
   private final Storage storage;
+  private final Account memory;
   private final Owner owner;
   private final Limp limp = new Limp();
   private final Durations syncs = new Durations();
@@ -37,7 +39,8 @@ final class Checkup {
   private int openedReplicas;
   private int loadedReplicas;
 
-  Checkup(Loop loop, Links links, Storage storage, Owner owner) {
+  Checkup(Loop loop, Links links, Storage storage, Account memory, Owner owner) {
+    this.memory = memory;
     this.loop = loop;
     this.links = links;
     this.storage = storage;
@@ -120,7 +123,7 @@ final class Checkup {
     boolean isLoaded =
         (openedReplicas > 0 && loadedReplicas == openedReplicas)
             || upMillis >= HostTimings.LOADING_MILLIS;
-    boolean takesLeads = limp.isWell() && isFitToLead() && !busy && isLoaded;
+    boolean takesLeads = limp.isWell() && isFitToLead() && !busy && isLoaded && memory.hasRoomToLeadAll();
     // A sync that has only just begun, or none at all, must not make a partner's disk seem slow.
     int toldSync = Math.max(sync, lastSyncMillis);
     links.announce(new Vitals(roundTrip, toldSync, stretch, ailment().isPresent(), takesLeads));

@@ -115,7 +115,7 @@ public final class Host implements Network.Receiver {
             links,
             detours,
             router,
-            new Checkup(loop, links, storage, owner),
+            new Checkup(loop, links, storage, memory, owner),
             new AtomicLong(),
             new Retention.Budget(limits.retainBytes()),
             new ImageQueue(),

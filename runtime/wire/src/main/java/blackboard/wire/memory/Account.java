@@ -102,6 +102,11 @@ public final class Account {
     add(Use.TUPLES, Math.max(partitionBytes, PartitionCosts.FREE_BYTES) - before);
   }
 
+  /** Whether the {@link PartitionCosts} could double, as when a node leads all that it follows. */
+  public synchronized boolean hasRoomToLeadAll() {
+    return 2 * partitionBytes <= PartitionCosts.FREE_BYTES || partitionBytes <= freeTupleBytes();
+  }
+
   /** Notes a change in what is charged for tasks that do not exist, as a follower's do not. */
   public void addUnbuilt(long bytes) {
     unbuilt.addAndGet(bytes);

@@ -9,7 +9,7 @@ public final class PartitionCosts {
 
   private PartitionCosts() {}
 
-  /** What leading adds to a replica. It has a place for a channel to and from each partition. */
+  /** What leading adds to a replica. In a larger space it has more channels. */
   public static long leaderBytes(int partitions) {
     return (28 << 10) + 8L * partitions;
   }
