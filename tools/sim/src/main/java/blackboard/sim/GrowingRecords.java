@@ -75,7 +75,7 @@ final class GrowingRecords {
     Reviser.deployWhenAsked(
         world,
         () -> needsDeploy.test(spec),
-        () -> clients.upgradeJudged(spec.id(), growth.wide(inRuns, false)));
+        () -> clients.upgradeAsRival(spec.id(), growth.wide(inRuns, false)));
     // The takers begin under the first program.
     var takers = repeat(this::take).thenCombine(repeat(this::take), Boolean::logicalAnd);
     return deploy(growth.wide(inRuns, false))

@@ -4,6 +4,7 @@ import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 
 import blackboard.check.History.Span;
+import blackboard.wire.control.ClusterMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -13,16 +14,18 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Injects overlapping faults, each of which ends by itself or at {@link #heal}. Its one restraint
- * is the design's assumption: it spoils a disk only once the last spoilt one has been repaired.
+ * is the design's assumption: the disks that are spoilt or lost, and not yet repaired, are a minority of any group.
  */
 final class Nemesis {
   static final int MAX_NODES = 8;
   static final String RETURNED = "control: a node came back after it had left the map";
   static final String WENT_BACK = "disk: a node went back to an earlier folder";
+  static final String TWO_SPOILT = "disk: two were spoilt or lost at once";
+  static final String TWO_LOST = "control: two members were lost for good at once";
+  static final String SHORT_START = "node: a start was to be cut short";
   private static final long THICK_NANOS = 200 * MILLIS;
 
   private static final List<Fault> NEED_THREE_REPLICAS =
@@ -45,8 +48,13 @@ final class Nemesis {
   private final Map<Integer, Map<String, byte[]>> backups = new HashMap<>();
   private final Map<Integer, SimDisk.Folder> otherFolders = new HashMap<>();
   private final Set<Integer> mayClaimWrongly = new HashSet<>();
+  private final Set<SimNode> spoilt = new HashSet<>();
+
+  /** The ids under which machines were removed. A group may count on one after its machine has another. */
+  private final Set<Integer> removedIds = new HashSet<>();
+
   private long longestFaultNanos;
-  private @Nullable SimNode spoilt;
+  private boolean cutsStartsShort;
   private int leastNodes = 3;
   private boolean raging;
   private boolean replicated;
@@ -81,7 +89,8 @@ final class Nemesis {
       // Or else every node would be down all the time, and nothing would be under way to spoil.
       longestFaultNanos = longestFaultNanos / 2 / (THICK_NANOS / meanGapNanos);
     }
-    leastNodes = Collections.disjoint(kinds, NEED_THREE_REPLICAS) ? 2 : 3;
+    leastNodes = Collections.disjoint(kinds, NEED_THREE_REPLICAS) ? 2 : cluster.replicas;
+    cutsStartsShort = kinds.contains(Fault.CRASH_MID_STEP);
     world.weather().setStormy(true);
     strikeLater(kinds, meanGapNanos);
   }
@@ -140,7 +149,7 @@ final class Nemesis {
       case KILL -> crash(node, dice.nextBoolean() ? SimNode::kill : SimNode::dropCache);
       case PLANNED_STOP -> restartAsPlanned(node);
       case POWER_CUT -> crash(node, SimNode::cutPower);
-      case CRASH_MID_STEP -> crashMidStep(node);
+      case CRASH_MID_STEP -> crashMidStep(node, (int) dice.spread(1, 60));
       case KILL_ALL -> crashAll(dice.nextBoolean() ? SimNode::kill : SimNode::dropCache);
       case POWER_CUT_ALL -> crashAll(SimNode::cutPower);
       case PAUSE -> pause(node.process());
@@ -216,8 +225,8 @@ final class Nemesis {
 
       case JOIN -> mayJoin();
       case DRAIN -> isReplicated() && !node.isAskingForId() && operator.canSpare(node, leastNodes);
-      case LOSE_NODE, RETURN -> maySpoil(node) && operator.canSpare(node, 3);
-      case REPLICATE -> cluster.staying().size() >= 5;
+      case LOSE_NODE, RETURN -> maySpoil(node) && operator.canSpare(node, cluster.replicas);
+      case REPLICATE -> cluster.staying().size() >= 5 && cluster.replicas < 5;
       case PASSING_SPACE -> isReplicated();
       default -> true;
     };
@@ -233,7 +242,33 @@ final class Nemesis {
   }
 
   private boolean maySpoil(SimNode node) {
-    return isReplicated() && (spoilt == null || spoilt.equals(node) || isRepaired(spoilt));
+    return isReplicated() && unrepairedBeside(node) < cluster.replicas / 2;
+  }
+
+  private long unrepairedBeside(SimNode node) {
+    return spoilt.stream().filter(it -> !it.equals(node) && !isRepaired(it)).count();
+  }
+
+  private void noteSpoilt(SimNode node) {
+    spoilt.removeIf(this::isRepaired);
+    spoilt.add(node);
+    world.coverage().add(TWO_SPOILT, spoilt.size() - 1);
+  }
+
+  private void remove(SimNode node) {
+    removedIds.add(node.id());
+    operator.remove(node);
+  }
+
+  private boolean hasFormerSelfInMap(SimNode node) {
+    ClusterMap map = cluster.map().orElseThrow();
+    return removedIds.stream()
+        .anyMatch(id -> id != node.id() && cluster.node(id).equals(node) && map.member(id).isPresent());
+  }
+
+  private void destroy(SimNode node) {
+    world.coverage().add(TWO_LOST, spoilt.stream().filter(SimNode::hasLeft).count());
+    node.destroy();
   }
 
   /**
@@ -242,37 +277,39 @@ final class Nemesis {
    */
   private boolean isRepaired(SimNode node) {
     return cluster.isSound(node)
+        && !node.hasUnsyncedLog()
+        && !hasFormerSelfInMap(node)
         && (!mayClaimWrongly.contains(node.id()) || cluster.isCurrentEverywhere(node));
   }
 
-  /** Whether every group has had three voters. Only {@link #leastNodes} lets one fall below. */
+  /** Whether every group has had all its voters. Only {@link #leastNodes} lets one fall below. */
   private boolean isReplicated() {
     if (!replicated && cluster.map().isPresent()) {
       replicated = true;
       cluster
           .map()
           .orElseThrow()
-          .forEachGroup((_, at) -> replicated &= at.settled() && at.replicas().size() >= 3);
+          .forEachGroup((_, at) -> replicated &= at.settled() && at.replicas().size() >= cluster.replicas);
       replicated &= !cluster.map().orElseThrow().spaces().isEmpty();
     }
     return replicated;
   }
 
   private void lose(SimNode node) {
-    spoilt = node;
+    noteSpoilt(node);
     if (dice.chance(0.3)) {
       world.coverage().count("control: a node was removed that was to come back");
       crash(node, dice.nextBoolean() ? SimNode::kill : SimNode::cutPower);
     } else {
-      node.destroy();
+      destroy(node);
     }
-    operator.remove(node);
+    remove(node);
   }
 
   private void replaceAndReturn(SimNode node) {
-    spoilt = node;
-    node.destroy();
-    operator.remove(node);
+    noteSpoilt(node);
+    destroy(node);
+    remove(node);
     operator.onceGone(
         node,
         () -> {
@@ -303,19 +340,29 @@ final class Nemesis {
 
   private void crash(SimNode node, Consumer<SimNode> how) {
     how.accept(node);
-    later(node::start);
+    later(() -> restart(node));
+  }
+
+  /** A node reads and repairs its folder in its first steps, and notes what it found only later. */
+  private void restart(SimNode node) {
+    boolean wasDown = !node.isRunning();
+    node.start();
+    if (raging && cutsStartsShort && wasDown && dice.chance(0.3)) {
+      world.coverage().count(SHORT_START);
+      crashMidStep(node, dice.nextInt(1, dice.nextBoolean() ? 60 : 300));
+    }
   }
 
   private void crashAll(Consumer<SimNode> how) {
     cluster.nodes().stream().filter(node -> !node.hasLeft()).forEach(node -> crash(node, how));
   }
 
-  private void crashMidStep(SimNode node) {
+  private void crashMidStep(SimNode node, int steps) {
     Consumer<SimNode> how =
         dice.pick(List.<Consumer<SimNode>>of(SimNode::kill, SimNode::dropCache, SimNode::cutPower));
     boolean all = dice.chance(0.15);
     node.crashAfter(
-        (int) dice.spread(1, 60),
+        steps,
         () -> {
           if (all) {
             crashAll(how);
@@ -326,13 +373,13 @@ final class Nemesis {
   }
 
   private void spoil(SimNode node, Consumer<SimDisk> how) {
-    spoilt = node;
+    noteSpoilt(node);
     crash(node, dice.nextBoolean() ? SimNode::kill : SimNode::cutPower);
     how.accept(node.disk);
   }
 
   private void changeFolder(SimNode node) {
-    spoilt = node;
+    noteSpoilt(node);
     crash(node, SimNode::kill);
     SimDisk.Folder next = otherFolders.get(node.id());
     if (next == null) {

@@ -146,7 +146,9 @@ final class Operator {
     int id = lost.id();
     long since = dismiss(id);
     removed.put(id, since);
-    requests.add(askToLeave(id, world.dice().nextBoolean()));
+    // Two silent nodes that are only drained might still serve a space, so its drop would wait.
+    boolean mayLoseTwo = cluster.replicas > ClusterMap.USUAL_REPLICAS;
+    requests.add(askToLeave(id, world.dice().nextBoolean() || mayLoseTwo));
     world
         .timeline()
         .after(
@@ -211,7 +213,7 @@ final class Operator {
   }
 
   /**
-   * Always accepts the risk to saved data. The lost disk is the only bad one, so nothing may in
+   * Always accepts the risk to saved data. The bad disks are a minority, so nothing may in
    * fact be lost.
    */
   private void tell(List<Integer> lost, Removal removal, Set<Group> told) {

@@ -10,8 +10,10 @@ import blackboard.client.Leased;
 import blackboard.client.Match;
 import blackboard.wire.space.SpaceSpec;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -47,7 +49,10 @@ final class RetriedJobs {
   private final Session trial;
   private final Session session;
   private final boolean inOrder;
-  private final Set<Attempt> attempts = new HashSet<>();
+
+  /** When each attempt that counts was seen. */
+  private final Map<Attempt, Long> seenNanos = new HashMap<>();
+
   private final Set<Long> done = new HashSet<>();
   private long written;
 
@@ -87,25 +92,28 @@ final class RetriedJobs {
   }
 
   private CompletableFuture<?> attempt() {
+    long askedNanos = world.timeline().nanos();
     return session
         .lease(Match.of(Job.class), 8, Duration.ofMillis(world.dice().nextInt(10, 300)))
         .thenCompose(batch -> {
-          checkAttempts(batch);
+          checkAttempts(batch, askedNanos);
           return CompletableFuture.allOf(
               batch.stream().map(this::completeOrForget).toArray(CompletableFuture<?>[]::new));
         });
   }
 
-  /** In order, a job that is leased behind another at its key need not use up its attempt. */
-  private void checkAttempts(List<Leased<Job>> batch) {
+  /** In order, a job that is leased behind another at its key need not use up its attempt. The reply with its next lease may overtake that one. */
+  private void checkAttempts(List<Leased<Job>> batch, long askedNanos) {
     Set<Long> keys = new HashSet<>();
     for (Leased<Job> leased : batch) {
       var attempt = new Attempt(leased.tuple().id(), leased.deliveries());
+      boolean counts = keys.add(leased.tuple().key()) || !inOrder;
+      Long seen = seenNanos.get(attempt);
       trial.verdict.check(
           ATOMIC,
-          !attempts.contains(attempt) && attempt.number <= ATTEMPTS,
+          (seen == null || (!counts && seen > askedNanos)) && attempt.number <= ATTEMPTS,
           () -> attempt + " is one too many");
-      if (keys.add(leased.tuple().key()) || !inOrder) attempts.add(attempt);
+      if (counts) seenNanos.put(attempt, world.timeline().nanos());
     }
   }
 

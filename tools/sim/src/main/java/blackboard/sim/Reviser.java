@@ -72,7 +72,7 @@ final class Reviser {
     world.note("the operator deploys again, as status asks");
     int index = current;
     return clients
-        .upgradeJudged(space, programs.get(index).program())
+        .upgradeAsRival(space, programs.get(index).program())
         .thenCompose(_ -> index == current ? completedFuture(true) : deployAgain(space));
   }
 

@@ -14,7 +14,9 @@ import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.space.SpaceSpec;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
@@ -34,6 +36,7 @@ final class SimClients {
   private final World world;
   private final SimCluster cluster;
   private final List<Client> clients = new ArrayList<>();
+  private final Set<Integer> contested = new HashSet<>();
 
   SimClients(String name, World world, SimCluster cluster) {
     this(name, world, cluster, cluster::load);
@@ -94,7 +97,8 @@ final class SimClients {
             0,
             cluster.jarOf(program),
             layout,
-            List.of()));
+            List.of(),
+            cluster.replicas));
   }
 
   CompletableFuture<SpaceSpec> upgrade(SpaceSpec from, Program program) {
@@ -113,7 +117,17 @@ final class SimClients {
               SpaceSpec now = map.space(space).orElseThrow().spec();
               Schema next = Schema.of(program, Layout.decode(now.layout()));
               return Upgrade.to(operator(), now, cluster.jarOf(program), next);
-            }));
+            }))
+        .exceptionallyCompose(failure ->
+            contested.contains(space) && failure.toString().contains("changed while the deploy checked it")
+                ? upgradeJudged(space, program)
+                : failedFuture(failure));
+  }
+
+  /** The same by a second operator, so that either one's deploy may be told to try again. */
+  CompletableFuture<SpaceSpec> upgradeAsRival(int space, Program program) {
+    contested.add(space);
+    return upgradeJudged(space, program);
   }
 
   CompletableFuture<SpaceSpec> pause(SpaceSpec space, String rule, boolean paused) {

@@ -45,6 +45,9 @@ final class SimCluster {
   private boolean picksIds;
   private boolean created;
 
+  /** How many replicas each new space asks for. */
+  int replicas = ClusterMap.USUAL_REPLICAS;
+
   SimCluster(World world, Sizes sizes, int nodeCount, UnaryOperator<Machine> tamper) {
     this.world = world;
     this.sizes = sizes;

@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ final class SimNode {
   private final Map<Group, Auditor.Replica> replicas = new TreeMap<>();
   private @Nullable SimProcess process;
   private @Nullable Node node;
+  private LongSupplier unsyncedBytes = () -> 0;
   private List<SimNode> seeds = List.of();
 
   /** Whether it starts with no --join, as a first node may. */
@@ -170,7 +172,7 @@ final class SimNode {
     hasDiskOfItsRemovedSelf = cluster.wasDrained(id);
   }
 
-  /** Whether that happened once it had been asked to leave, and it has not served since. */
+  /** Whether that happened once it had been asked to leave, and it has not served as a new member since. */
   boolean hasDiskOfItsRemovedSelf() {
     return hasDiskOfItsRemovedSelf;
   }
@@ -198,6 +200,11 @@ final class SimNode {
 
   Readings readings() {
     return Objects.requireNonNull(node).readings().orElseThrow();
+  }
+
+  /** Whether a power cut could undo something that its status shows. */
+  boolean hasUnsyncedLog() {
+    return isRunning() && unsyncedBytes.getAsLong() > 0;
   }
 
   boolean isUnfit() {
@@ -251,6 +258,7 @@ final class SimNode {
             dice,
             sizes.storage(),
             Lineage::note);
+    unsyncedBytes = storage::unsyncedBytes;
     storage.doubt().ifPresent(why -> world.note(this + " doubts its disk: " + why));
     world
         .coverage()
@@ -496,14 +504,14 @@ final class SimNode {
       }
       served = true;
       serving = true;
-      hasDiskOfItsRemovedSelf = false;
+      hasDiskOfItsRemovedSelf &= cluster.wasDrained(given);
       askingForId = false;
       cluster.markCreated();
     }
 
     @Override
     public void left() {
-      if (!cluster.wasDrained(id)) {
+      if (!cluster.wasDrained(id) && !hasDiskOfItsRemovedSelf) {
         throw new SimulationFailure(SimNode.this + " left the cluster without being drained");
       }
       world.coverage().count("control: a drained node left");

@@ -19,7 +19,9 @@ import blackboard.check.workload.Relay;
 import blackboard.check.workload.Tally;
 import blackboard.client.AsyncSpace;
 import blackboard.core.machine.Machine;
+import blackboard.check.workload.RelayProgram;
 import blackboard.wire.FormatLevel;
+import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.Symptoms.AwaitedRun;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Arrays;
@@ -191,6 +193,9 @@ final class Simulation {
     if (focus == Focus.LASTING) {
       simulation.enduranceChance = 1;
     }
+    if (focus == Focus.LOSSES) {
+      simulation.cluster.replicas = ClusterMap.MOST_REPLICAS;
+    }
     if (focus == Focus.CUTS) {
       simulation.cutChance = 1;
     }
@@ -208,6 +213,10 @@ final class Simulation {
             world.dice().spread(5 * MILLIS, 500 * MILLIS), () -> nemesis.backUp(cluster.node(1)));
     if (!plan.stormFromBirth) {
       cluster.await("a new cluster", PROGRESS_NANOS, cluster::unrest);
+    }
+    if (cluster.replicas > ClusterMap.USUAL_REPLICAS) {
+      // Or the control group would shrink to three while the trial's space is replaced.
+      clients.await(clients.create("lasting", new RelayProgram(), 1, false));
     }
     CompletableFuture<Running> starting = start();
     if (!plan.stormFromBirth) {

@@ -31,6 +31,7 @@ class CampaignTest {
                 "log: a follower was overtaken by an image",
                 "network: a receiver pushed back",
                 "node: stopped by a failed sync",
+                Nemesis.SHORT_START,
                 "program: upgrade",
                 "raft: a leader was deposed with work uncommitted",
                 "snapshots: followed by their changes",
@@ -46,6 +47,10 @@ class CampaignTest {
     Campaign campaign = Campaign.run(1, 40, focus, 2, 3, _ -> {});
     assertThat(campaign.failures().stream().map(Campaign.Outcome::report)).isEmpty();
     assertThat(campaign.timesReached("fault: power cut all")).isPositive();
+    if (focus == Focus.LOSSES) {
+      assertThat(List.of(Nemesis.TWO_SPOILT, Nemesis.TWO_LOST))
+          .allMatch(path -> campaign.timesReached(path) > 0);
+    }
   }
 
   @Test
