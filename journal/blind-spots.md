@@ -1,6 +1,6 @@
 # The simulator's blind spots
 
-Outside tests found losses that no storm could reach. A model added three kinds of them, and ran about 25,000 fresh seeds as it went.
+Outside tests found losses that no storm could reach. A model added three kinds of them, and ran over 25,000 fresh seeds as it went.
 
 | Was missing | Now | Seen to catch |
 |---|---|---|

@@ -33,7 +33,9 @@ enum Focus {
   BIRTH,
   /** Disks go back in time, or fill, while replicas move. */
   DISKS,
-  /** Every space has five replicas, and two disks at a time are spoilt, or lost with their nodes. */
+  /**
+   * Every space has five replicas, and two disks at a time are spoilt, or lost with their nodes.
+   */
   LOSSES,
   /** Nodes stop cleanly while others are down, and copies of the stopped folders come back. */
   REBOOTS,
@@ -102,7 +104,16 @@ enum Focus {
               dice,
               dice.nextInt(6, 9),
               false,
-              List.of(LOSE_NODE, LOSE_NODE, RETURN, OLD_DISK, OTHER_FOLDER, EMPTY_DISK, DAMAGED_DISK, POWER_CUT_ALL, CRASH_MID_STEP));
+              List.of(
+                  LOSE_NODE,
+                  LOSE_NODE,
+                  RETURN,
+                  OLD_DISK,
+                  OTHER_FOLDER,
+                  EMPTY_DISK,
+                  DAMAGED_DISK,
+                  POWER_CUT_ALL,
+                  CRASH_MID_STEP));
       case REBOOTS ->
           lean(
               drawn,

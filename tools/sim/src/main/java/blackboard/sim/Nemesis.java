@@ -17,7 +17,8 @@ import java.util.function.Consumer;
 
 /**
  * Injects overlapping faults, each of which ends by itself or at {@link #heal}. Its one restraint
- * is the design's assumption: the disks that are spoilt or lost, and not yet repaired, are a minority of any group.
+ * is the design's assumption: the disks that are spoilt or lost, and not yet repaired, are a
+ * minority of any group.
  */
 final class Nemesis {
   static final int MAX_NODES = 8;
@@ -50,7 +51,10 @@ final class Nemesis {
   private final Set<Integer> mayClaimWrongly = new HashSet<>();
   private final Set<SimNode> spoilt = new HashSet<>();
 
-  /** The ids under which machines were removed. A group may count on one after its machine has another. */
+  /**
+   * The ids under which machines were removed. A group may count on one after its machine has
+   * another.
+   */
   private final Set<Integer> removedIds = new HashSet<>();
 
   private long longestFaultNanos;
@@ -263,7 +267,8 @@ final class Nemesis {
   private boolean hasFormerSelfInMap(SimNode node) {
     ClusterMap map = cluster.map().orElseThrow();
     return removedIds.stream()
-        .anyMatch(id -> id != node.id() && cluster.node(id).equals(node) && map.member(id).isPresent());
+        .anyMatch(
+            id -> id != node.id() && cluster.node(id).equals(node) && map.member(id).isPresent());
   }
 
   private void destroy(SimNode node) {
@@ -289,7 +294,8 @@ final class Nemesis {
       cluster
           .map()
           .orElseThrow()
-          .forEachGroup((_, at) -> replicated &= at.settled() && at.replicas().size() >= cluster.replicas);
+          .forEachGroup(
+              (_, at) -> replicated &= at.settled() && at.replicas().size() >= cluster.replicas);
       replicated &= !cluster.map().orElseThrow().spaces().isEmpty();
     }
     return replicated;

@@ -213,8 +213,8 @@ final class Operator {
   }
 
   /**
-   * Always accepts the risk to saved data. The bad disks are a minority, so nothing may in
-   * fact be lost.
+   * Always accepts the risk to saved data. The bad disks are a minority, so nothing may in fact be
+   * lost.
    */
   private void tell(List<Integer> lost, Removal removal, Set<Group> told) {
     world.coverage().add("control: a group gave up a lost node", removal.waiting().size());

@@ -102,7 +102,10 @@ final class RetriedJobs {
         });
   }
 
-  /** In order, a job that is leased behind another at its key need not use up its attempt. The reply with its next lease may overtake that one. */
+  /**
+   * In order, a job that is leased behind another at its key need not use up its attempt. The reply
+   * with its next lease may overtake that one.
+   */
   private void checkAttempts(List<Leased<Job>> batch, long askedNanos) {
     Set<Long> keys = new HashSet<>();
     for (Leased<Job> leased : batch) {

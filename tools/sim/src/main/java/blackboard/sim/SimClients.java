@@ -111,15 +111,16 @@ final class SimClients {
   /** As the command does it, which may hold the space while it judges the stored tuples' keys. */
   CompletableFuture<SpaceSpec> upgradeJudged(int space, Program program) {
     return insist(() ->
-        operator()
-            .currentMap()
-            .thenCompose(map -> {
-              SpaceSpec now = map.space(space).orElseThrow().spec();
-              Schema next = Schema.of(program, Layout.decode(now.layout()));
-              return Upgrade.to(operator(), now, cluster.jarOf(program), next);
-            }))
+            operator()
+                .currentMap()
+                .thenCompose(map -> {
+                  SpaceSpec now = map.space(space).orElseThrow().spec();
+                  Schema next = Schema.of(program, Layout.decode(now.layout()));
+                  return Upgrade.to(operator(), now, cluster.jarOf(program), next);
+                }))
         .exceptionallyCompose(failure ->
-            contested.contains(space) && failure.toString().contains("changed while the deploy checked it")
+            contested.contains(space)
+                    && failure.toString().contains("changed while the deploy checked it")
                 ? upgradeJudged(space, program)
                 : failedFuture(failure));
   }

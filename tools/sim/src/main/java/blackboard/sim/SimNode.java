@@ -172,7 +172,10 @@ final class SimNode {
     hasDiskOfItsRemovedSelf = cluster.wasDrained(id);
   }
 
-  /** Whether that happened once it had been asked to leave, and it has not served as a new member since. */
+  /**
+   * Whether that happened once it had been asked to leave, and it has not served as a new member
+   * since.
+   */
   boolean hasDiskOfItsRemovedSelf() {
     return hasDiskOfItsRemovedSelf;
   }

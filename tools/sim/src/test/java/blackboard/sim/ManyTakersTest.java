@@ -92,11 +92,17 @@ class ManyTakersTest {
   void takesLeaveALostPartitionThatTheyCannotHaveReached() {
     var script = new Script(6, 2, new Jobs());
     script.await(script.space.write(jobs(1, 101)));
-    List<SimNode> doomed = script.placement(script.partition(1)).replicas().stream().map(script.cluster::node).toList();
+    List<SimNode> doomed =
+        script.placement(script.partition(1)).replicas().stream()
+            .map(script.cluster::node)
+            .toList();
     var all = new ArrayList<>(script.await(script.space.take(ANY, 1, Duration.ZERO)));
     doomed.forEach(SimNode::kill);
     script.runFor(20 * MILLIS);
-    var takes = IntStream.range(0, 15).mapToObj(_ -> script.space.take(ANY, 1, Duration.ofSeconds(30))).toList();
+    var takes =
+        IntStream.range(0, 15)
+            .mapToObj(_ -> script.space.take(ANY, 1, Duration.ofSeconds(30)))
+            .toList();
     script.runFor(5 * SECONDS);
     assertThat(takes).allMatch(it -> it.isDone() && it.join().size() == 1);
 
@@ -113,7 +119,8 @@ class ManyTakersTest {
     script.await(script.space.write(jobs(1, 101)));
     script.placement(script.partition(1)).replicas().forEach(id -> script.cluster.node(id).kill());
     script.runFor(SECONDS);
-    var takes = IntStream.range(0, 15).mapToObj(_ -> script.space.take(ANY, 1, Duration.ZERO)).toList();
+    var takes =
+        IntStream.range(0, 15).mapToObj(_ -> script.space.take(ANY, 1, Duration.ZERO)).toList();
     script.runFor(SECONDS / 2);
 
     assertThat(takes).allMatch(it -> it.isDone() && it.join().size() == 1);

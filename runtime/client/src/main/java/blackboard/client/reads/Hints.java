@@ -115,7 +115,8 @@ public final class Hints {
         result,
         partition -> {
           if (result.isDone()) return;
-          partitions.network.schedule(SPREAD_MILLIS, () -> result.complete(OptionalInt.of(partition)));
+          partitions.network.schedule(
+              SPREAD_MILLIS, () -> result.complete(OptionalInt.of(partition)));
         });
     List<CompletableFuture<Void>> peeks =
         search.onEach(partition ->

@@ -488,7 +488,8 @@ final class Taking {
         replay.isPresent()
             ? replay.get().change(stepNumber + 1, partition, take, Reply.class, patienceMillis)
             : partitions
-                .change(partition, new Router.Leader(false, elsewhere::isDone), take, patienceMillis)
+                .change(
+                    partition, new Router.Leader(false, elsewhere::isDone), take, patienceMillis)
                 .exceptionallyCompose(
                     failure -> awaited.isCancelled() ? awaited : failAndLearnOutcome(failure));
     Futures.when(sending, awaited::complete, awaited::completeExceptionally);
@@ -501,14 +502,18 @@ final class Taking {
     // A tuple that was consumed there would be lost if the caller exited before it could go back.
     // So only a lease leaves an attempt that may have had an effect.
     if (order.leaseMillis() > 0) {
-      giveBack.ifPresent(it -> Futures.then(elsewhere, result, other -> {
-        Sent sent = underWay;
-        underWay = null;
-        awaited.cancel(false);
-        room.settleTake(0);
-        if (sent != null) it.accept(outcomeAfter(sending, sent));
-        propose(other);
-      }));
+      giveBack.ifPresent(it ->
+          Futures.then(
+              elsewhere,
+              result,
+              other -> {
+                Sent sent = underWay;
+                underWay = null;
+                awaited.cancel(false);
+                room.settleTake(0);
+                if (sent != null) it.accept(outcomeAfter(sending, sent));
+                propose(other);
+              }));
     }
     Futures.then(
         partitions

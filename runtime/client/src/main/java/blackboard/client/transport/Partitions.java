@@ -249,7 +249,11 @@ public final class Partitions {
     TreeSet<Long> open = unsettled.computeIfAbsent(partition, _ -> new TreeSet<>());
     open.add(sequence);
     return sendChange(
-            partition, target, age -> id(session, sequence, open.first(), age), change, timeoutMillis)
+            partition,
+            target,
+            age -> id(session, sequence, open.first(), age),
+            change,
+            timeoutMillis)
         .whenComplete((_, _) -> open.remove(sequence));
   }
 

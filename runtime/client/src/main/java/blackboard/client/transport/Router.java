@@ -266,7 +266,8 @@ public final class Router {
         return;
       }
       if (errand.target() instanceof Leader(boolean unlessLost, BooleanSupplier mayLeave)
-          && ((unlessLost && isLost(map, holders, now)) || (mayLeave.getAsBoolean() && !isInDoubt()))) {
+          && ((unlessLost && isLost(map, holders, now))
+              || (mayLeave.getAsBoolean() && !isInDoubt()))) {
         result.completeExceptionally(new Outages.Lost());
         return;
       }

@@ -50,6 +50,9 @@ public final class Senders implements Post {
   /** With very many channels in use answers are slow, and asking after each would make it worse. */
   private static final long POKE_MILLIS_PER_CHANNEL = 4;
 
+  /** A node's leaders share its threads, so with very many, each so many add 1 ms for a channel. */
+  private static final int REPLICAS_PER_POKE_MILLI = 25;
+
   private static final long RESEND_MILLIS = 50;
 
   /** A receiver that is owed a deferred chunk asks for it, so its sender seldom need ask. */
@@ -453,7 +456,11 @@ public final class Senders implements Post {
   /** Asks silent receivers where they stand, and returns when to do so next. */
   public long poke() {
     if (context.clockMillis >= nextPokeMillis) {
-      long patienceMillis = Math.max(POKE_MILLIS, POKE_MILLIS_PER_CHANNEL * busyCount());
+      long channelMillis =
+          Math.max(
+              POKE_MILLIS_PER_CHANNEL,
+              surroundings.quota().replicaCount() / REPLICAS_PER_POKE_MILLI);
+      long patienceMillis = Math.max(POKE_MILLIS, channelMillis * busyCount());
       for (Sender sender : unacknowledged) {
         if (context.clockMillis - sender.heardMillis
             >= patienceMillis + (patient.contains(sender) ? DEFERRED_POKE_MILLIS : 0)) {

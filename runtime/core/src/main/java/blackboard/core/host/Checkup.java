@@ -123,7 +123,8 @@ final class Checkup {
     boolean isLoaded =
         (openedReplicas > 0 && loadedReplicas == openedReplicas)
             || upMillis >= HostTimings.LOADING_MILLIS;
-    boolean takesLeads = limp.isWell() && isFitToLead() && !busy && isLoaded && memory.hasRoomToLeadAll();
+    boolean takesLeads =
+        limp.isWell() && isFitToLead() && !busy && isLoaded && memory.hasRoomToLeadAll();
     // A sync that has only just begun, or none at all, must not make a partner's disk seem slow.
     int toldSync = Math.max(sync, lastSyncMillis);
     links.announce(new Vitals(roundTrip, toldSync, stretch, ailment().isPresent(), takesLeads));

@@ -50,6 +50,11 @@ public final class Quota {
         false);
   }
 
+  /** How many of the space's replicas this node has. */
+  public int replicaCount() {
+    return replicaCount.get();
+  }
+
   public long heldBytes() {
     return heldBytes.get();
   }
