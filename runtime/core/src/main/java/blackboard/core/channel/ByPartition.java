@@ -1,7 +1,6 @@
 package blackboard.core.channel;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +17,11 @@ final class ByPartition<T> {
   private final Map<Integer, T> rest = new HashMap<>();
 
   ByPartition(int partitions) {
-    first = new ArrayList<>(Collections.nCopies(Math.min(partitions, MOST_PLACES), null));
+    int places = Math.min(partitions, MOST_PLACES);
+    first = new ArrayList<@Nullable T>(places);
+    for (int i = 0; i < places; i++) {
+      first.add(null);
+    }
   }
 
   @Nullable T get(int partition) {
