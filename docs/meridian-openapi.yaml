@@ -387,6 +387,31 @@ paths:
                   run: { $ref: "#/components/schemas/Whole" }
                   roads: { type: array, items: { type: array, items: { type: [string, number] } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/feed-end:
+    get:
+      operationId: feedEnd
+      summary: For the Kafka reader, how far the space has had a partition.
+      parameters:
+        - $ref: "#/components/parameters/feed"
+      responses:
+        "200":
+          description: The offset before which the feed's rows are saved, if the space knows the feed.
+          content:
+            application/json:
+              schema: { type: object, properties: { offset: { $ref: "#/components/schemas/Whole" } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: beginFeed
+      summary: For the Kafka reader, stores where it starts, unless the space knows the feed.
+      parameters:
+        - $ref: "#/components/parameters/feed"
+      responses:
+        "200":
+          description: The offset before which the feed's rows are saved, if the space knows the feed.
+          content:
+            application/json:
+              schema: { type: object, properties: { offset: { $ref: "#/components/schemas/Whole" } } }
+        default: { $ref: "#/components/responses/Error" }
   /v1/regions:
     get:
       operationId: regions
@@ -493,8 +518,8 @@ components:
     feed:
       name: feed
       in: query
-      description: Where a Kafka reader's request ends. With -again, its rows are not saved if that offset has been reached before.
-      schema: { type: string, pattern: "^[0-9a-f]{1,16}-[0-9]{1,18}(-again)?$" }
+      description: Where a Kafka reader's request ends. With -again, its rows are not saved if that offset has been reached before. It ends with the ids of the cluster and the space, and any other space answers 503.
+      schema: { type: string, pattern: "^[0-9a-f]{1,16}-[0-9]{1,18}(-again)?-in-.+$" }
     sent_at:
       name: sent_at
       in: query

@@ -114,6 +114,11 @@ public class Topics {
           var found = admin.describeConfigs(List.of(topic)).all().get().get(topic);
           System.out.println(found.get(words.getFirst()).value());
         }
+        case "await-note" -> {
+          while (admin.listConsumerGroupOffsets(name).partitionsToOffsetAndMetadata().get().values().stream().allMatch(it -> it.metadata().isEmpty())) {
+            Thread.sleep(100);
+          }
+        }
         case "forget-group" -> {
           awaitEmpty(admin, name);
           admin.deleteConsumerGroups(List.of(name)).all().get();

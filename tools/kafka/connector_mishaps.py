@@ -173,6 +173,48 @@ def resumed_restore(rig: Rig) -> None:
     send_all()
 
 
+def restored_start(rig: Rig) -> None:
+    """What an operator has skipped stays so, though no record came before the backup."""
+    orders = Orders(rig, "skipped")
+    orders.order(10)
+    orders.read_until(10)
+    orders.order(10)
+    orders.reset(20)
+    reader = orders.connector()
+    orders.admin("await-note")
+    reader.stop(signal.SIGTERM)
+    orders.blackboard("backup", orders.folder / "backup")
+    orders.blackboard("drop")
+    rig.blackboard("restore", orders.folder / "backup")
+    for direction in "in", "out":
+        stranger = orders.connector(direction, "Order", "--restored", "--group", f"new-{direction}")
+        stranger.require_refusal("knows no progress")
+    orders.order(1)
+    reader = orders.connector("in", "Order", "--restored")
+    orders.admin("watch-group", 21)
+    reader.stop(signal.SIGTERM)
+    require(orders.count() == 11, "skipped records were read")
+
+
+def restored_growth(rig: Rig) -> None:
+    """The offsets that the old space reached say nothing of which records are still to come."""
+    orders = Orders(rig, "regrown", 12)
+    keys = range(240)
+    orders.blackboard("backup", orders.folder / "backup")
+    orders.produce({"key": it, "number": 0} for it in keys)
+    orders.admin("grow", 16)
+    orders.produce({"key": it, "number": 1} for it in keys)
+    orders.read_until(2 * len(keys))
+    orders.blackboard("drop")
+    rig.blackboard("restore", orders.folder / "backup")
+    reader = orders.connector("in", "Order", "--restored")
+    orders.await_count(reader, 2 * len(keys))
+    reader.stop(signal.SIGTERM)
+    stored = map(json.loads, orders.blackboard("read", "Order", "--limit", 1000).splitlines())
+    last = {it["key"]: it["number"] for it in stored}
+    require(last == dict.fromkeys(keys, 1), "a key's records were swapped")
+
+
 def rivals(rig: Rig) -> None:
     """Two connections get their first partitions of one group together."""
     orders = Orders(rig, "late", 0)

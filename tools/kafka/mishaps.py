@@ -33,6 +33,8 @@ SIDE_BY_SIDE: list[Case] = [
     connector_mishaps.older_record,
     connector_mishaps.restore,
     connector_mishaps.resumed_restore,
+    connector_mishaps.restored_start,
+    connector_mishaps.restored_growth,
     connector_mishaps.rivals,
     connector_mishaps.new_protocol,
     connector_mishaps.no_connection,

@@ -41,7 +41,7 @@ class Forwarding(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers["Content-Length"]))
         require(len(body) == int(self.headers["Content-Length"]), "the reader was killed")
         time.sleep(len(body) * self.server.seconds_per_byte)
-        while self.server.before_next:
+        while body and self.server.before_next:
             self.server.before_next.pop()()
         self.forward(body, {"Idempotency-Key": self.headers["Idempotency-Key"]})
 

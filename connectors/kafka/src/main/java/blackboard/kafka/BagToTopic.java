@@ -63,7 +63,7 @@ final class BagToTopic {
 
   /** After any failure only a new producer can learn how the last transaction ended. */
   private void serve(OwnedPartition lane) {
-    lane.succeed(connection::succeeds);
+    if (connection.isRestored()) lane.succeed(connection::succeeds);
     var _ =
         lane.insist(() -> {
           progress.requireUnchanged();

@@ -41,18 +41,13 @@ public final class KafkaCommand {
     @Option(names = "--type", required = true, paramLabel = "TYPE", description = "The tuple type.")
     private String type = "";
 
-    @Option(
-        names = "--restored",
-        description = "Go on from the progress that the space's backup holds.")
-    private boolean restored;
-
     int connect(String direction, TopicOptions kafka, BiConsumer<Connection, Brokers> run)
         throws IOException {
       Fatal.arm("blackboard");
       try (Blackboard connected = cluster.connect()) {
         AsyncSpace opened = connected.space(space.name()).async();
         Streams.requireLevel(opened);
-        if (restored && !Futures.await(Descent.isFrom(Descent.ANY_SPACE, opened))) {
+        if (kafka.restored && !Futures.await(Descent.isFrom(Descent.ANY_SPACE, opened))) {
           throw new CommandException(
               "the space was not restored from a backup that holds connectors' progress. Leave out --restored, and use another --group");
         }
@@ -65,7 +60,7 @@ public final class KafkaCommand {
                 type,
                 kafka.topic,
                 kafka.groupOr(usual.replaceAll("[^\\w.-]", "_")),
-                restored);
+                kafka.restored);
         Brokers.use(kafka, brokers -> run.accept(connection, brokers));
         return 0;
       }

@@ -59,6 +59,7 @@ final class ProgressTopic {
   void requireOwn(OwnedPartition lane) {
     Set<String> served = new HashSet<>();
     topic.read(0, (_, rest, _) -> served.add(rest));
+    if (served.isEmpty()) lane.requireHistoryIfRestored();
     if (served.contains(keyEnd)) return;
     served.forEach(it -> lane.requireSame(it.replaceFirst(FOR, ""), keyEnd.replaceFirst(FOR, "")));
   }

@@ -1,5 +1,6 @@
 package blackboard.kafka;
 
+import blackboard.topics.Destination;
 import blackboard.client.BlackboardException;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -37,7 +38,7 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
         (source, partition) -> new Worker(partition).run(source));
   }
 
-  private final class Worker {
+  private final class Worker implements Destination {
     private final OwnedPartition partition;
 
     /** The offsets of the present batch that are in the rejected topic. */
@@ -51,7 +52,7 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
     }
 
     void run(Source source) {
-      partition.succeed(connection::succeeds);
+      if (connection.isRestored()) partition.succeed(connection::succeeds);
       boolean isBag = connection.space().type(connection.type()).isBag();
       var cursor =
           Cursor.open(
@@ -59,7 +60,7 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
               partition,
               connection.identity(),
               isBag ? Cursor.Compaction.STOP : Cursor.Compaction.MENTION,
-              this::begin);
+              this);
       while (true) {
         RecordBatch records = cursor.next();
         cursor.done(insist(to -> save(records, to)));
@@ -67,12 +68,17 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
       }
     }
 
-    /** Returns how far the space has had the log that is to be read. */
-    private long begin(String log) {
+    @Override
+    public long savedBelow(String log, List<String> formerReadings) {
       sourceName =
           "kafka %s %d %s %s"
               .formatted(log, partition.id.partition(), connection.type(), connection.group());
       return insist(Appender::savedBelow);
+    }
+
+    @Override
+    public void startsAt(String reading, long offset) {
+      var _ = insist(to -> Futures.await(to.skipTo(offset)));
     }
 
     /** A node refuses all its tuples for one that clashes with a stored row, and names none. */

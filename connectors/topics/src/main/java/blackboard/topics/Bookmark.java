@@ -1,5 +1,7 @@
 package blackboard.topics;
 
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,10 @@ record Bookmark(
     @Nullable Witness witness,
     int settledPartitions,
     boolean isBroken) {
+  /** A number that a stored bookmark lacks is 0. */
+  static final JsonMapper JSON =
+      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
+
   /** An old owner may write after its successor, so the last that was written need not be this. */
   static final Comparator<Bookmark> BY_PROGRESS =
       Comparator.<Bookmark>comparingInt(it -> it.start.resets)
@@ -35,8 +41,9 @@ record Bookmark(
    * @param resets how often an operator has set the offset
    * @param partitions those beyond this count were added later, so none of their records is old
    * @param end the log's end, before which the group takes whatever is left
+   * @param origin the group has read nothing of this log before it
    */
-  record Start(String purpose, String topicId, String log, int resets, int partitions, long end) {}
+  record Start(String purpose, String topicId, String log, int resets, int partitions, long end, long origin) {}
 
   /**
    * What a log held at one offset. While it still does, it has lost nothing before that.

@@ -10,7 +10,6 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RetriableException;
 import tools.jackson.core.JacksonException;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Keeps one group's {@link Bookmark}s in the topic {@code TOPIC.readers}. */
 final class BookmarkTopic implements AutoCloseable {
@@ -54,7 +53,7 @@ final class BookmarkTopic implements AutoCloseable {
 
   private Bookmark parse(String value) {
     try {
-      return JsonMapper.shared().readValue(value, Bookmark.class);
+      return Bookmark.JSON.readValue(value, Bookmark.class);
     } catch (JacksonException e) {
       throw new KafkaException("the topic %s has a damaged record".formatted(topic.name()), e);
     }
@@ -62,7 +61,7 @@ final class BookmarkTopic implements AutoCloseable {
 
   void write(int partition, Bookmark bookmark) {
     byte[] key = (partition + keyEnd).getBytes(UTF_8);
-    byte[] value = JsonMapper.shared().writeValueAsBytes(bookmark);
+    byte[] value = Bookmark.JSON.writeValueAsBytes(bookmark);
     try {
       var _ = Brokers.await(producer.send(new ProducerRecord<>(topic.name(), 0, key, value)));
     } catch (RetriableException e) {

@@ -1,5 +1,6 @@
 package blackboard.topics;
 
+import java.util.stream.IntStream;
 import blackboard.topics.Bookmark.Start;
 import blackboard.topics.Bookmark.Witness;
 import blackboard.topics.RecordBatch.Gap;
@@ -48,26 +49,22 @@ public final class Cursor {
     settledPartitions = at.settledPartitions();
   }
 
-  /**
-   * Goes on where the group left off, or else at the oldest record.
-   *
-   * @param savedBelow is told the name of the log, within which an offset always means the same
-   *     record. It says how far the destination itself has had that log, or else 0.
-   */
+  /** Goes on where the group left off, or else at the oldest record. */
   public static Cursor open(
       Source source,
       OwnedPartition partition,
       String purpose,
       Compaction compaction,
-      ToLongFunction<String> savedBelow) {
+      Destination destination) {
     partition.serve(purpose);
     Map<Integer, Bookmark> bookmarks = partition.insist(source.bookmarks::read);
     Optional<Bookmark> own = Optional.ofNullable(bookmarks.get(partition.id.partition()));
     own.ifPresent(it -> partition.requireSame(it.start().purpose(), purpose));
+    if (bookmarks.isEmpty()) partition.requireHistoryIfRestored();
     var resumption =
         new Resumption(
             partition.id.partition(),
-            partition.inherited.filter(it -> it.isOperators() || it.purpose().equals(purpose)),
+            partition.inherited.filter(it -> it.countsFor(purpose)),
             own,
             Optional.ofNullable(bookmarks.get(0)));
     var log =
@@ -77,11 +74,20 @@ public final class Cursor {
             offset(source, partition, OffsetSpec.earliest()),
             offset(source, partition, OffsetSpec.latest()),
             it -> holds(source, partition, it));
+    Optional<Start> former = own.map(Bookmark::start).filter(it -> !it.purpose().equals(purpose));
+    ToLongFunction<String> savedBelow =
+        name ->
+            destination.savedBelow(
+                name,
+                IntStream.iterate(former.map(Start::resets).orElse(-1), it -> it >= 0, it -> it - 1)
+                    .mapToObj(resets -> name(source, partition, name, resets))
+                    .toList());
     Bookmark at = resumption.decide(purpose, log, savedBelow).orElseThrow(partition::remade);
     var cursor = new Cursor(source, partition, compaction, at);
     if (at.isBroken()) throw cursor.lostEnd();
     if (at.done() > log.oldest()) cursor.witnessEnd(new RecordBatch(0, at.done(), List.of()));
     cursor.mark(at.offeredEnd(), false);
+    destination.startsAt(cursor.name(), at.done());
     partition.startAt(at.done());
     return cursor;
   }
@@ -117,8 +123,11 @@ public final class Cursor {
 
   /** A name for this reading of the partition, within which offsets only rise. */
   public String name() {
-    return "%s %d %d %s"
-        .formatted(start.log(), partition.id.partition(), start.resets(), source.group);
+    return name(source, partition, start.log(), start.resets());
+  }
+
+  private static String name(Source source, OwnedPartition partition, String log, int resets) {
+    return "%s %d %d %s".formatted(log, partition.id.partition(), resets, source.group);
   }
 
   /** Has the next batch end just where one did that an earlier owner may have saved. */
@@ -155,7 +164,7 @@ public final class Cursor {
       int partitions = partition.insist(partition::countInSameTopic);
       if (done < repeatEnd) return batch.upTo(repeatEnd);
       if (partitions <= settledPartitions || batch.records().isEmpty()) return batch;
-      var verdict = partition.insist(() -> source.order.judge(batch.records(), partitions));
+      var verdict = partition.insist(() -> source.order.judge(batch.records(), partitions, partition::groupProgress));
       if (verdict.isSettled()) settledPartitions = partitions;
       if (verdict.count() > 0) return batch.first(verdict.count());
       partition.sleep(TURN_POLL_MILLIS);

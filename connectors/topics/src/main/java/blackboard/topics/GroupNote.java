@@ -28,6 +28,10 @@ public record GroupNote(long offset, String purpose, String text) {
     return purpose.isEmpty();
   }
 
+  boolean countsFor(String wanted) {
+    return isOperators() || purpose.equals(wanted);
+  }
+
   OffsetAndMetadata toStore(Uuid topic) {
     return new OffsetAndMetadata(offset, String.join("\n", topic.toString(), purpose, text));
   }

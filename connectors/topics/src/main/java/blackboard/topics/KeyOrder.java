@@ -1,5 +1,6 @@
 package blackboard.topics;
 
+import java.util.function.Supplier;
 import blackboard.topics.Backlogs.Entry;
 import java.time.Duration;
 import java.util.HashMap;
@@ -48,7 +49,6 @@ final class KeyOrder implements AutoCloseable {
 
   private final Brokers brokers;
   private final String topic;
-  private final String group;
   private final ReentrantLock lock = new ReentrantLock(true);
   private KafkaConsumer<byte[], Boolean> consumer;
   private final Map<TopicPartition, Long> positions = new HashMap<>();
@@ -60,10 +60,9 @@ final class KeyOrder implements AutoCloseable {
   private long countSeenNanos;
   private Map<TopicPartition, Long> endsOfDoubt = Map.of();
 
-  KeyOrder(Brokers brokers, String topic, String group) {
+  KeyOrder(Brokers brokers, String topic) {
     this.brokers = brokers;
     this.topic = topic;
-    this.group = group;
     consumer = consumerOf(1);
   }
 
@@ -77,7 +76,7 @@ final class KeyOrder implements AutoCloseable {
   }
 
   /** Judges the next records of one partition, of which there must be some. */
-  Verdict judge(List<ConsumerRecord<byte[], byte[]>> next, int partitionCount) {
+  Verdict judge(List<ConsumerRecord<byte[], byte[]>> next, int partitionCount, Supplier<Map<TopicPartition, Long>> progress) {
     if (partitionCount == 1) return new Verdict(next.size(), true);
     List<Entry> entries = next.stream().map(KeyOrder::entryOf).toList();
     if (entries.stream().allMatch(it -> it.key() == Backlogs.NO_KEY)) {
@@ -90,8 +89,7 @@ final class KeyOrder implements AutoCloseable {
     try {
       if (partitionCount < partitions.size()) return new Verdict(0, false);
       if (partitionCount > partitions.size()) watch(all);
-      Map<TopicPartition, Long> done = new HashMap<>();
-      brokers.committed(group).forEach((id, it) -> done.put(id, it == null ? 0 : it.offset()));
+      Map<TopicPartition, Long> done = progress.get();
       if (isSettled(done, ends)) return new Verdict(next.size(), true);
       readAhead(done, ends);
       lastEnds = ends;

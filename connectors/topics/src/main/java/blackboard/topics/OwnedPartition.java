@@ -1,5 +1,7 @@
 package blackboard.topics;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +54,7 @@ public final class OwnedPartition {
   private final ArrayDeque<ConsumerRecord<byte[], byte[]>> waiting = new ArrayDeque<>();
   private String purpose = "";
   private Predicate<String> isFormerPurpose = _ -> false;
+  private boolean isRestored;
   private volatile int batchBytes;
   private long waitingBytes;
   private long repeatEnd;
@@ -90,6 +93,31 @@ public final class OwnedPartition {
    */
   public void succeed(Predicate<String> formerPurposes) {
     isFormerPurpose = formerPurposes;
+    isRestored = true;
+  }
+
+  /**
+   * For a group whose own topic knows nothing of it. A backup holds no progress of a new group,
+   * which would repeat the old one's work. The other partitions wait for the first.
+   */
+  public void requireHistoryIfRestored() {
+    if (isRestored && id.partition() == 0 && inherited.isEmpty()) {
+      throw new KafkaException(
+          "Kafka knows no progress of the group %s. With --restored, give the --group that served the original space, whose name a default group has; docs/kafka.md lists those. To begin anew, leave out --restored"
+              .formatted(group));
+    }
+  }
+
+  /** How far the group has come in each partition, leaving out what it read for a former space. */
+  Map<TopicPartition, Long> groupProgress() {
+    Map<TopicPartition, Long> done = new HashMap<>();
+    brokers
+        .committed(group)
+        .forEach((each, stored) ->
+            GroupNote.read(stored, topicId)
+                .filter(it -> it.countsFor(purpose))
+                .ifPresent(it -> done.put(each, it.offset())));
+    return done;
   }
 
   /** Notes what the group is for. Sharing it with another purpose would split the records. */
@@ -109,16 +137,18 @@ public final class OwnedPartition {
 
   /** Stops a worker whose destination is no longer the one that it {@link #claim claimed}. */
   public void requirePurpose(String now) {
-    requireSame(purpose, now);
+    if (!purpose.equals(now)) throw servesAnother(purpose, now);
   }
 
   /** Stops a worker whose group is known to have served something else. */
   public void requireSame(String served, String wanted) {
-    if (!served.equals(wanted) && !isFormerPurpose.test(served)) {
-      throw new KafkaException(
+    if (!served.equals(wanted) && !isFormerPurpose.test(served)) throw servesAnother(served, wanted);
+  }
+
+  private KafkaException servesAnother(String served, String wanted) {
+      return new KafkaException(
           "the group %s has served %s, and this is %s. Use another --group; after a restore or a loss, see docs/kafka.md"
               .formatted(group, served, wanted));
-    }
   }
 
   /** Rivals that join a new group together each get some partitions, so one must decide for all. */

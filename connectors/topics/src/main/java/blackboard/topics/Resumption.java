@@ -8,8 +8,8 @@ import java.util.function.ToLongFunction;
 
 /**
  * Decides where a partition's new owner begins. Any of its three memories may be missing or behind:
- * Kafka forgets a group's note, the readers of 0.5.0 keep no bookmark, and Meridian's space keeps
- * no offsets.
+ * Kafka forgets a group's note, the readers of 0.5.0 keep no bookmark, and Meridian's space is
+ * asked only after a restore.
  *
  * @param first the bookmark of partition 0, whose owner begins a group
  */
@@ -26,9 +26,9 @@ record Resumption(
     if (own.isEmpty()) return Optional.of(withoutBookmark(purpose, log, savedBelow));
     Bookmark last = own.get();
     if (!last.start().topicId().equals(log.topicId)) {
-      if (!wasAddedAfterReset(log)) return Optional.empty();
+      if (!wasFirstReset(log)) return Optional.empty();
       // That reset counts here too, or the old topic's bookmark would outrank this one.
-      var start = new Start(purpose, log.topicId, log.topicId, last.start().resets() + 1, 1, 0);
+      var start = new Start(purpose, log.topicId, log.topicId, last.start().resets() + 1, 1, 0, 0);
       long done = Math.max(notedOffset(), savedBelow.applyAsLong(log.topicId));
       return Optional.of(new Bookmark(start, done, done, null, 0, false));
     }
@@ -50,18 +50,19 @@ record Resumption(
   private static Bookmark afterRestore(
       Bookmark last, String purpose, Log log, ToLongFunction<String> savedBelow) {
     Start was = last.start();
-    long done = savedBelow.applyAsLong(was.log());
-    boolean mayPredateLoss = done == 0 && !was.log().equals(log.topicId);
+    long saved = savedBelow.applyAsLong(was.log());
+    long done = Math.max(saved, was.origin());
+    boolean mayPredateLoss = saved == 0 && !was.log().equals(log.topicId);
     var start =
-        new Start(purpose, log.topicId, was.log(), was.resets() + 1, was.partitions(), was.end());
+        new Start(purpose, log.topicId, was.log(), was.resets() + 1, was.partitions(), was.end(), was.origin());
     return new Bookmark(start, done, done, null, 0, mayPredateLoss || !isIntact(last, log));
   }
 
-  private boolean wasAddedAfterReset(Log log) {
+  /** Nothing says which partitions a topic had at that reset, so it counts for all that it left. */
+  private boolean wasFirstReset(Log log) {
     return first
         .map(Bookmark::start)
         .filter(it -> it.topicId().equals(log.topicId) && it.resets() > 0)
-        .filter(it -> partition >= it.partitions())
         .isPresent();
   }
 
@@ -73,8 +74,10 @@ record Resumption(
         inLog
             .map(it -> it.start().log())
             .orElse(inTopic.isEmpty() ? log.topicId : log.topicId + "/" + resets);
-    long done = Math.max(notedOffset(), savedBelow.applyAsLong(name));
-    var start = new Start(purpose, log.topicId, name, resets, log.partitions, log.end);
+    long saved = savedBelow.applyAsLong(name);
+    long done = Math.max(notedOffset(), saved);
+    long origin = Math.min(done, inLog.map(it -> it.start().origin()).orElse(saved > 0 ? 0 : done));
+    var start = new Start(purpose, log.topicId, name, resets, log.partitions, log.end, origin);
     return new Bookmark(start, done, done, inLog.map(Bookmark::witness).orElse(null), 0, false);
   }
 
@@ -83,11 +86,11 @@ record Resumption(
     boolean wasAdded = partition >= first.map(it -> it.start().partitions()).orElse(1);
     boolean isNewGroup = note.isEmpty() && done == 0 && !wasAdded;
     if (isNewGroup) {
-      var start = new Start(purpose, log.topicId, log.topicId, 0, log.partitions, log.end);
+      var start = new Start(purpose, log.topicId, log.topicId, 0, log.partitions, log.end, log.oldest);
       return new Bookmark(start, log.oldest, log.oldest, null, 0, false);
     }
     // An older group has begun every partition that it knew, so any other counts as added.
-    var start = new Start(purpose, log.topicId, log.topicId, 0, 1, 0);
+    var start = new Start(purpose, log.topicId, log.topicId, 0, 1, 0, 0);
     return new Bookmark(start, done, done, null, 0, false);
   }
 

@@ -24,7 +24,7 @@ public final class Source {
       Brokers brokers, String topic, String group, BiConsumer<Source, OwnedPartition> work) {
     try (var bookmarks = new BookmarkTopic(brokers, topic, group);
         var probe = new LogProbe(brokers);
-        var order = new KeyOrder(brokers, topic, group)) {
+        var order = new KeyOrder(brokers, topic)) {
       var source = new Source(brokers, group, bookmarks, probe, order);
       TopicReader.follow(brokers, topic, group, partition -> work.accept(source, partition));
     }

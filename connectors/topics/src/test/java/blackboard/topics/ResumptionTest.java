@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import tools.jackson.databind.json.JsonMapper;
 
 class ResumptionTest {
   private static final String PURPOSE = "orders";
@@ -134,7 +133,7 @@ class ResumptionTest {
   }
 
   private static Bookmark begunIn(String topicId, int resets, int partitions) {
-    var start = new Bookmark.Start(PURPOSE, topicId, topicId, resets, partitions, 0);
+    var start = new Bookmark.Start(PURPOSE, topicId, topicId, resets, partitions, 0, 0);
     return new Bookmark(start, 70, 70, null, 0, false);
   }
 
@@ -149,8 +148,17 @@ class ResumptionTest {
     Bookmark added = withFirst.apply(begunIn("new", 1, 1)).orElseThrow();
     assertThat(added.done()).isZero();
     assertThat(Bookmark.BY_PROGRESS.compare(added, stale)).isPositive();
-    assertThat(withFirst.apply(begunIn("new", 1, 2))).as("the reset left it out").isEmpty();
+    assertThat(withFirst.apply(begunIn("new", 1, 2))).as("added before the first start").contains(added);
     assertThat(withFirst.apply(begunIn("old", 1, 1))).as("no reset in this topic").isEmpty();
+  }
+
+  @Test
+  void aRestoredSpaceGetsNoRecordFromBeforeItsGroupBegan() {
+    var own = Optional.of(begin(0, 1, Optional.of(new GroupNote(60, "", "")), Optional.empty()));
+    var log = new Resumption.Log("id", 1, 50, 90, _ -> true);
+    var resumption = new Resumption(0, Optional.of(new GroupNote(80, PURPOSE, "")), own, own);
+    assertThat(resumption.decide("copy", log, _ -> 0).orElseThrow().done()).isEqualTo(60);
+    assertThat(resumption.decide("copy", log, _ -> 70).orElseThrow().done()).isEqualTo(70);
   }
 
   @Test
@@ -161,10 +169,10 @@ class ResumptionTest {
          "done":4,"offeredEnd":6,"witness":{"offset":5,"epoch":7,"hash":null},
          "settledPartitions":8,"isBroken":true}
         """;
-    var start = new Bookmark.Start("p", "t", "t/1", 1, 2, 3);
+    var start = new Bookmark.Start("p", "t", "t/1", 1, 2, 3, 0);
     var bookmark = new Bookmark(start, 4, 6, new Witness(5, 7, null), 8, true);
-    var json = JsonMapper.shared();
+    var json = Bookmark.JSON;
     assertThat(json.readValue(stored, Bookmark.class)).isEqualTo(bookmark);
-    assertThat(json.readTree(json.writeValueAsString(bookmark))).isEqualTo(json.readTree(stored));
+    assertThat(json.readTree(json.writeValueAsString(bookmark))).isEqualTo(json.readTree(stored.replace("3}", "3,\"origin\":0}")));
   }
 }

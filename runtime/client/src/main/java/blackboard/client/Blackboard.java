@@ -1,5 +1,6 @@
 package blackboard.client;
 
+import blackboard.client.idempotency.RollbackNote;
 import blackboard.api.Program;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -343,6 +344,7 @@ public final class Blackboard implements AutoCloseable {
         key.stream()
             .mapToLong(it -> new Replay.Content("rollback").add(now.id()).add(it).finish().high())
             .findFirst();
+    Optional<RollbackNote> note = key.map(it -> new RollbackNote(client, now, it, revision));
     // Asked last: a first attempt that it misses has not changed the history that was read either.
     Optional<SpaceSpec> done = token.isEmpty() ? Optional.empty() : receipt(token.getAsLong());
     if (done.isPresent()) {
@@ -351,7 +353,11 @@ public final class Blackboard implements AutoCloseable {
           .anyMatch(it -> !it.program().equals(done.get().program()))) {
         throw IdempotentCall.different(key.orElseThrow());
       }
+      note.map(RollbackNote::store).ifPresent(Futures::await);
       return SpaceInfo.of(Futures.await(client.awaitRevision(done.get())));
+    }
+    if (note.isPresent() && Futures.await(note.get().wasRestored())) {
+      return SpaceInfo.of(Client.specIn(currentMap(), name));
     }
     List<Integer> revisions = history.stream().map(SpaceSpec::revision).toList();
     if (revision.isEmpty() && whole.hasGapBeforeLast()) {
@@ -374,7 +380,9 @@ public final class Blackboard implements AutoCloseable {
             Futures.await(client.control(new ControlRequest.GetJar(history.get(index).program())));
     Schema earlier = refusing(() -> Programs.load(jar.bytes(), Layout.decode(now.layout())));
     try {
-      return upgrade(now, jar.bytes(), earlier, new Upgrade.Terms(token, mayHideTuples));
+      SpaceInfo back = upgrade(now, jar.bytes(), earlier, new Upgrade.Terms(token, mayHideTuples));
+      note.map(RollbackNote::store).ifPresent(Futures::await);
+      return back;
     } catch (Unknown unknown) {
       if (revision.isPresent() || key.isPresent()) throw unknown;
       throw new Unknown(

@@ -162,7 +162,34 @@ class RepeatsAfterRestoreTest {
   }
 
   private void remove(AsyncSpace space, Flag flag) {
-    script.await(space.once("remove " + flag).remove(Match.of(Flag.class).at(flag.id), 0));
+    script.await(removing(space, flag));
+  }
+
+  private static CompletableFuture<?> removing(AsyncSpace space, Flag flag) {
+    return space.once("remove " + flag).remove(Match.of(Flag.class).at(flag.id), 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removalsAroundABackupApplyOnce(boolean inRuns) {
+    AsyncSpace space = start(inRuns);
+    List<Flag> flags = LongStream.range(0, 60).mapToObj(Flag::new).toList();
+    script.await(space.write(flags));
+    var backups = new ArrayList<CompletableFuture<byte[]>>();
+    for (Flag flag : flags) {
+      var _ = removing(space, flag);
+      if (flag.id == 30) backups.add(backUp(space));
+      script.runFor(4 * MILLIS);
+    }
+    AsyncSpace copy = restore(backups.getFirst(), 5);
+    for (Flag flag : flags) remove(copy, flag);
+    assertThat(script.await(copy.count(Match.of(Flag.class)))).isZero();
+    script.await(copy.write(flags));
+    for (int next : List.of(7, PARTITIONS)) {
+      copy = restore(backUp(copy), next);
+      for (Flag flag : flags) remove(copy, flag);
+      assertThat(script.await(copy.count(Match.of(Flag.class)))).isEqualTo(flags.size());
+    }
   }
 
   @ParameterizedTest

@@ -2,6 +2,7 @@ package meridian.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.OptionalLong;
 import blackboard.net.Fatal;
 import blackboard.topics.Brokers;
 import blackboard.topics.Cursor;
@@ -33,12 +34,14 @@ import tools.jackson.databind.JsonNode;
 final class TopicTraffic {
   private static final Pattern NOTE = Pattern.compile("sending up to (\\d{1,18}) at (\\d{1,18})");
 
+  /** A pause looks like a slow link, and must not hold a successor up for as long again. */
+  private static final long MOST_TRAVEL_MILLIS = 300_000;
+
   private final ServiceClient client;
   private final String target;
   private final boolean speeds;
   private final boolean byWay;
   private final Semaphore connections;
-  private volatile boolean takesPlaces;
 
   TopicTraffic(
       ServiceClient client, String target, boolean speeds, boolean byWay, int connections) {
@@ -62,7 +65,7 @@ final class TopicTraffic {
                   brokers,
                   options.topic,
                   group,
-                  (source, partition) -> work(source, partition, rejected));
+                  (source, partition) -> work(source, partition, rejected, options.restored));
             }
           });
       return 0;
@@ -71,18 +74,18 @@ final class TopicTraffic {
     }
   }
 
-  private void work(Source source, OwnedPartition partition, RejectedTopic rejected) {
-
+  private void work(Source source, OwnedPartition partition, RejectedTopic rejected, boolean isRestored) {
     var clock =
         new CheckedClock(
             System::currentTimeMillis,
             () -> System.nanoTime() / 1_000_000,
-            () -> status(partition).path("clock_ms").longValueOpt(),
+            () -> FedSpace.status(client, partition).path("clock_ms").longValueOpt(),
             partition::retryAfter);
     // A broker may refuse a bookmark that a wrong clock has dated.
     var _ = clock.awaitRightMillis();
-    var cursor =
-        Cursor.open(source, partition, destination(partition), Cursor.Compaction.MENTION, _ -> 0);
+    var space = new FedSpace(client, partition);
+    if (isRestored) space.takeGroupOver();
+    var cursor = Cursor.open(source, partition, space.purpose(), Cursor.Compaction.MENTION, space);
     cursor.repeatUpTo(outwaitPredecessor(partition));
     int mostRecords = Integer.MAX_VALUE;
     while (true) {
@@ -93,15 +96,13 @@ final class TopicTraffic {
       int half = request.batch.records().size() / 2;
       try {
         if (!request.isEmpty()) {
-          Optional<JsonNode> reply = send(partition, cursor, clock, request);
+          Optional<JsonNode> reply = send(partition, space, cursor, clock, request);
           if (reply.isEmpty()) {
             mostRecords = half;
             continue;
           }
           request.note(reply.get());
-          // A service follows its space's name through a restore, and so hides that from its
-          // callers.
-          partition.requirePurpose(destination(partition));
+          space.requireUnchanged();
         }
       } catch (ServiceClient.TooLargeException e) {
         // Only the service knows how many segments some ways have.
@@ -114,34 +115,6 @@ final class TopicTraffic {
       mostRecords = Math.clamp(mostRecords + 1L + mostRecords / 8, 1, Integer.MAX_VALUE);
       rejected.add(partition, request.rejections());
       cursor.done(request.batch);
-    }
-  }
-
-  /**
-   * It is the same for all services of one space, and for each of its maps. It changes whenever
-   * saved rows may be gone: with a drop, a restore or an accepted loss.
-   */
-  private String destination(OwnedPartition partition) {
-    JsonNode status = status(partition);
-    if (!status.has("space_id")) {
-      throw new BadInputException("upgrade the service at " + client.url() + " to follow a topic");
-    }
-    takesPlaces = status.path(FeedPlace.IS_TAKEN).asBoolean(false);
-    int losses = status.path("accepted_losses").asInt();
-    return "the traffic of space %d in cluster %s%s"
-        .formatted(
-            status.path("space_id").asInt(),
-            status.path("cluster").asString(),
-            losses == 0 ? "" : ", after accepted loss " + losses);
-  }
-
-  private JsonNode status(OwnedPartition partition) {
-    while (true) {
-      try {
-        return client.get("/v1/status");
-      } catch (ServiceClient.UnavailableException e) {
-        partition.retryAfter(e.reason());
-      }
     }
   }
 
@@ -161,22 +134,21 @@ final class TopicTraffic {
 
   /** Empty if the request takes too long to arrive, and has surely not applied, so may be split. */
   private Optional<JsonNode> send(
-      OwnedPartition partition, Cursor cursor, CheckedClock clock, TopicRequest request) {
+      OwnedPartition partition, FedSpace space, Cursor cursor, CheckedClock clock, TopicRequest request) {
     boolean maySplit = !cursor.isRepeating() && request.batch.records().size() > 1;
     String name = cursor.nameOf(request.batch);
     String body = request.body();
     // Compaction or other flags can make a repeat differ, and a used key would then be refused.
     String key = UUID.nameUUIDFromBytes((name + target + body).getBytes(UTF_8)).toString();
-    long feed = UUID.nameUUIDFromBytes(cursor.name().getBytes(UTF_8)).getLeastSignificantBits();
-    var place = new FeedPlace(new FeedEnd(feed, request.batch.end()), cursor.isRepeating());
-    String placed = takesPlaces ? "&" + FeedPlace.PARAMETER + "=" + place.text() : "";
+    String placed = space.place(cursor, request.batch.end()).map(it -> "&" + it).orElse("");
+    long travelMillis = 0;
     while (true) {
       String trouble;
       connections.acquireUninterruptibly();
       try {
-        long now = clock.awaitRightMillis();
-        partition.announce("sending up to %d at %d".formatted(request.batch.end(), now));
-        return Optional.of(client.postOnce(target + now + placed, key, body));
+        long date = clock.awaitRightMillis() + travelMillis;
+        partition.announce("sending up to %d at %d".formatted(request.batch.end(), date));
+        return Optional.of(client.postOnce(target + date + placed, key, body));
       } catch (ServiceClient.TooLargeException e) {
         if (e.fitsInParts()) throw e;
         trouble = e.reason();
@@ -185,9 +157,13 @@ final class TopicTraffic {
       } finally {
         connections.release();
       }
-      maySplit &= SentAt.cameTooLate(trouble);
+      OptionalLong late = SentAt.lateMillis(trouble);
+      maySplit &= late.isPresent();
       if (maySplit) return Optional.empty();
+      // What cannot be split is dated for when it will arrive. Its note has a successor wait for that.
+      travelMillis = late.isEmpty() ? 0 : Math.min(travelMillis + late.getAsLong(), MOST_TRAVEL_MILLIS);
       partition.retryAfter(trouble);
+      space.requireUnchanged();
     }
   }
 }

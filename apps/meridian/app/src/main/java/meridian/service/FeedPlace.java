@@ -1,6 +1,5 @@
 package meridian.service;
 
-import blackboard.client.Match;
 import blackboard.client.Saved;
 import blackboard.client.Space;
 import blackboard.web.Call;
@@ -19,30 +18,39 @@ import meridian.rules.Steer;
  * that for good, so a successor's repeat is known even when its idempotency key is not.
  *
  * @param isRepeat whether an earlier reader may have sent these records
+ * @param spaceName that of the space which has the earlier records. A service follows a restore, and
+ *     the restored space must not take this place for its own.
  */
-public record FeedPlace(FeedEnd end, boolean isRepeat) {
+public record FeedPlace(FeedEnd end, boolean isRepeat, String spaceName) {
   public static final String PARAMETER = "feed";
 
   /** In a service's status: whether the parameter may be sent. One of 0.5.0 would refuse it. */
   public static final String IS_TAKEN = "takes_feed";
 
-  private static final Pattern FORM = Pattern.compile("([0-9a-f]{1,16})-(\\d{1,18})(-again)?");
+  private static final Pattern FORM = Pattern.compile("([0-9a-f]{1,16})-(\\d{1,18})(-again)?-in-(.+)");
 
   public String text() {
-    return Long.toHexString(end.feed()) + "-" + end.offset() + (isRepeat ? "-again" : "");
+    return Long.toHexString(end.feed()) + "-" + end.offset() + (isRepeat ? "-again" : "") + "-in-" + spaceName;
   }
 
-  static Optional<FeedPlace> of(Call call) {
+  public static String spaceName(String cluster, int id) {
+    return cluster + "." + id;
+  }
+
+  static Optional<FeedPlace> of(Call call, SpaceLink link) {
     return call.query(PARAMETER)
         .map(FORM::matcher)
         .map(parts -> {
           if (!parts.matches()) {
-            throw HttpError.badRequest("feed must be like 1f-250 or 1f-250-again");
+            throw HttpError.badRequest("feed must be like 1f-250-in-SPACE or 1f-250-again-in-SPACE");
+          }
+          if (!parts.group(4).equals(spaceName(link.clusterId(), link.space().spec().id()))) {
+            throw HttpError.unavailable("this service now has another space than the feed's");
           }
           var end =
               new FeedEnd(
                   Long.parseUnsignedLong(parts.group(1), 16), Long.parseLong(parts.group(2)));
-          return new FeedPlace(end, parts.group(3) != null);
+          return new FeedPlace(end, parts.group(3) != null, parts.group(4));
         });
   }
 
@@ -66,13 +74,7 @@ public record FeedPlace(FeedEnd end, boolean isRepeat) {
   private CompletableFuture<Boolean> wasReached(Space space) {
     return !isRepeat
         ? CompletableFuture.completedFuture(false)
-        : CompletableFuture.supplyAsync(
-            () ->
-                space
-                    .read(Match.of(FeedEnd.class).at(end.feed()))
-                    .filter(saved -> saved.offset() >= end.offset())
-                    .isPresent(),
-            Thread::startVirtualThread);
+        : FeedEnds.saved(space, end.feed()).thenApply(saved -> saved.filter(it -> it.offset() >= end.offset()).isPresent());
   }
 
   private static CompletableFuture<Saved> saveNothing(Space space, List<Record> tuples) {

@@ -1,5 +1,6 @@
 package meridian.service;
 
+import java.util.regex.Pattern;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import java.time.Duration;
@@ -29,11 +30,14 @@ public final class SentAt {
    */
   public static final long APART_MILLIS = SENDING_MILLIS + CALL_TIME.toMillis() + MOST_AHEAD_MILLIS;
 
+  private static final Pattern LATE = Pattern.compile(PARAMETER + " is (\\d{1,12}) s behind .*");
+
   private SentAt() {}
 
-  /** Whether a service's message says that a request was refused whole, for being too old. */
-  public static boolean cameTooLate(String message) {
-    return message.matches(PARAMETER + " is \\d+ s behind .*");
+  /** A request's age, if a service's message says that it was refused whole for that. */
+  public static OptionalLong lateMillis(String message) {
+    var late = LATE.matcher(message);
+    return late.matches() ? OptionalLong.of(1000 * Long.parseLong(late.group(1))) : OptionalLong.empty();
   }
 
   /** The same saver, held to the request's date if it has one. */

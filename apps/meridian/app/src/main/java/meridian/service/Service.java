@@ -280,6 +280,7 @@ public final class Service implements AutoCloseable {
     var tables = new TableReplies(link);
     TableApi.addTo(routes, tables);
     Sectors.addTo(routes, link);
+    FeedEnds.addTo(routes, link);
     Incidents.addTo(routes, AT_A_RUN, link);
     IsochroneApi.addTo(routes, link);
     MapPage.addTo(routes, link);
@@ -305,7 +306,7 @@ public final class Service implements AutoCloseable {
     status.put("accepted_losses", view.space().lossesBefore(view.version()));
     status.put("clock_ms", System.currentTimeMillis());
     status.put(FeedPlace.IS_TAKEN, MeridianSpace.has(link.space(), FeedEnd.class));
-    status.put("cluster", Long.toHexString(cluster.client().knownCluster().orElseThrow()));
+    status.put("cluster", link.clusterId());
     status.put("pid", ProcessHandle.current().pid());
     status.put("cpu_seconds", cpuSeconds());
     return Response.json(status);

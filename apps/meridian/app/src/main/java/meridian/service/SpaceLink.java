@@ -427,6 +427,10 @@ final class SpaceLink implements AutoCloseable {
     return admit(call, () -> largeWrites.run(call, mirror().latest(), body));
   }
 
+  String clusterId() {
+    return Long.toHexString(cluster.client().knownCluster().orElseThrow());
+  }
+
   NodeRooms nodeRooms() {
     return new NodeRooms(cluster.client(), space().spec());
   }

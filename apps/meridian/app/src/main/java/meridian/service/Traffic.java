@@ -201,7 +201,7 @@ final class Traffic {
       Call call, Writer.Translator translator, Writer.Saver how) {
     Function<Writer.Saver, CompletableFuture<Writer.Outcome>> writer =
         it -> link.write(call, isLarge(call), translator, it);
-    return FeedPlace.of(call)
+    return FeedPlace.of(call, link)
         .map(place -> place.write(link.space(), how, writer))
         .orElseGet(() -> writer.apply(how));
   }

@@ -112,6 +112,8 @@ class EveryRouteTest {
                 Case.of("POST /v1/table", 400, "", "{\"from\":[\"%s\"]}".formatted(filled("x"))),
                 Case.of("GET /v1/table", 200, "?stale=ok&to=2&from=" + ones, ""),
                 Case.of("GET /v1/route", 404, "?to=2&origin=" + "x".repeat(120_000), ""),
+                Case.of("GET /v1/feed-end", 400, "", ""),
+                Case.of("POST /v1/feed-end", 400, "", ""),
                 Case.of("GET /v1/reach", 200, "?origin=a", ""),
                 Case.of("GET /v1/isochrone", 200, "?from=3&seconds=86400", ""),
                 Case.of("GET /v1/roads", 200, "?box=-1,-1,1,1", ""),

@@ -116,6 +116,8 @@ class RolesTest {
           read    | 200 | GET /v1/roads?box=-1,-1,1,1
           write   | 200 | POST /v1/traffic 1,2,7
           write   | 400 | POST /v1/speeds nonsense
+          write   | 400 | GET /v1/feed-end
+          write   | 400 | POST /v1/feed-end
           write   | 400 | POST /v1/sectors nonsense
           write   | 400 | POST /v1/origins nonsense
           write   | 200 | DELETE /v1/origins/none

@@ -58,7 +58,13 @@ public record IdempotentRemoval(IdempotentCall call, Match<?> key, long row) {
     return replay
         .savedBeforeMove(former, 1, replay.left(call.space().timeoutMillis))
         .thenCompose(
-            saved -> saved.isPresent() ? completedFuture(saved.get()) : remove(replay, place));
+            saved -> saved.isPresent() ? completedFuture(saved.get()) : removeAnew(place));
+  }
+
+  /** It is a keyed call of its own, so that a later restore knows among which partitions it lay. */
+  private CompletableFuture<Long> removeAnew(TableKey place) {
+    var rest = new IdempotentRemoval(call.part("removal"), key, row);
+    return rest.call.run(call.space().types(), place, forms(), rest::send);
   }
 
   /**

@@ -138,6 +138,16 @@ public final class Appender {
     return savedBelow;
   }
 
+  /** Has the records before a position count as saved. Says whether that was news. */
+  public CompletableFuture<Boolean> skipTo(long position) {
+    if (position <= savedBelow) return completedFuture(false);
+    return space.settingOut(() -> noteSaved(position)).thenApply(_ -> true);
+  }
+
+  private CompletableFuture<SourceProgress> noteSaved(long below) {
+    return send(partitions.home(source), below, new long[0], List.of());
+  }
+
   /** Throws {@link Refused} if this revision has no such type. */
   public void requireType(String name) {
     var _ = types.named(name);
@@ -226,7 +236,7 @@ public final class Appender {
 
     /** This only spares a successor from reading the batch again, so nobody waits for it. */
     private void noteEnd() {
-      var _ = send(partitions.home(source), end, new long[0], List.of());
+      var _ = noteSaved(end);
     }
   }
 

@@ -3,6 +3,12 @@ package blackboard.node.verbs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.io.ByteArrayOutputStream;
+import java.io.ByteArrayInputStream;
+import blackboard.client.Restore;
+import blackboard.client.Backup;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
@@ -84,6 +90,25 @@ class UpgradesTest {
     assertThatThrownBy(() -> cluster.rollback("users", OptionalInt.of(bad.revision()), key, false))
         .hasMessageContaining("a different request");
     assertThat(cluster.find("users").orElseThrow().program()).isEqualTo(good.program());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aRollbacksKeyOutlivesARestore(int addedPartitions) throws IOException {
+    deploy("", "User::mail");
+    int partitions = deploy("static final int BAD = 1;", "User::mail").partitions() + addedPartitions;
+    cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), false);
+    var backup = new ByteArrayOutputStream();
+    Backup.save(cluster.client(), "users", backup).join();
+    cluster.drop("users");
+    var file = new ByteArrayInputStream(backup.toByteArray());
+    Restore.from(cluster.client(), file, Optional.empty(), OptionalInt.of(partitions)).join();
+    SpaceInfo mended = deploy("static final int MENDED = 1;", "User::mail");
+
+    assertThat(cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), false).program())
+        .isEqualTo(mended.program());
+    assertThat(cluster.rollback("users", OptionalInt.empty(), Optional.of("new"), false).program())
+        .isNotEqualTo(mended.program());
   }
 
   @Test

@@ -1,0 +1,128 @@
+package meridian.command;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import blackboard.topics.Cursor;
+import blackboard.topics.Destination;
+import blackboard.topics.OwnedPartition;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Supplier;
+import meridian.graph.BadInputException;
+import meridian.rules.FeedEnd;
+import meridian.service.FeedEnds;
+import meridian.service.FeedPlace;
+import meridian.service.ServiceClient;
+import tools.jackson.databind.JsonNode;
+
+/** The space behind a service, as the worker of one of a topic's partitions knows it. */
+final class FedSpace implements Destination {
+  private static final String ANY_TRAFFIC = "the traffic of space ";
+
+  private final ServiceClient client;
+  private final OwnedPartition partition;
+  private JsonNode status;
+
+  FedSpace(ServiceClient client, OwnedPartition partition) {
+    this.client = client;
+    this.partition = partition;
+    status = status(client, partition);
+    if (!status.has("space_id")) {
+      throw new BadInputException("upgrade the service at " + client.url() + " to follow a topic");
+    }
+  }
+
+  static JsonNode status(ServiceClient client, OwnedPartition partition) {
+    return insist(partition, () -> client.get("/v1/status"));
+  }
+
+  private static JsonNode insist(OwnedPartition partition, Supplier<JsonNode> call) {
+    while (true) {
+      try {
+        return call.get();
+      } catch (ServiceClient.UnavailableException | ServiceClient.TooLargeException e) {
+        // These calls have no body, so only a full cluster finds one too large.
+        partition.retryAfter(e.reason());
+      }
+    }
+  }
+
+  /**
+   * It is the same for all services of one space, and for each of its maps. It changes whenever
+   * saved rows may be gone: with a drop, a restore or an accepted loss.
+   */
+  String purpose() {
+    return ANY_TRAFFIC + id() + " in cluster " + cluster() + (losses() == 0 ? "" : ", after accepted loss " + losses());
+  }
+
+  private int id() {
+    return status.path("space_id").asInt();
+  }
+
+  private String cluster() {
+    return status.path("cluster").asString();
+  }
+
+  private int losses() {
+    return status.path("accepted_losses").asInt();
+  }
+
+  private boolean keepsPlaces() {
+    return status.path(FeedPlace.IS_TAKEN).asBoolean(false);
+  }
+
+  /** A service follows its space's name through a restore, and so hides that from its callers. */
+  void requireUnchanged() {
+    status = status(client, partition);
+    partition.requirePurpose(purpose());
+  }
+
+  /** After a loss, a place may have outlived the rows before it. */
+  void takeGroupOver() {
+    if (!keepsPlaces() || losses() > 0) {
+      throw new BadInputException(
+          "the space cannot tell how far it has had the topic. Leave out --restored, and use another --group");
+    }
+    partition.succeed(it -> it.startsWith(ANY_TRAFFIC));
+  }
+
+  /** The parameter that says where a request ends, if the service takes one. */
+  Optional<String> place(Cursor cursor, long end) {
+    return Optional.of(place(cursor.name(), end, cursor.isRepeating())).filter(_ -> keepsPlaces());
+  }
+
+  private String place(String reading, long end, boolean isRepeat) {
+    long feed = UUID.nameUUIDFromBytes(reading.getBytes(UTF_8)).getLeastSignificantBits();
+    var place = new FeedPlace(new FeedEnd(feed, end), isRepeat, FeedPlace.spaceName(cluster(), id()));
+    return FeedPlace.PARAMETER + "=" + place.text();
+  }
+
+  @Override
+  public long savedBelow(String log, List<String> formerReadings) {
+    return formerReadings.stream()
+        .map(it -> inSameSpace(() -> client.get(target(it, 0))))
+        .flatMapToLong(it -> it.path(FeedEnds.OFFSET).longValueOpt().stream())
+        .findFirst()
+        .orElse(0);
+  }
+
+  @Override
+  public void startsAt(String reading, long offset) {
+    if (!keepsPlaces()) return;
+    var _ = inSameSpace(() -> client.post(target(reading, offset), ""));
+  }
+
+  private String target(String reading, long offset) {
+    return FeedEnds.PATH + "?" + place(reading, offset, false);
+  }
+
+  private JsonNode inSameSpace(Supplier<JsonNode> call) {
+    return insist(
+        partition,
+        () -> {
+          requireUnchanged();
+          return call.get();
+        });
+  }
+}

@@ -1,0 +1,18 @@
+package blackboard.topics;
+
+import java.util.List;
+
+/** What a space remembers of one partition. A backup of it holds the same. */
+public interface Destination {
+  /**
+   * How far it has had a log, or else 0.
+   *
+   * @param log a name within which an offset always means the same record
+   * @param formerReadings if it takes the group over after a restore, each {@link Cursor#name} that
+   *     its backup may know, with the newest first
+   */
+  long savedBelow(String log, List<String> formerReadings);
+
+  /** Learns where a reading goes on, which no batch may tell it before its next backup. */
+  void startsAt(String reading, long offset);
+}
