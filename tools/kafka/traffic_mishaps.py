@@ -80,7 +80,7 @@ def traffic(rig: Rig, takeover_seconds: int = 0) -> None:
     await_weights({1: 6, 2: 8, 3: 9})
     follower.stop(signal.SIGTERM)
 
-    say("traffic: a reader goes on where a backup ends, after its predecessor met the restored space")
+    say("traffic: a reader goes on where a backup ends, though the last one ran on")
     HTTP.open(roads.url + "/v1/traffic", b"1,2,7").close()
     await_weights({1: 7, 2: 8, 3: 9})
     backup.unlink()

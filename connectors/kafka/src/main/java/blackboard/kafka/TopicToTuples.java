@@ -1,6 +1,5 @@
 package blackboard.kafka;
 
-import blackboard.topics.Destination;
 import blackboard.client.BlackboardException;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -10,6 +9,7 @@ import blackboard.node.data.TupleJson;
 import blackboard.program.Schema;
 import blackboard.topics.Brokers;
 import blackboard.topics.Cursor;
+import blackboard.topics.Destination;
 import blackboard.topics.OwnedPartition;
 import blackboard.topics.RecordBatch;
 import blackboard.topics.RejectedTopic;

@@ -1,9 +1,9 @@
 package blackboard.topics;
 
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.json.JsonMapper;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * How far a group has read a partition, in which log and for what. Unlike the group's offset, it
@@ -43,7 +43,14 @@ record Bookmark(
    * @param end the log's end, before which the group takes whatever is left
    * @param origin the group has read nothing of this log before it
    */
-  record Start(String purpose, String topicId, String log, int resets, int partitions, long end, long origin) {}
+  record Start(
+      String purpose,
+      String topicId,
+      String log,
+      int resets,
+      int partitions,
+      long end,
+      long origin) {}
 
   /**
    * What a log held at one offset. While it still does, it has lost nothing before that.

@@ -1,6 +1,5 @@
 package blackboard.topics;
 
-import java.util.stream.IntStream;
 import blackboard.topics.Bookmark.Start;
 import blackboard.topics.Bookmark.Witness;
 import blackboard.topics.RecordBatch.Gap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -164,7 +164,9 @@ public final class Cursor {
       int partitions = partition.insist(partition::countInSameTopic);
       if (done < repeatEnd) return batch.upTo(repeatEnd);
       if (partitions <= settledPartitions || batch.records().isEmpty()) return batch;
-      var verdict = partition.insist(() -> source.order.judge(batch.records(), partitions, partition::groupProgress));
+      var verdict =
+          partition.insist(
+              () -> source.order.judge(batch.records(), partitions, partition::groupProgress));
       if (verdict.isSettled()) settledPartitions = partitions;
       if (verdict.count() > 0) return batch.first(verdict.count());
       partition.sleep(TURN_POLL_MILLIS);

@@ -1,12 +1,12 @@
 package blackboard.topics;
 
-import java.util.function.Supplier;
 import blackboard.topics.Backlogs.Entry;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -76,7 +76,10 @@ final class KeyOrder implements AutoCloseable {
   }
 
   /** Judges the next records of one partition, of which there must be some. */
-  Verdict judge(List<ConsumerRecord<byte[], byte[]>> next, int partitionCount, Supplier<Map<TopicPartition, Long>> progress) {
+  Verdict judge(
+      List<ConsumerRecord<byte[], byte[]>> next,
+      int partitionCount,
+      Supplier<Map<TopicPartition, Long>> progress) {
     if (partitionCount == 1) return new Verdict(next.size(), true);
     List<Entry> entries = next.stream().map(KeyOrder::entryOf).toList();
     if (entries.stream().allMatch(it -> it.key() == Backlogs.NO_KEY)) {

@@ -1,10 +1,10 @@
 package blackboard.topics;
 
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -142,13 +142,14 @@ public final class OwnedPartition {
 
   /** Stops a worker whose group is known to have served something else. */
   public void requireSame(String served, String wanted) {
-    if (!served.equals(wanted) && !isFormerPurpose.test(served)) throw servesAnother(served, wanted);
+    if (!served.equals(wanted) && !isFormerPurpose.test(served))
+      throw servesAnother(served, wanted);
   }
 
   private KafkaException servesAnother(String served, String wanted) {
-      return new KafkaException(
-          "the group %s has served %s, and this is %s. Use another --group; after a restore or a loss, see docs/kafka.md"
-              .formatted(group, served, wanted));
+    return new KafkaException(
+        "the group %s has served %s, and this is %s. Use another --group; after a restore or a loss, see docs/kafka.md"
+            .formatted(group, served, wanted));
   }
 
   /** Rivals that join a new group together each get some partitions, so one must decide for all. */

@@ -54,7 +54,14 @@ record Resumption(
     long done = Math.max(saved, was.origin());
     boolean mayPredateLoss = saved == 0 && !was.log().equals(log.topicId);
     var start =
-        new Start(purpose, log.topicId, was.log(), was.resets() + 1, was.partitions(), was.end(), was.origin());
+        new Start(
+            purpose,
+            log.topicId,
+            was.log(),
+            was.resets() + 1,
+            was.partitions(),
+            was.end(),
+            was.origin());
     return new Bookmark(start, done, done, null, 0, mayPredateLoss || !isIntact(last, log));
   }
 
@@ -86,7 +93,8 @@ record Resumption(
     boolean wasAdded = partition >= first.map(it -> it.start().partitions()).orElse(1);
     boolean isNewGroup = note.isEmpty() && done == 0 && !wasAdded;
     if (isNewGroup) {
-      var start = new Start(purpose, log.topicId, log.topicId, 0, log.partitions, log.end, log.oldest);
+      var start =
+          new Start(purpose, log.topicId, log.topicId, 0, log.partitions, log.end, log.oldest);
       return new Bookmark(start, log.oldest, log.oldest, null, 0, false);
     }
     // An older group has begun every partition that it knew, so any other counts as added.

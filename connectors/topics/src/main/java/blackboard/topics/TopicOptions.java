@@ -30,10 +30,10 @@ public class TopicOptions {
       description = "A properties file with Kafka's own client settings, as for TLS and SASL.")
   @Nullable Path config;
 
-    @Option(
-        names = "--restored",
-        description = "Go on from the progress that the space's backup holds.")
-    public boolean restored;
+  @Option(
+      names = "--restored",
+      description = "Go on from the progress that the space's backup holds.")
+  public boolean restored;
 
   /** The same for a command that reads the topic. */
   public static final class Reading extends TopicOptions {

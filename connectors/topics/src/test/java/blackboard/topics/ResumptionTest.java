@@ -148,7 +148,9 @@ class ResumptionTest {
     Bookmark added = withFirst.apply(begunIn("new", 1, 1)).orElseThrow();
     assertThat(added.done()).isZero();
     assertThat(Bookmark.BY_PROGRESS.compare(added, stale)).isPositive();
-    assertThat(withFirst.apply(begunIn("new", 1, 2))).as("added before the first start").contains(added);
+    assertThat(withFirst.apply(begunIn("new", 1, 2)))
+        .as("added before the first start")
+        .contains(added);
     assertThat(withFirst.apply(begunIn("old", 1, 1))).as("no reset in this topic").isEmpty();
   }
 
@@ -173,6 +175,7 @@ class ResumptionTest {
     var bookmark = new Bookmark(start, 4, 6, new Witness(5, 7, null), 8, true);
     var json = Bookmark.JSON;
     assertThat(json.readValue(stored, Bookmark.class)).isEqualTo(bookmark);
-    assertThat(json.readTree(json.writeValueAsString(bookmark))).isEqualTo(json.readTree(stored.replace("3}", "3,\"origin\":0}")));
+    assertThat(json.readTree(json.writeValueAsString(bookmark)))
+        .isEqualTo(json.readTree(stored.replace("3}", "3,\"origin\":0}")));
   }
 }

@@ -1,6 +1,5 @@
 package blackboard.client;
 
-import blackboard.client.idempotency.RollbackNote;
 import blackboard.api.Program;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -12,6 +11,7 @@ import blackboard.client.deploy.RevisionWait;
 import blackboard.client.deploy.Upgrade;
 import blackboard.client.idempotency.IdempotentCall;
 import blackboard.client.idempotency.Replay;
+import blackboard.client.idempotency.RollbackNote;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.InDoubt;
 import blackboard.net.Address;

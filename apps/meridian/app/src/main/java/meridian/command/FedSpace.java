@@ -53,7 +53,11 @@ final class FedSpace implements Destination {
    * saved rows may be gone: with a drop, a restore or an accepted loss.
    */
   String purpose() {
-    return ANY_TRAFFIC + id() + " in cluster " + cluster() + (losses() == 0 ? "" : ", after accepted loss " + losses());
+    return ANY_TRAFFIC
+        + id()
+        + " in cluster "
+        + cluster()
+        + (losses() == 0 ? "" : ", after accepted loss " + losses());
   }
 
   private int id() {
@@ -94,7 +98,8 @@ final class FedSpace implements Destination {
 
   private String place(String reading, long end, boolean isRepeat) {
     long feed = UUID.nameUUIDFromBytes(reading.getBytes(UTF_8)).getLeastSignificantBits();
-    var place = new FeedPlace(new FeedEnd(feed, end), isRepeat, FeedPlace.spaceName(cluster(), id()));
+    var place =
+        new FeedPlace(new FeedEnd(feed, end), isRepeat, FeedPlace.spaceName(cluster(), id()));
     return FeedPlace.PARAMETER + "=" + place.text();
   }
 

@@ -2,7 +2,6 @@ package meridian.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.OptionalLong;
 import blackboard.net.Fatal;
 import blackboard.topics.Brokers;
 import blackboard.topics.Cursor;
@@ -14,12 +13,10 @@ import blackboard.topics.TopicOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Pattern;
-import meridian.graph.BadInputException;
-import meridian.rules.FeedEnd;
-import meridian.service.FeedPlace;
 import meridian.service.SentAt;
 import meridian.service.ServiceClient;
 import tools.jackson.databind.JsonNode;
@@ -74,7 +71,8 @@ final class TopicTraffic {
     }
   }
 
-  private void work(Source source, OwnedPartition partition, RejectedTopic rejected, boolean isRestored) {
+  private void work(
+      Source source, OwnedPartition partition, RejectedTopic rejected, boolean isRestored) {
     var clock =
         new CheckedClock(
             System::currentTimeMillis,
@@ -134,7 +132,11 @@ final class TopicTraffic {
 
   /** Empty if the request takes too long to arrive, and has surely not applied, so may be split. */
   private Optional<JsonNode> send(
-      OwnedPartition partition, FedSpace space, Cursor cursor, CheckedClock clock, TopicRequest request) {
+      OwnedPartition partition,
+      FedSpace space,
+      Cursor cursor,
+      CheckedClock clock,
+      TopicRequest request) {
     boolean maySplit = !cursor.isRepeating() && request.batch.records().size() > 1;
     String name = cursor.nameOf(request.batch);
     String body = request.body();
@@ -160,8 +162,10 @@ final class TopicTraffic {
       OptionalLong late = SentAt.lateMillis(trouble);
       maySplit &= late.isPresent();
       if (maySplit) return Optional.empty();
-      // What cannot be split is dated for when it will arrive. Its note has a successor wait for that.
-      travelMillis = late.isEmpty() ? 0 : Math.min(travelMillis + late.getAsLong(), MOST_TRAVEL_MILLIS);
+      // What cannot be split is dated for when it will arrive. Its note has a successor wait for
+      // that.
+      travelMillis =
+          late.isEmpty() ? 0 : Math.min(travelMillis + late.getAsLong(), MOST_TRAVEL_MILLIS);
       partition.retryAfter(trouble);
       space.requireUnchanged();
     }

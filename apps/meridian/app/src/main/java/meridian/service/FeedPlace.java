@@ -18,8 +18,8 @@ import meridian.rules.Steer;
  * that for good, so a successor's repeat is known even when its idempotency key is not.
  *
  * @param isRepeat whether an earlier reader may have sent these records
- * @param spaceName that of the space which has the earlier records. A service follows a restore, and
- *     the restored space must not take this place for its own.
+ * @param spaceName that of the space which has the earlier records. A service follows a restore,
+ *     and the restored space must not take this place for its own.
  */
 public record FeedPlace(FeedEnd end, boolean isRepeat, String spaceName) {
   public static final String PARAMETER = "feed";
@@ -27,10 +27,16 @@ public record FeedPlace(FeedEnd end, boolean isRepeat, String spaceName) {
   /** In a service's status: whether the parameter may be sent. One of 0.5.0 would refuse it. */
   public static final String IS_TAKEN = "takes_feed";
 
-  private static final Pattern FORM = Pattern.compile("([0-9a-f]{1,16})-(\\d{1,18})(-again)?-in-(.+)");
+  private static final Pattern FORM =
+      Pattern.compile("([0-9a-f]{1,16})-(\\d{1,18})(-again)?-in-(.+)");
 
   public String text() {
-    return Long.toHexString(end.feed()) + "-" + end.offset() + (isRepeat ? "-again" : "") + "-in-" + spaceName;
+    return Long.toHexString(end.feed())
+        + "-"
+        + end.offset()
+        + (isRepeat ? "-again" : "")
+        + "-in-"
+        + spaceName;
   }
 
   public static String spaceName(String cluster, int id) {
@@ -42,7 +48,8 @@ public record FeedPlace(FeedEnd end, boolean isRepeat, String spaceName) {
         .map(FORM::matcher)
         .map(parts -> {
           if (!parts.matches()) {
-            throw HttpError.badRequest("feed must be like 1f-250-in-SPACE or 1f-250-again-in-SPACE");
+            throw HttpError.badRequest(
+                "feed must be like 1f-250-in-SPACE or 1f-250-again-in-SPACE");
           }
           if (!parts.group(4).equals(spaceName(link.clusterId(), link.space().spec().id()))) {
             throw HttpError.unavailable("this service now has another space than the feed's");
@@ -74,7 +81,8 @@ public record FeedPlace(FeedEnd end, boolean isRepeat, String spaceName) {
   private CompletableFuture<Boolean> wasReached(Space space) {
     return !isRepeat
         ? CompletableFuture.completedFuture(false)
-        : FeedEnds.saved(space, end.feed()).thenApply(saved -> saved.filter(it -> it.offset() >= end.offset()).isPresent());
+        : FeedEnds.saved(space, end.feed())
+            .thenApply(saved -> saved.filter(it -> it.offset() >= end.offset()).isPresent());
   }
 
   private static CompletableFuture<Saved> saveNothing(Space space, List<Record> tuples) {

@@ -1,12 +1,12 @@
 package meridian.service;
 
-import java.util.regex.Pattern;
 import blackboard.web.Call;
 import blackboard.web.HttpError;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 
 /**
  * The parameter {@code sent_at}, which bounds the time in which a request can apply. A feed's
@@ -37,7 +37,9 @@ public final class SentAt {
   /** A request's age, if a service's message says that it was refused whole for that. */
   public static OptionalLong lateMillis(String message) {
     var late = LATE.matcher(message);
-    return late.matches() ? OptionalLong.of(1000 * Long.parseLong(late.group(1))) : OptionalLong.empty();
+    return late.matches()
+        ? OptionalLong.of(1000 * Long.parseLong(late.group(1)))
+        : OptionalLong.empty();
   }
 
   /** The same saver, held to the request's date if it has one. */

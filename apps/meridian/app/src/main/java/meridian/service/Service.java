@@ -114,7 +114,6 @@ public final class Service implements AutoCloseable {
     private static final Memory UNSIZED = new Memory(_ -> {}, _ -> {});
   }
 
-  private final Blackboard cluster;
   private final String space;
   private final Options options;
   private final Optional<WebServer.Security> security;
@@ -172,7 +171,6 @@ public final class Service implements AutoCloseable {
       Optional<String> soleToken)
       throws IOException, InterruptedException {
     this.soleToken = soleToken;
-    this.cluster = cluster;
     this.space = space;
     this.options = options;
     security = options.credentials().map(WebServer.Security::ofCluster);

@@ -57,8 +57,7 @@ public record IdempotentRemoval(IdempotentCall call, Match<?> key, long row) {
     int former = table.partitionOf(filter.key().orElseThrow(), replay.first().formerPartitions());
     return replay
         .savedBeforeMove(former, 1, replay.left(call.space().timeoutMillis))
-        .thenCompose(
-            saved -> saved.isPresent() ? completedFuture(saved.get()) : removeAnew(place));
+        .thenCompose(saved -> saved.isPresent() ? completedFuture(saved.get()) : removeAnew(place));
   }
 
   /** It is a keyed call of its own, so that a later restore knows among which partitions it lay. */

@@ -28,7 +28,8 @@ public record RollbackNote(Client client, SpaceSpec space, String key, OptionalI
   /** A space that cannot have come from a backup is not asked. */
   public CompletableFuture<Boolean> wasRestored() {
     if (!isInBackups() || space.firstVersion() == 0) return completedFuture(false);
-    return FirstUses.ifKnown(remember(new byte[0], Timings.CALL_MILLIS)).thenApply(Optional::isPresent);
+    return FirstUses.ifKnown(remember(new byte[0], Timings.CALL_MILLIS))
+        .thenApply(Optional::isPresent);
   }
 
   private boolean isInBackups() {

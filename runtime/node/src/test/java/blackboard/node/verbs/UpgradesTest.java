@@ -3,18 +3,16 @@ package blackboard.node.verbs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.io.ByteArrayOutputStream;
-import java.io.ByteArrayInputStream;
-import blackboard.client.Restore;
 import blackboard.client.Backup;
 import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
+import blackboard.client.Restore;
 import blackboard.client.SpaceInfo;
 import blackboard.node.Embedded;
 import blackboard.program.ProgramJar;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +22,8 @@ import java.util.OptionalInt;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Upgrades of programs that are compiled and loaded as a user's are. */
 class UpgradesTest {
@@ -96,7 +96,8 @@ class UpgradesTest {
   @ValueSource(ints = {0, 1})
   void aRollbacksKeyOutlivesARestore(int addedPartitions) throws IOException {
     deploy("", "User::mail");
-    int partitions = deploy("static final int BAD = 1;", "User::mail").partitions() + addedPartitions;
+    int partitions =
+        deploy("static final int BAD = 1;", "User::mail").partitions() + addedPartitions;
     cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), false);
     var backup = new ByteArrayOutputStream();
     Backup.save(cluster.client(), "users", backup).join();

@@ -1,0 +1,8 @@
+# `kafka in --restored` read records that its group had skipped
+
+- **Found by** two outside tests, by models. No release had it.
+- **How it showed.** A group began at offset 50, and one partition got no record before the backup. The restored space got its 50 old records.
+- **Cause.** Only a saved batch told the space how far the group was.
+- **Fix.** A cursor tells its space where it starts (`Destination.startsAt`). The bookmark also keeps the offset at which the group began, for a backup that is older than the group.
+- **Cost.** One call to the space at each start. An offset that was set too high cannot be taken back once a reader has started there.
+- **Test.** `ResumptionTest`, and `tools/kafka/run.py --mishaps restored_start`.
