@@ -80,6 +80,44 @@ class LargeLoansTest {
     assertThat(script.await(script.space.count(Match.of(Gone.class)))).isEqualTo(5L * rows);
   }
 
+  @ParameterizedTest
+  @CsvSource({"24,400,40000", "48,80,200000"})
+  void soAreRowsThatEachGetARoundOfTheirOwn(int partitions, int rows, int bytes) {
+    var script = new Script(3, partitions, new Purges(false), 32 << 20);
+    for (long id = 0; id < rows; id++) {
+      script.await(script.space.write(new Entry(id, new byte[bytes])));
+    }
+    script.await(
+        script.space.write(LongStream.range(0, rows).mapToObj(id -> new Purge(-id, id)).toList()));
+    script.finish();
+    assertThat(script.await(script.space.count(Match.of(Entry.class)))).isZero();
+  }
+
+  @Test
+  void aLargeRowThatAllTasksReadDoesNotPartThem() {
+    assertThat(nanosBesideRowOf(300_000)).isLessThan(5 * nanosBesideRowOf(100));
+  }
+
+  private static long nanosBesideRowOf(int bytes) {
+    Program program =
+        rules -> {
+          var ids = rules.hashed(Long.class);
+          var entries = rules.table(Entry.class, ids, Entry::id);
+          rules
+              .rule("mark", rules.bag(Purge.class, ids, Purge::source))
+              .with(entries.existing(_ -> 0L))
+              .with(entries.slot(Purge::id))
+              .fire((purge, _, own, _) -> own.set(new Entry(purge.id, new byte[1])));
+        };
+    var script = new Script(3, 6, program, 64 << 20);
+    script.await(script.space.write(new Entry(0, new byte[bytes])));
+    long startNanos = script.world.timeline().nanos();
+    script.await(
+        script.space.write(LongStream.range(1, 3000).mapToObj(id -> new Purge(-id, id)).toList()));
+    script.finish();
+    return script.world.timeline().nanos() - startNanos;
+  }
+
   @Test
   void soAreTheTuplesThatTasksTakeFromOneKey() {
     Program program =

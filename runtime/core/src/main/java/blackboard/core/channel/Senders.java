@@ -4,6 +4,7 @@ import blackboard.core.engine.Engine;
 import blackboard.core.engine.StagePredictor;
 import blackboard.core.engine.tuples.Context;
 import blackboard.core.engine.tuples.Letter;
+import blackboard.core.engine.tuples.LoanRoom;
 import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.ParcelView;
 import blackboard.core.engine.tuples.Post;
@@ -11,11 +12,11 @@ import blackboard.core.engine.tuples.Trees;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.progress.Due;
 import blackboard.core.progress.Phase;
+import blackboard.core.room.LeadersLoanRoom;
 import blackboard.core.room.LeadersSurroundings;
 import blackboard.core.room.Pressure;
 import blackboard.core.store.Row;
 import blackboard.wire.codec.Output;
-import blackboard.wire.memory.Account;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -63,11 +64,6 @@ public final class Senders implements Post {
 
   /** With so much, a channel's deferred chunks do better to travel while the stage goes on. */
   private static final long MOST_UNPOSTED_BYTES = 128 << 10;
-
-  /** A lent row is copied several times on its way, and a full node must bear that. */
-  private static final int LOANS_PER_ACCOUNT = 48;
-
-  private static final int SPARE_LOANS_PER_FREE = 16;
 
   private final Context context;
   private final LeadersSurroundings surroundings;
@@ -266,23 +262,8 @@ public final class Senders implements Post {
   }
 
   @Override
-  public long borrowableBytes() {
-    return surroundings.room().shareOf(surroundings.memory().limitBytes() / LOANS_PER_ACCOUNT);
-  }
-
-  @Override
-  public long spareLoanBytes() {
-    Account memory = surroundings.memory();
-    long allBytes = Math.max(0, memory.freeTupleBytesWithReserve()) / SPARE_LOANS_PER_FREE;
-    // Other leaders may be counting on the same bytes.
-    return Math.max(0, allBytes - surroundings.quota().spareLoanBytes()) / 2;
-  }
-
-  @Override
-  public void useSpareLoans(long bytes) {
-    if (bytes != 0) {
-      surroundings.room().addSpareLoans(bytes);
-    }
+  public LoanRoom loanRoom() {
+    return new LeadersLoanRoom(surroundings, context.partition);
   }
 
   @Override

@@ -550,9 +550,9 @@ public final class Engine {
     return agenda.nextTimerMillis();
   }
 
-  /** When a batch is due to call off a round. */
-  public long nextCallOffMillis() {
-    return rounds.nextCallOffMillis();
+  /** When a batch is due to start or call off a round. */
+  public long nextRoundMillis() {
+    return rounds.nextBatchMillis();
   }
 
   public long backlog() {

@@ -493,7 +493,7 @@ final class Leader {
     Engine current = parts.currentEngine();
     return Math.min(
         timer > context.clockMillis ? timer : Long.MAX_VALUE,
-        current == null ? Long.MAX_VALUE : current.nextCallOffMillis());
+        current == null ? Long.MAX_VALUE : current.nextRoundMillis());
   }
 
   private LeaderInspection inspection() {

@@ -130,7 +130,6 @@ final class LeaderParts {
     Schema schema = code.schema();
     List<String> pausedRules = code.spec().pauses().rules();
     engineRevision = code.spec().revision();
-    room.forgetLoans();
     var next = new Engine(context, senders, room, schema, pausedRules, calls);
     engine = next;
     predictor = schema.inRuns() ? new StagePredictor(schema, pausedRules) : null;

@@ -305,7 +305,6 @@ public final class Partition implements Machine {
     leader = null;
     oldest = null;
     lastFigures.clear();
-    footprint.forgetLoans();
     footprint.setOwn(PartitionCosts.REPLICA_BYTES);
     subscriptions.clear();
   }

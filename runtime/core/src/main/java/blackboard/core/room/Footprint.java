@@ -26,7 +26,6 @@ public final class Footprint {
   private volatile long unbuiltBytes;
   private long comingBytes;
   private long ownBytes;
-  private long spareLoanBytes;
   private boolean closed;
 
   public Footprint(Quota quota) {
@@ -160,23 +159,10 @@ public final class Footprint {
     return fits;
   }
 
-  synchronized void addSpareLoans(long bytes) {
-    if (!closed) {
-      spareLoanBytes += bytes;
-      quota.spareLoanBytes.addAndGet(bytes);
-    }
-  }
-
-  /** For when its rounds are dropped unreleased. */
-  public synchronized void forgetLoans() {
-    addSpareLoans(-spareLoanBytes);
-  }
-
   /** Gives everything back for good, though the replica's thread may still be at work. */
   public synchronized void close() {
     reservation = null;
     chargeReservation();
-    forgetLoans();
     setOwn(0);
     setEvents(0);
     setSize(0);

@@ -100,14 +100,6 @@ public final class LeadersRoom implements GrowthAllowance {
     return fits;
   }
 
-  public void addSpareLoans(long bytes) {
-    footprint.addSpareLoans(bytes);
-  }
-
-  public void forgetLoans() {
-    footprint.forgetLoans();
-  }
-
   /** Its part of what is left of the quota, if all the space's replicas here grow alike. */
   public long shareOfFreeBytes() {
     return shareOf(allowance().quotaBytes() - sizeBytes());

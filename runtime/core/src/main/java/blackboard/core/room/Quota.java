@@ -24,7 +24,7 @@ public final class Quota {
   /** What their channels have under way will take this much once it has arrived. */
   final AtomicLong comingBytes = new AtomicLong();
 
-  final AtomicLong spareLoanBytes = new AtomicLong();
+  final SpareLoans spareLoans;
 
   final AtomicInteger replicaCount = new AtomicInteger();
 
@@ -32,6 +32,7 @@ public final class Quota {
 
   public Quota(Account account) {
     this.account = account;
+    spareLoans = new SpareLoans(account);
   }
 
   /** What a space may hold on a node that has no other. */
@@ -57,11 +58,6 @@ public final class Quota {
 
   public long heldBytes() {
     return heldBytes.get();
-  }
-
-  /** What the rounds of its leaders here borrow beyond their shares. */
-  public long spareLoanBytes() {
-    return spareLoanBytes.get();
   }
 
   /** How much the space may still grow here. */

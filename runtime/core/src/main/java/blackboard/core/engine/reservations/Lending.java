@@ -216,7 +216,7 @@ final class Lending {
     return Letter.Grant.MAX_BYTES - out.size() - partsBytes;
   }
 
-  private static long sizeOf(Row row) {
+  static long sizeOf(Row row) {
     return (long) row.bytes().length + ROW_OVERHEAD_BYTES;
   }
 

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,21 @@ public final class Loan {
     if (!pages.isEmpty()) {
       post.send(partition, new Letter.Pages(round, List.copyOf(pages)));
     }
+  }
+
+  /** The bytes of the rows that were lent of a key. */
+  LongSummaryStatistics rowSizesAt(Spot spot) {
+    var sizes = new LongSummaryStatistics();
+    rows.scanAt(
+        Trees.tuples(spot.type()),
+        spot.high(),
+        spot.low(),
+        Long.MIN_VALUE,
+        row -> {
+          sizes.accept(Lending.sizeOf(row));
+          return true;
+        });
+    return sizes;
   }
 
   /** Whether the grant left out rows of any key. */

@@ -48,8 +48,7 @@ public final class Round {
   public boolean isPartial;
 
   int loansGranted;
-  long lentBytes;
-  long spareBytes;
+  Runnable endCharge = () -> {};
   Locks.@Nullable Claim localClaim;
 
   Round(long number, long version, RoundGrouping.Kind kind, List<Task> tasks, Post post) {

@@ -2,7 +2,7 @@ package blackboard.core.engine.reservations;
 
 import blackboard.core.engine.scheduling.Lanes;
 import blackboard.core.engine.scheduling.Task;
-import blackboard.core.engine.tuples.Post;
+import blackboard.core.engine.tuples.LoanRoom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,7 +10,8 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -30,9 +31,6 @@ final class RoundGrouping {
   /** With so many followers in the average lane, all lanes count as busy. */
   private static final int DEEP_FOLLOWERS = 3;
 
-  /** However many rounds are under way, each may borrow so much. */
-  private static final long LEAST_LOAN_BYTES = 32 << 10;
-
   /** How a round gets its keys. */
   enum Manner {
     /** It tries for them if its tasks are spread over many, and else queues. */
@@ -48,20 +46,21 @@ final class RoundGrouping {
   /** Tasks of one kind share their rounds. */
   record Kind(List<Integer> partitions, Manner manner) {}
 
-  /** {@code spareBytes} are what it has taken of {@link Post#spareLoanBytes}. */
-  record Load(Kind kind, List<Task> tasks, long spareBytes) {}
+  record Load(Kind kind, List<Task> tasks, Runnable endCharge) {}
 
   private record Convoy(Task head, List<Task> followers) {}
 
   private final int home;
   private final Lanes lanes;
+  private final LoanBudget budget;
   final LoanSizes sizes;
 
   /** The tasks that were added in this batch. Their followers are known only as it ends. */
   private final List<Task> heads = new ArrayList<>();
 
-  private final Map<Kind, ArrayDeque<Task>> gathering = new LinkedHashMap<>();
+  private final SequencedMap<Kind, ArrayDeque<Task>> gathering = new LinkedHashMap<>();
   private long count;
+  private boolean waitsForRoom;
 
   /** The followers of escorts, which would starve if their size parted them. */
   private final Set<Task> escorted = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -69,10 +68,11 @@ final class RoundGrouping {
   /** Partitions that let a round wait too long, and have granted nothing since. */
   final Set<Integer> silent = new HashSet<>();
 
-  RoundGrouping(int home, Lanes lanes) {
+  RoundGrouping(int home, Lanes lanes, LoanRoom room) {
     this.home = home;
     this.lanes = lanes;
-    sizes = new LoanSizes(home);
+    budget = new LoanBudget(room);
+    sizes = new LoanSizes(home, room);
   }
 
   void add(Task task) {
@@ -84,31 +84,43 @@ final class RoundGrouping {
     return count;
   }
 
-  /** Takes out the tasks of one round for each kind that has none under way. */
-  List<Load> take(Set<Kind> underWay, Post post) {
+  boolean waitsForRoom() {
+    return waitsForRoom;
+  }
+
+  /** Takes out the tasks of one round for each kind that has none under way, and has room. */
+  List<Load> take(Set<Kind> underWay) {
     if (count == 0) {
       return List.of();
     }
     gatherHeads();
-    long kinds =
-        underWay.size() + gathering.keySet().stream().filter(it -> !underWay.contains(it)).count();
-    long bytes = Math.max(LEAST_LOAN_BYTES, post.borrowableBytes() / Math.max(1, kinds));
+    List<Kind> idle = gathering.keySet().stream().filter(it -> !underWay.contains(it)).toList();
     var loads = new ArrayList<Load>();
-    gathering.forEach((kind, waiting) -> {
-      if (!underWay.contains(kind)) {
-        loads.add(oneRound(kind, waiting, bytes, post));
-      }
-    });
+    int rounds = underWay.size() + idle.size();
+    waitsForRoom =
+        budget.refusesAny(() -> idle.forEach(it -> oneRound(it, rounds).ifPresent(loads::add)));
+    if (waitsForRoom) {
+      // Those that had no room come first next time.
+      loads.forEach(load -> gathering.putLast(load.kind, waitingFor(load.kind)));
+    }
     gathering.values().removeIf(ArrayDeque::isEmpty);
     return loads;
   }
 
-  private Load oneRound(Kind kind, ArrayDeque<Task> waiting, long bytes, Post post) {
+  private ArrayDeque<Task> waitingFor(Kind kind) {
+    return gathering.computeIfAbsent(kind, _ -> new ArrayDeque<>());
+  }
+
+  private Optional<Load> oneRound(Kind kind, int rounds) {
+    ArrayDeque<Task> waiting = waitingFor(kind);
+    long leastBytes = sizes.of(waiting.element());
+    if (!budget.admits(leastBytes)) {
+      return Optional.empty();
+    }
     int usual = Math.min(MAX_TASKS, TASKS_PER_PARTITION * Math.max(2, kind.partitions.size()));
-    LoanSizes.Portion portion = sizes.within(bytes, post::spareLoanBytes, waiting, usual);
+    LoanSizes.Portion portion =
+        sizes.within(budget.usualBytes(rounds), budget::mostBytes, waiting, usual);
     int most = portion.count();
-    long spareBytes = Math.max(0, portion.bytes() - bytes);
-    post.useSpareLoans(spareBytes);
     var tasks = new ArrayList<Task>();
     do {
       tasks.add(waiting.remove());
@@ -120,7 +132,7 @@ final class RoundGrouping {
         && !tasks.getFirst().needsOwnRound
         && !waiting.element().needsOwnRound);
     count -= tasks.size();
-    return new Load(kind, tasks, spareBytes);
+    return Optional.of(new Load(kind, tasks, budget.charge(leastBytes, portion.bytes())));
   }
 
   private void gatherHeads() {
@@ -173,7 +185,7 @@ final class RoundGrouping {
   private void queue(Convoy convoy, Set<Integer> partitions, Manner manner) {
     boolean queues = convoy.head.isPatient || (partitions.size() == 1 && partitions.contains(home));
     var kind = new Kind(List.copyOf(partitions), queues ? Manner.PATIENT : manner);
-    ArrayDeque<Task> waiting = gathering.computeIfAbsent(kind, _ -> new ArrayDeque<>());
+    ArrayDeque<Task> waiting = waitingFor(kind);
     waiting.add(convoy.head);
     for (Task task : convoy.followers) {
       if (!task.keys.stream().allMatch(need -> partitions.contains(need.partition()))) {

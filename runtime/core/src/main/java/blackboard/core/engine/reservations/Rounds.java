@@ -33,6 +33,9 @@ public final class Rounds {
   /** Longer than a failover. Until then, tasks may wait for a partition that they do not need. */
   private static final long WIDENED_WAIT_MILLIS = 2000;
 
+  /** Other leaders give room for loans back without a word. */
+  private static final long ROOM_MILLIS = 10;
+
   private final Context context;
   private final Locks locks;
   private final RoundGrouping convoys;
@@ -49,7 +52,7 @@ public final class Rounds {
   public Rounds(Context context, Locks locks, Lanes lanes, Post post, Consumer<Round> decide) {
     this.context = context;
     this.locks = locks;
-    convoys = new RoundGrouping(context.partition, lanes);
+    convoys = new RoundGrouping(context.partition, lanes, post.loanRoom());
     this.post = post;
     this.decide = decide;
     var engaged = new ArrayList<Row>();
@@ -63,11 +66,11 @@ public final class Rounds {
     convoys.add(task);
   }
 
-  /** Starts a round for each kind that has tasks and none under way. */
+  /** Starts a round for each kind that has tasks and none under way, as far as there is room. */
   public void start(long version) {
-    for (RoundGrouping.Load load : convoys.take(underWay.keySet(), post)) {
+    for (RoundGrouping.Load load : convoys.take(underWay.keySet())) {
       var round = new Round(context.newNumber(), version, load.kind(), load.tasks(), post);
-      round.spareBytes = load.spareBytes();
+      round.endCharge = load.endCharge();
       if (round.loans.isEmpty()) {
         // It has only followers that could name no key, and only a grant decides a round.
         round.loans.add(new Loan(context.partition, round.number, post));
@@ -108,7 +111,14 @@ public final class Rounds {
     }
   }
 
-  public long nextCallOffMillis() {
+  /** When a batch is due, to call off a round or to look for room for one. */
+  public long nextBatchMillis() {
+    return Math.min(
+        nextCallOffMillis(),
+        convoys.waitsForRoom() ? context.clockMillis + ROOM_MILLIS : Long.MAX_VALUE);
+  }
+
+  private long nextCallOffMillis() {
     long next = Long.MAX_VALUE;
     for (Round round : byNumber.values()) {
       next = Math.min(next, round.callOffMillis);
@@ -125,7 +135,6 @@ public final class Rounds {
     convoys.silent.remove(from);
     Loan loan = round.loan(from);
     Delta.apply(new Input(grant.rows()), loan.rows);
-    round.lentBytes += grant.rows().length;
     round.isPartial |= loan.isPartial();
     round.withheld.addAll(grant.withheld());
     granted(round, loan);
@@ -141,7 +150,7 @@ public final class Rounds {
     if (round.localClaim != null) {
       locks.release(round.localClaim);
     }
-    post.useSpareLoans(-round.spareBytes);
+    round.endCharge.run();
     underWay.remove(round.kind);
     byNumber.remove(round.number);
     taskCount -= round.tasks.size();

@@ -32,18 +32,9 @@ public interface Post {
 
   default void noteTrial(int partition, String source, long bytes) {}
 
-  /** How much all of this partition's rounds should have on loan at once. */
-  default long borrowableBytes() {
-    return Long.MAX_VALUE;
+  default LoanRoom loanRoom() {
+    return LoanRoom.UNBOUNDED;
   }
-
-  /** How much more one round may have, of what the space's leaders on this node share. */
-  default long spareLoanBytes() {
-    return 0;
-  }
-
-  /** Takes some of that, or gives it back. */
-  default void useSpareLoans(long bytes) {}
 
   /** How much a partition may be sent before it has had a chance to say that it is out of room. */
   default long burstBytes(int partition) {
