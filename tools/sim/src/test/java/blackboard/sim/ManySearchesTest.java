@@ -104,6 +104,17 @@ class ManySearchesTest {
   }
 
   @Test
+  void waitersKeepTheirPlacesIfLookingForAllOutlastsOneWait() {
+    var waits = LongStream.range(0, 400).mapToObj(it -> space.take(numbered(it), WAIT)).toList();
+    for (int node = 1; node <= 3; node++)
+      script.world.network().delay(SimNode.addressOf(node), 20 * MILLIS);
+    assertThat(endWithin(2, waits)).isFalse();
+    var _ = script.space.write(List.of(new Ticket(0, 300), new Ticket(1, 399)));
+    assertThat(endWithin(20, List.of(waits.get(300), waits.get(399)))).isTrue();
+    assertThat(waits.get(399).join()).contains(new Ticket(1, 399));
+  }
+
+  @Test
   void thePinsOfManyScansTakeTurns() {
     script.await(script.space.write(TICKETS));
     for (int node = 1; node <= 3; node++)

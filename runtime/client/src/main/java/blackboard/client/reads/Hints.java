@@ -155,6 +155,7 @@ public final class Hints {
       BooleanSupplier abandoned) {
     long endMillis = partitions.millis() + waitMillis;
     var result = new CompletableFuture<List<Found>>();
+    var place = new LookingRound.Place();
     new Object() {
       void look(OptionalInt hint) {
         long left = endMillis - partitions.millis();
@@ -177,7 +178,7 @@ public final class Hints {
       void settle(List<Found> found) {
         if (found.isEmpty()) {
           Futures.then(
-              await(search, false, Math.max(0, endMillis - partitions.millis())),
+              await(place, search, false, Math.max(0, endMillis - partitions.millis())),
               result,
               this::look);
         } else {
@@ -196,7 +197,7 @@ public final class Hints {
 
   /** Waits until a partition has a match, but never longer than a few seconds. */
   public CompletableFuture<OptionalInt> await(
-      ResolvedMatch search, boolean takeable, long waitMillis) {
+      LookingRound.Place place, ResolvedMatch search, boolean takeable, long waitMillis) {
     var result = new CompletableFuture<OptionalInt>();
     String template = search.shortIdentity();
     boolean mayWait = partitions.mayWaitAt(search.end() - search.first());
@@ -214,7 +215,7 @@ public final class Hints {
         isCovered = false;
       }
     }
-    if (!isCovered) rounds.add(search, takeable, result);
+    if (!isCovered) rounds.add(place, search, takeable, result);
     partitions.network.schedule(
         Math.min(waitMillis, PEEK_MILLIS), () -> result.complete(OptionalInt.empty()));
     return result;

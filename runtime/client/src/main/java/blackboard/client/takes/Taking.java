@@ -12,6 +12,7 @@ import blackboard.client.OpenSpace;
 import blackboard.client.ReplyRoom;
 import blackboard.client.idempotency.Replay;
 import blackboard.client.reads.Hints;
+import blackboard.client.reads.LookingRound;
 import blackboard.client.reads.Reads;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.Outages;
@@ -202,6 +203,7 @@ final class Taking {
   private final ReplyRoom room;
   private final CompletableFuture<?> caller;
   private final CompletableFuture<Outcome> result = new CompletableFuture<>();
+  private final LookingRound.Place place = new LookingRound.Place();
   private final long chooser;
   private final long waitEndMillis;
   private Order order;
@@ -326,7 +328,7 @@ final class Taking {
       propose(WAIT);
     } else if (left > 0) {
       Futures.then(
-          hints.await(order.search(), true, left),
+          hints.await(place, order.search(), true, left),
           result,
           hint -> hint.ifPresentOrElse(this::propose, this::waitOrGiveUp));
     } else if (misses >= EAGER_MISSES && partitions.millis() > retryEndMillis) {
