@@ -77,6 +77,11 @@ class ManySearchesTest {
             seconds * SECONDS);
   }
 
+  private void slowTheLinks() {
+    for (int node = 1; node <= 3; node++)
+      script.world.network().delay(SimNode.addressOf(node), 20 * MILLIS);
+  }
+
   private void assertEachGetsItsTicketSoon(List<CompletableFuture<Optional<Ticket>>> waits) {
     assertThat(endWithin(2, waits)).isFalse();
     var _ = script.space.write(TICKETS);
@@ -106,8 +111,7 @@ class ManySearchesTest {
   @Test
   void waitersKeepTheirPlacesIfLookingForAllOutlastsOneWait() {
     var waits = LongStream.range(0, 400).mapToObj(it -> space.take(numbered(it), WAIT)).toList();
-    for (int node = 1; node <= 3; node++)
-      script.world.network().delay(SimNode.addressOf(node), 20 * MILLIS);
+    slowTheLinks();
     assertThat(endWithin(2, waits)).isFalse();
     var _ = script.space.write(List.of(new Ticket(0, 300), new Ticket(1, 399)));
     assertThat(endWithin(20, List.of(waits.get(300), waits.get(399)))).isTrue();
@@ -115,10 +119,23 @@ class ManySearchesTest {
   }
 
   @Test
+  void equalTakesShareTheirTurnsAndAreNotRefused() {
+    script.await(script.space.write(TICKETS));
+    slowTheLinks();
+    AsyncSpace hasty = space.within(Duration.ofSeconds(3));
+    var takes =
+        LongStream.range(0, 1000)
+            .mapToObj(_ -> hasty.take(Match.of(Ticket.class), Duration.ZERO))
+            .toList();
+    assertThat(endWithin(20, takes)).isTrue();
+    assertThat(takes.stream().flatMap(take -> take.join().stream()))
+        .containsExactlyInAnyOrderElementsOf(TICKETS);
+  }
+
+  @Test
   void thePinsOfManyScansTakeTurns() {
     script.await(script.space.write(TICKETS));
-    for (int node = 1; node <= 3; node++)
-      script.world.network().delay(SimNode.addressOf(node), 20 * MILLIS);
+    slowTheLinks();
     var pages = start(_ -> space.page(Match.of(Ticket.class), 1, Optional.empty()));
     assertThat(endWithin(20, pages)).isTrue();
     assertThat(pages).allMatch(page -> page.join().tuples().size() == 1);

@@ -44,6 +44,7 @@ public final class Hints {
   private final Partitions partitions;
   private final Reads reads;
   private final LookingRound rounds;
+  private final SharedSearches looks;
 
   /**
    * The peeks that are waiting. Waiters for one template share them, so that they cannot pile up.
@@ -60,6 +61,7 @@ public final class Hints {
     this.partitions = partitions;
     this.reads = reads;
     rounds = new LookingRound(partitions, reads);
+    looks = new SharedSearches(partitions);
   }
 
   /** A partition that probably has a takeable match now. */
@@ -96,13 +98,36 @@ public final class Hints {
 
   private CompletableFuture<OptionalInt> lookAtAll(
       ResolvedMatch search, ArrayDeque<Integer> known, long timeoutMillis) {
+    return lookAtAll(search, known, timeoutMillis, partitions.millis() + timeoutMillis);
+  }
+
+  /** Those who share a look that finds a match let its other answers come in, and use those. */
+  private CompletableFuture<OptionalInt> lookAtAll(
+      ResolvedMatch search, ArrayDeque<Integer> known, long timeoutMillis, long endMillis) {
+    if (!known.isEmpty()) return completedFuture(OptionalInt.of(known.removeFirst()));
+    return looks.run(
+        search,
+        timeoutMillis,
+        (millis, beginning) -> lookInTurn(search, known, millis, beginning),
+        found ->
+            found.isEmpty() || partitions.millis() >= endMillis
+                ? completedFuture(found)
+                : partitions
+                    .pause(RETRY_MILLIS)
+                    .thenCompose(_ -> lookAtAll(search, known, timeoutMillis, endMillis)));
+  }
+
+  private CompletableFuture<OptionalInt> lookInTurn(
+      ResolvedMatch search, ArrayDeque<Integer> known, long timeoutMillis, Runnable beginning) {
     return partitions.fanOut(
         search.end() - search.first(),
         timeoutMillis,
-        () ->
-            known.isEmpty()
-                ? askAll(search, known, timeoutMillis)
-                : completedFuture(OptionalInt.of(known.removeFirst())));
+        () -> {
+          beginning.run();
+          return known.isEmpty()
+              ? askAll(search, known, timeoutMillis)
+              : completedFuture(OptionalInt.of(known.removeFirst()));
+        });
   }
 
   private CompletableFuture<OptionalInt> askAll(

@@ -82,6 +82,7 @@ public final class Reads {
   private record Paging(long pinnedMillis, int span) {}
 
   private final Partitions partitions;
+  private final SharedSearches locating;
   private final Map<PageOrder, CompletableFuture<Slice>> readAhead = new HashMap<>();
 
   /** The scans that have lately pinned their snapshots, by holder, oldest pin first. */
@@ -89,6 +90,7 @@ public final class Reads {
 
   public Reads(Partitions partitions) {
     this.partitions = partitions;
+    locating = new SharedSearches(partitions);
   }
 
   public CompletableFuture<Reply.Version> fresh(long timeoutMillis) {
@@ -179,10 +181,20 @@ public final class Reads {
         search.first(),
         search.end(),
         timeoutMillis,
-        () ->
-            partitions.beforeFanOut(
-                calls, search.sizeBytes(), timeoutMillis, () -> fresh(timeoutMillis)),
+        () -> freshInTurn(search, calls, timeoutMillis, () -> {}),
         read);
+  }
+
+  private CompletableFuture<Reply.Version> freshInTurn(
+      ResolvedMatch search, int calls, long timeoutMillis, Runnable beginning) {
+    return partitions.beforeFanOut(
+        calls,
+        search.sizeBytes(),
+        timeoutMillis,
+        () -> {
+          beginning.run();
+          return fresh(timeoutMillis);
+        });
   }
 
   private <T> CompletableFuture<T> onSnapshot(
@@ -272,10 +284,20 @@ public final class Reads {
 
   /** The partition of the first takeable match in a fresh snapshot. No tuple travels. */
   public CompletableFuture<OptionalInt> locate(ResolvedMatch search, long timeoutMillis) {
+    return locating.run(
+        search,
+        timeoutMillis,
+        (millis, beginning) -> locate(search, millis, beginning),
+        CompletableFuture::completedFuture);
+  }
+
+  private CompletableFuture<OptionalInt> locate(
+      ResolvedMatch search, long timeoutMillis, Runnable beginning) {
     return onSnapshot(
-            search,
-            widthOfScan(search),
+            search.first(),
+            search.end(),
             timeoutMillis,
+            () -> freshInTurn(search, widthOfScan(search), timeoutMillis, beginning),
             version ->
                 scan(
                     search,
