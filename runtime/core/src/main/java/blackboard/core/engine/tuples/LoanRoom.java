@@ -1,6 +1,8 @@
 package blackboard.core.engine.tuples;
 
-/** How much a leader's rounds may borrow: its own share, and some of a spare that others use too. */
+/**
+ * How much a leader's rounds may borrow: its own share, and some of a spare that others use too.
+ */
 public interface LoanRoom {
   LoanRoom UNBOUNDED = new LoanRoom() {};
 
