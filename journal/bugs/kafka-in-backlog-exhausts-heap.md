@@ -6,4 +6,5 @@
 - **Fix.** `HeapShare` divides the heap among the topic's partitions, and sizes batches, fetches and polls by it. What a poll brings beyond a partition's share is dropped and fetched again. One pool for all would use the heap better, but partitions wait for each other after a topic has grown, and those that wait could hold all of it. The probes keep no values. Connectors arm `Fatal`.
 - **Cost.** Smaller batches on a wide topic with a small heap.
 - **Test.** `tools/kafka/run.py --mishaps large_records,many_partitions`.
-- **Open.** Each partition holds at least one record, and a batch that it repeats, so the heap must have room for those.
+- **Later.** Each partition still held one record, however large. Records beyond their partition's share now have a sixteenth of the heap between them, and a worker that waits for another partition gives its room up (`--mishaps oversized_records`).
+- **Open.** That mends records which are large only as text. 200 partitions of compressed tuples of 900 kB still end a heap of 128 MB, and what holds them was not traced (`large-records-end-kafka-reader`). In one such run, a good record was set aside because its decoding had run out of memory.

@@ -7,4 +7,4 @@
 - **Fix.** The guess was there because a consumer shows a marker just as it shows a batch that compaction has emptied. `MarkerProbe` fetches the batch through the layer beneath the consumer, and reads its header. That also ends the reverse mistake, in which an emptied batch passed for a marker and its loss went unseen.
 - **Cost.** One more fetch for each marker of a compacted topic. The classes that it uses are not in Kafka's stable API, so a new version of that library may need a change here.
 - **Test.** `tools/kafka/run.py --mishaps old_markers,emptied_batch`.
-- **Open.** Once compaction has deleted an aborted transaction's records, nothing says that they were aborted, so a bag's reader stops.
+- **Open.** Once compaction has deleted an aborted transaction's records, nothing says that they were aborted, so a bag's reader stops. The abort's marker is no proof, since other producers' committed records may have lain in the same gap.

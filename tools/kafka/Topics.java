@@ -44,6 +44,8 @@ public class Topics {
       case "produce" -> produce(settings, name);
       case "compress" -> {
         settings.put("compression.type", "zstd");
+        // A new partition that misses a first batch and takes the second refuses the first for good.
+        settings.put("max.in.flight.requests.per.connection", 1);
         produce(settings, name);
       }
       case "transact" -> transact(settings, name);

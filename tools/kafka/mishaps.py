@@ -17,6 +17,7 @@ SIDE_BY_SIDE: list[Case] = [
     traffic_mishaps.traffic,
     stale_broker,
     backlog_mishaps.large_records,
+    backlog_mishaps.oversized_records,
     backlog_mishaps.many_partitions,
     log_mishaps.old_markers,
     log_mishaps.emptied_batch,

@@ -55,27 +55,27 @@ public class Topics {
     admin.createAcls(List.of(new AclBinding(topic, all), new AclBinding(topic, but))).all().get();
   }
 
-  /** send TOPIC plain|commit|abort PARTITION:MILLIS:KEY:HEX... */
+  /** send TOPIC plain|commit|abort|open PARTITION:MILLIS:KEY:HEX... */
   static void send(Map<String, Object> settings, String[] words) throws Exception {
     boolean isPlain = words[2].equals("plain");
     if (!isPlain) settings.put("transactional.id", "topics");
     settings.put("max.in.flight.requests.per.connection", 1);
-    try (var out = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
-      if (!isPlain) {
-        out.initTransactions();
-        out.beginTransaction();
-      }
-      var sent = new ArrayList<Future<RecordMetadata>>();
-      for (int i = 3; i < words.length; i++) {
-        String[] parts = words[i].split(":");
-        int partition = Integer.parseInt(parts[0]);
-        long millis = Long.parseLong(parts[1]);
-        var value = new String(HexFormat.of().parseHex(parts[3]), UTF_8);
-        sent.add(out.send(new ProducerRecord<>(words[1], partition, millis, parts[2], value)));
-      }
-      for (var it : sent) it.get();
-      if (words[2].equals("commit")) out.commitTransaction();
-      if (words[2].equals("abort")) out.abortTransaction();
+    var out = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+    if (!isPlain) {
+      out.initTransactions();
+      out.beginTransaction();
     }
+    var sent = new ArrayList<Future<RecordMetadata>>();
+    for (int i = 3; i < words.length; i++) {
+      String[] parts = words[i].split(":");
+      int partition = Integer.parseInt(parts[0]);
+      long millis = Long.parseLong(parts[1]);
+      var value = new String(HexFormat.of().parseHex(parts[3]), UTF_8);
+      sent.add(out.send(new ProducerRecord<>(words[1], partition, millis, parts[2], value)));
+    }
+    for (var it : sent) it.get();
+    if (words[2].equals("commit")) out.commitTransaction();
+    if (words[2].equals("abort")) out.abortTransaction();
+    if (!words[2].equals("open")) out.close();
   }
 }

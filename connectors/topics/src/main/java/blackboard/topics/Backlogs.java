@@ -8,9 +8,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -29,6 +31,8 @@ final class Backlogs {
     }
   }
 
+  private static final Entry NEVER = new Entry(Integer.MAX_VALUE, 0, NO_KEY, Long.MAX_VALUE);
+
   /** Most keys that move go to an added partition, so within a millisecond the lower is first. */
   private static final Comparator<Entry> BY_AGE =
       Comparator.comparingLong(Entry::timestamp).thenComparingInt(Entry::partition);
@@ -46,6 +50,37 @@ final class Backlogs {
     final ArrayDeque<Entry> entries = new ArrayDeque<>();
     long lastTimestamp = Long.MIN_VALUE;
     boolean isWhole;
+  }
+
+  /** A key's oldest record, and its oldest in any other partition than that one's. */
+  private static final class Oldest {
+    Entry first = NEVER;
+    Entry second = NEVER;
+
+    void add(Entry entry) {
+      if (BY_AGE.compare(entry, first) < 0) {
+        if (entry.partition != first.partition) second = first;
+        first = entry;
+      } else if (entry.partition != first.partition && BY_AGE.compare(entry, second) < 0) {
+        second = entry;
+      }
+    }
+  }
+
+  /** What one pass over all entries shows of some keys, and up to when it saw each partition. */
+  private record Survey(Map<Long, Oldest> byKey, long[] seenUntil) {
+    Entry rivalOf(Entry entry) {
+      Oldest oldest = Objects.requireNonNull(byKey.get(entry.key));
+      return oldest.first.partition == entry.partition ? oldest.second : oldest.first;
+    }
+
+    long seenOutside(int partition) {
+      return IntStream.range(0, seenUntil.length)
+          .filter(it -> it != partition)
+          .mapToLong(it -> seenUntil[it])
+          .min()
+          .orElse(Long.MAX_VALUE);
+    }
   }
 
   private final List<Backlog> all;
@@ -90,35 +125,44 @@ final class Backlogs {
     return IntStream.range(0, all.size()).anyMatch(this::wantsMore);
   }
 
-  /** How many of a partition's next records overtake no older one of their key. */
-  int mayGo(List<Entry> next) {
+  /**
+   * For some partitions' next records, how many overtake no older one of their key. Judging many
+   * together takes hardly longer than one.
+   */
+  List<Integer> mayGo(List<List<Entry>> batches) {
     // The group may not have heard yet that these are done, and they would feign a circle.
-    dropBefore(next.getFirst().partition, next.getFirst().offset);
-    int free = free(next);
+    batches.forEach(it -> dropBefore(it.getFirst().partition, it.getFirst().offset));
+    Survey survey = survey(batches.stream().flatMap(List::stream));
+    return batches.stream().map(it -> mayGo(it, survey)).toList();
+  }
+
+  private Survey survey(Stream<Entry> asked) {
+    var survey = new Survey(new HashMap<>(), new long[all.size()]);
+    asked.forEach(it -> survey.byKey.computeIfAbsent(it.key, _ -> new Oldest()));
+    for (int partition = 0; partition < all.size(); partition++) {
+      Backlog backlog = all.get(partition);
+      long newest = backlog.lastTimestamp;
+      for (Entry entry : backlog.entries) {
+        newest = Math.max(newest, entry.timestamp);
+        Oldest oldest = survey.byKey.get(entry.key);
+        if (oldest != null) oldest.add(entry);
+      }
+      survey.seenUntil[partition] = backlog.isWhole ? Long.MAX_VALUE : newest;
+    }
+    return survey;
+  }
+
+  private int mayGo(List<Entry> next, Survey survey) {
+    int free = free(next, survey);
     if (free > 0 || !mustBreakCircle(next.getFirst())) return free;
     int count = Math.min(freedByCircle, next.size());
     freedByCircle = Math.max(freedByCircle, 2 * count);
     return count;
   }
 
-  private int free(List<Entry> next) {
-    Backlog own = all.get(next.getFirst().partition);
-    long newest = next.stream().mapToLong(Entry::timestamp).max().orElseThrow();
-    long seenUntil = Long.MAX_VALUE;
-    Map<Long, Entry> oldestElsewhere = new HashMap<>();
-    var never = new Entry(Integer.MAX_VALUE, 0, NO_KEY, Long.MAX_VALUE);
-    next.forEach(it -> oldestElsewhere.put(it.key, never));
-    for (Backlog other : all) {
-      if (other == own) continue;
-      long newestSeen = other.lastTimestamp;
-      for (Entry entry : other.entries) {
-        newestSeen = Math.max(newestSeen, entry.timestamp);
-        if (entry.timestamp > newest) continue;
-        oldestElsewhere.computeIfPresent(
-            entry.key, (_, known) -> BY_AGE.compare(entry, known) < 0 ? entry : known);
-      }
-      if (!other.isWhole) seenUntil = Math.min(seenUntil, newestSeen);
-    }
+  private int free(List<Entry> next, Survey survey) {
+    int own = next.getFirst().partition;
+    long seenUntil = survey.seenOutside(own);
     // Whatever its timestamp says, a record is no newer than those that follow it in its log.
     int inSight = next.size();
     while (inSight > 0 && next.get(inSight - 1).timestamp > seenUntil) inSight--;
@@ -126,12 +170,16 @@ final class Backlogs {
     int count = 0;
     for (Entry it : next) {
       if (it.key != NO_KEY) {
-        Entry rival = oldestElsewhere.getOrDefault(it.key, never);
+        Entry rival = survey.rivalOf(it);
         if (count >= inSight) break;
         boolean isOlder = rival.timestamp < it.timestamp;
         if (rival.timestamp == it.timestamp) {
-          if (following == null) following = firstAfter(oldestElsewhere);
-          isOlder = isAnyUnread() || winsTie(rival, it, following.getOrDefault(it.key, never));
+          if (following == null)
+            following =
+                firstAfter(
+                    next.stream()
+                        .collect(Collectors.toMap(Entry::key, survey::rivalOf, (a, _) -> a)));
+          isOlder = isAnyUnread() || winsTie(rival, it, following.getOrDefault(it.key, NEVER));
         }
         if (isOlder && !isScattered(rival)) break;
       }
@@ -208,7 +256,8 @@ final class Backlogs {
             .flatMap(it -> Stream.ofNullable(it.entries.peek()))
             .filter(it -> it.partition != head.partition)
             .toList();
-    return others.stream().allMatch(it -> BY_AGE.compare(head, it) < 0)
-        && others.stream().allMatch(it -> free(List.of(it)) == 0);
+    if (others.stream().anyMatch(it -> BY_AGE.compare(it, head) < 0)) return false;
+    Survey survey = survey(others.stream());
+    return others.stream().allMatch(it -> free(List.of(it), survey) == 0);
   }
 }

@@ -16,8 +16,7 @@ final class BookmarkTopic implements AutoCloseable {
   private final StateTopic topic;
   private final String keyEnd;
   private final KafkaProducer<byte[], byte[]> producer;
-  private Map<Integer, Bookmark> lastRead = Map.of();
-  private long lastReadNanos = System.nanoTime();
+  private final SharedCall<Map<Integer, Bookmark>> reading = new SharedCall<>(this::readAfresh);
 
   BookmarkTopic(Brokers brokers, String source, String group) {
     topic = new StateTopic(brokers, source + ".readers", 1, source);
@@ -27,15 +26,7 @@ final class BookmarkTopic implements AutoCloseable {
 
   /** Gives each partition's bookmark. Workers that ask together share a reading. */
   Map<Integer, Bookmark> read() {
-    long askedNanos = System.nanoTime();
-    synchronized (this) {
-      if (lastReadNanos - askedNanos <= 0) {
-        long beganNanos = System.nanoTime();
-        lastRead = readAfresh();
-        lastReadNanos = beganNanos;
-      }
-      return lastRead;
-    }
+    return reading.get();
   }
 
   private Map<Integer, Bookmark> readAfresh() {

@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
@@ -65,6 +66,9 @@ public final class Brokers implements AutoCloseable {
       Map.of("batch.size", "131072", "linger.ms", "100", "send.buffer.bytes", "-1");
 
   private final Map<String, String> given = new HashMap<>();
+  private final Map<String, SharedCall<TopicDescription>> descriptions = new ConcurrentHashMap<>();
+  private final Map<String, SharedCall<Map<TopicPartition, OffsetAndMetadata>>> commits =
+      new ConcurrentHashMap<>();
   private @Nullable Admin admin;
 
   /** What a command does with the brokers. */
@@ -165,7 +169,10 @@ public final class Brokers implements AutoCloseable {
   }
 
   TopicDescription description(String topic) {
-    return description(topic, new DescribeTopicsOptions());
+    return descriptions
+        .computeIfAbsent(
+            topic, _ -> new SharedCall<>(() -> description(topic, new DescribeTopicsOptions())))
+        .get();
   }
 
   private TopicDescription description(String topic, DescribeTopicsOptions options) {
@@ -207,6 +214,10 @@ public final class Brokers implements AutoCloseable {
   }
 
   Map<TopicPartition, OffsetAndMetadata> committed(String group) {
+    return commits.computeIfAbsent(group, _ -> new SharedCall<>(() -> listCommitted(group))).get();
+  }
+
+  private Map<TopicPartition, OffsetAndMetadata> listCommitted(String group) {
     return await(admin().listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
   }
 

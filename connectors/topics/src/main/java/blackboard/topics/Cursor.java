@@ -160,17 +160,22 @@ public final class Cursor {
 
   private RecordBatch inTurn() {
     while (true) {
-      RecordBatch batch = fetched();
-      int partitions = partition.insist(partition::countInSameTopic);
-      if (done < repeatEnd) return batch.upTo(repeatEnd);
-      if (partitions <= settledPartitions || batch.records().isEmpty()) return batch;
-      var verdict =
-          partition.insist(
-              () -> source.order.judge(batch.records(), partitions, partition::groupProgress));
-      if (verdict.isSettled()) settledPartitions = partitions;
-      if (verdict.count() > 0) return batch.first(verdict.count());
+      Optional<RecordBatch> free = partInTurn(fetched());
+      if (free.isPresent()) return free.get();
       partition.sleep(TURN_POLL_MILLIS);
+      partition.yieldRoom();
     }
+  }
+
+  private Optional<RecordBatch> partInTurn(RecordBatch batch) {
+    int partitions = partition.insist(partition::countInSameTopic);
+    if (done < repeatEnd) return Optional.of(batch.upTo(repeatEnd));
+    if (partitions <= settledPartitions || batch.records().isEmpty()) return Optional.of(batch);
+    var verdict =
+        partition.insist(
+            () -> source.order.judge(batch.records(), partitions, partition::groupProgress));
+    if (verdict.isSettled()) settledPartitions = partitions;
+    return Optional.of(verdict.count()).filter(it -> it > 0).map(batch::first);
   }
 
   private RecordBatch fetched() {

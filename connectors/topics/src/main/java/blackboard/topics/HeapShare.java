@@ -20,6 +20,9 @@ record HeapShare(long heapBytes, int partitions) {
    */
   private static final int HEAP_PER_FETCHED_BYTE = 8;
 
+  /** Records that are too large for their partitions' shares have this much between them. */
+  static final long OVERSIZED_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
   static HeapShare among(int partitions) {
     return new HeapShare(Runtime.getRuntime().maxMemory(), partitions);
   }

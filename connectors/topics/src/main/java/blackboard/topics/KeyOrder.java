@@ -5,6 +5,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -47,9 +50,13 @@ final class KeyOrder implements AutoCloseable {
    */
   record Verdict(int count, boolean isSettled) {}
 
+  private record Question(
+      List<Entry> next, int partitionCount, CompletableFuture<Verdict> verdict) {}
+
   private final Brokers brokers;
   private final String topic;
   private final ReentrantLock lock = new ReentrantLock(true);
+  private final Queue<Question> questions = new ConcurrentLinkedQueue<>();
   private KafkaConsumer<byte[], Boolean> consumer;
   private final Map<TopicPartition, Long> positions = new HashMap<>();
   private List<TopicPartition> partitions = List.of();
@@ -85,21 +92,38 @@ final class KeyOrder implements AutoCloseable {
     if (entries.stream().allMatch(it -> it.key() == Backlogs.NO_KEY)) {
       return new Verdict(next.size(), false);
     }
-    List<TopicPartition> all =
-        IntStream.range(0, partitionCount).mapToObj(it -> new TopicPartition(topic, it)).toList();
-    Map<TopicPartition, Long> ends = brokers.offsets(all, OffsetSpec.latest());
+    var question = new Question(entries, partitionCount, new CompletableFuture<>());
+    questions.add(question);
     lock.lock();
     try {
-      if (partitionCount < partitions.size()) return new Verdict(0, false);
-      if (partitionCount > partitions.size()) watch(all);
-      Map<TopicPartition, Long> done = progress.get();
-      if (isSettled(done, ends)) return new Verdict(next.size(), true);
-      readAhead(done, ends);
-      lastEnds = ends;
-      return new Verdict(backlogs.mayGo(entries), false);
+      if (!question.verdict.isDone()) answerAll(progress);
+      return question.verdict.resultNow();
     } finally {
+      questions.remove(question);
       lock.unlock();
     }
+  }
+
+  /** All workers that wait share one look at the topic, which begins after their own fetches. */
+  private void answerAll(Supplier<Map<TopicPartition, Long>> progress) {
+    List<Question> asked = questions.stream().filter(it -> !it.verdict.isDone()).toList();
+    int count = asked.stream().mapToInt(Question::partitionCount).max().orElseThrow();
+    if (count > partitions.size()) {
+      watch(IntStream.range(0, count).mapToObj(it -> new TopicPartition(topic, it)).toList());
+    }
+    Map<TopicPartition, Long> ends = brokers.offsets(partitions, OffsetSpec.latest());
+    Map<TopicPartition, Long> done = progress.get();
+    List<Question> current =
+        asked.stream().filter(it -> it.partitionCount == partitions.size()).toList();
+    if (isSettled(done, ends)) {
+      current.forEach(it -> it.verdict.complete(new Verdict(it.next.size(), true)));
+    } else {
+      readAhead(done, ends);
+      lastEnds = ends;
+      var counts = backlogs.mayGo(current.stream().map(Question::next).toList()).iterator();
+      current.forEach(it -> it.verdict.complete(new Verdict(counts.next(), false)));
+    }
+    asked.forEach(it -> it.verdict.complete(new Verdict(0, false)));
   }
 
   private void watch(List<TopicPartition> all) {

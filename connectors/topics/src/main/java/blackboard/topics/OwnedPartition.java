@@ -63,6 +63,7 @@ public final class OwnedPartition {
   private boolean isStarted;
   private boolean needsSeek;
   private boolean isIdle;
+  private boolean isCrowded;
   private boolean isOutsideLog;
   private boolean isRevoked;
 
@@ -321,6 +322,7 @@ public final class OwnedPartition {
   }
 
   synchronized void fetched(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) {
+    if (needsSeek) return;
     fetchedOffset = nextOffset;
     for (var record : records) {
       if (!hasRoom(record.offset(), MOST_BATCHES_WAITING)) {
@@ -351,7 +353,27 @@ public final class OwnedPartition {
   }
 
   synchronized boolean wantsRecords() {
-    return isStarted && !needsSeek && !isOutsideLog && hasRoom(fetchedOffset, 2);
+    // Half of a repeated batch is of no use, and would keep its room for good.
+    boolean mayFetch = !isCrowded || (waitingBytes > 0 && fetchedOffset < repeatEnd);
+    return isStarted && !needsSeek && !isOutsideLog && mayFetch && hasRoom(fetchedOffset, 2);
+  }
+
+  /** All that it holds if that is more than its share, and otherwise 0. */
+  synchronized long oversizedBytes() {
+    return waitingBytes > (MOST_BATCHES_WAITING + 1L) * batchBytes ? waitingBytes : 0;
+  }
+
+  synchronized void setCrowded(boolean isCrowded) {
+    this.isCrowded = isCrowded;
+  }
+
+  /** For a worker that waits for another partition, which may need its room to go on. */
+  synchronized void yieldRoom() {
+    if (!isCrowded || oversizedBytes() == 0 || isOutsideLog) return;
+    waiting.clear();
+    waitingBytes = 0;
+    fetchedOffset = doneOffset;
+    needsSeek = true;
   }
 
   private boolean hasRoom(long offset, int batches) {

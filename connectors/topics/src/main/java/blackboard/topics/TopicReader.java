@@ -145,8 +145,10 @@ public final class TopicReader {
 
   private void step() {
     boolean isBusy = false;
+    boolean isCrowded = isCrowded();
     for (Worker worker : workers.values()) {
       OwnedPartition partition = worker.partition;
+      partition.setCrowded(isCrowded);
       isBusy |= partition.isBusy();
       partition.takeSeek().ifPresent(offset -> consumer.seek(partition.id, offset));
       if (partition.wantsRecords()) consumer.resume(List.of(partition.id));
@@ -155,9 +157,14 @@ public final class TopicReader {
     commit();
     boolean hasMore = poll(isBusy ? BUSY_POLL : IDLE_POLL);
     long startNanos = System.nanoTime();
-    while (hasMore && System.nanoTime() - startNanos < BUSY_POLL.toNanos())
+    while (hasMore && !isCrowded() && System.nanoTime() - startNanos < BUSY_POLL.toNanos())
       hasMore = poll(Duration.ZERO);
     startWorkers();
+  }
+
+  private boolean isCrowded() {
+    return workers.values().stream().mapToLong(it -> it.partition.oversizedBytes()).sum()
+        > HeapShare.OVERSIZED_BYTES;
   }
 
   /** Hands a few records to their workers, and returns false if there were none. */

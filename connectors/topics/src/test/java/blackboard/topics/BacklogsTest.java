@@ -56,7 +56,7 @@ class BacklogsTest {
         backlogs.setWhole(p, seen[p] == log.size());
       } else if (done[p] < log.size()) {
         var next = log.subList(done[p], Math.min(log.size(), done[p] + 1 + random.nextInt(50)));
-        int count = backlogs.mayGo(next);
+        int count = backlogs.mayGo(List.of(next)).getFirst();
         saved.addAll(next.subList(0, count));
         done[p] += count;
       }
@@ -77,6 +77,19 @@ class BacklogsTest {
           .as("seed " + seed)
           .allSatisfy(it -> assertThat(it).isSorted());
     }
+  }
+
+  @Test
+  void batchesThatAreJudgedTogetherWaitForEachOther() {
+    var backlogs = new Backlogs(3, 10, () -> false);
+    var batches =
+        List.of(
+            List.of(new Entry(0, 0, 7, 1000), new Entry(0, 1, 7, 4000)),
+            List.of(new Entry(1, 0, 8, 1500), new Entry(1, 1, 9, 1600), new Entry(1, 2, 7, 2000)),
+            List.of(new Entry(2, 0, 7, 3000)));
+    batches.forEach(it -> it.forEach(backlogs::add));
+    IntStream.range(0, 3).forEach(it -> backlogs.setWhole(it, true));
+    assertThat(backlogs.mayGo(batches)).containsExactly(1, 2, 0);
   }
 
   @Test
@@ -116,7 +129,8 @@ class BacklogsTest {
     tied.forEach(backlogs::add);
     IntStream.range(0, 8).forEach(it -> backlogs.setWhole(it, true));
 
-    assertThat(tied.stream().map(it -> backlogs.mayGo(List.of(it)))).containsExactly(1, 0);
+    assertThat(tied.stream().map(it -> backlogs.mayGo(List.of(List.of(it))).getFirst()))
+        .containsExactly(1, 0);
   }
 
   @Test
@@ -136,7 +150,10 @@ class BacklogsTest {
     var dealt = IntStream.range(0, 100).mapToObj(i -> new Entry(i % 2, i / 2, 7, i)).toList();
     dealt.forEach(backlogs::add);
     backlogs.setWhole(1, true);
-    assertThat(backlogs.mayGo(dealt.stream().filter(it -> it.partition() == 0).toList()))
+    assertThat(
+            backlogs
+                .mayGo(List.of(dealt.stream().filter(it -> it.partition() == 0).toList()))
+                .getFirst())
         .isEqualTo(50);
   }
 
@@ -160,7 +177,7 @@ class BacklogsTest {
       }
       for (int p = 0; p < 4; p++) {
         var next = logs.get(p).subList(done[p], Math.min(size, done[p] + 500));
-        if (!next.isEmpty()) done[p] += backlogs.mayGo(next);
+        if (!next.isEmpty()) done[p] += backlogs.mayGo(List.of(next)).getFirst();
       }
     }
     return turns;
@@ -192,6 +209,7 @@ class BacklogsTest {
   void recordsWithoutKeysWaitForNothing() {
     var backlogs = new Backlogs(2, 10, () -> true);
     backlogs.add(new Entry(0, 0, Backlogs.NO_KEY, 1));
-    assertThat(backlogs.mayGo(List.of(new Entry(1, 0, Backlogs.NO_KEY, 2)))).isOne();
+    assertThat(backlogs.mayGo(List.of(List.of(new Entry(1, 0, Backlogs.NO_KEY, 2)))).getFirst())
+        .isOne();
   }
 }
