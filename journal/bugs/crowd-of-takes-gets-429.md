@@ -6,5 +6,6 @@
 - **Fix.** Equal searches that wait for a turn share it (`SharedSearches`). None joins a search that has begun, since "none" must rest on a snapshot that is newer than the call.
 - **Cost.** A take whose shared look finds a match for another waits 100 ms for the other partitions' answers.
 - **Test.** `ManySearchesTest.equalTakesShareTheirTurnsAndAreNotRefused`.
-- **Left.** With a different match each, 186 of 2,400 were refused, and none at 64 partitions (`tools/known-issues/crowd-of-takes-gets-429.py`). That is more work than the node does in 8 s.
+- **Left.** That crowd was then served whole in 3 runs of 6. The other three, on a machine with a load of over 100 for 32 cores, still had refusals, which were not traced.
+  With a different match each, 186 of 2,400 were refused, and none at 64 partitions (`tools/known-issues/crowd-of-takes-gets-429.py`). That is more work than the node does in 8 s.
   Waiting for as long as the line moves was considered, and not tried: it would break a Java caller's timeout, and keep the searches of callers who have left. One request to each node, in place of one to each partition, needs a new message.
