@@ -12,6 +12,7 @@ import traceback
 import commands
 from loads.ballots import Ballots
 from loads.bank import Bank
+from loads.bookings import Bookings
 from loads.books import Books
 from loads.cascade import Cascade
 from loads.dials import Dials
@@ -43,7 +44,7 @@ WORKLOADS += [Releases, Roads, Rush, Shop, Tellers, Upgrades, Words]
 WORKLOADS += [Ballots, Cascade, Java, JobsInRuns, Restores, Silent, SilentInRuns, Tickets, Tills]
 WORKLOADS += [Movers, Quitters, Town]
 # These need this release, so they wait for the upgrade's end where an earlier one begins.
-CURRENT = [Books, JobsInOrder, JobsWithRetries, Latecomers, Leavers]
+CURRENT = [Bookings, Books, JobsInOrder, JobsWithRetries, Latecomers, Leavers]
 WORKLOADS += CURRENT
 # With --slow, a step without a pause must get one, and a rare step must still happen.
 STEP_SECONDS, LONG_PAUSE_SECONDS = 0.15, 5

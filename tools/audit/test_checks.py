@@ -7,7 +7,8 @@ without a file come from a second such run, with lose_two_of_five and cut_client
 that are given up, the moves, outrun_follower, earlier_folder and rebuild come from a third.
 The latecomers come from a run of their own, beside a node that was cut off. The town, the books,
 the killed takers, the jobs in order and with retries, and the old pages come from a run with
-cut_pairs, and the lone updates from another.
+cut_pairs, and the lone updates from another. The bookings, pause_briefly, fill_connections and
+failed_start come from five nodes without other clients.
 To keep the test quick, it lacks most of the reads that are judged one by one.
 Make it again if the record's form changes.
 """
@@ -27,6 +28,7 @@ import report
 from checks.quitters import left_by
 from checks.tickets import is_in_a_fault
 from checks.verdict import Record, answered, ids, received, scanned, sent
+from local.hangups import ABANDONED
 
 DOCTORS = []
 WORKERS = 4
@@ -743,6 +745,41 @@ def a_trip_is_a_hundredth_too_long(record: Record) -> None:
 def a_closure_moves_a_position(record: Record) -> None:
     snaps = (trip["got"]["from_snap"] for trip in record["town.trip"])
     next(snap for snap in snaps if snap.get("closed"))["position"][0] += 0.0001
+
+
+@breaks("left-in-pause")
+def a_paused_node_revives_a_write(record: Record) -> None:
+    received(record["pause.dials"])[0]["value"] = ABANDONED
+
+
+@breaks("left-in-queue")
+def a_queued_removal_applies_late(record: Record) -> None:
+    record["queue.dials"][0]["got"]["tuples"].pop()
+
+
+@breaks("failed-start")
+def a_damaged_partition_goes_on(record: Record) -> None:
+    record["mark.doubt"][-1] |= {"status": 200, "got": {"count": 1}}
+
+
+@breaks("failed-start")
+def the_original_folder_brings_nothing_back(record: Record) -> None:
+    record["mark.count"][0]["got"]["count"] = 1
+
+
+@breaks("grown-records")
+def a_moved_row_loses_its_newer_field(record: Record) -> None:
+    max(scanned(record["booking.rows"]), key=lambda booking: booking["day"])["deposit"] = 0
+
+
+@breaks("grown-records")
+def a_wrapped_record_loses_its_newer_field(record: Record) -> None:
+    scanned(record["booking.invoices"])[0]["booking"]["deposit"] = 0
+
+
+@breaks("grown-records")
+def a_plain_update_is_parked(record: Record) -> None:
+    record["booking.parked"][0]["tasks"][0]["rule"] = "extend"
 
 
 class Copy(dict):

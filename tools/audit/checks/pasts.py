@@ -1,12 +1,14 @@
 """Nothing from the cluster's past passes for its present. Each verdict belongs to one fault."""
 
 from checks.operations import within
-from checks.verdict import Verdict
+from checks.verdict import Record, Verdict, answered
+from local.pasts import MARKS
 from local.rebuild import DIALS, LATE, LOST, SAVED
 
 
 def check(record):
     checks = {"outrun_follower": image, "earlier_folder": earlier_folder, "rebuild": rebuilt}
+    checks["failed_start"] = failed_start
     dealt = {fault["name"] for fault in record["fault"]}
     verdicts = {name: checks[name](record) for name in checks if name in dealt}
     for fault in record["fault"]:
@@ -34,6 +36,19 @@ def earlier_folder(record):
             verdict.require(False, f"{call['path']} got {call['got']}: {call['tries'][-1]}")
         tries = [tried for call in calls for tried in call["tries"] if tried["status"] != 0]
         verdict.saw("calls tried", sum(window["begin"] < t["begin"] < window["end"] for t in tries))
+    return verdict
+
+
+def failed_start(record: Record) -> Verdict:
+    verdict = Verdict("failed-start", "a node whose start fails still knows that it has lost data")
+    for read in answered(record["mark.doubt"] + record["mark.count"]):
+        verdict.require(read["got"]["count"] == MARKS, f"not the {MARKS} saved rows: {read}")
+    starts = record["failed.start"]
+    verdict.saw(
+        "failed starts on a damaged log", sum(s["damaged"] and s["exit"] > 0 for s in starts)
+    )
+    verdict.saw("counts tried without a whole copy", len(record["mark.doubt"]))
+    verdict.saw("counts after its return", len(record["mark.count"]))
     return verdict
 
 

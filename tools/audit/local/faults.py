@@ -3,6 +3,7 @@
 import random
 import shutil
 import time
+from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
 from commands import HOME
@@ -70,6 +71,15 @@ class Faults:
     def start(self, slots):
         for slot in slots:
             self.cluster.start(slot)
+
+    @contextmanager
+    def own_space(self, name: str, program: str, query: str = "") -> Iterator[str]:
+        """A space for the time of one fault. If the fault fails, it stays."""
+        space, source = f"/v1/spaces/{name}", (HOME / "audit/programs" / program).read_text()
+        path = f"{space}?source={program}{query}"
+        self.cluster.caller().call("deploy", "PUT", path, source, timeout=60)
+        yield space
+        self.cluster.caller().call("drop", "DELETE", space, answers=(200, 404), timeout=60)
 
     def kill_one(self):
         victim = self.shuffled()[0]
@@ -339,9 +349,10 @@ class Faults:
 
     def fill_heap(self):
         """A new space takes rows until one is refused for lack of room, and is then dropped."""
-        caller, space = self.cluster.caller(), "/v1/spaces/audit-loads"
-        source = (HOME / "audit/programs/Loads.java").read_text()
-        caller.call("deploy", "PUT", f"{space}?source=Loads.java", source, timeout=60)
+        with self.own_space("audit-loads", "Loads.java") as space:
+            self.fill_space(self.cluster.caller(), space)
+
+    def fill_space(self, caller, space):
         end, saved, got = now() + MOVE_SECONDS, 0, None
         while now() < end and (got or {}).get("error") != "full":
             # A write of several rows that is saved in part is unknown, and never refused.
@@ -355,7 +366,6 @@ class Faults:
             "count"
         ]
         self.recorder.add("heap.full", saved=saved, count=count, got=got)
-        caller.call("drop", "DELETE", space, answers=(200, 404), timeout=60)
 
     def copy_disk(self, slot):
         copy = self.cluster.folder / f"{slot}.old"

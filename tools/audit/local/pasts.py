@@ -1,28 +1,31 @@
-"""Faults that confront the cluster with its past: a follower far behind, and an earlier folder."""
+"""Faults that confront the cluster with its past: a follower far behind, and stale folders."""
 
 import shutil
+import socket
 import time
 from itertools import combinations
 
-from commands import HOME
 from loads.space import until
-from local import partial
+from local import hangups
+from local.cluster import port_of
 from local.faults import LONG_SECONDS, MOVE_SECONDS, SHORT_SECONDS
+from local.proxy import LOOPBACK
 from record import now
 
-NAMES = ["outrun_follower", "earlier_folder"]
+NAMES = ["outrun_follower", "earlier_folder", "failed_start"]
 BINS_SPACE = "/v1/spaces/audit-bins"
 BINS, WIDTH, SAMPLES, ADD = 3000, 200, 100, 0x0001_0101_0101_0101
 BLOBS, BLOB_BYTES = 8, 500_000
+MARKS = 100
 
 
-class Faults(partial.Faults):
+class Faults(hangups.Faults):
     def outrun_follower(self):
         """A row is changed in place, and a replica then sleeps until no log reaches back to it."""
-        cluster, caller = self.cluster, self.cluster.caller()
-        source = (HOME / "audit/programs/Bins.java").read_text()
-        path = f"{BINS_SPACE}?source=Bins.java&partitions=1"
-        caller.call("deploy", "PUT", path, source, timeout=60)
+        with self.own_space("audit-bins", "Bins.java", "&partitions=1"):
+            self.outrun(self.cluster, self.cluster.caller())
+
+    def outrun(self, cluster, caller):
         due = [0] * BINS
         self.write(caller, "Histogram", [{"id": 0, "counts": due}])
         self.sample(caller, due, SAMPLES)
@@ -45,7 +48,6 @@ class Faults(partial.Faults):
         ]
         seen = [[row["counts"] for row in read["got"]["tuples"]] for read in seen]
         self.recorder.add("outrun", needed_image=trimmed and stayed, due=due, seen=seen)
-        caller.call("drop", "DELETE", BINS_SPACE, answers=(200, 404), timeout=60)
 
     def write(self, caller, kind, tuples):
         caller.keyed("bin.write", "POST", f"{BINS_SPACE}/tuples/{kind}", tuples, timeout=10)
@@ -95,6 +97,55 @@ class Faults(partial.Faults):
         with self.window("earlier.folder"):
             self.hold("outage", 2 * LONG_SECONDS)
         self.start(others)
+
+    def failed_start(self) -> None:
+        """Of the two nodes that saved some rows, one is damaged and one is away from its folder."""
+        cluster = self.cluster
+        with self.own_space("audit-marks", "Loads.java", "&partitions=1") as space:
+            slots = {number: slot for slot, number in cluster.numbers().items()}
+            (group,) = cluster.groups()["audit-marks"]
+            behind, damaged, emptied = (slots[number] for number in self.random.sample(group, 3))
+            caller, path = cluster.caller(), f"{space}/tuples/Load"
+            caller.call("mark.write", "POST", path, [{"id": 0, "text": ""}], timeout=30)
+            cluster.kill(behind)
+            mark = self.random.randbytes(16).hex()
+            rows = [{"id": number, "text": mark} for number in range(MARKS)]
+            caller.call("mark.write", "POST", path, rows, timeout=30)
+            cluster.kill(damaged, emptied)
+            found = self.damage_log(damaged, mark.encode())
+            self.recorder.add("failed.start", damaged=found, exit=self.start_in_vain(damaged))
+            empty = cluster.data(emptied).with_name("empty")
+            cluster.start(emptied, data=empty)
+            self.start([behind, damaged])
+            end = now() + 3 * LONG_SECONDS
+            while now() < end:
+                caller.once("mark.doubt", "GET", f"{path}/count", timeout=3)
+                time.sleep(0.2)
+            cluster.kill(emptied)
+            cluster.forget_memory(emptied)
+            shutil.rmtree(empty)
+            self.start([emptied])
+            caller.call("mark.count", "GET", f"{path}/count")
+
+    def damage_log(self, slot: str, mark: bytes) -> bool:
+        for file in sorted(self.cluster.data(slot).glob("log-*")):
+            data = bytearray(file.read_bytes())
+            if (place := data.find(mark)) >= 0:
+                data[place] ^= 1
+                file.write_bytes(data)
+                return True
+        return False
+
+    def start_in_vain(self, slot: str) -> int:
+        """One start finds its port taken, which gives the exit code. The next is killed early."""
+        cluster = self.cluster
+        with socket.create_server((LOOPBACK, port_of(cluster.listen[slot]))):
+            cluster.start(slot)
+            code = cluster.running[slot].wait(timeout=120)
+        cluster.start(slot)
+        time.sleep(self.random.uniform(0.5, 3))
+        cluster.kill(slot)
+        return code
 
     def sharers_first(self):
         """The nodes, beginning with the two that share the most partitions."""

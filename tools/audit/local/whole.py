@@ -15,7 +15,7 @@ from pathlib import Path
 import commands
 import report
 from checks.replies import SLIP
-from local import faults, partial, pasts, rebuild, rolling
+from local import faults, hangups, partial, pasts, rebuild, rolling
 from local.cluster import PORTS, SERVICES, SPACES, Cluster, heap_mb
 from local.disk import Disk
 from local.proxy import LOOPBACK
@@ -25,7 +25,7 @@ CALM_SECONDS = 30
 
 
 def run(options):
-    known = faults.NAMES + partial.NAMES + pasts.NAMES + [rebuild.NAME]
+    known = faults.NAMES + partial.NAMES + hangups.NAMES + pasts.NAMES + [rebuild.NAME]
     known += faults.DISK_NAMES if options.power else []
     known += faults.SMALL_HEAP_NAMES if heap_mb(options) <= faults.SMALL_HEAP_MB else []
     options.faults = options.faults or known
