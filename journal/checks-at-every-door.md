@@ -18,7 +18,7 @@ So the old form is the override, and needs `admin`. A page is always careful. Un
 ## Types that a rollback has left out
 
 Storing the mark in the layout needs level 6, and says nothing about what was left out earlier. Refusing every such discard would leave the tasks of a bad deploy parked for good.
-The history of programs already has the answer, so the client looks there and then overrides. A client that does not look is refused.
+The history of programs already has the answer, so both the client and [the leader](bugs/left-out-bag-blocks-discards.md) look there.
 
 ## Keeping feeds from the map
 

@@ -141,13 +141,24 @@ public final class Backup {
                         client
                             .jar(spec)
                             .thenCombine(
-                                LostLayouts.addTo(client, spec),
+                                LostLayouts.addTo(client, spec).thenCompose(it -> withDiscardable(it, map)),
                                 (jar, whole) -> new BackupFile.Head(whole, version, jar))
                             .thenComposeAsync(head -> write(head, map), client.background)))
         .exceptionallyCompose(failure ->
             !begun && Futures.isRefusal(failure, Reason.EXPIRED)
                 ? save(client, spec.name(), out)
                 : CompletableFuture.failedFuture(failure));
+  }
+
+  /** A bag whose program cannot be had is not named, since that must not stop a backup. */
+  private CompletableFuture<SpaceSpec> withDiscardable(SpaceSpec whole, ClusterMap map) {
+    if (whole.revision() == 1 || !map.level().isAtLeast(FormatLevel.V6)) {
+      return CompletableFuture.completedFuture(whole);
+    }
+    return open.client
+        .onLoop(() -> open.past.discardableIn(whole, open.client.settings.timeoutMillis()))
+        .thenApply(bags -> whole.withLayout(bags.encodeAfter(Layout.decode(whole.layout()))))
+        .exceptionally(_ -> whole);
   }
 
   private CompletableFuture<Summary> write(BackupFile.Head head, ClusterMap map) {

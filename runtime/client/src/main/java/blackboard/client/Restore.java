@@ -15,6 +15,7 @@ import blackboard.client.deploy.RevisionWait;
 import blackboard.client.transport.Futures;
 import blackboard.client.transport.KeepAlive;
 import blackboard.client.writes.WriteBatch;
+import blackboard.program.DiscardableBags;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.wire.codec.Codec;
@@ -266,7 +267,7 @@ public final class Restore {
                         head.jar(),
                         partitions == old.partitions()
                             ? old.layout()
-                            : layout.withoutTiersInPlace().encode(),
+                            : DiscardableBags.of(old).encodeAfter(layout.withoutTiersInPlace()),
                         old.pauses().rules(),
                         replicas))))
         .thenApply(reply -> ((ControlReply.Deployed) reply).spec())

@@ -1,6 +1,10 @@
 package blackboard.program;
 
+import blackboard.wire.space.SpaceSpec;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Says whose parked tasks a revision of a program lets go. */
 public final class Discards {
@@ -20,6 +24,19 @@ public final class Discards {
             "the program has left %s out, and only one that has it can tell if its tasks may be discarded; deploy that first"
                 .formatted(schema.layout().types().get(typeId).name()))
         : type.whyNoDiscard().or(() -> launchersObjection(type));
+  }
+
+  /** That of the latest revision in a history that knows a type. The history is oldest first. */
+  public static CompletableFuture<Optional<String>> lastObjection(
+      List<SpaceSpec> history, int type, Function<SpaceSpec, CompletableFuture<Schema>> load) {
+    if (DiscardableBags.of(history.getLast()).types().contains(type)) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    return load.apply(history.getLast())
+        .thenCompose(schema ->
+            schema.type(type) != null || history.size() == 1
+                ? CompletableFuture.completedFuture(objection(schema, type))
+                : lastObjection(history.subList(0, history.size() - 1), type, load));
   }
 
   private static Optional<String> launchersObjection(TupleType type) {

@@ -10,6 +10,8 @@ import blackboard.client.transport.Futures;
 import blackboard.client.transport.Partitions;
 import blackboard.client.typing.ProgramCopy;
 import blackboard.client.typing.Types;
+import blackboard.program.DiscardableBags;
+import blackboard.program.Discards;
 import blackboard.program.Schema;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
@@ -104,21 +106,26 @@ public final class PastPrograms {
     return loadAll(own.negate(), true, timeoutMillis);
   }
 
-  /** The latest program that has declared a type, unless the history no longer goes back to it. */
-  public CompletableFuture<Optional<Schema>> lastWith(int type, long timeoutMillis) {
-    return history(timeoutMillis).thenCompose(all -> lastWith(type, all, timeoutMillis));
+  /** Why the tasks of a bag that the program has left out may not be discarded, if they may not. */
+  public CompletableFuture<Optional<String>> objectionToDiscard(int type, long timeoutMillis) {
+    Function<SpaceSpec, CompletableFuture<Schema>> schemaOf =
+        spec -> load(spec, timeoutMillis).thenApplyAsync(it -> it.schema, client.network);
+    return history(timeoutMillis)
+        .thenComposeAsync(all -> Discards.lastObjection(all, type, schemaOf), client.network);
   }
 
-  private CompletableFuture<Optional<Schema>> lastWith(
-      int type, List<SpaceSpec> among, long timeoutMillis) {
-    if (among.isEmpty()) return completedFuture(Optional.empty());
-    return load(among.getLast(), timeoutMillis)
+  /** The bags that a revision has left out, and whose tasks may be discarded. */
+  public CompletableFuture<DiscardableBags> discardableIn(SpaceSpec spec, long timeoutMillis) {
+    Function<Integer, CompletableFuture<Stream<Integer>>> ifDiscardable =
+        type -> objectionToDiscard(type, timeoutMillis).thenApply(it -> it.isEmpty() ? Stream.of(type) : Stream.empty());
+    return load(spec, timeoutMillis)
         .thenComposeAsync(
-            last ->
-                last.schema.type(type) != null
-                    ? completedFuture(Optional.of(last.schema))
-                    : lastWith(type, among.subList(0, among.size() - 1), timeoutMillis),
-            client.network);
+            types -> Futures.all(types.schema.layout().types().stream()
+                .filter(it -> it.kind().isBag() && types.schema.type(it.id()) == null)
+                .map(it -> ifDiscardable.apply(it.id()))
+                .toList()),
+            client.network)
+        .thenApply(all -> new DiscardableBags(all.stream().flatMap(it -> it).toList()));
   }
 
   private CompletableFuture<List<Types>> loadAll(

@@ -16,14 +16,15 @@ import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
  * Judges a discard by the deployed program before any of it is sent. Each leader refuses for
- * itself, but that could leave a call half made, a leader of 0.5.0 refuses nothing, and no leader
- * knows the programs of the past. On the loop thread.
+ * itself, but that could leave a call half made, and a leader of 0.5.0 refuses nothing.
+ * On the loop thread.
  *
  * @param own the caller's types, which may be of any revision
  */
@@ -35,13 +36,9 @@ record DiscardCheck(AsyncSpace space, Types own) {
         .thenApplyAsync(types -> types, space.open.partitions.network);
   }
 
-  /**
-   * Fails unless tasks of all these types may be discarded, and gives the types that the deployed
-   * program has left out.
-   */
-  CompletableFuture<List<Integer>> leftOutAmong(Set<Integer> types, Schema deployed) {
-    return Futures.all(types.stream().map(type -> require(deployed, type)).toList())
-        .thenApply(_ -> types.stream().filter(type -> deployed.type(type) == null).toList());
+  /** Fails unless tasks of all these types may be discarded. */
+  CompletableFuture<?> requireAll(Set<Integer> types, Schema deployed) {
+    return Futures.all(types.stream().map(type -> require(deployed, type)).toList());
   }
 
   private CompletableFuture<Integer> revisionAt(int partition) {
@@ -68,16 +65,12 @@ record DiscardCheck(AsyncSpace space, Types own) {
     if (type < 0 || type >= deployed.layout().types().size()) {
       throw new Refused(Reason.INVALID, "the space has no tuple type " + type);
     }
-    CompletableFuture<Schema> judge =
+    CompletableFuture<Optional<String>> verdict =
         deployed.type(type) != null
-            ? completedFuture(deployed)
-            : space
-                .open
-                .past
-                .lastWith(type, space.timeoutMillis)
-                .thenApply(it -> it.orElse(deployed));
-    return judge.thenApply(schema -> {
-      Discards.objection(schema, type)
+            ? completedFuture(Discards.objection(deployed, type))
+            : space.open.past.objectionToDiscard(type, space.timeoutMillis);
+    return verdict.thenApply(objection -> {
+      objection
           .ifPresent(why -> {
             throw new Refused(Reason.INVALID, why);
           });

@@ -14,7 +14,6 @@ import blackboard.client.typing.Types;
 import blackboard.client.writes.Writes;
 import blackboard.program.Discards;
 import blackboard.program.Layout;
-import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
@@ -29,7 +28,6 @@ import java.util.stream.IntStream;
 
 /** Retries and discards parked tasks. */
 public final class Unparking {
-  private static final int TASKS_AT_ONCE = 256;
 
   private final AsyncSpace space;
   private final Partitions partitions;
@@ -63,14 +61,9 @@ public final class Unparking {
   private CompletableFuture<Long> discard(Tokens.ParkedTask task) {
     return check
         .deployedAt(IntStream.of(task.partition()))
-        .thenCompose(deployed -> check.leftOutAmong(Set.of(task.type()), deployed.schema))
-        .thenCompose(leftOut ->
-            leftOut.isEmpty()
-                ? send(
-                        task.partition(),
-                        id -> Request.Unpark.dropIfAllowed(id, task.type(), task.position()))
-                    .thenApply(Reply.Unparked::count)
-                : unconditionally(task, true));
+        .thenCompose(deployed -> check.requireAll(Set.of(task.type()), deployed.schema))
+        .thenCompose(_ -> send(task.partition(), id -> Request.Unpark.dropIfAllowed(id, task.type(), task.position())))
+        .thenApply(Reply.Unparked::count);
   }
 
   private CompletableFuture<Long> unconditionally(Tokens.ParkedTask task, boolean drop) {
@@ -131,15 +124,9 @@ public final class Unparking {
     return (anyGuarded ? typesWithTasks() : completedFuture(Set.<Integer>of()))
         .thenCompose(found -> {
           bags.addAll(found);
-          return check.leftOutAmong(found, deployed.schema);
+          return check.requireAll(found, deployed.schema);
         })
-        .thenCompose(leftOut ->
-            everywhere(
-                bags,
-                (partition, type) ->
-                    leftOut.contains(type)
-                        ? oneByOne(partition, type, Optional.empty(), 0)
-                        : inPages(partition, type, true, Optional.empty(), 0)));
+        .thenCompose(_ -> everywhere(bags, (partition, type) -> inPages(partition, type, true, Optional.empty(), 0)));
   }
 
   private interface Part {
@@ -179,25 +166,6 @@ public final class Unparking {
             page.rest().isPresent()
                 ? inPages(partition, type, drop, page.rest(), count + page.count())
                 : completedFuture(count + page.count()));
-  }
-
-  /** A leader drops no page of a type that its program has left out. */
-  private CompletableFuture<Long> oneByOne(
-      int partition, int type, Optional<Position> last, long count) {
-    return after(count, list(partition, new Request.ListParked(TASKS_AT_ONCE, type, last)))
-        .thenCompose(listed -> {
-          List<Tokens.ParkedTask> tasks =
-              listed.stream()
-                  .filter(it -> it.type() == type)
-                  .map(it ->
-                      new Tokens.ParkedTask(
-                          partitions.space, partition, type, it.trigger().position()))
-                  .toList();
-          if (tasks.isEmpty()) return completedFuture(count);
-          Optional<Position> end = Optional.of(tasks.getLast().position());
-          return after(count, sum(tasks.stream().map(it -> unconditionally(it, true)).toList()))
-              .thenCompose(more -> oneByOne(partition, type, end, count + more));
-        });
   }
 
   /** A step that follows the change of so many tasks. */

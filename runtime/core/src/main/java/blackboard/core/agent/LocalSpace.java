@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
@@ -38,6 +39,7 @@ final class LocalSpace implements Surroundings {
   private final NodeConfig config;
   private final NodeParts parts;
   private final Jars jars;
+  private final LeftOutBags leftOut;
   private final OldStateBudget oldStates;
   private final Supplier<FormatLevel> level;
   private final Runnable wake;
@@ -73,6 +75,7 @@ final class LocalSpace implements Surroundings {
       NodeConfig config,
       NodeParts parts,
       Jars jars,
+      LeftOutBags leftOut,
       OldStateBudget oldStates,
       Supplier<FormatLevel> level,
       Runnable wake) {
@@ -80,6 +83,7 @@ final class LocalSpace implements Surroundings {
     this.config = config;
     this.parts = parts;
     this.jars = jars;
+    this.leftOut = leftOut;
     this.oldStates = oldStates;
     this.level = level;
     this.wake = wake;
@@ -289,6 +293,11 @@ final class LocalSpace implements Surroundings {
   @Override
   public Optional<Loaded> program() {
     return loaded;
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> objectionToDiscard(int revision, int type) {
+    return leftOut.objection(revision, type);
   }
 
   @Override

@@ -209,6 +209,7 @@ final class Replicas {
                     config,
                     parts,
                     jars,
+                    new LeftOutBags(id, parts, calls, jars),
                     oldStates,
                     () -> feed.map().level(),
                     () -> groupsOf(id).forEach(host::wake)));

@@ -3,6 +3,7 @@ package blackboard.core.room;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** A leader's node, with no more room than all the partition's replicas have. */
 public record LeadersSurroundings(Surroundings node, LeadersRoom room) implements Surroundings {
@@ -29,6 +30,11 @@ public record LeadersSurroundings(Surroundings node, LeadersRoom room) implement
   @Override
   public boolean load(SpaceSpec running) {
     return node.load(running);
+  }
+
+  @Override
+  public CompletableFuture<Optional<String>> objectionToDiscard(int revision, int type) {
+    return node.objectionToDiscard(revision, type);
   }
 
   @Override

@@ -9,6 +9,7 @@ import blackboard.wire.space.SpaceSpec;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /** What a partition needs from its node. Any thread may call it. */
 public interface Surroundings {
@@ -35,6 +36,11 @@ public interface Surroundings {
    */
   default boolean load(SpaceSpec running) {
     return false;
+  }
+
+  /** Why earlier programs keep the tasks of a bag that a revision has left out, if they do. */
+  default CompletableFuture<Optional<String>> objectionToDiscard(int revision, int type) {
+    return CompletableFuture.completedFuture(Optional.of("the program has left that type out"));
   }
 
   /** Why the node has no room for any tuples, whatever its account says, in words for a user. */

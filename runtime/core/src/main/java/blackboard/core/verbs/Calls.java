@@ -121,6 +121,7 @@ public final class Calls implements Audience {
             leases,
             earmarks,
             watches,
+            new ParkedSince(context),
             this::returned,
             isBacklogged);
     dating = new Dating(context, term, ledger, surroundings.nanos());

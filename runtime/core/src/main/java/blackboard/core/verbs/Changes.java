@@ -64,6 +64,7 @@ record Changes(
     Leases leases,
     Earmarks earmarks,
     Watches watches,
+    ParkedSince parkedSince,
     Consumer<Parcel> onReturn,
     BooleanSupplier isBacklogged) {
   private static final int LEAST_REPLY_BYTES = 64 << 10;
@@ -91,7 +92,7 @@ record Changes(
 
   /** Why a caller may not make a change under this program, if it may not. */
   Optional<String> denial(Grant grant, Request.Change change, Engine engine) {
-    return grant.role() != Role.ADMIN && ProgramNeeds.needsAdmin(change, engine.schema())
+    return grant.role() != Role.ADMIN && ProgramNeeds.needsAdmin(change, engine.schema(), type -> objectionToDiscard(engine, type))
         ? Optional.of(
             grant.refusal(
                 Need.ADMIN,
@@ -625,8 +626,11 @@ record Changes(
     Engine engine = turn.engine();
     Layout.Type type = Search.storedType(engine.schema(), unpark.type());
     TupleType declared = engine.schema().type(type.id());
+    boolean dropsAllMerged = unpark.drop() && unpark.position().isEmpty() && type.kind() != Layout.Kind.BAG;
+    Set<Position> later =
+        unpark.rest().filter(_ -> dropsAllMerged).map(it -> parkedSince.sparedBy(type.id(), it)).orElse(Set.of());
     ParkedPage page =
-        ParkedPage.of(unpark, type, declared != null && declared.keepsOrder(), context);
+        ParkedPage.of(unpark, type, declared != null && declared.keepsOrder(), later, context);
     List<Row> rows = page.rows();
     if (declared == null && !unpark.drop() && !rows.isEmpty()) {
       throw Refusal.invalid(
@@ -634,7 +638,7 @@ record Changes(
               .formatted(type.name()));
     }
     if (unpark.drop() && !unpark.dropsAnyway() && !rows.isEmpty()) {
-      Discards.objection(engine.schema(), type.id())
+      objectionToDiscard(engine, type.id())
           .ifPresent(why -> {
             throw Refusal.invalid(why);
           });
@@ -656,6 +660,9 @@ record Changes(
                 .collect(Collectors.toCollection(LinkedHashSet::new)));
     if (wait.isPresent()) {
       return wait.get();
+    }
+    if (dropsAllMerged) {
+      parkedSince.pageDropped(type.id(), unpark.rest(), page.rest());
     }
     var moved = new ArrayList<Edit.Output>();
     for (int i = 0; i < rows.size(); i++) {
@@ -679,6 +686,19 @@ record Changes(
     }
     long spared = unpark.drop() ? rows.stream().filter(page::isLate).count() : 0;
     return new Ready(new Reply.Unparked(rows.size() - spared, page.rest()));
+  }
+
+  private Optional<String> objectionToDiscard(Engine engine, int type) {
+    if (engine.schema().type(type) != null) {
+      return Discards.objection(engine.schema(), type);
+    }
+    var earlier = surroundings.objectionToDiscard(context.revision, type);
+    String why = "this node has yet to load the last program that had the task's type";
+    return switch (earlier.state()) {
+      case SUCCESS -> earlier.resultNow();
+      case FAILED -> throw new Refusal(Reply.Why.NOT_YET, why + ": " + earlier.exceptionNow().getMessage());
+      case RUNNING, CANCELLED -> throw new Refusal(Reply.Why.NOT_YET, why);
+    };
   }
 
   private void retry(Engine engine, TupleType type, Spot spot, long row) {

@@ -13,6 +13,7 @@ import blackboard.wire.space.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * The parked tasks that one call retries or drops. Each becomes a task, so they are few.
@@ -24,7 +25,7 @@ record ParkedPage(List<Row> rows, long endNumber, Optional<Rest> rest) {
   private static final int MOST_BYTES = 4 << 20;
 
   static ParkedPage of(
-      Request.Unpark unpark, Layout.Type type, boolean keepsOrder, Context context) {
+      Request.Unpark unpark, Layout.Type type, boolean keepsOrder, Set<Position> spared, Context context) {
     Store store = context.store;
     int parked = Trees.parked(type.id());
     if (unpark.position().isPresent()) {
@@ -46,6 +47,9 @@ record ParkedPage(List<Row> rows, long endNumber, Optional<Rest> rest) {
           if (type.kind() == Layout.Kind.BAG
               && row.row() >= endNumber
               && !(keepsOrder && isHeldOnlyBy(rows, from, row, store, parked))) {
+            return true;
+          }
+          if (spared.contains(Search.position(row))) {
             return true;
           }
           boolean isFull = rows.size() == MOST_ROWS || bytes[0] > MOST_BYTES;

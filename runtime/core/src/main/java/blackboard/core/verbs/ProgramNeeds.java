@@ -1,12 +1,13 @@
 package blackboard.core.verbs;
 
 import blackboard.core.engine.tuples.UserCode;
-import blackboard.program.Discards;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.program.WritersLimit;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.Tuple;
+import java.util.Optional;
+import java.util.function.IntFunction;
 
 /**
  * The changes that a program keeps for the role {@code admin}. A node judges a call by its kind as
@@ -15,15 +16,11 @@ import blackboard.wire.space.Tuple;
 final class ProgramNeeds {
   private ProgramNeeds() {}
 
-  static boolean needsAdmin(Request.Change change, Schema schema) {
-    return overridesObjection(change, schema)
-        || schema.writersLimit().filter(limit -> !allows(limit, change, schema)).isPresent();
-  }
-
-  private static boolean overridesObjection(Request.Change change, Schema schema) {
-    return change instanceof Request.Unpark unpark
-        && unpark.dropsAnyway()
-        && Discards.objection(schema, Search.storedType(schema, unpark.type()).id()).isPresent();
+  static boolean needsAdmin(Request.Change change, Schema schema, IntFunction<Optional<String>> objection) {
+    return schema.writersLimit().filter(limit -> !allows(limit, change, schema)).isPresent()
+        || (change instanceof Request.Unpark unpark
+            && unpark.dropsAnyway()
+            && objection.apply(Search.storedType(schema, unpark.type()).id()).isPresent());
   }
 
   private static boolean allows(WritersLimit limit, Request.Change change, Schema schema) {

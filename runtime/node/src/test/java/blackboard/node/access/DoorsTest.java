@@ -130,7 +130,8 @@ class DoorsTest {
   void aLeftOutTypeIsJudgedByTheLastProgramThatHadIt() {
     deploy("relaxed", Payments.Guarded.class);
     park(deploy("relaxed", Payments.Loose.class), Payment::new);
-    Space space = deploy("relaxed", Payments.OnlyMemos.class);
+    deploy("relaxed", Payments.OnlyMemos.class);
+    Space space = clients.get("write").space("relaxed");
 
     assertThat(space.discard(firstOf(space, "Payment"))).isTrue();
     assertThat(space.discardAll()).isEqualTo(TASKS - 1);
