@@ -7,5 +7,5 @@
 - **Considered.** Dropping the clamp would let a finished run have more to do.
 - **What failed on the way.** The test passed, and then failed once commits took two syncs. Its writes were now still waiting for their run at the outage, so their timers were due on arrival, and skipped the queue that orders timers. `Agenda.addNew` sends them through it.
 - **Cost.** None that was measured.
-- **Open.** An overdue `after` timer still goes before every overdue instant, even an earlier one.
+- **Later.** [An overdue `after` timer still went first](overdue-delay-passes-instant.md).
 - **Test.** `InstantsTest.instantsThatPassInAnOutageFireInTheirOrder`, with shuffled instants, and rows at the same and at another partition.

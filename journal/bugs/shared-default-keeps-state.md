@@ -12,6 +12,10 @@
 
 **Test.** `SharedDefaultsTest`. Its 11 forms were all accepted before the fix.
 
-**On the way.** Marking a value that is shared on any one path would refuse `if (c == EMPTY) c = new Cart()`, which is honest. So only a constant that is named in an arm counts. No exact check exists: whether a store ever reaches a shared object is as hard as whether the program halts. A shared list that a task first puts into an object of its own still escapes.
+**On the way.** Marking a value that is shared on any one path would refuse `if (c == EMPTY) c = new Cart()`, which is honest. So only a constant that is named in an arm counts. No exact check exists: whether a store ever reaches a shared object is as hard as whether the program halts.
 
 **After a check.** A model that checked the fix found honest programs refused: a named factory for `computeIfAbsent`, a loop over `getOrDefault(key, NONE)` with an empty list, and a guarded sentinel. A factory now counts by what it returns. `Constants` knows the values in which nothing can change, and the methods that compare with a constant.
+
+**A record around the shared list.** `cart.orElse(new Cart(user, NONE))` still escaped, since the record is the task's own. `Wrappers` now follows which final fields lead from a value to a shared object, three deep.
+It reads the constructor, so one that copies its list is accepted. Marking the whole record would have refused changes to its other lists. `SharedDefaultsTest` has nine more forms to refuse, and eight to accept.
+A shared list still escapes through a collection of the task's own, or a field that is not final. The task may replace it there, so a mark would refuse sound programs.

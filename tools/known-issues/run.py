@@ -27,9 +27,8 @@ TRIES_OF_A_RACE = 5
 QUICK = [
     "drain-loses-partition-zero",
     "full-run-refuses-takes",
-    "lost-merge-reorders-equal-values",
+    "lost-merge-reorders-one-write",
     "watches-share-48-mib",
-    "wrapped-default-keeps-state",
 ]
 
 # With ports and process ids of its own, scripts cannot meet, and what one leaves running ends.

@@ -225,7 +225,7 @@ public final class Embedded implements AutoCloseable {
    * Lets time pass in every space as fast as its work allows: timers fire, and leases run out, in
    * the order of their times. The clock steps from each to the next and waits for what that sets
    * off, so a timer that one of them sets fires too, a few milliseconds late as in real time. Work
-   * that is under way is finished first.
+   * that is under way is finished first. A space that is deployed later starts at the real time.
    *
    * <p>A space that does not finish within 10 s is waited for only once more, at the end.
    *

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.api.Slot;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -83,12 +85,62 @@ class InstantsTest {
           .rule("change", rules.bag(Change.class, items, it -> -it.item))
           .at(Change::from)
           .with(prices.slot(Change::item))
-          .fire((change, row, _) -> {
-            var before = row.orElse(new Prices(change.item, List.of())).all.stream();
-            row.set(
-                new Prices(change.item, Stream.concat(before, Stream.of(change.price)).toList()));
-          });
+          .fire((change, row, _) -> append(row, change.item, change.price));
     }
+  }
+
+  private static void append(Slot<Prices> row, long item, long price) {
+    var before = row.orElse(new Prices(item, List.of())).all.stream();
+    row.set(new Prices(item, Stream.concat(before, Stream.of(price)).toList()));
+  }
+
+  record Delay(long item, long price) {}
+
+  record Gate(long item) {}
+
+  record BothKinds() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.inRuns();
+      var items = rules.hashed(Long.class);
+      var prices = rules.table(Prices.class, items, Prices::item);
+      rules.rule("gate", rules.bag(Gate.class, items, Gate::item)).fire((_, _) -> {});
+      rules
+          .rule("change", rules.bag(Change.class, items, Change::item))
+          .at(Change::from)
+          .with(prices.slot())
+          .fire((it, row, _) -> append(row, it.item, it.price));
+      rules
+          .rule("delay", rules.bag(Delay.class, items, Delay::item))
+          .after(Duration.ofSeconds(8))
+          .with(prices.slot())
+          .fire((it, row, _) -> append(row, it.item, it.price));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void overdueTimersOfBothKindsKeepTheirOrderThroughOutages(int outages) {
+    script = new Script(3, 1, new BothKinds());
+    script.await(script.clients.pause(script.spec, "gate", true));
+    Instant now = Instant.ofEpochMilli(script.clients.process.epochMillis());
+    script.await(script.space.write(new Delay(1, 8)));
+    for (long seconds : List.of(40L, 12L, 4L)) {
+      script.await(script.space.write(new Change(1, seconds, now.plusSeconds(seconds))));
+    }
+    script.runFor(SECONDS);
+    script.await(script.space.write(new Gate(1)));
+    for (int i = 0; i < outages; i++) {
+      script.runFor(15 * SECONDS);
+      script.await(script.space.write(new Gate(2)));
+      script.cluster.nodes().forEach(SimNode::kill);
+      script.runFor(60 * SECONDS);
+      script.cluster.nodes().forEach(SimNode::start);
+    }
+    script.await(script.clients.pause(script.spec, "gate", false));
+    script.runFor(20 * SECONDS);
+
+    assertThat(script.readAll(Prices.class)).containsExactly(new Prices(1, List.of(4L, 8L, 12L, 40L)));
   }
 
   @ParameterizedTest

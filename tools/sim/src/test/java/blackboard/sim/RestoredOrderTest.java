@@ -100,6 +100,29 @@ class RestoredOrderTest {
         .isEqualTo(Stream.concat(written.stream(), Stream.of(newest)).toList());
   }
 
+  record MergedQueue() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.bag(Add.class, rules.hashed(Long.class), Add::key).merge((_, next) -> next);
+    }
+  }
+
+  @Test
+  void equalValuesAreOldestFirstOnceTheirBagHasLostItsMerge() {
+    Script script = new Script(3, 1, new MergedQueue());
+    List<Add> written = new Random(1).longs(30).mapToObj(key -> new Add(key, 1)).toList();
+    for (Add add : written) {
+      script.await(script.space.write(add));
+      script.runFor(Duration.ofMillis(2).toNanos());
+    }
+    AsyncSpace plain = script.deploy(new Queue());
+    script.finish();
+
+    for (AsyncSpace space : List.of(plain, copy(script, written.size(), 1))) {
+      assertThat(script.await(space.readAll(Match.of(Add.class).orderBy("amount")))).isEqualTo(written);
+    }
+  }
+
   private static AsyncSpace copy(Script script, int tuples, int partitions) {
     Client client = script.clients.operator();
     var file = new ByteArrayOutputStream();

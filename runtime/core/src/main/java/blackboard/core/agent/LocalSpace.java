@@ -45,6 +45,10 @@ final class LocalSpace implements Surroundings {
   private final Runnable wake;
   private final Quota quota;
   private final SpaceDelays delays = new SpaceDelays();
+
+  /** What a test skipped before this space was made has not passed for its instants. */
+  private final long skippedBeforeNanos;
+
   private volatile Optional<Loaded> loaded = Optional.empty();
   private volatile List<Placement> placements = List.of();
   private SpaceSpec wanted;
@@ -88,6 +92,7 @@ final class LocalSpace implements Surroundings {
     this.level = level;
     this.wake = wake;
     quota = new Quota(parts.memory());
+    skippedBeforeNanos = parts.skippedNanos().getAsLong();
   }
 
   void want(ClusterMap.Space space) {
@@ -287,7 +292,7 @@ final class LocalSpace implements Surroundings {
 
   @Override
   public long epochMillis() {
-    return parts.network().epochMillis() + parts.skippedNanos().getAsLong() / 1_000_000;
+    return parts.network().epochMillis() + (parts.skippedNanos().getAsLong() - skippedBeforeNanos) / 1_000_000;
   }
 
   @Override

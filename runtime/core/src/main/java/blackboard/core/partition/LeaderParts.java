@@ -202,7 +202,7 @@ final class LeaderParts {
     long epochMillis = surroundings.epochMillis();
     long nanos = surroundings.nanos();
     context.clockMillis = Math.max(context.clockMillis, millisAt(nanos));
-    if (context.wallClock.set(epochMillis, context.clockMillis) && engine != null) {
+    if (context.wallClock.set(epochMillis, context.clockMillis, context.store) && engine != null) {
       engine.followWallClock();
     }
     return nanos;

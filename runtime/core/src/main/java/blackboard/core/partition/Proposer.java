@@ -55,6 +55,7 @@ final class Proposer {
 
   void propose(boolean hasWork) {
     parts.ages.noteEntry();
+    context.wallClock.save(context);
     parts.ledger.save();
     log.propose(context.store, parts.ledger.phase(), hasWork);
     loggedMillis = context.clockMillis;

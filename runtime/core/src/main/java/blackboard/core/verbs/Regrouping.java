@@ -13,6 +13,7 @@ import blackboard.core.store.Store;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Key;
 import blackboard.wire.space.Position;
@@ -38,7 +39,7 @@ public final class Regrouping {
     STARTING,
     LIFTING,
     ARRIVING,
-    /** The writes that wait for a run get their new rows. */
+    /** The {@link ArrivalQueue}, and then the writes that wait for a run, get their new rows. */
     INBOX,
     DONE
   }
@@ -192,7 +193,7 @@ public final class Regrouping {
           }
           case LIFTING -> lift();
           case ARRIVING -> arrive();
-          case INBOX -> rewriteWaiting();
+          case INBOX -> new ArrivalQueue(context, id).renumberNext() ? Stage.INBOX : rewriteWaiting();
           case DONE -> Stage.DONE;
         };
   }
@@ -210,6 +211,7 @@ public final class Regrouping {
   private Stage lift() {
     Row row = store.firstAt(Trees.tuples(id), at.key().high(), at.key().low(), Long.MIN_VALUE);
     if (row == null) {
+      turn = Turn.at(Long.MIN_VALUE);
       return Stage.ARRIVING;
     }
     turn = parkedArrivals().turnAfter(turn, row, context.nextNumber);
@@ -243,7 +245,19 @@ public final class Regrouping {
         && !store.contains(Trees.arrived(id), placed.high(), placed.low(), placed.row())) {
       put(Trees.arrived(id), placed, arrived);
     }
+    if (merging == null && !turnsBack && sortsByArrival()) {
+      // None may pass an earlier one at its own key.
+      long millis = arrived == null ? context.clockMillis : MILLIS.decode(arrived);
+      turn = Turn.at(Math.max(turn.millis(), millis));
+      new ArrivalQueue(context, id).add(placed, turn.millis());
+    }
     return Stage.ARRIVING;
+  }
+
+  /** A leader of 0.5.0 would leave the queue behind. */
+  private boolean sortsByArrival() {
+    return context.level().isAtLeast(FormatLevel.V6)
+        && schema.indexes().stream().anyMatch(it -> it.spec.type() == id && it.spec.sorting().isPresent());
   }
 
   private byte @Nullable [] takeNote(Row lifted, long kind) {

@@ -39,4 +39,19 @@ class InstantRulesTest {
       assertThat(space.readAll(Match.of(Offer.class))).containsExactly(late);
     }
   }
+
+  @Test
+  void aSpaceThatIsDeployedAfterAnAdvanceStartsAtTheRealTime() {
+    try (Embedded node = Embedded.start()) {
+      node.advance(Duration.ofDays(2));
+      Space space = node.deploy(new Offers());
+      var offer = new Offer(1, Instant.now().plus(Duration.ofDays(1)));
+      space.write(offer);
+
+      node.advance(Duration.ofHours(23));
+      assertThat(space.readAll(Match.of(Offer.class))).containsExactly(offer);
+      node.advance(Duration.ofHours(2));
+      assertThat(space.readAll(Match.of(Offer.class))).isEmpty();
+    }
+  }
 }

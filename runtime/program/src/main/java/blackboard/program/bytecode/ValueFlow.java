@@ -35,7 +35,11 @@ import org.jspecify.annotations.Nullable;
  * bottom. Where paths join, a value stays marked only if it is on all of them.
  */
 public final class ValueFlow {
-  private record State(BitSet variables, BitSet stack, int height) {}
+  private record State(BitSet variables, BitSet stack, int height) {
+    State copy() {
+      return new State((BitSet) variables.clone(), (BitSet) stack.clone(), height);
+    }
+  }
 
   private final Map<Label, State> jumps = new HashMap<>();
   private BitSet variables;
@@ -45,6 +49,16 @@ public final class ValueFlow {
 
   public ValueFlow(BitSet arguments) {
     variables = (BitSet) arguments.clone();
+  }
+
+  /** One that goes on from the same place. */
+  public ValueFlow copy() {
+    var copy = new ValueFlow(variables);
+    copy.stack = (BitSet) stack.clone();
+    copy.height = height;
+    copy.fallsThrough = fallsThrough;
+    jumps.forEach((label, state) -> copy.jumps.put(label, state.copy()));
+    return copy;
   }
 
   /** Where an instruction may jump. */
@@ -77,7 +91,7 @@ public final class ValueFlow {
       for (Label label : targets(instruction)) {
         jumps.merge(
             label,
-            new State((BitSet) variables.clone(), (BitSet) stack.clone(), height),
+new State(variables, stack, height).copy(),
             ValueFlow::join);
       }
       fallsThrough =

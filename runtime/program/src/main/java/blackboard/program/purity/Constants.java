@@ -11,12 +11,13 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.NewObjectInstruction;
 import java.lang.classfile.instruction.NewPrimitiveArrayInstruction;
 import java.lang.classfile.instruction.NewReferenceArrayInstruction;
+import java.lang.reflect.AccessFlag;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** What is known of a program's static fields. */
+/** What is known of a program's fields. */
 final class Constants {
   private final ProgramCode code;
   private final Set<MemberRef> inert = new HashSet<>();
@@ -31,6 +32,13 @@ final class Constants {
   /** Whether nothing in it can change, as in {@code new Cart(0, List.of())}. */
   boolean isInert(MemberRef field) {
     return inert.contains(field);
+  }
+
+  boolean isFinal(MemberRef field) {
+    var owner = code.classes().get(field.owner());
+    return owner != null
+        && owner.fields().stream()
+            .anyMatch(it -> it.fieldName().equalsString(field.name()) && it.flags().has(AccessFlag.FINAL));
   }
 
   /** Whether a method asks if a value is some constant, and so may keep from changing that. */

@@ -3,6 +3,7 @@ package blackboard.program.purity;
 import blackboard.program.bytecode.MemberRef;
 import blackboard.program.bytecode.ProgramCode;
 import blackboard.program.bytecode.ValueFlow;
+import blackboard.program.purity.Wrappers.Path;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.Instruction;
@@ -65,12 +66,36 @@ final class HiddenState {
 
   private static final int MOST_DEPTH = 32;
 
-  /** A method entered with these argument slots shared. */
-  private record Entry(MethodModel method, BitSet shared) {}
+  /** A method entered with these argument slots. */
+  private record Entry(MethodModel method, Arguments arguments) {}
+
+  /** The slots that are shared, and those that lead to a shared object. */
+  private record Arguments(BitSet shared, Map<Path, BitSet> paths) {
+    static Arguments firstShared(int slots) {
+      var shared = new BitSet();
+      shared.set(0, slots);
+      return new Arguments(shared, slots == 0 ? Map.of() : Map.of(Path.ITSELF, shared));
+    }
+
+    static Arguments of(Instruction instruction, ValueFlow flow, Wrappers wrappers) {
+      return new Arguments(flow.operands(instruction), wrappers.operands(instruction));
+    }
+
+    /** An object that is being constructed is never shared. */
+    Arguments passedTo(MemberRef callee) {
+      var slots = (BitSet) shared.clone();
+      if (callee.name().equals("<init>")) slots.clear(0);
+      return new Arguments(slots, paths);
+    }
+  }
+
+  private record Result(boolean isShared, Set<Path> paths) {
+    static final Result OWN = new Result(false, Set.of());
+  }
 
   private final ProgramCode code;
   private final Constants constants;
-  private final Map<Entry, Boolean> returnsShared = new HashMap<>();
+  private final Map<Entry, Result> known = new HashMap<>();
   private final Set<MethodModel> setup = new LinkedHashSet<>();
   private final Set<String> setupOnlyClasses = new HashSet<>();
   private final Set<Entry> entered = new HashSet<>();
@@ -162,20 +187,19 @@ final class HiddenState {
 
   private void followTasks() {
     entered.clear();
-    returnsShared.clear();
+    known.clear();
     for (MethodModel method : setup) {
       List<Instruction> body = ProgramCode.instructions(method);
       for (int i = 0; i < body.size(); i++) {
         if (body.get(i) instanceof InvokeDynamicInstruction lambda && !runsAtOnce(body, i)) {
-          var captured = new BitSet();
-          captured.set(0, ValueFlow.argumentSlots(lambda));
+          var captured = Arguments.firstShared(ValueFlow.argumentSlots(lambda));
           follow(lambda, captured, ProgramCode.where(method.parent().orElseThrow(), 0));
         }
       }
     }
     for (MethodModel method : code.methods()) {
       if (isCalledFromOutside(method)) {
-        enter(method, new BitSet());
+        enter(method, Arguments.firstShared(0));
       }
     }
     while (!unread.isEmpty()) {
@@ -194,22 +218,22 @@ final class HiddenState {
         && !setup.contains(method);
   }
 
-  private void enter(MethodModel method, BitSet shared) {
-    var entry = new Entry(method, shared);
+  private void enter(MethodModel method, Arguments arguments) {
+    var entry = new Entry(method, arguments);
     if (entered.add(entry)) {
       unread.add(entry);
     }
   }
 
   /** A call within its own method counts as giving nothing shared, and so does a very deep one. */
-  private boolean readOnce(Entry entry) {
-    if (depth == MOST_DEPTH) return false;
-    if (returnsShared.putIfAbsent(entry, false) == null) {
+  private Result readOnce(Entry entry) {
+    if (depth == MOST_DEPTH) return Result.OWN;
+    if (known.putIfAbsent(entry, Result.OWN) == null) {
       depth++;
-      returnsShared.put(entry, read(entry));
+      known.put(entry, read(entry));
       depth--;
     }
-    return returnsShared.getOrDefault(entry, false);
+    return known.getOrDefault(entry, Result.OWN);
   }
 
   /**
@@ -217,13 +241,14 @@ final class HiddenState {
    * takes a shared value on all of them, or a constant by name on one: code that has a shared
    * object in a variable may be branching in order to copy it.
    */
-  private boolean read(Entry entry) {
+  private Result read(Entry entry) {
     ClassModel type = entry.method().parent().orElseThrow();
-    var flow = new ValueFlow(entry.shared());
+    var flow = new ValueFlow(entry.arguments().shared());
     // An iterator or a lambda is the task's own, but what it gives may be shared.
     var givers = new ValueFlow(new BitSet());
     int line = 0;
     boolean isGuarded = constants.areComparedIn(entry.method());
+    var wrappers = new Wrappers(entry.arguments().paths(), constants, isGuarded);
     boolean isInert = false;
     boolean isConstant = false;
     Set<Label> reachedWithConstant = new HashSet<>();
@@ -236,11 +261,11 @@ final class HiddenState {
       }
       boolean sharedResult =
           element instanceof Instruction instruction
-              && inspect(instruction, flow, ProgramCode.where(type, line));
+              && inspect(instruction, flow, wrappers, ProgramCode.where(type, line));
       boolean overShared =
           element instanceof InvokeDynamicInstruction lambda
               && MemberRef.usedBy(lambda).stream()
-                  .anyMatch(it -> givesShared(it, flow.operands(lambda)));
+                  .anyMatch(it -> resultOf(it, Arguments.of(lambda, flow, wrappers)).isShared());
       if (element instanceof InvokeInstruction call) {
         overShared = call.name().equalsString("iterator") && flow.operands(call).get(0);
         sharedResult |= call.name().equalsString("next") && givers.operands(call).get(0);
@@ -255,6 +280,11 @@ final class HiddenState {
         results.add(!isInert && flow.top().get(0));
         returnsConstant |= isConstant;
       }
+      wrappers.step(
+          element,
+          element instanceof Instruction instruction
+              ? pathsOf(instruction, flow, wrappers, sharedResult, isGuarded)
+              : Set.of());
       flow.step(element, sharedResult);
       givers.step(element, overShared);
       switch (element) {
@@ -275,11 +305,34 @@ final class HiddenState {
         default -> {}
       }
     }
-    return returnsConstant || results.equals(Set.of(true));
+    return new Result(returnsConstant || results.equals(Set.of(true)), wrappers.ofResult());
+  }
+
+  /** What leads from an instruction's result to shared objects. A lambda stands for its result. */
+  private Set<Path> pathsOf(
+      Instruction instruction, ValueFlow flow, Wrappers wrappers, boolean isShared, boolean isGuarded) {
+    Set<Path> plain = isShared ? Set.of(Path.ITSELF) : Set.of();
+    if (instruction instanceof FieldInstruction field) {
+      MemberRef member = MemberRef.of(field.field());
+      if (constants.isInert(member)) return Set.of();
+      return !isShared && field.opcode() == Opcode.GETFIELD ? wrappers.within(member) : plain;
+    }
+    for (MemberRef callee : MemberRef.usedBy(instruction)) {
+      if (code.resolve(callee).isPresent()) {
+        var paths = new HashSet<>(resultOf(callee, Arguments.of(instruction, flow, wrappers)).paths());
+        if (!isShared) paths.remove(Path.ITSELF);
+        return paths;
+      } else if (!isShared && !isGuarded && hasDefault(callee)) {
+        Set<Path> paths = wrappers.top();
+        paths.remove(Path.ITSELF);
+        return paths;
+      }
+    }
+    return plain;
   }
 
   /** Reports what an instruction changes, and returns whether its result is shared. */
-  private boolean inspect(Instruction instruction, ValueFlow flow, String where) {
+  private boolean inspect(Instruction instruction, ValueFlow flow, Wrappers wrappers, String where) {
     switch (instruction) {
       case FieldInstruction field -> {
         MemberRef member = MemberRef.of(field.field());
@@ -292,7 +345,8 @@ final class HiddenState {
         if (shared && field.opcode() == Opcode.PUTFIELD) {
           problems.add(where + ": sets the field " + member + ADVICE);
         }
-        return shared;
+        return shared
+            || (field.opcode() == Opcode.GETFIELD && wrappers.within(member).contains(Path.ITSELF));
       }
       case ArrayStoreInstruction store when flow.operands(store).get(0) ->
           problems.add(where + ": changes an array from outside the rule" + ADVICE);
@@ -301,20 +355,22 @@ final class HiddenState {
       }
       case InvokeInstruction call -> {
         MemberRef callee = MemberRef.of(call.method());
-        follow(callee, call.opcode() == Opcode.INVOKESTATIC, flow.operands(call), where);
-        BitSet shared = flow.operands(call);
-        return givesShared(callee, shared)
-            || inJdk(callee).stream().anyMatch(it -> givesPart(it) && shared.get(0));
+        var arguments = Arguments.of(call, flow, wrappers);
+        follow(callee, call.opcode() == Opcode.INVOKESTATIC, arguments, where);
+        return resultOf(callee, arguments).isShared()
+            || inJdk(callee).stream().anyMatch(it -> givesPart(it) && arguments.shared().get(0));
       }
-      case InvokeDynamicInstruction lambda -> follow(lambda, flow.operands(lambda), where);
+      case InvokeDynamicInstruction lambda -> follow(lambda, Arguments.of(lambda, flow, wrappers), where);
       default -> {}
     }
     return false;
   }
 
-  private boolean givesShared(MemberRef callee, BitSet shared) {
-    return !callee.descriptor().endsWith(")V")
-        && code.resolve(callee).filter(it -> readOnce(new Entry(it, shared))).isPresent();
+  private Result resultOf(MemberRef callee, Arguments arguments) {
+    return code.resolve(callee)
+        .filter(_ -> callee.name().equals("<init>") || !callee.descriptor().endsWith(")V"))
+        .map(it -> readOnce(new Entry(it, arguments.passedTo(callee))))
+        .orElse(Result.OWN);
   }
 
   private static boolean hasDefault(MemberRef method) {
@@ -334,19 +390,15 @@ final class HiddenState {
     return code.classes().containsKey(method.owner()) ? code.inherited(method) : List.of(method);
   }
 
-  private void follow(InvokeDynamicInstruction lambda, BitSet captured, String where) {
+  private void follow(InvokeDynamicInstruction lambda, Arguments captured, String where) {
     MemberRef.usedBy(lambda).forEach(callee -> follow(callee, false, captured, where));
   }
 
-  private void follow(MemberRef callee, boolean isStatic, BitSet shared, String where) {
+  private void follow(MemberRef callee, boolean isStatic, Arguments arguments, String where) {
     if (code.classes().containsKey(callee.owner())) {
-      var arguments = (BitSet) shared.clone();
-      if (callee.name().equals("<init>")) {
-        arguments.clear(0);
-      }
-      code.targets(callee).forEach(method -> enter(method, arguments));
+      code.targets(callee).forEach(method -> enter(method, arguments.passedTo(callee)));
     }
-    if (inJdk(callee).stream().anyMatch(method -> Mutators.changes(method, isStatic, shared))) {
+    if (inJdk(callee).stream().anyMatch(method -> Mutators.changes(method, isStatic, arguments.shared()))) {
       problems.add(where + ": " + callee + " changes an object from outside the rule" + ADVICE);
     }
   }

@@ -21,6 +21,12 @@ class SharedDefaultsTest {
       static final List<Cart> NONE = List.of();
       static final int[] NO_INTS = {};
       static final Supplier<Cart> MAKER = P::fresh;
+      static final List<Long> ITEMS = new ArrayList<>();
+      static final List<Long> NO_ITEMS = List.of();
+      record Pair(Cart one, Cart other) { Pair(Cart one) { this(one, fresh()); } }
+      record Tidy(List<Long> items) { Tidy { items = new ArrayList<>(items); } }
+      static class Box { List<Long> items; Box(List<Long> first) { items = first; } }
+      static Cart around(List<Long> items) { return new Cart(1, items); }
       static Cart fresh() { return new Cart(1, new ArrayList<>()); }
       static Cart same(long wide, Cart c) { return c; }
       static Cart orEmpty(Slot<Cart> s) { if (s.exists()) return s.get(); return EMPTY; }
@@ -55,7 +61,16 @@ class SharedDefaultsTest {
         "slot.exists() ? slot.get() : EMPTY",
         "!slot.exists() ? EMPTY : slot.get()",
         "same(1, slot.orElse(EMPTY))",
-        "orEmpty(slot)"
+        "orEmpty(slot)",
+        "new Cart(j.id(), ITEMS)",
+        "slot.orElse(new Cart(j.id(), ITEMS))",
+        "slot.orElse(new Cart(j.id(), EMPTY.items()))",
+        "slot.orElse(around(ITEMS))",
+        "maybe.orElseGet(() -> new Cart(j.id(), ITEMS))",
+        "slot.exists() ? slot.get() : new Cart(j.id(), ITEMS)",
+        "!slot.exists() ? around(ITEMS) : slot.get()",
+        "same(1, new Pair(around(ITEMS)).one())",
+        "new Cart(j.id(), slot.orElse(EMPTY).items())"
       })
   void aChangeIsRefusedAndACopyIsNot(String cart) {
     assertThatThrownBy(() -> deploy("Cart c = " + cart + "; c.items().add(1L);"))
@@ -76,6 +91,14 @@ class SharedDefaultsTest {
         "c = Map.of(1, List.of(fresh())).getOrDefault(1, NONE).getFirst();",
         "c = fresh(); Arrays.fill(j.id() == 0 ? NO_INTS : new int[1], 1);",
         "c = filled(c);",
+        "c = filled(slot.orElse(around(ITEMS)));",
+        "c = slot.orElse(around(NO_ITEMS));",
+        "c = slot.orElse(around(new ArrayList<>(ITEMS)));",
+        "c = slot.orElse(around(ITEMS)); if (c.items() == ITEMS) return;",
+        "c = around(ITEMS); if (c.items().isEmpty()) c = fresh();",
+        "c = new Pair(around(ITEMS)).other();",
+        "c = around(new Tidy(ITEMS).items());",
+        "var box = new Box(ITEMS); box.items = new ArrayList<>(); c = around(box.items);",
         "c = deep(3);"
       })
   void aDefaultThatIsReplacedFirstIsAccepted(String replace) {

@@ -89,6 +89,10 @@ public record ParkedArrivals(Store store, Spot spot) {
       long millis, long rank, boolean anyParked, long undatedRow, long lastParkedMillis) {
     private static final long PARKED = 1L << 62;
     public static final Turn NONE = new Turn(0, 0, false, 0, Long.MIN_VALUE);
+
+    public static Turn at(long millis) {
+      return new Turn(millis, 0, false, 0, Long.MIN_VALUE);
+    }
   }
 
   /** What comes before the first row's turn. */

@@ -87,6 +87,12 @@ public final class Trees {
   /** Also in {@link #META}, from level 6 on, at (this, 0, number): arrivals yet to be merged. */
   public static final long META_OWED_MERGES = 120;
 
+  /** Also in {@link #META}, from level 6 on, at (this, 0, time): how {@link WallClock} was set. */
+  public static final long META_WALL_CLOCK = 120;
+
+  /** Also in {@link #META}, from level 6 on, at (this, date, row): a regrouped tuple's key. */
+  public static final long META_BY_ARRIVAL = 121;
+
   /** (partition, 0, sequence): chunks that were sent and are not yet acknowledged. */
   public static final int OUTBOX = 1;
 

@@ -1,39 +1,93 @@
 package blackboard.core.engine.tuples;
 
+import blackboard.core.store.Row;
+import blackboard.core.store.Store;
+import blackboard.wire.FormatLevel;
+import blackboard.wire.codec.Codec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
 /**
- * Turns instants into times on a partition's own clock. Nothing of it is stored: each leader sets
- * it from its node's wall clock, and again whenever that is stepped.
+ * Turns instants into times on a partition's own clock. Each leader sets it from its node's wall
+ * clock, and again whenever that is stepped. An instant that has passed is judged by the setting of
+ * its time, so it keeps its place among other timers. From level 6 on the settings are stored.
  */
 public final class WallClock {
   /** It stays this far behind, so that the jitter of readings is not taken for steps. */
   private static final long SLACK_MILLIS = 2;
 
-  private long offsetMillis;
+  private static final int MOST_SETTINGS = 64;
+  private static final Codec<Long> MILLIS = Codec.of(Long.class);
 
-  /**
-   * No instant is due before the clock was last set. A run has the timers that were due when it was
-   * admitted, and a new leader must not find more in a run that may have ended.
-   */
-  private long earliestMillis = Long.MAX_VALUE;
+  /** How far the wall clock was ahead, by the time of each setting. */
+  private final TreeMap<Long, Long> offsets = new TreeMap<>();
+
+  private long offsetMillis;
+  private long unsavedFromMillis = Long.MAX_VALUE;
+
+  /** A partition that has never met an instant stores nothing. */
+  private boolean isInUse;
 
   /** Takes readings of both clocks, and returns whether the times of instants have changed. */
-  public boolean set(long epochMillis, long clockMillis) {
+  public boolean set(long epochMillis, long clockMillis, Store store) {
     long lead = epochMillis - clockMillis - offsetMillis;
-    if (lead >= 0 && lead <= 2 * SLACK_MILLIS && earliestMillis != Long.MAX_VALUE) {
+    if (offsets.isEmpty()) {
+      settingsIn(store).forEach(it -> offsets.put(it.row(), MILLIS.decode(it.bytes())));
+      isInUse |= !offsets.isEmpty();
+    } else if (lead >= 0 && lead <= 2 * SLACK_MILLIS) {
       return false;
     }
     offsetMillis += lead - SLACK_MILLIS;
-    earliestMillis = clockMillis + 1;
+    offsets.put(clockMillis, offsetMillis);
+    unsavedFromMillis = Math.min(unsavedFromMillis, clockMillis);
+    if (offsets.size() > MOST_SETTINGS) {
+      offsets.pollFirstEntry();
+    }
     return true;
   }
 
+  /** Called for each entry, so that no run is admitted by a setting that a new leader lacks. */
+  public void save(Context context) {
+    if (!isInUse || unsavedFromMillis == Long.MAX_VALUE || !context.level().isAtLeast(FormatLevel.V6)) {
+      return;
+    }
+    Store store = context.store;
+    settingsIn(store).stream()
+        .filter(it -> !offsets.containsKey(it.row()))
+        .forEach(it -> store.remove(Trees.META, Trees.META_WALL_CLOCK, 0, it.row()));
+    offsets
+        .tailMap(unsavedFromMillis)
+        .forEach((millis, offset) -> store.put(Trees.META, Trees.META_WALL_CLOCK, 0, millis, MILLIS.encode(offset)));
+    unsavedFromMillis = Long.MAX_VALUE;
+  }
+
+  private static List<Row> settingsIn(Store store) {
+    var rows = new ArrayList<Row>();
+    store.scanAt(Trees.META, Trees.META_WALL_CLOCK, 0, 0, rows::add);
+    return rows;
+  }
+
+  /**
+   * No setting makes an instant due before its own time. A run has the timers that were due when it
+   * was admitted, and a new leader must not find more in a run that may have ended.
+   */
   public long dueMillis(long epochMillis) {
-    return Math.max(earliestMillis, epochMillis - offsetMillis);
+    isInUse = true;
+    long latest = Long.MAX_VALUE;
+    for (var setting : offsets.descendingMap().entrySet()) {
+      long millis = epochMillis - setting.getValue();
+      if (millis > setting.getKey()) {
+        return Math.min(millis, latest);
+      }
+      latest = setting.getKey() + 1;
+    }
+    return latest;
   }
 
   /** The same for a timer that was due at some time before the clock was set. */
   public long movedMillis(long epochMillis, long wasDueMillis) {
     long dueMillis = dueMillis(epochMillis);
-    return dueMillis == earliestMillis ? Math.min(dueMillis, wasDueMillis) : dueMillis;
+    return dueMillis <= offsets.lastKey() + 1 ? Math.min(dueMillis, wasDueMillis) : dueMillis;
   }
 }
