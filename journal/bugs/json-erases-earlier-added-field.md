@@ -14,3 +14,8 @@
 
 **On the way.** Serving the write would be better, and needs a new form of writes on the wire, in the inbox of a space with runs, and at merges. That would protect nobody before `cluster finalize`.
 Filling the gap from a read races with other writers. Marking it by an overlong zero works for integers and text, but not for a `double` or a UUID.
+
+**After a check.** A model found that the refusal broke 0.5.0's manual, since most serializers omit an empty optional. From level 6 on the write is served, by the overlong zero after all.
+Every codec reads it as the default, so it passes through batches, appends, inboxes and backups unchanged. `AddedFields` fills it in where the tuple meets the stored one, and a merge that would erase the value parks the arrival.
+Each stored tuple of a type with added fields now costs a scan of its bytes. `SkippedFieldsTest` is the test.
+The refusal stays before `cluster finalize`, and for gaps that have no such zero: floats, bytes, times, decimals, UUIDs, arrays, and the fields of nested records.

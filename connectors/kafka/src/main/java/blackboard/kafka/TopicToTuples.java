@@ -104,6 +104,7 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
     private Appender.Batch judge(RecordBatch records, Appender to) {
       Appender.Batch batch = to.batch(records.from(), records.end());
       Map<Schema, Function<byte[], Record>> readers = new HashMap<>();
+      var level = connection.space().open.client.level();
       var bad = new ArrayList<Rejection>();
       for (var record : records.records()) {
         // Whoever replays the rejected topic must not find it saved too.
@@ -114,7 +115,7 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
               record.offset(),
               program ->
                   readers
-                      .computeIfAbsent(program, it -> TupleJson.readerOfOne(it, connection.type()))
+                      .computeIfAbsent(program, it -> TupleJson.readerOfOne(it, connection.type(), level))
                       .apply(text));
         } catch (Refused e) {
           bad.add(new Rejection(record, e.getMessage()));

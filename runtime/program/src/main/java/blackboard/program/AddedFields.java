@@ -6,14 +6,20 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts and joins the encoded tuples of a type that has gained fields. A tuple's bytes end after the
- * last field that its writer knew, so they show which fields it cannot have meant to change.
+ * last field that its writer knew, so they show which fields it cannot have meant to change. From
+ * level 6 on, a writer may also <i>skip</i> an added field before that one.
  */
 public final class AddedFields {
+  /** A zero in two bytes. It reads as the default, and no codec writes it. */
+  private static final byte[] SKIPPED = {(byte) 0x80, 0};
+
   private final StoredFields places;
   private final int[] extensions;
   private final List<FieldShape> shapes;
@@ -35,7 +41,8 @@ public final class AddedFields {
    * {@code written}, followed by any further fields that {@code stored} has. What nested records
    * have gained goes along only if their field is unchanged, since the records might be others.
    */
-  public byte[] complete(byte[] written, byte[] stored) {
+  public byte[] complete(byte[] given, byte[] stored) {
+    byte[] written = filled(given, stored);
     int known = fieldCount(written);
     if (!hasNestedDataAfter(known, stored)) return join(written, after(known, stored));
     int count = fieldCount(stored);
@@ -53,6 +60,49 @@ public final class AddedFields {
     return join(Arrays.stream(all).reduce(new byte[0], AddedFields::join), after(count, stored));
   }
 
+  /** A field whose records have gained others lies at several places, and cannot be skipped. */
+  public boolean canSkip(int place) {
+    return place >= required
+        && !places.isExtension(place)
+        && Arrays.stream(extensions).flatMap(places::earlierForms).noneMatch(it -> it == place)
+        && shapes.get(place).hasVarintDefault(fixedWidth);
+  }
+
+  /** A tuple that says nothing about the fields at these places. */
+  public byte[] skipping(Set<Integer> skipped, byte[] tuple) {
+    byte[] result = tuple;
+    for (int place : skipped) result = with(place, SKIPPED, result);
+    return result;
+  }
+
+  /** A tuple with its skipped fields taken from a stored one, or else with their defaults. */
+  public byte[] filled(byte[] written, byte @Nullable [] stored) {
+    byte[] result = written;
+    for (int place : skippedIn(written)) {
+      byte[] value = stored == null || place >= fieldCount(stored) || skips(place, stored) ? new byte[1] : field(place, stored);
+      result = with(place, value, result);
+    }
+    return result;
+  }
+
+  private int[] skippedIn(byte[] tuple) {
+    for (int i = 1; i < tuple.length; i++) {
+      // Few tuples have these two bytes anywhere, and only those are worth a walk.
+      if (tuple[i - 1] == SKIPPED[0] && tuple[i] == 0) {
+        return IntStream.range(required, shapes.size()).filter(it -> skips(it, tuple)).toArray();
+      }
+    }
+    return new int[0];
+  }
+
+  private boolean skips(int place, byte[] tuple) {
+    return Arrays.equals(field(place, tuple), SKIPPED) && shapes.get(place).hasVarintDefault(fixedWidth);
+  }
+
+  private byte[] with(int place, byte[] value, byte[] tuple) {
+    return join(join(first(place, tuple), value), after(place + 1, tuple));
+  }
+
   public boolean hasExtensions() {
     return extensions.length > 0;
   }
@@ -61,7 +111,8 @@ public final class AddedFields {
    * The name of a field whose records a write may strip of what they have gained: the writer has
    * changed the field, and has left that out. One that leaves no such record has removed them.
    */
-  public Optional<String> strippedField(byte[] written, byte[] stored) {
+  public Optional<String> strippedField(byte[] given, byte[] stored) {
+    byte[] written = filled(given, stored);
     return Arrays.stream(extensions)
         .filter(place -> isOrphaned(place, written, stored) && hasRecordExtendedAt(place, written))
         .mapToObj(places::nameAt)
@@ -139,7 +190,7 @@ public final class AddedFields {
 
   /** Whether a tuple has every field, so that there is nothing to complete. */
   public boolean isWhole(byte[] tuple) {
-    return fieldCount(tuple) == shapes.size();
+    return fieldCount(tuple) == shapes.size() && skippedIn(tuple).length == 0;
   }
 
   /** The bytes of a tuple's first fields. */
@@ -179,11 +230,12 @@ public final class AddedFields {
       byte[] result, byte[] waiting, byte[] arrived, UnaryOperator<byte[]> asRead) {
     int known = fieldCount(arrived);
     int count = Math.min(fieldCount(result), fieldCount(waiting));
-    if (known >= count) {
+    int[] skipped = skippedIn(arrived);
+    if (known >= count && skipped.length == 0) {
       return false;
     }
     byte[] defaults = asRead.apply(arrived);
-    return IntStream.range(known, count)
+    return IntStream.concat(Arrays.stream(skipped).filter(i -> i < count), IntStream.range(known, count))
         .anyMatch(i ->
             Arrays.equals(field(i, result), field(i, defaults))
                 && !Arrays.equals(plainForm(i, result), plainForm(i, waiting)));

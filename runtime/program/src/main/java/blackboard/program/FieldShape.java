@@ -89,6 +89,15 @@ final class FieldShape {
     return kind == Kind.PLAIN && (name.equals("long") || name.equals("int"));
   }
 
+  /** Whether this field's default is one zero of variable length. */
+  boolean hasVarintDefault(boolean fixedWidth) {
+    return switch (kind) {
+      case OPTIONAL, LIST, ENUM -> true;
+      case ARRAY, RECORD, SEALED -> false;
+      case PLAIN -> isInteger() ? !fixedWidth : name.matches("[bB]oolean|[sS]hort|Integer|Long|String|Optional\\w+");
+    };
+  }
+
   /** Whether this record's integers have their full width. */
   boolean isFixedWidth() {
     for (FieldShape part : parts) {

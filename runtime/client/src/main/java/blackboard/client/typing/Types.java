@@ -141,12 +141,12 @@ public final class Types {
     if (tuple instanceof Partial(Record whole, int fields)) {
       return encode(Prefix.of(whole, fields, bind(whole.getClass()).stored()), scratch);
     }
-    if (tuple instanceof Prefix(Record whole, int fields)) {
+    if (tuple instanceof Prefix(Record whole, int fields, var skipped)) {
       Tuple encoded = encode(whole, scratch);
       AddedFields added = schema.addedFields(encoded.type());
       return added == null
           ? encoded
-          : new Tuple(encoded.type(), added.first(fields, encoded.bytes()));
+          : new Tuple(encoded.type(), added.skipping(skipped, added.first(fields, encoded.bytes())));
     }
     Binding binding = bind(tuple.getClass());
     scratch.reset();
@@ -167,7 +167,7 @@ public final class Types {
 
   public boolean isOwn(Record tuple) {
     if (tuple instanceof Partial(Record whole, int _)) return isOwn(whole);
-    if (tuple instanceof Prefix(Record whole, int _)) return isOwn(whole);
+    if (tuple instanceof Prefix prefix) return isOwn(prefix.tuple());
     TupleType type = schema.type(tuple.getClass().getSimpleName());
     return type != null && type.recordClass().isInstance(tuple);
   }
@@ -179,7 +179,9 @@ public final class Types {
 
   private static Record copy(Record tuple) {
     if (tuple instanceof Partial(Record whole, int fields)) return new Partial(copy(whole), fields);
-    if (tuple instanceof Prefix(Record whole, int fields)) return new Prefix(copy(whole), fields);
+    if (tuple instanceof Prefix(Record whole, int fields, var skipped)) {
+      return new Prefix(copy(whole), fields, skipped);
+    }
     try {
       Codec<Object> codec = Codec.ofType(tuple.getClass());
       return (Record) codec.decode(codec.encodeExactly(tuple));

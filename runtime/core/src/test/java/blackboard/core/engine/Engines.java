@@ -127,7 +127,7 @@ final class Engines implements Audience {
   }
 
   void setWallClock(long epochMillis) {
-    partitions.forEach(it -> it.context.wallClock.set(epochMillis, millis));
+    partitions.forEach(it -> it.context.wallClock.set(epochMillis, millis, it.context.store));
   }
 
   long oldestWaitMillis(int partition) {

@@ -8,10 +8,12 @@ import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Match;
 import blackboard.client.TupleSource;
 import blackboard.node.data.ValueWriter.Naming;
+import blackboard.program.AddedFields;
 import blackboard.program.QueryDef;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.program.budget.Budget;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
@@ -26,6 +28,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -211,7 +214,7 @@ public final class TupleJson {
   }
 
   /** Makes a reader of texts that each hold one object. */
-  public static Function<byte[], Record> readerOfOne(Schema program, String name) {
+  public static Function<byte[], Record> readerOfOne(Schema program, String name, FormatLevel level) {
     TupleType type = typeIn(program, name);
     JsonMapper itsMapper = mapperOf(program);
     int required = program.layout().types().get(type.id()).required();
@@ -220,7 +223,7 @@ public final class TupleJson {
         if (parser.nextToken() != JsonToken.START_OBJECT)
           throw new JsonMistake("it must be a JSON object");
         var reader = new ValueReader(itsMapper, parser, _ -> {});
-        Record tuple = programCode(name, () -> reader.tuple(type, required));
+        Record tuple = programCode(name, () -> reader.tuple(type, required, skippable(program, type, level)));
         if (parser.nextToken() != null) throw new JsonMistake("it must be one object");
         return tuple;
       } catch (JsonMistake e) {
@@ -327,6 +330,7 @@ public final class TupleJson {
     String name = type.name();
     JsonMapper itsMapper = mapperOf(program);
     int required = program.layout().types().get(type.id()).required();
+    IntPredicate canSkip = skippable(program, type, space.open.client.level());
     long[] count = {0};
     return parser -> {
       if (!parser.isExpectedStartObjectToken())
@@ -334,12 +338,18 @@ public final class TupleJson {
       count[0]++;
       var reader = new ValueReader(itsMapper, parser, meter);
       try {
-        each.accept(programCode(name, () -> reader.tuple(type, required)));
+        each.accept(programCode(name, () -> reader.tuple(type, required, canSkip)));
       } catch (JsonMistake e) {
         String where = where(parser.currentTokenLocation());
         throw invalid(name + " " + count[0] + e.place() + where + ": " + e.getMessage());
       }
     };
+  }
+
+  /** A leader of 0.5.0 would take a skipped field for its default. */
+  private static IntPredicate skippable(Schema program, TupleType type, FormatLevel level) {
+    AddedFields added = program.addedFields(type.id());
+    return place -> added != null && level.isAtLeast(FormatLevel.V6) && added.canSkip(place);
   }
 
   /** A query's question, as any revision reads it. */

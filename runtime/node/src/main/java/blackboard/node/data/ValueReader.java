@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -74,7 +75,7 @@ record ValueReader(JsonMapper mapper, JsonParser in, LongConsumer meter, Nested 
    * Fields from {@code required} on were added by an upgrade, and may be left out. So may those
    * that nested records have gained.
    */
-  Record tuple(TupleType type, int required) {
+  Record tuple(TupleType type, int required, IntPredicate canSkip) {
     meter.accept(ObjectSizes.of(type.recordClass()) + ReplyRoom.TUPLE_BYTES);
     RecordShape shape = RecordShape.of(type.recordClass());
     Object[] values = fields(shape, false, field -> nested.places = type.nestedPlaces(field));
@@ -91,19 +92,20 @@ record ValueReader(JsonMapper mapper, JsonParser in, LongConsumer meter, Nested 
         stored.count() == values.length || known == 0
             ? known
             : Math.max(stored.placesOf(known - 1).getFirst(), nested.lastGivenPlace) + 1;
-    if (!type.isBag() || type.merge() != null) requireNoGapBefore(end);
-    return end == stored.count() ? tuple : new Prefix(tuple, end);
+    Set<Integer> gaps = type.isBag() && type.merge() == null ? Set.of() : gapsBefore(end, canSkip);
+    return end == stored.count() && gaps.isEmpty() ? tuple : new Prefix(tuple, end, gaps);
   }
 
-  /** A tuple's bytes can end early, but not skip a field, so its default would be stored. */
-  private void requireNoGapBefore(int end) {
-    Map.Entry<Integer, String> gap = nested.leftOut.lowerEntry(end);
-    if (gap != null) {
+  /** Where a tuple's bytes cannot skip a field, its default would be stored. */
+  private Set<Integer> gapsBefore(int end, IntPredicate canSkip) {
+    for (Map.Entry<Integer, String> gap : nested.leftOut.headMap(end).reversed().entrySet()) {
+      if (canSkip.test(gap.getKey())) continue;
       throw new JsonMistake(
               "it is missing, and its stored value would be lost; give it too, or leave out all the"
                   + " fields that were added with it or after it")
           .inField(gap.getValue());
     }
+    return Set.copyOf(nested.leftOut.headMap(end).keySet());
   }
 
   Object value(Type type) {

@@ -15,6 +15,7 @@ import blackboard.client.Restore;
 import blackboard.client.Space;
 import blackboard.node.Embedded;
 import blackboard.node.data.TupleJson;
+import blackboard.wire.FormatLevel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -197,7 +198,7 @@ class NestedFieldsTest {
   @Test
   void jsonMayLeaveTheFieldOut() {
     Space space = deploy(new Tipping());
-    var reader = TupleJson.readerOfOne(space.async().schema(), "Van");
+    var reader = TupleJson.readerOfOne(space.async().schema(), "Van", FormatLevel.NEWEST);
     String json = "{\"id\": 1, \"order\": {%s}, \"trips\": 4}";
     space.write(TIPPED, reader.apply(json.formatted("\"id\": 10").getBytes(UTF_8)));
     assertThat(vans(space)).containsExactly(new Van(1, new Order(10, 5), 4, "Ann"));
@@ -219,14 +220,17 @@ class NestedFieldsTest {
 
     Space noting = deploy(new Noting());
     String noted = json.replace("10", "10, \"tip\": 5").replace("driver", "note");
-    assertThatThrownBy(() -> read(noting, "Van", noted)).hasMessageContaining("driver");
+    noting.write(TIPPED);
+    noting.write(read(noting, "Van", noted));
+    assertThat(noting.readAll(Match.of(Noting.Van.class)))
+        .containsExactly(new Noting.Van(1, new Order(10, 5), 4, "Ann", "Bob"));
     assertThat(read(noting, "Leg", "{\"stop\": 1, \"order\": {\"id\": 2}, \"note\": \"new\"}"))
         .as("a plain bag's tuple replaces nothing")
         .hasToString(new Noting.Leg(1, new Order(2, 0), "new").toString());
   }
 
   private static Record read(Space space, String type, String json) {
-    return TupleJson.readerOfOne(space.async().schema(), type).apply(json.getBytes(UTF_8));
+    return TupleJson.readerOfOne(space.async().schema(), type, FormatLevel.NEWEST).apply(json.getBytes(UTF_8));
   }
 
   @Test

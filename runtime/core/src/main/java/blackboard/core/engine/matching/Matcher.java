@@ -117,7 +117,7 @@ public final class Matcher {
   /** Adds a tuple to its bag, or stores a row in its table. */
   public void add(Parcel parcel) {
     place(parcel, true);
-    audience.arrived(parcel);
+    audience.arrived(Tuples.withDefaults(plan.schema, parcel));
   }
 
   /** The same, telling nobody. */

@@ -32,6 +32,10 @@ public record Parcel(int type, long high, long low, long row, byte[] bytes) {
     return new Tuple(type, bytes);
   }
 
+  Parcel withBytes(byte[] other) {
+    return new Parcel(type, high, low, row, other);
+  }
+
   public Parcel atRow(long newRow) {
     return new Parcel(type, high, low, newRow, bytes);
   }

@@ -88,10 +88,10 @@ public final class Trees {
   public static final long META_OWED_MERGES = 120;
 
   /** Also in {@link #META}, from level 6 on, at (this, 0, time): how {@link WallClock} was set. */
-  public static final long META_WALL_CLOCK = 120;
+  public static final long META_WALL_CLOCK = 147;
 
   /** Also in {@link #META}, from level 6 on, at (this, date, row): a regrouped tuple's key. */
-  public static final long META_BY_ARRIVAL = 121;
+  public static final long META_BY_ARRIVAL = 148;
 
   /** (partition, 0, sequence): chunks that were sent and are not yet acknowledged. */
   public static final int OUTBOX = 1;

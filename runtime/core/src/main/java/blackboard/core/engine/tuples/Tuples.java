@@ -60,11 +60,13 @@ public final class Tuples {
       byte[] waiting = store.get(tree, parcel.high(), parcel.low(), parcel.row());
       if (waiting != null) {
         placed = merged(store, schema, type, merge, waiting, parcel, numbers, mayGrow);
+      } else {
+        placed = withDefaults(schema, parcel);
       }
     } else if (type == null) {
       placed = undeclared(store, schema.layout().types().get(parcel.type()), parcel, numbers);
     } else if (type.isBag()) {
-      placed = parcel.atRow(numbers.getAsLong());
+      placed = withDefaults(schema, parcel).atRow(numbers.getAsLong());
     }
     store.put(tree, placed.high(), placed.low(), placed.row(), placed.bytes());
     return placed;
@@ -94,13 +96,14 @@ public final class Tuples {
     byte[] replaced =
         store.get(Trees.tuples(written.type()), written.high(), written.low(), written.row());
     return replaced == null
-        ? written
-        : new Parcel(
-            written.type(),
-            written.high(),
-            written.low(),
-            written.row(),
-            added.complete(written.bytes(), replaced));
+        ? withDefaults(schema, written)
+        : written.withBytes(added.complete(written.bytes(), replaced));
+  }
+
+  /** For a tuple that meets no other, from which to take the fields that it skips. */
+  public static Parcel withDefaults(Schema schema, Parcel tuple) {
+    AddedFields added = schema.addedFields(tuple.type());
+    return added == null ? tuple : tuple.withBytes(added.filled(tuple.bytes(), null));
   }
 
   /** If the merge fails, the new tuple is parked in a row of its own and nothing is lost. */

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# A rule puts a static list into a new record, and changes it through that record.
+# A rule puts a static list into a new map, and changes it through that map.
 # CONTROL=1 makes the list inside the task.
 
 from harness.one_node import CONTROL, deploy, judge, node, ok, read, write
@@ -8,9 +8,10 @@ RECORDS = """record Add(long user, String item) {} record Cart(long user, List<S
 static final List<String> NONE = new ArrayList<>();"""
 RULES = """var carts = rules.table(Cart.class, ids, Cart::user);
 rules.rule("add", rules.bag(Add.class, ids, Add::user)).with(carts.slot()).fire((add, cart, _) -> {
-  Cart next = cart.orElse(new Cart(add.user(), %s));
-  next.items().add(add.item());
-  cart.set(next);
+  Map<Long, List<String>> lists = new TreeMap<>();
+  lists.put(add.user(), %s);
+  lists.get(add.user()).add(add.item());
+  cart.set(new Cart(add.user(), lists.get(add.user())));
 });"""
 
 

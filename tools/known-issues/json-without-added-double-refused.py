@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-# One deploy adds two Optional fields. JSON for a NEW row leaves the empty one out, as most
-# serializers do. CONTROL=1 gives it as null.
+# One deploy adds a double, and a field after it. JSON for a NEW row leaves the double out.
+# CONTROL=1 gives it.
 
 
 from harness.one_node import CONTROL, call, deploy, judge, node
@@ -11,10 +11,10 @@ def main():
     node()
     deploy("s", "public record User(long id) {}", body, 2)
     deploy(
-        "s", "public record User(long id, Optional<String> phone, Optional<String> mail) {}", body
+        "s", "public record User(long id, double creditRating, Optional<String> mail) {}", body
     )
     status, reply = call(
-        "POST", "s/tuples/User", [dict(id=1, mail="a@b", **(dict(phone=None) if CONTROL else {}))]
+        "POST", "s/tuples/User", [dict(id=1, mail="a@b", **(dict(creditRating=0) if CONTROL else {}))]
     )
     print(status, reply)
     assert status in (200, 400)

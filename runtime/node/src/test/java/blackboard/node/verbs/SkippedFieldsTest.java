@@ -1,0 +1,123 @@
+package blackboard.node.verbs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.Deployment;
+import blackboard.client.Match;
+import blackboard.client.Space;
+import blackboard.node.Embedded;
+import blackboard.node.data.TupleJson;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** JSON may leave out an added field and give a later one, and then keeps the stored value. */
+class SkippedFieldsTest {
+  @AutoClose private static final Embedded embedded = Embedded.start();
+
+  public static class Old implements Program {
+    record User(long id) {}
+
+    record Latest(long id) {}
+
+    record Sum(long id) {}
+
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.hashed(Long.class);
+      rules.table(User.class, ids, User::id);
+      rules.bag(Latest.class, ids, Latest::id).merge((_, next) -> next);
+      rules.bag(Sum.class, ids, Sum::id).merge((_, next) -> next);
+    }
+  }
+
+  record User(long id, Optional<String> phone, long limit, String name, Map<String, Long> tags, Optional<String> mail) {}
+
+  record Latest(long id, Optional<String> note, long count) {}
+
+  record Sum(long id, Optional<String> note, long count) {}
+
+  public static class Grown implements Program {
+    @Override
+    public void define(Rules rules) {
+      var ids = rules.hashed(Long.class);
+      rules.table(User.class, ids, User::id);
+      rules.bag(Latest.class, ids, Latest::id).merge((_, next) -> next);
+      rules.bag(Sum.class, ids, Sum::id).merge((a, b) -> new Sum(a.id, b.note, a.count + b.count));
+    }
+  }
+
+  public static class OldInRuns extends Old {
+    @Override
+    public void define(Rules rules) {
+      rules.inRuns();
+      super.define(rules);
+    }
+  }
+
+  public static class GrownInRuns extends Grown {
+    @Override
+    public void define(Rules rules) {
+      rules.inRuns();
+      super.define(rules);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStoredRowKeepsItsValuesAndANewOneHasDefaults(boolean inRuns) {
+    Space space = grown(embedded, inRuns);
+    space.write(new User(1, Optional.of("555"), 900, "Ann", Map.of("a", 1L), Optional.empty()));
+    write(space, "User", "[{'id': 1, 'mail': 'a@b'}, {'id': 2, 'mail': 'c@d'}]");
+
+    assertThat(space.readAll(Match.of(User.class).at(1L)))
+        .containsExactly(new User(1, Optional.of("555"), 900, "Ann", Map.of("a", 1L), Optional.of("a@b")));
+    assertThat(space.readAll(Match.of(User.class).where("limit", 0L)))
+        .containsExactly(new User(2, Optional.empty(), 0, "", Map.of(), Optional.of("c@d")));
+  }
+
+  @Test
+  void aMergeKeepsTheWaitingValueOrParksTheArrival() {
+    Space space = grown(embedded, false);
+    space.write(new Latest(1, Optional.of("keep"), 1), new Sum(1, Optional.of("keep"), 1));
+    for (String type : List.of("Latest", "Sum")) {
+      write(space, type, "[{'id': 1, 'count': 2}, {'id': 2, 'count': 3}, {'id': 2, 'count': 4}]");
+    }
+
+    assertThat(space.readAll(Match.of(Latest.class)))
+        .containsExactlyInAnyOrder(new Latest(1, Optional.of("keep"), 2), new Latest(2, Optional.empty(), 4));
+    assertThat(space.readAll(Match.of(Sum.class)))
+        .contains(new Sum(1, Optional.of("keep"), 1), new Sum(2, Optional.empty(), 7));
+    assertThat(space.parked(1).total()).isOne();
+  }
+
+  @Test
+  void itIsRefusedWhileALeaderMayTakeTheMarkForADefault(@TempDir Path folder) {
+    try (Embedded node = Embedded.start(folder, 5)) {
+      Space space = grown(node, false);
+      assertThatThrownBy(() -> write(space, "Sum", "[{'id': 1, 'count': 2}]"))
+          .hasMessageContainingAll("note", "give it too");
+    }
+  }
+
+  private static Space grown(Embedded node, boolean inRuns) {
+    String name = node.deploy(inRuns ? new OldInRuns() : new Old()).spec().name();
+    return node.deploy(name, inRuns ? new GrownInRuns() : new Grown(), Deployment.DEFAULT);
+  }
+
+  private static void write(Space space, String type, String json) {
+    space.write(new TupleJson(space.async()).tuples(type, json.replace('\'', '"').getBytes(UTF_8)));
+    assertThat(space.await(Duration.ofMinutes(1)).finished()).isTrue();
+  }
+}
