@@ -141,7 +141,8 @@ public final class Backup {
                         client
                             .jar(spec)
                             .thenCombine(
-                                LostLayouts.addTo(client, spec).thenCompose(it -> withDiscardable(it, map)),
+                                LostLayouts.addTo(client, spec)
+                                    .thenCompose(it -> withDiscardable(it, map)),
                                 (jar, whole) -> new BackupFile.Head(whole, version, jar))
                             .thenComposeAsync(head -> write(head, map), client.background)))
         .exceptionallyCompose(failure ->

@@ -79,7 +79,10 @@ public final class AddedFields {
   public byte[] filled(byte[] written, byte @Nullable [] stored) {
     byte[] result = written;
     for (int place : skippedIn(written)) {
-      byte[] value = stored == null || place >= fieldCount(stored) || skips(place, stored) ? new byte[1] : field(place, stored);
+      byte[] value =
+          stored == null || place >= fieldCount(stored) || skips(place, stored)
+              ? new byte[1]
+              : field(place, stored);
       result = with(place, value, result);
     }
     return result;
@@ -96,7 +99,8 @@ public final class AddedFields {
   }
 
   private boolean skips(int place, byte[] tuple) {
-    return Arrays.equals(field(place, tuple), SKIPPED) && shapes.get(place).hasVarintDefault(fixedWidth);
+    return Arrays.equals(field(place, tuple), SKIPPED)
+        && shapes.get(place).hasVarintDefault(fixedWidth);
   }
 
   private byte[] with(int place, byte[] value, byte[] tuple) {
@@ -235,7 +239,8 @@ public final class AddedFields {
       return false;
     }
     byte[] defaults = asRead.apply(arrived);
-    return IntStream.concat(Arrays.stream(skipped).filter(i -> i < count), IntStream.range(known, count))
+    return IntStream.concat(
+            Arrays.stream(skipped).filter(i -> i < count), IntStream.range(known, count))
         .anyMatch(i ->
             Arrays.equals(field(i, result), field(i, defaults))
                 && !Arrays.equals(plainForm(i, result), plainForm(i, waiting)));

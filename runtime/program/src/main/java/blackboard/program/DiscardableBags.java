@@ -23,6 +23,8 @@ public record DiscardableBags(List<Integer> types) {
   }
 
   public byte[] encodeAfter(Layout layout) {
-    return types.isEmpty() ? layout.encode() : AddedFields.join(layout.encode(), CODEC.encode(this));
+    return types.isEmpty()
+        ? layout.encode()
+        : AddedFields.join(layout.encode(), CODEC.encode(this));
   }
 }

@@ -1,10 +1,7 @@
 package blackboard.program;
 
 import blackboard.wire.space.SpaceSpec;
-import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** Says whose parked tasks a revision of a program lets go. */
 public final class Discards {
@@ -26,17 +23,16 @@ public final class Discards {
         : type.whyNoDiscard().or(() -> launchersObjection(type));
   }
 
-  /** That of the latest revision in a history that knows a type. The history is oldest first. */
-  public static CompletableFuture<Optional<String>> lastObjection(
-      List<SpaceSpec> history, int type, Function<SpaceSpec, CompletableFuture<Schema>> load) {
-    if (DiscardableBags.of(history.getLast()).types().contains(type)) {
-      return CompletableFuture.completedFuture(Optional.empty());
-    }
-    return load.apply(history.getLast())
-        .thenCompose(schema ->
-            schema.type(type) != null || history.size() == 1
-                ? CompletableFuture.completedFuture(objection(schema, type))
-                : lastObjection(history.subList(0, history.size() - 1), type, load));
+  /** The same for a revision in a space's history, which may be that of a backup. */
+  public static Optional<String> objection(SpaceSpec spec, Schema schema, int type) {
+    return DiscardableBags.of(spec).types().contains(type)
+        ? Optional.empty()
+        : objection(schema, type);
+  }
+
+  /** Whether a revision can tell about a type, so that no earlier one need be asked. */
+  public static boolean canTell(SpaceSpec spec, Schema schema, int type) {
+    return schema.type(type) != null || objection(spec, schema, type).isEmpty();
   }
 
   private static Optional<String> launchersObjection(TupleType type) {

@@ -94,7 +94,10 @@ final class FieldShape {
     return switch (kind) {
       case OPTIONAL, LIST, ENUM -> true;
       case ARRAY, RECORD, SEALED -> false;
-      case PLAIN -> isInteger() ? !fixedWidth : name.matches("[bB]oolean|[sS]hort|Integer|Long|String|Optional\\w+");
+      case PLAIN ->
+          isInteger()
+              ? !fixedWidth
+              : name.matches("[bB]oolean|[sS]hort|Integer|Long|String|Optional\\w+");
     };
   }
 

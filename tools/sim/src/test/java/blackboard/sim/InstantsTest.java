@@ -140,7 +140,8 @@ class InstantsTest {
     script.await(script.clients.pause(script.spec, "gate", false));
     script.runFor(20 * SECONDS);
 
-    assertThat(script.readAll(Prices.class)).containsExactly(new Prices(1, List.of(4L, 8L, 12L, 40L)));
+    assertThat(script.readAll(Prices.class))
+        .containsExactly(new Prices(1, List.of(4L, 8L, 12L, 40L)));
   }
 
   @ParameterizedTest

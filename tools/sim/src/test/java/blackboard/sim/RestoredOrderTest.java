@@ -119,7 +119,8 @@ class RestoredOrderTest {
     script.finish();
 
     for (AsyncSpace space : List.of(plain, copy(script, written.size(), 1))) {
-      assertThat(script.await(space.readAll(Match.of(Add.class).orderBy("amount")))).isEqualTo(written);
+      assertThat(script.await(space.readAll(Match.of(Add.class).orderBy("amount"))))
+          .isEqualTo(written);
     }
   }
 

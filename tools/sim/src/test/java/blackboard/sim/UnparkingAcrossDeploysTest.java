@@ -98,8 +98,13 @@ class UnparkingAcrossDeploysTest {
   void aLeaderJudgesALeftOutBagForAClientThatDoesNot(Payments payments) {
     Script script = leaveOut(payments, FormatLevel.V5);
     var open = script.space.open;
-    var call = open.client.onLoop(() -> open.partitions.change(
-        0, id -> new Request.Unpark(id, 1, Optional.empty(), true, Optional.empty()), Reply.Unparked.class, 30_000));
+    var call =
+        open.client.onLoop(() ->
+            open.partitions.change(
+                0,
+                id -> new Request.Unpark(id, 1, Optional.empty(), true, Optional.empty()),
+                Reply.Unparked.class,
+                30_000));
 
     assertJudgedAs(payments, script, call.thenApply(Reply.Unparked::count));
   }
@@ -114,15 +119,23 @@ class UnparkingAcrossDeploysTest {
       var file = new ByteArrayOutputStream();
       script.await(Backup.save(client, name, file));
       name = "copy" + partitions;
-      script.await(Restore.from(client, new ByteArrayInputStream(file.toByteArray()), Optional.of(name), OptionalInt.of(partitions)));
+      script.await(
+          Restore.from(
+              client,
+              new ByteArrayInputStream(file.toByteArray()),
+              Optional.of(name),
+              OptionalInt.of(partitions)));
     }
 
     assertJudgedAs(payments, script, discardAll(script.await(client.space(name))));
   }
 
-  private static void assertJudgedAs(Payments payments, Script script, CompletableFuture<Long> call) {
+  private static void assertJudgedAs(
+      Payments payments, Script script, CompletableFuture<Long> call) {
     if (payments == Payments.GUARDED) {
-      assertThat(Depot.failureOf(script, call)).isInstanceOf(Refused.class).hasMessageContaining("Payment");
+      assertThat(Depot.failureOf(script, call))
+          .isInstanceOf(Refused.class)
+          .hasMessageContaining("Payment");
     } else {
       assertThat(script.await(call)).isEqualTo(EACH);
     }
@@ -135,7 +148,8 @@ class UnparkingAcrossDeploysTest {
   record MergedMemos() implements Program {
     @Override
     public void define(Rules rules) {
-      var memos = rules.bag(Memo.class, rules.hashed(Long.class), Memo::id).merge((_, next) -> next);
+      var memos =
+          rules.bag(Memo.class, rules.hashed(Long.class), Memo::id).merge((_, next) -> next);
       rules.rule("note", memos).fire((_, _) -> Office.fail());
     }
   }
@@ -158,7 +172,14 @@ class UnparkingAcrossDeploysTest {
 
   private static Optional<Rest> dropPage(Script script, Optional<Rest> rest) {
     var open = script.space.open;
-    return script.await(open.client.onLoop(() -> open.partitions.change(
-        0, id -> new Request.Unpark(id, 0, Optional.empty(), true, rest), Reply.Unparked.class, 30_000))).rest();
+    return script
+        .await(
+            open.client.onLoop(() ->
+                open.partitions.change(
+                    0,
+                    id -> new Request.Unpark(id, 0, Optional.empty(), true, rest),
+                    Reply.Unparked.class,
+                    30_000)))
+        .rest();
   }
 }

@@ -12,7 +12,6 @@ import blackboard.client.typing.ProgramCopy;
 import blackboard.client.typing.Types;
 import blackboard.program.DiscardableBags;
 import blackboard.program.Discards;
-import blackboard.program.Schema;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.space.SpaceSpec;
@@ -108,22 +107,36 @@ public final class PastPrograms {
 
   /** Why the tasks of a bag that the program has left out may not be discarded, if they may not. */
   public CompletableFuture<Optional<String>> objectionToDiscard(int type, long timeoutMillis) {
-    Function<SpaceSpec, CompletableFuture<Schema>> schemaOf =
-        spec -> load(spec, timeoutMillis).thenApplyAsync(it -> it.schema, client.network);
     return history(timeoutMillis)
-        .thenComposeAsync(all -> Discards.lastObjection(all, type, schemaOf), client.network);
+        .thenComposeAsync(all -> lastObjection(type, all, timeoutMillis), client.network);
+  }
+
+  private CompletableFuture<Optional<String>> lastObjection(
+      int type, List<SpaceSpec> among, long timeoutMillis) {
+    SpaceSpec spec = among.getLast();
+    return load(spec, timeoutMillis)
+        .thenComposeAsync(
+            last ->
+                among.size() == 1 || Discards.canTell(spec, last.schema, type)
+                    ? completedFuture(Discards.objection(spec, last.schema, type))
+                    : lastObjection(type, among.subList(0, among.size() - 1), timeoutMillis),
+            client.network);
   }
 
   /** The bags that a revision has left out, and whose tasks may be discarded. */
   public CompletableFuture<DiscardableBags> discardableIn(SpaceSpec spec, long timeoutMillis) {
     Function<Integer, CompletableFuture<Stream<Integer>>> ifDiscardable =
-        type -> objectionToDiscard(type, timeoutMillis).thenApply(it -> it.isEmpty() ? Stream.of(type) : Stream.empty());
+        type ->
+            objectionToDiscard(type, timeoutMillis)
+                .thenApply(it -> it.isEmpty() ? Stream.of(type) : Stream.empty());
     return load(spec, timeoutMillis)
         .thenComposeAsync(
-            types -> Futures.all(types.schema.layout().types().stream()
-                .filter(it -> it.kind().isBag() && types.schema.type(it.id()) == null)
-                .map(it -> ifDiscardable.apply(it.id()))
-                .toList()),
+            types ->
+                Futures.all(
+                    types.schema.layout().types().stream()
+                        .filter(it -> it.kind().isBag() && types.schema.type(it.id()) == null)
+                        .map(it -> ifDiscardable.apply(it.id()))
+                        .toList()),
             client.network)
         .thenApply(all -> new DiscardableBags(all.stream().flatMap(it -> it).toList()));
   }

@@ -15,7 +15,6 @@ import blackboard.program.Schema;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import java.util.Collections;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +22,8 @@ import java.util.stream.IntStream;
 
 /**
  * Judges a discard by the deployed program before any of it is sent. Each leader refuses for
- * itself, but that could leave a call half made, and a leader of 0.5.0 refuses nothing.
- * On the loop thread.
+ * itself, but that could leave a call half made, and a leader of 0.5.0 refuses nothing. On the loop
+ * thread.
  *
  * @param own the caller's types, which may be of any revision
  */
@@ -70,10 +69,9 @@ record DiscardCheck(AsyncSpace space, Types own) {
             ? completedFuture(Discards.objection(deployed, type))
             : space.open.past.objectionToDiscard(type, space.timeoutMillis);
     return verdict.thenApply(objection -> {
-      objection
-          .ifPresent(why -> {
-            throw new Refused(Reason.INVALID, why);
-          });
+      objection.ifPresent(why -> {
+        throw new Refused(Reason.INVALID, why);
+      });
       return true;
     });
   }

@@ -62,7 +62,10 @@ public final class Unparking {
     return check
         .deployedAt(IntStream.of(task.partition()))
         .thenCompose(deployed -> check.requireAll(Set.of(task.type()), deployed.schema))
-        .thenCompose(_ -> send(task.partition(), id -> Request.Unpark.dropIfAllowed(id, task.type(), task.position())))
+        .thenCompose(_ ->
+            send(
+                task.partition(),
+                id -> Request.Unpark.dropIfAllowed(id, task.type(), task.position())))
         .thenApply(Reply.Unparked::count);
   }
 
@@ -126,7 +129,9 @@ public final class Unparking {
           bags.addAll(found);
           return check.requireAll(found, deployed.schema);
         })
-        .thenCompose(_ -> everywhere(bags, (partition, type) -> inPages(partition, type, true, Optional.empty(), 0)));
+        .thenCompose(_ ->
+            everywhere(
+                bags, (partition, type) -> inPages(partition, type, true, Optional.empty(), 0)));
   }
 
   private interface Part {

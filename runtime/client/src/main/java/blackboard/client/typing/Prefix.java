@@ -5,7 +5,10 @@ import blackboard.client.BlackboardException.Refused;
 import blackboard.program.StoredFields;
 import java.util.Set;
 
-/** Stands for a tuple in a write that gives only so many of its {@link StoredFields}, less those that it skips. */
+/**
+ * Stands for a tuple in a write that gives only so many of its {@link StoredFields}, less those
+ * that it skips.
+ */
 public record Prefix(Record tuple, int storedFields, Set<Integer> skipped) {
   /** The prefix that has all of a record's first fields, and nothing of the others. */
   static Prefix of(Record tuple, int declared, StoredFields stored) {

@@ -146,7 +146,8 @@ public final class Types {
       AddedFields added = schema.addedFields(encoded.type());
       return added == null
           ? encoded
-          : new Tuple(encoded.type(), added.skipping(skipped, added.first(fields, encoded.bytes())));
+          : new Tuple(
+              encoded.type(), added.skipping(skipped, added.first(fields, encoded.bytes())));
     }
     Binding binding = bind(tuple.getClass());
     scratch.reset();

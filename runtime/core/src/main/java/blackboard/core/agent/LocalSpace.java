@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
@@ -292,7 +291,8 @@ final class LocalSpace implements Surroundings {
 
   @Override
   public long epochMillis() {
-    return parts.network().epochMillis() + (parts.skippedNanos().getAsLong() - skippedBeforeNanos) / 1_000_000;
+    return parts.network().epochMillis()
+        + (parts.skippedNanos().getAsLong() - skippedBeforeNanos) / 1_000_000;
   }
 
   @Override
@@ -301,8 +301,8 @@ final class LocalSpace implements Surroundings {
   }
 
   @Override
-  public CompletableFuture<Optional<String>> objectionToDiscard(int revision, int type) {
-    return leftOut.objection(revision, type);
+  public Verdict verdictOnDiscard(int revision, int type) {
+    return leftOut.verdict(revision, type);
   }
 
   @Override

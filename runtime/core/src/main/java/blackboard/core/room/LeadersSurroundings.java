@@ -3,7 +3,6 @@ package blackboard.core.room;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.space.SpaceSpec;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 
 /** A leader's node, with no more room than all the partition's replicas have. */
 public record LeadersSurroundings(Surroundings node, LeadersRoom room) implements Surroundings {
@@ -33,8 +32,8 @@ public record LeadersSurroundings(Surroundings node, LeadersRoom room) implement
   }
 
   @Override
-  public CompletableFuture<Optional<String>> objectionToDiscard(int revision, int type) {
-    return node.objectionToDiscard(revision, type);
+  public Verdict verdictOnDiscard(int revision, int type) {
+    return node.verdictOnDiscard(revision, type);
   }
 
   @Override

@@ -9,7 +9,6 @@ import blackboard.wire.space.SpaceSpec;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 
 /** What a partition needs from its node. Any thread may call it. */
 public interface Surroundings {
@@ -38,9 +37,16 @@ public interface Surroundings {
     return false;
   }
 
-  /** Why earlier programs keep the tasks of a bag that a revision has left out, if they do. */
-  default CompletableFuture<Optional<String>> objectionToDiscard(int revision, int type) {
-    return CompletableFuture.completedFuture(Optional.of("the program has left that type out"));
+  /** What earlier programs say to the discard of a left-out bag's tasks. */
+  sealed interface Verdict {
+    record Known(Optional<String> objection) implements Verdict {}
+
+    record NotYet(String why) implements Verdict {}
+  }
+
+  /** Starts to ask them, unless the answer is known for this revision. */
+  default Verdict verdictOnDiscard(int revision, int type) {
+    return new Verdict.Known(Optional.of("the program has left that type out"));
   }
 
   /** Why the node has no room for any tuples, whatever its account says, in words for a user. */

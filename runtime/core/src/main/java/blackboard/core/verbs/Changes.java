@@ -14,6 +14,7 @@ import blackboard.core.engine.tuples.UserCode;
 import blackboard.core.engine.tuples.Vacancies;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.room.Surroundings;
+import blackboard.core.room.Surroundings.Verdict;
 import blackboard.core.store.Row;
 import blackboard.core.verbs.Outcome.Ready;
 import blackboard.program.Discards;
@@ -92,7 +93,9 @@ record Changes(
 
   /** Why a caller may not make a change under this program, if it may not. */
   Optional<String> denial(Grant grant, Request.Change change, Engine engine) {
-    return grant.role() != Role.ADMIN && ProgramNeeds.needsAdmin(change, engine.schema(), type -> objectionToDiscard(engine, type))
+    return grant.role() != Role.ADMIN
+            && ProgramNeeds.needsAdmin(
+                change, engine.schema(), type -> objectionToDiscard(engine, type))
         ? Optional.of(
             grant.refusal(
                 Need.ADMIN,
@@ -626,9 +629,14 @@ record Changes(
     Engine engine = turn.engine();
     Layout.Type type = Search.storedType(engine.schema(), unpark.type());
     TupleType declared = engine.schema().type(type.id());
-    boolean dropsAllMerged = unpark.drop() && unpark.position().isEmpty() && type.kind() != Layout.Kind.BAG;
+    boolean dropsAllMerged =
+        unpark.drop() && unpark.position().isEmpty() && type.kind() != Layout.Kind.BAG;
     Set<Position> later =
-        unpark.rest().filter(_ -> dropsAllMerged).map(it -> parkedSince.sparedBy(type.id(), it)).orElse(Set.of());
+        unpark
+            .rest()
+            .filter(_ -> dropsAllMerged)
+            .map(it -> parkedSince.sparedBy(type.id(), it))
+            .orElse(Set.of());
     ParkedPage page =
         ParkedPage.of(unpark, type, declared != null && declared.keepsOrder(), later, context);
     List<Row> rows = page.rows();
@@ -692,12 +700,11 @@ record Changes(
     if (engine.schema().type(type) != null) {
       return Discards.objection(engine.schema(), type);
     }
-    var earlier = surroundings.objectionToDiscard(context.revision, type);
-    String why = "this node has yet to load the last program that had the task's type";
-    return switch (earlier.state()) {
-      case SUCCESS -> earlier.resultNow();
-      case FAILED -> throw new Refusal(Reply.Why.NOT_YET, why + ": " + earlier.exceptionNow().getMessage());
-      case RUNNING, CANCELLED -> throw new Refusal(Reply.Why.NOT_YET, why);
+    return switch (surroundings.verdictOnDiscard(context.revision, type)) {
+      case Verdict.Known known -> known.objection();
+      case Verdict.NotYet(String why) ->
+          throw new Refusal(
+              Reply.Why.NOT_YET, "this needs the last program that had the task's type: " + why);
     };
   }
 

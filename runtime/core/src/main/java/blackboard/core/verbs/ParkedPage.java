@@ -25,7 +25,11 @@ record ParkedPage(List<Row> rows, long endNumber, Optional<Rest> rest) {
   private static final int MOST_BYTES = 4 << 20;
 
   static ParkedPage of(
-      Request.Unpark unpark, Layout.Type type, boolean keepsOrder, Set<Position> spared, Context context) {
+      Request.Unpark unpark,
+      Layout.Type type,
+      boolean keepsOrder,
+      Set<Position> spared,
+      Context context) {
     Store store = context.store;
     int parked = Trees.parked(type.id());
     if (unpark.position().isPresent()) {

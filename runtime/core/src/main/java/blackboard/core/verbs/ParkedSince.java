@@ -49,7 +49,8 @@ final class ParkedSince {
             .map(Spared::positions)
             .orElseGet(HashSet::new);
     if (next.isEmpty()) return;
-    underWay.put(new Discard(type, next.get().endNumber()), new Spared(positions, context.clockMillis));
+    underWay.put(
+        new Discard(type, next.get().endNumber()), new Spared(positions, context.clockMillis));
     // The next call must begin at another number.
     var _ = context.newNumber();
     context.store.observe(

@@ -16,7 +16,8 @@ import java.util.function.IntFunction;
 final class ProgramNeeds {
   private ProgramNeeds() {}
 
-  static boolean needsAdmin(Request.Change change, Schema schema, IntFunction<Optional<String>> objection) {
+  static boolean needsAdmin(
+      Request.Change change, Schema schema, IntFunction<Optional<String>> objection) {
     return schema.writersLimit().filter(limit -> !allows(limit, change, schema)).isPresent()
         || (change instanceof Request.Unpark unpark
             && unpark.dropsAnyway()

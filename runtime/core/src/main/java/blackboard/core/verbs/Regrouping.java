@@ -193,7 +193,8 @@ public final class Regrouping {
           }
           case LIFTING -> lift();
           case ARRIVING -> arrive();
-          case INBOX -> new ArrivalQueue(context, id).renumberNext() ? Stage.INBOX : rewriteWaiting();
+          case INBOX ->
+              new ArrivalQueue(context, id).renumberNext() ? Stage.INBOX : rewriteWaiting();
           case DONE -> Stage.DONE;
         };
   }
@@ -257,7 +258,8 @@ public final class Regrouping {
   /** A leader of 0.5.0 would leave the queue behind. */
   private boolean sortsByArrival() {
     return context.level().isAtLeast(FormatLevel.V6)
-        && schema.indexes().stream().anyMatch(it -> it.spec.type() == id && it.spec.sorting().isPresent());
+        && schema.indexes().stream()
+            .anyMatch(it -> it.spec.type() == id && it.spec.sorting().isPresent());
   }
 
   private byte @Nullable [] takeNote(Row lifted, long kind) {

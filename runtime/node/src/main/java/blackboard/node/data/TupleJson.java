@@ -214,7 +214,8 @@ public final class TupleJson {
   }
 
   /** Makes a reader of texts that each hold one object. */
-  public static Function<byte[], Record> readerOfOne(Schema program, String name, FormatLevel level) {
+  public static Function<byte[], Record> readerOfOne(
+      Schema program, String name, FormatLevel level) {
     TupleType type = typeIn(program, name);
     JsonMapper itsMapper = mapperOf(program);
     int required = program.layout().types().get(type.id()).required();
@@ -223,7 +224,8 @@ public final class TupleJson {
         if (parser.nextToken() != JsonToken.START_OBJECT)
           throw new JsonMistake("it must be a JSON object");
         var reader = new ValueReader(itsMapper, parser, _ -> {});
-        Record tuple = programCode(name, () -> reader.tuple(type, required, skippable(program, type, level)));
+        Record tuple =
+            programCode(name, () -> reader.tuple(type, required, skippable(program, type, level)));
         if (parser.nextToken() != null) throw new JsonMistake("it must be one object");
         return tuple;
       } catch (JsonMistake e) {

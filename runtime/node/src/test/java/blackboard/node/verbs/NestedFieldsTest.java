@@ -230,7 +230,8 @@ class NestedFieldsTest {
   }
 
   private static Record read(Space space, String type, String json) {
-    return TupleJson.readerOfOne(space.async().schema(), type, FormatLevel.NEWEST).apply(json.getBytes(UTF_8));
+    return TupleJson.readerOfOne(space.async().schema(), type, FormatLevel.NEWEST)
+        .apply(json.getBytes(UTF_8));
   }
 
   @Test

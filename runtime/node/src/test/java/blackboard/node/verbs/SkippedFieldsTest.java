@@ -42,7 +42,13 @@ class SkippedFieldsTest {
     }
   }
 
-  record User(long id, Optional<String> phone, long limit, String name, Map<String, Long> tags, Optional<String> mail) {}
+  record User(
+      long id,
+      Optional<String> phone,
+      long limit,
+      String name,
+      Map<String, Long> tags,
+      Optional<String> mail) {}
 
   record Latest(long id, Optional<String> note, long count) {}
 
@@ -82,7 +88,8 @@ class SkippedFieldsTest {
     write(space, "User", "[{'id': 1, 'mail': 'a@b'}, {'id': 2, 'mail': 'c@d'}]");
 
     assertThat(space.readAll(Match.of(User.class).at(1L)))
-        .containsExactly(new User(1, Optional.of("555"), 900, "Ann", Map.of("a", 1L), Optional.of("a@b")));
+        .containsExactly(
+            new User(1, Optional.of("555"), 900, "Ann", Map.of("a", 1L), Optional.of("a@b")));
     assertThat(space.readAll(Match.of(User.class).where("limit", 0L)))
         .containsExactly(new User(2, Optional.empty(), 0, "", Map.of(), Optional.of("c@d")));
   }
@@ -96,7 +103,8 @@ class SkippedFieldsTest {
     }
 
     assertThat(space.readAll(Match.of(Latest.class)))
-        .containsExactlyInAnyOrder(new Latest(1, Optional.of("keep"), 2), new Latest(2, Optional.empty(), 4));
+        .containsExactlyInAnyOrder(
+            new Latest(1, Optional.of("keep"), 2), new Latest(2, Optional.empty(), 4));
     assertThat(space.readAll(Match.of(Sum.class)))
         .contains(new Sum(1, Optional.of("keep"), 1), new Sum(2, Optional.empty(), 7));
     assertThat(space.parked(1).total()).isOne();

@@ -89,10 +89,7 @@ public final class ValueFlow {
     } else if (element instanceof Instruction instruction) {
       execute(instruction, markResult);
       for (Label label : targets(instruction)) {
-        jumps.merge(
-            label,
-new State(variables, stack, height).copy(),
-            ValueFlow::join);
+        jumps.merge(label, new State(variables, stack, height).copy(), ValueFlow::join);
       }
       fallsThrough =
           switch (instruction.opcode().kind()) {

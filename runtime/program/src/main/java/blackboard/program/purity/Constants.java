@@ -38,7 +38,8 @@ final class Constants {
     var owner = code.classes().get(field.owner());
     return owner != null
         && owner.fields().stream()
-            .anyMatch(it -> it.fieldName().equalsString(field.name()) && it.flags().has(AccessFlag.FINAL));
+            .anyMatch(it ->
+                it.fieldName().equalsString(field.name()) && it.flags().has(AccessFlag.FINAL));
   }
 
   /** Whether a method asks if a value is some constant, and so may keep from changing that. */

@@ -310,7 +310,11 @@ final class HiddenState {
 
   /** What leads from an instruction's result to shared objects. A lambda stands for its result. */
   private Set<Path> pathsOf(
-      Instruction instruction, ValueFlow flow, Wrappers wrappers, boolean isShared, boolean isGuarded) {
+      Instruction instruction,
+      ValueFlow flow,
+      Wrappers wrappers,
+      boolean isShared,
+      boolean isGuarded) {
     Set<Path> plain = isShared ? Set.of(Path.ITSELF) : Set.of();
     if (instruction instanceof FieldInstruction field) {
       MemberRef member = MemberRef.of(field.field());
@@ -319,7 +323,8 @@ final class HiddenState {
     }
     for (MemberRef callee : MemberRef.usedBy(instruction)) {
       if (code.resolve(callee).isPresent()) {
-        var paths = new HashSet<>(resultOf(callee, Arguments.of(instruction, flow, wrappers)).paths());
+        var paths =
+            new HashSet<>(resultOf(callee, Arguments.of(instruction, flow, wrappers)).paths());
         if (!isShared) paths.remove(Path.ITSELF);
         return paths;
       } else if (!isShared && !isGuarded && hasDefault(callee)) {
@@ -332,7 +337,8 @@ final class HiddenState {
   }
 
   /** Reports what an instruction changes, and returns whether its result is shared. */
-  private boolean inspect(Instruction instruction, ValueFlow flow, Wrappers wrappers, String where) {
+  private boolean inspect(
+      Instruction instruction, ValueFlow flow, Wrappers wrappers, String where) {
     switch (instruction) {
       case FieldInstruction field -> {
         MemberRef member = MemberRef.of(field.field());
@@ -360,7 +366,8 @@ final class HiddenState {
         return resultOf(callee, arguments).isShared()
             || inJdk(callee).stream().anyMatch(it -> givesPart(it) && arguments.shared().get(0));
       }
-      case InvokeDynamicInstruction lambda -> follow(lambda, Arguments.of(lambda, flow, wrappers), where);
+      case InvokeDynamicInstruction lambda ->
+          follow(lambda, Arguments.of(lambda, flow, wrappers), where);
       default -> {}
     }
     return false;
@@ -398,7 +405,8 @@ final class HiddenState {
     if (code.classes().containsKey(callee.owner())) {
       code.targets(callee).forEach(method -> enter(method, arguments.passedTo(callee)));
     }
-    if (inJdk(callee).stream().anyMatch(method -> Mutators.changes(method, isStatic, arguments.shared()))) {
+    if (inJdk(callee).stream()
+        .anyMatch(method -> Mutators.changes(method, isStatic, arguments.shared()))) {
       problems.add(where + ": " + callee + " changes an object from outside the rule" + ADVICE);
     }
   }

@@ -49,7 +49,9 @@ public final class WallClock {
 
   /** Called for each entry, so that no run is admitted by a setting that a new leader lacks. */
   public void save(Context context) {
-    if (!isInUse || unsavedFromMillis == Long.MAX_VALUE || !context.level().isAtLeast(FormatLevel.V6)) {
+    if (!isInUse
+        || unsavedFromMillis == Long.MAX_VALUE
+        || !context.level().isAtLeast(FormatLevel.V6)) {
       return;
     }
     Store store = context.store;
@@ -58,7 +60,8 @@ public final class WallClock {
         .forEach(it -> store.remove(Trees.META, Trees.META_WALL_CLOCK, 0, it.row()));
     offsets
         .tailMap(unsavedFromMillis)
-        .forEach((millis, offset) -> store.put(Trees.META, Trees.META_WALL_CLOCK, 0, millis, MILLIS.encode(offset)));
+        .forEach((millis, offset) ->
+            store.put(Trees.META, Trees.META_WALL_CLOCK, 0, millis, MILLIS.encode(offset)));
     unsavedFromMillis = Long.MAX_VALUE;
   }
 
