@@ -10,11 +10,11 @@ def main():
     body = "rules.table(User.class, ids, User::id);"
     node()
     deploy("s", "public record User(long id) {}", body, 2)
-    deploy(
-        "s", "public record User(long id, double creditRating, Optional<String> mail) {}", body
-    )
+    deploy("s", "public record User(long id, double creditRating, Optional<String> mail) {}", body)
     status, reply = call(
-        "POST", "s/tuples/User", [dict(id=1, mail="a@b", **(dict(creditRating=0) if CONTROL else {}))]
+        "POST",
+        "s/tuples/User",
+        [dict(id=1, mail="a@b", **(dict(creditRating=0) if CONTROL else {}))],
     )
     print(status, reply)
     assert status in (200, 400)

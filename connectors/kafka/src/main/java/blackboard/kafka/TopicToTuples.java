@@ -115,7 +115,8 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
               record.offset(),
               program ->
                   readers
-                      .computeIfAbsent(program, it -> TupleJson.readerOfOne(it, connection.type(), level))
+                      .computeIfAbsent(
+                          program, it -> TupleJson.readerOfOne(it, connection.type(), level))
                       .apply(text));
         } catch (Refused e) {
           bad.add(new Rejection(record, e.getMessage()));

@@ -36,31 +36,33 @@ class SkippedFieldsTest {
     @Override
     public void define(Rules rules) {
       var ids = rules.hashed(Long.class);
-      rules.table(User.class, ids, User::id);
-      rules.bag(Latest.class, ids, Latest::id).merge((_, next) -> next);
-      rules.bag(Sum.class, ids, Sum::id).merge((_, next) -> next);
+      rules.table(Old.User.class, ids, Old.User::id);
+      rules.bag(Old.Latest.class, ids, Old.Latest::id).merge((_, next) -> next);
+      rules.bag(Old.Sum.class, ids, Old.Sum::id).merge((_, next) -> next);
     }
   }
 
-  record User(
-      long id,
-      Optional<String> phone,
-      long limit,
-      String name,
-      Map<String, Long> tags,
-      Optional<String> mail) {}
-
-  record Latest(long id, Optional<String> note, long count) {}
-
-  record Sum(long id, Optional<String> note, long count) {}
-
   public static class Grown implements Program {
+    record User(
+        long id,
+        Optional<String> phone,
+        long limit,
+        String name,
+        Map<String, Long> tags,
+        Optional<String> mail) {}
+
+    record Latest(long id, Optional<String> note, long count) {}
+
+    record Sum(long id, Optional<String> note, long count) {}
+
     @Override
     public void define(Rules rules) {
       var ids = rules.hashed(Long.class);
-      rules.table(User.class, ids, User::id);
-      rules.bag(Latest.class, ids, Latest::id).merge((_, next) -> next);
-      rules.bag(Sum.class, ids, Sum::id).merge((a, b) -> new Sum(a.id, b.note, a.count + b.count));
+      rules.table(Grown.User.class, ids, Grown.User::id);
+      rules.bag(Grown.Latest.class, ids, Grown.Latest::id).merge((_, next) -> next);
+      rules
+          .bag(Grown.Sum.class, ids, Grown.Sum::id)
+          .merge((a, b) -> new Grown.Sum(a.id, b.note, a.count + b.count));
     }
   }
 
@@ -84,29 +86,31 @@ class SkippedFieldsTest {
   @ValueSource(booleans = {false, true})
   void aStoredRowKeepsItsValuesAndANewOneHasDefaults(boolean inRuns) {
     Space space = grown(embedded, inRuns);
-    space.write(new User(1, Optional.of("555"), 900, "Ann", Map.of("a", 1L), Optional.empty()));
+    space.write(
+        new Grown.User(1, Optional.of("555"), 900, "Ann", Map.of("a", 1L), Optional.empty()));
     write(space, "User", "[{'id': 1, 'mail': 'a@b'}, {'id': 2, 'mail': 'c@d'}]");
 
-    assertThat(space.readAll(Match.of(User.class).at(1L)))
+    assertThat(space.readAll(Match.of(Grown.User.class).at(1L)))
         .containsExactly(
-            new User(1, Optional.of("555"), 900, "Ann", Map.of("a", 1L), Optional.of("a@b")));
-    assertThat(space.readAll(Match.of(User.class).where("limit", 0L)))
-        .containsExactly(new User(2, Optional.empty(), 0, "", Map.of(), Optional.of("c@d")));
+            new Grown.User(1, Optional.of("555"), 900, "Ann", Map.of("a", 1L), Optional.of("a@b")));
+    assertThat(space.readAll(Match.of(Grown.User.class).where("limit", 0L)))
+        .containsExactly(new Grown.User(2, Optional.empty(), 0, "", Map.of(), Optional.of("c@d")));
   }
 
   @Test
   void aMergeKeepsTheWaitingValueOrParksTheArrival() {
     Space space = grown(embedded, false);
-    space.write(new Latest(1, Optional.of("keep"), 1), new Sum(1, Optional.of("keep"), 1));
+    space.write(
+        new Grown.Latest(1, Optional.of("keep"), 1), new Grown.Sum(1, Optional.of("keep"), 1));
     for (String type : List.of("Latest", "Sum")) {
       write(space, type, "[{'id': 1, 'count': 2}, {'id': 2, 'count': 3}, {'id': 2, 'count': 4}]");
     }
 
-    assertThat(space.readAll(Match.of(Latest.class)))
+    assertThat(space.readAll(Match.of(Grown.Latest.class)))
         .containsExactlyInAnyOrder(
-            new Latest(1, Optional.of("keep"), 2), new Latest(2, Optional.empty(), 4));
-    assertThat(space.readAll(Match.of(Sum.class)))
-        .contains(new Sum(1, Optional.of("keep"), 1), new Sum(2, Optional.empty(), 7));
+            new Grown.Latest(1, Optional.of("keep"), 2), new Grown.Latest(2, Optional.empty(), 4));
+    assertThat(space.readAll(Match.of(Grown.Sum.class)))
+        .contains(new Grown.Sum(1, Optional.of("keep"), 1), new Grown.Sum(2, Optional.empty(), 7));
     assertThat(space.parked(1).total()).isOne();
   }
 
