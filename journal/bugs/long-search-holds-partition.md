@@ -6,9 +6,9 @@
 
 **Cause.** The JDK's searches take the product of both lengths at worst, and have no check of the budget inside.
 
-**Fix.** `TextSearches` stands in for `indexOf`, `lastIndexOf`, `contains` and `replace` of strings, and the first two of `StringBuilder`. A part of over 64 characters is found by Knuth, Morris and Pratt's method, so the task finishes, which is better than parking it.
+**Fix.** `TextSearches` stands in for `indexOf`, `lastIndexOf`, `contains` and `replace` of strings, and the first two of `StringBuilder`. The JDK finds a long part's first 64 characters, and the rest is compared there. After too many false starts, Knuth, Morris and Pratt's method takes over. So the task finishes, which is better than parking it.
 
-**Cost.** A long part takes four bytes a character while it is searched for, and loses the JDK's vector instructions. Not measured.
+**Cost.** That method takes four bytes for each character of the part. The first fix used it for every long part, and an outside check by a model found a task of 1.1 s that was then parked. No test in the project guards that speed, since it would depend on the JIT.
 
 **Test.** `TextSearchesTest`. Without the fix it had not ended after ten minutes, and its own timeout never fired: probably the JDK's search reaches no safepoint, so that it can stop a whole node.
 

@@ -12,6 +12,11 @@ public final class TextSearches {
   /** For so short a part, the JDK's worst case is harmless. */
   private static final int SHORT_CHARS = 64;
 
+  /** One of the JDK's searches, which find a long part's beginning far faster than a loop does. */
+  private interface Finder {
+    int find(String part, int from);
+  }
+
   private TextSearches() {}
 
   public static boolean contains(String text, CharSequence part) {
@@ -23,14 +28,14 @@ public final class TextSearches {
   }
 
   public static int indexOf(String text, String part, int from) {
-    return isShort(part) ? text.indexOf(part, from) : first(text, part, from, text.length());
+    return isShort(part) ? text.indexOf(part, from) : first(text, text::indexOf, part, from, text.length());
   }
 
   public static int indexOf(String text, String part, int from, int end) {
     boolean outOfBounds = from < 0 || from > end || end > text.length();
     return outOfBounds || isShort(part)
         ? text.indexOf(part, from, end)
-        : first(text, part, from, end);
+        : first(text, text::indexOf, part, from, end);
   }
 
   public static int indexOf(StringBuilder text, String part) {
@@ -38,7 +43,7 @@ public final class TextSearches {
   }
 
   public static int indexOf(StringBuilder text, String part, int from) {
-    return isShort(part) ? text.indexOf(part, from) : first(text, part, from, text.length());
+    return isShort(part) ? text.indexOf(part, from) : first(text, text::indexOf, part, from, text.length());
   }
 
   public static int lastIndexOf(String text, String part) {
@@ -46,7 +51,7 @@ public final class TextSearches {
   }
 
   public static int lastIndexOf(String text, String part, int from) {
-    return isShort(part) ? text.lastIndexOf(part, from) : last(text, part, from);
+    return isShort(part) ? text.lastIndexOf(part, from) : last(text, text::lastIndexOf, part, from);
   }
 
   public static int lastIndexOf(StringBuilder text, String part) {
@@ -54,7 +59,7 @@ public final class TextSearches {
   }
 
   public static int lastIndexOf(StringBuilder text, String part, int from) {
-    return isShort(part) ? text.lastIndexOf(part, from) : last(text, part, from);
+    return isShort(part) ? text.lastIndexOf(part, from) : last(text, text::lastIndexOf, part, from);
   }
 
   public static String replace(String text, CharSequence target, CharSequence replacement) {
@@ -75,22 +80,48 @@ public final class TextSearches {
     return part.length() <= SHORT_CHARS;
   }
 
-  private static int first(CharSequence text, String part, int from, int end) {
-    int start = Math.clamp(from, 0, end);
-    int found = search(i -> text.charAt(start + i), end - start, part::charAt, part.length());
-    return found < 0 ? -1 : start + found;
+  private static int first(CharSequence text, Finder jdk, String part, int from, int end) {
+    String head = part.substring(0, SHORT_CHARS);
+    int at = jdk.find(head, from);
+    for (long tries = tries(text, part); at >= 0 && at <= end - part.length(); tries--) {
+      if (isAt(text, part, at)) return at;
+      if (tries == 0) {
+        int start = at;
+        int found = search(i -> text.charAt(start + i), end - start, part::charAt, part.length());
+        return found < 0 ? -1 : start + found;
+      }
+      at = jdk.find(head, at + 1);
+    }
+    return -1;
   }
 
-  private static int last(CharSequence text, String part, int from) {
+  private static int last(CharSequence text, Finder jdk, String part, int from) {
+    String head = part.substring(0, SHORT_CHARS);
     int size = part.length();
-    int end = Math.clamp((long) from + size, 0, text.length());
-    int found = search(i -> text.charAt(end - 1 - i), end, i -> part.charAt(size - 1 - i), size);
-    return found < 0 ? -1 : end - size - found;
+    int at = jdk.find(head, Math.min(from, text.length() - size));
+    for (long tries = tries(text, part); at >= 0; tries--) {
+      if (isAt(text, part, at)) return at;
+      if (tries == 0) {
+        int end = at + size;
+        int found = search(i -> text.charAt(end - 1 - i), end, i -> part.charAt(size - 1 - i), size);
+        return found < 0 ? -1 : end - size - found;
+      }
+      at = jdk.find(head, at - 1);
+    }
+    return -1;
+  }
+
+  /** At how many places the whole part may be compared, before a slower but linear search. */
+  private static long tries(CharSequence text, String part) {
+    return 16L * text.length() / part.length();
+  }
+
+  private static boolean isAt(CharSequence text, String part, int at) {
+    return part.contentEquals(text.subSequence(at, at + part.length()));
   }
 
   /** The search of Knuth, Morris and Pratt. */
   private static int search(IntUnaryOperator text, int length, IntUnaryOperator part, int size) {
-    if (length < size) return -1;
     int[] borders = new int[Checks.length(size, Integer.BYTES)];
     for (int i = 1; i < size; i++) {
       borders[i] = extend(borders[i - 1], part.applyAsInt(i), part, borders);
