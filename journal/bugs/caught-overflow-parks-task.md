@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `LongArithmeticTest.aCallThatTheJdkRefusesAtOnce…`, whose seven cases all failed before. One lies on the bound, so a JDK that moves it will show.
+
+**On the way.** The first fix also let a precision of that size pass, which needs a slightly smaller power. An outside check by a model found that.

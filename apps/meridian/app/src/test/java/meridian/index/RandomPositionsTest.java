@@ -106,6 +106,21 @@ class RandomPositionsTest {
   }
 
   @Test
+  void aClosureShortensNoRouteFromAnOrigin() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var town = new Town(seed, 0);
+      town.addSegments();
+      for (int round = 0; round < 3; round++) {
+        List<Long> before = town.timesFromDepots();
+        town.closeSome();
+        assertThat(town.timesFromDepots())
+            .as("seed %d", seed)
+            .zipSatisfy(before, (is, was) -> assertThat(is).isGreaterThanOrEqualTo(was));
+      }
+    }
+  }
+
+  @Test
   void aClosureMovesNoEndAndShortensNoTrip() {
     int cutOff = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
@@ -245,6 +260,13 @@ class RandomPositionsTest {
           }
         }
       }
+    }
+
+    List<Long> timesFromDepots() {
+      return ends(Snap.End.FINISH).stream()
+          .map(to -> index.route("depots", to, Route.Detail.PATH).route())
+          .map(route -> route.reachable() ? route.time() : Long.MAX_VALUE)
+          .toList();
     }
 
     /** Between all pairs of places. */

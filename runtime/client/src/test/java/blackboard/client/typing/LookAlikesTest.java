@@ -45,10 +45,10 @@ class LookAlikesTest {
   @Test
   void aConstantIsCopiedByItsName() {
     assertThat(
-            LookAlikes.SAME_FIELDS.convert(Newer.Verdict.DENIED, Older.Verdict.class, "the answer"))
+            LookAlikes.READ.convert(Newer.Verdict.DENIED, Older.Verdict.class, "the answer"))
         .isEqualTo(Older.Verdict.DENIED);
     assertThatThrownBy(() ->
-            LookAlikes.SAME_FIELDS.convert(
+            LookAlikes.READ.convert(
                 Newer.Verdict.UNKNOWN, Older.Verdict.class, "the answer"))
         .hasMessageContaining("UNKNOWN");
   }
@@ -56,7 +56,7 @@ class LookAlikesTest {
   @Test
   void anArrayOfConstantsIsNotCopiedByTheirPlaces() {
     Newer.Verdict[] answer = {Newer.Verdict.DENIED};
-    assertThat(LookAlikes.SAME_FIELDS.convert(answer, Older.Verdict[].class, "the answer"))
+    assertThat(LookAlikes.READ.convert(answer, Older.Verdict[].class, "the answer"))
         .isEqualTo(new Older.Verdict[] {Older.Verdict.DENIED});
   }
 

@@ -48,7 +48,7 @@ public final class LongArithmetic {
   }
 
   public static void divide(BigDecimal one, BigDecimal other, MathContext context) {
-    if (one.signum() != 0) limit(shift(context.getPrecision()));
+    if (one.signum() != 0) limit(power(context.getPrecision()));
   }
 
   public static void divideAndRemainder(BigInteger one, BigInteger other) {

@@ -59,6 +59,7 @@ class LongArithmeticTest {
         "far().remainder(BigDecimal.TEN);",
         "BigDecimal.ONE.movePointRight(200_000_000);",
         "BigDecimal.ONE.divide(new BigDecimal(3), 200_000_000, RoundingMode.UP);",
+        "BigDecimal.ONE.divide(new BigDecimal(3), new MathContext(715_827_883));",
         "BigDecimal.TWO.sqrt(new MathContext(200_000_000));",
       })
   void aCallThatWouldOutlastTheBudgetIsNotBegun(String body) {
