@@ -37,6 +37,9 @@ final class Guard {
   /** The named tokens whose requests may be under way. A proxy sends several on one connection. */
   private volatile List<Grant> inUse = List.of();
 
+  /** Likewise the owner's, which can be replaced. */
+  private volatile @Nullable String ownersToken;
+
   private volatile @Nullable Channel watched;
   private volatile boolean revoked;
 
@@ -97,13 +100,21 @@ final class Guard {
 
   private @Nullable HttpError logIn(String login, Channel channel, boolean isAlone) {
     grant = null;
-    if (isAlone) inUse = List.of();
+    if (isAlone) {
+      inUse = List.of();
+      ownersToken = null;
+    }
     String token = token(login);
     return switch (keyring().judge(token)) {
       case Grants.Admitted(Grant admitted) -> {
         grant = admitted;
         acceptedLogin = login;
-        if (!admitted.equals(Grant.OWNER)) closeOnRevocation(admitted, channel);
+        if (admitted.equals(Grant.OWNER)) {
+          ownersToken = token;
+        } else if (!inUse.contains(admitted)) {
+          inUse = Stream.concat(inUse.stream(), Stream.of(admitted)).toList();
+        }
+        closeOnRevocation(channel);
         yield null;
       }
       case Grants.Undecided() ->
@@ -118,9 +129,7 @@ final class Guard {
     };
   }
 
-  private void closeOnRevocation(Grant named, Channel channel) {
-    if (inUse.contains(named)) return;
-    inUse = Stream.concat(inUse.stream(), Stream.of(named)).toList();
+  private void closeOnRevocation(Channel channel) {
     if (watched == null) {
       watched = channel;
       keyring().watch(this);
@@ -133,7 +142,9 @@ final class Guard {
   /** Closes the connection if one of its tokens is gone. Any thread may call this. */
   void review() {
     Channel channel = watched;
-    if (channel != null && !inUse.stream().allMatch(keyring()::holds)) {
+    String owners = ownersToken;
+    boolean isReplaced = owners != null && !keyring().isOwners(owners);
+    if (channel != null && (isReplaced || !inUse.stream().allMatch(keyring()::holds))) {
       revoked = true;
       var _ = channel.close();
     }

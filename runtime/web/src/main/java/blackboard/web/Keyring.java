@@ -13,7 +13,7 @@ public final class Keyring {
   /** The digest of the server's own token, if that is the owner's. */
   private final Optional<String> ownDigest;
 
-  /** The connections on which a named token has been used. */
+  /** The connections on which a token has been used. */
   private final Set<Guard> guards = ConcurrentHashMap.newKeySet();
 
   private volatile Grants grants = Grants.UNKNOWN;
@@ -44,14 +44,18 @@ public final class Keyring {
   }
 
   /** Tells a server that lacks the owner's token what to know it by. */
-  public void updateOwner(Optional<String> digest) {
+  public synchronized void updateOwner(Optional<String> digest) {
+    if (digest.equals(learnedDigest)) return;
     learnedDigest = digest;
+    guards.forEach(Guard::review);
   }
 
   Grants.Verdict judge(String token) {
-    return ownDigest.or(() -> learnedDigest).filter(Token.digest(token)::equals).isPresent()
-        ? new Grants.Admitted(Grant.OWNER)
-        : grants.judge(token);
+    return isOwners(token) ? new Grants.Admitted(Grant.OWNER) : grants.judge(token);
+  }
+
+  boolean isOwners(String token) {
+    return ownDigest.or(() -> learnedDigest).filter(Token.digest(token)::equals).isPresent();
   }
 
   boolean holds(Grant grant) {

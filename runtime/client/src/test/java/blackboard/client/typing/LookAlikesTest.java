@@ -44,12 +44,10 @@ class LookAlikesTest {
 
   @Test
   void aConstantIsCopiedByItsName() {
-    assertThat(
-            LookAlikes.READ.convert(Newer.Verdict.DENIED, Older.Verdict.class, "the answer"))
+    assertThat(LookAlikes.READ.convert(Newer.Verdict.DENIED, Older.Verdict.class, "the answer"))
         .isEqualTo(Older.Verdict.DENIED);
-    assertThatThrownBy(() ->
-            LookAlikes.READ.convert(
-                Newer.Verdict.UNKNOWN, Older.Verdict.class, "the answer"))
+    assertThatThrownBy(
+            () -> LookAlikes.READ.convert(Newer.Verdict.UNKNOWN, Older.Verdict.class, "the answer"))
         .hasMessageContaining("UNKNOWN");
   }
 

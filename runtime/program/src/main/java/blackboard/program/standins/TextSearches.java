@@ -28,7 +28,9 @@ public final class TextSearches {
   }
 
   public static int indexOf(String text, String part, int from) {
-    return isShort(part) ? text.indexOf(part, from) : first(text, text::indexOf, part, from, text.length());
+    return isShort(part)
+        ? text.indexOf(part, from)
+        : first(text, text::indexOf, part, from, text.length());
   }
 
   public static int indexOf(String text, String part, int from, int end) {
@@ -43,7 +45,9 @@ public final class TextSearches {
   }
 
   public static int indexOf(StringBuilder text, String part, int from) {
-    return isShort(part) ? text.indexOf(part, from) : first(text, text::indexOf, part, from, text.length());
+    return isShort(part)
+        ? text.indexOf(part, from)
+        : first(text, text::indexOf, part, from, text.length());
   }
 
   public static int lastIndexOf(String text, String part) {
@@ -103,7 +107,8 @@ public final class TextSearches {
       if (isAt(text, part, at)) return at;
       if (tries == 0) {
         int end = at + size;
-        int found = search(i -> text.charAt(end - 1 - i), end, i -> part.charAt(size - 1 - i), size);
+        int found =
+            search(i -> text.charAt(end - 1 - i), end, i -> part.charAt(size - 1 - i), size);
         return found < 0 ? -1 : end - size - found;
       }
       at = jdk.find(head, at - 1);
