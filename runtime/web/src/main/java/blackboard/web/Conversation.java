@@ -222,6 +222,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     return hasBody && GzipBody.isAnnouncedBy(head)
         ? new GzipBody(maxBodyBytes, room)
             .answer(whole, caller.thread(), plain -> routes.answer(head, plain, caller))
+            .exceptionally(thrown -> routes.failure(thrown, caller))
         : routes.answer(head, whole, caller);
   }
 

@@ -71,10 +71,6 @@ final class GzipBody {
       byte[] packed, Executor thread, Function<byte[], CompletableFuture<Response>> handler) {
     return CompletableFuture.supplyAsync(() -> unpack(packed), Thread::startVirtualThread)
         .thenComposeAsync(handler, thread)
-        .exceptionallyCompose(failure ->
-            failure.getCause() instanceof HttpError refusal
-                ? refusal.response().now()
-                : CompletableFuture.failedFuture(failure))
         .whenComplete((_, _) -> room.addAndGet(heldBytes));
   }
 

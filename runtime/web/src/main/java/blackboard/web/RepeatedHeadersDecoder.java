@@ -24,16 +24,29 @@ import org.jspecify.annotations.Nullable;
  */
 final class RepeatedHeadersDecoder extends HttpRequestDecoder {
   private static final int MOST_BYTES = 2048;
+  private static final int LONG_HEAD_BYTES = 8 << 10;
   private static final String METHOD = "GET ";
 
   /** All that followed a target, and what Netty made of it. */
   private record Parsed(String text, HttpHeaders headers) {}
 
+  private final HttpDecoderConfig config;
+  private boolean hadLongHead;
   private @Nullable Parsed last;
   private boolean betweenRequests = true;
 
   RepeatedHeadersDecoder(HttpDecoderConfig config) {
     super(config);
+    this.config = config;
+  }
+
+  /** Netty keeps a buffer as long as the longest line, so a new decoder takes over from this one. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    super.channelReadComplete(context);
+    if (hadLongHead && betweenRequests && !context.isRemoved() && actualReadableBytes() == 0) {
+      context.pipeline().replace(this, context.name(), new RepeatedHeadersDecoder(config));
+    }
   }
 
   @Override
@@ -59,6 +72,9 @@ final class RepeatedHeadersDecoder extends HttpRequestDecoder {
       return;
     }
     super.decode(context, in, out);
+    if (!out.isEmpty() && out.getFirst() instanceof HttpRequest head) {
+      hadLongHead |= head.uri().length() + Exchange.headerBytes(head) > LONG_HEAD_BYTES;
+    }
     betweenRequests =
         !out.isEmpty()
             && out.getLast() instanceof LastHttpContent end

@@ -245,7 +245,7 @@ public final class Routes {
     }
   }
 
-  private Response failure(Throwable thrown, Call.Caller caller) {
+  Response failure(Throwable thrown, Call.Caller caller) {
     Throwable cause =
         thrown instanceof CompletionException && thrown.getCause() != null
             ? thrown.getCause()

@@ -31,7 +31,11 @@ class GzipBodyTest {
 
   @BeforeEach
   void start() throws IOException {
-    Routes.Handler note = call -> Response.json(bodies.add(new String(call.body(), UTF_8))).now();
+    Routes.Handler note = call -> {
+      String text = new String(call.body(), UTF_8);
+      if (text.equals("deep")) throw new StackOverflowError();
+      return Response.json(bodies.add(text)).now();
+    };
     server =
         WebServer.start(
             new WebServer.Options("127.0.0.1", 0, 1, MAX_BODY, Optional.empty()),
@@ -50,6 +54,11 @@ class GzipBodyTest {
     assertThat(post(packed(longest))).isEqualTo(200);
     assertThat(post(packed(longest, "x"))).isEqualTo(413);
     assertThat(bodies).containsExactly("one two", longest);
+  }
+
+  @Test
+  void anUnforeseenFailureIsNotTakenForLackOfMemory() throws Exception {
+    assertThat(post(packed("deep"))).isEqualTo(500);
   }
 
   @Test

@@ -37,6 +37,21 @@ class RepeatedHeadersDecoderTest {
     assertThat(shortcuts).isGreaterThan(connections);
   }
 
+  @Test
+  void anIdleConnectionKeepsNoDecoderThatHasReadALongUrl() {
+    var first = new RepeatedHeadersDecoder(new HttpDecoderConfig().setMaxInitialLineLength(20_000));
+    var channel = new EmbeddedChannel(first);
+    String two = USUAL.replace("/a", "/a".repeat(5000)) + USUAL;
+    int cut = two.length() - 5;
+    for (String read : List.of(two.substring(0, cut), two.substring(cut), USUAL)) {
+      channel.writeInbound(Unpooled.copiedBuffer(read, ISO_8859_1));
+    }
+    assertThat(channel.pipeline().first()).isNotSameAs(first);
+    assertThat(channel.inboundMessages())
+        .filteredOn(it -> it instanceof HttpRequest head && head.headers().contains("host"))
+        .hasSize(3);
+  }
+
   private List<String> reads() {
     List<String> reads = new ArrayList<>();
     for (int i = 0; i < 12; i++) {

@@ -56,6 +56,9 @@ public record Takes<T extends Record>(
   /** A server may not shorten the reply to a keyed take, so it leaves room for its text. */
   private static final int KEYED_PAGE_SHARE = 8;
 
+  /** A server has room for the text of so many pages. */
+  private static final int PAGES_OF_TEXT = 4;
+
   /** The caller's future has a tuple if and only if that is kept. */
   public <R> CompletableFuture<R> taking(
       int most, Optional<Duration> lease, Duration wait, Function<Handover<T>, R> shape) {
@@ -144,7 +147,7 @@ public record Takes<T extends Record>(
     int fields =
         typing.followsUpgrades(match) ? Fit.ALL_FIELDS : types.bind(match).stored().count();
     int mostBytes =
-        space.room.pageBytes() / (keyed && space.room.isBounded() ? KEYED_PAGE_SHARE : 1);
+        space.room.pageBytes() / (keyed && space.room.isBounded() ? keyedShare(types) : 1);
     return new Taking.Order(
         types.spec.revision(),
         search,
@@ -157,6 +160,11 @@ public record Takes<T extends Record>(
         Taking.Order.needsSnapshot(types, match, search),
         AsyncSpace.millis(wait),
         space.timeoutMillis);
+  }
+
+  private int keyedShare(Types types) {
+    int density = TextDensity.of(types.bind(match).type().recordClass());
+    return Math.max(KEYED_PAGE_SHARE, density / PAGES_OF_TEXT);
   }
 
   /** One call. Its futures complete once its partition knows what became of the tuples. */

@@ -306,6 +306,7 @@ public final class Partition implements Machine {
     oldest = null;
     lastFigures.clear();
     footprint.setOwn(PartitionCosts.REPLICA_BYTES);
+    footprint.setSearches(0);
     subscriptions.clear();
   }
 

@@ -26,6 +26,7 @@ public final class Footprint {
   private volatile long unbuiltBytes;
   private long comingBytes;
   private long ownBytes;
+  private long searchBytes;
   private boolean closed;
 
   public Footprint(Quota quota) {
@@ -159,10 +160,18 @@ public final class Footprint {
     return fits;
   }
 
+  public synchronized void setSearches(long bytes) {
+    if (!closed && bytes != searchBytes) {
+      quota.account.addSearches(bytes - searchBytes);
+      searchBytes = bytes;
+    }
+  }
+
   /** Gives everything back for good, though the replica's thread may still be at work. */
   public synchronized void close() {
     reservation = null;
     chargeReservation();
+    setSearches(0);
     setOwn(0);
     setEvents(0);
     setSize(0);

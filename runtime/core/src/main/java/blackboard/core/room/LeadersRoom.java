@@ -100,6 +100,12 @@ public final class LeadersRoom implements GrowthAllowance {
     return fits;
   }
 
+  /** Notes what its searches hold, and returns what all leaders of its node leave for more. */
+  public long settleSearches(long bytes) {
+    footprint.setSearches(bytes);
+    return node.memory().freeSearchBytes();
+  }
+
   /** Its part of what is left of the quota, if all the space's replicas here grow alike. */
   public long shareOfFreeBytes() {
     return shareOf(allowance().quotaBytes() - sizeBytes());

@@ -30,6 +30,7 @@ final class Attempts {
   private final Changes changes;
   private final Earmarks earmarks;
   private final Peeks peeks;
+  private final SearchRoom searchRoom;
   private final Watches watches;
   private final Supplier<LeaderInspection> inspection;
   private long replyBytes;
@@ -45,7 +46,7 @@ final class Attempts {
       Leases leases,
       Changes changes,
       Earmarks earmarks,
-      Peeks peeks,
+      SearchRoom searchRoom,
       Watches watches,
       Supplier<LeaderInspection> inspection) {
     this.context = context;
@@ -58,7 +59,8 @@ final class Attempts {
     this.leases = leases;
     this.changes = changes;
     this.earmarks = earmarks;
-    this.peeks = peeks;
+    this.searchRoom = searchRoom;
+    peeks = searchRoom.peeks();
     this.watches = watches;
     this.inspection = inspection;
   }
@@ -228,6 +230,10 @@ final class Attempts {
     }
     Outcome outcome = inspection.get().explain(explain, turn.stretch(), call.explained);
     if (!(outcome instanceof Outcome.Ready(Reply reply))) {
+      call.explainedBytes = call.explained.stream().mapToLong(it -> it.tuple().bytes().length).sum();
+      if (call.explainedBytes > 0) {
+        searchRoom.admit(call);
+      }
       return outcome;
     }
     outgoing.answer(call.caller, reply);
@@ -274,6 +280,7 @@ final class Attempts {
     // A read that was overtaken must not wait; its empty answer makes the client ask again.
     if (rows.isEmpty() && !call.overtaken && context.clockMillis < call.deadlineMillis) {
       call.searched = Optional.empty();
+      searchRoom.admit(call);
       peeks.add(call, search);
       return ANSWERED;
     }

@@ -46,6 +46,8 @@ final class Call {
   /** What an explain has found in its earlier stretches. */
   List<Reply.Explanation> explained = List.of();
 
+  long explainedBytes;
+
   Call(Caller caller, Request request, long sizeBytes, long arrivedMillis, long waitMillis) {
     this.caller = caller;
     this.request = request;

@@ -72,6 +72,7 @@ public final class Calls implements Audience {
   private final List<Call> behindHandovers = new ArrayList<>();
 
   private final LongSearches searches;
+  private final SearchRoom searchRoom;
   private final long stretchBytes;
   private final LongSupplier clock;
 
@@ -127,6 +128,7 @@ public final class Calls implements Audience {
     dating = new Dating(context, term, ledger, surroundings.nanos());
     waiting = new WaitingCalls(context, limits.queuingCallBytes());
     searches = new LongSearches(context, clock);
+    searchRoom = new SearchRoom(peeks, searches, room);
     attempts =
         new Attempts(
             context,
@@ -139,15 +141,14 @@ public final class Calls implements Audience {
             leases,
             changes,
             earmarks,
-            peeks,
+            searchRoom,
             watches,
             inspection);
   }
 
   public void add(Caller caller, Request request, int sizeBytes, long waitMillis) {
     boolean settles = settlesTake(request);
-    if ((settles ? settlingBytes : heldBytes - waiting.bytesForKeys()) > limits.queueBytes()
-        || (waitMillis > 0 && peeks.sizeBytes() > limits.queueBytes())) {
+    if ((settles ? settlingBytes : heldBytes - waiting.bytesForKeys()) > limits.queueBytes()) {
       leases.spare(request, batchMillis);
       throw new Refusal(
           Reply.Why.BUSY, "partition %d has too many calls waiting".formatted(context.partition));
@@ -345,6 +346,7 @@ public final class Calls implements Audience {
     long holdMillis =
         Math.min(expiryMillis, Math.min(waiting.endHolds(answer), order.endBatch(answer)));
     deliveries.endBatch();
+    searchRoom.settle();
     long servingMillis =
         Math.min(holdMillis, arrived.isEmpty() ? Long.MAX_VALUE : gathering.restEndMillis());
     return Math.min(servingMillis, Math.min(watches.endBatch(), peeks.nextDeadlineMillis()));

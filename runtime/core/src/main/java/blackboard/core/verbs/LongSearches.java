@@ -34,6 +34,10 @@ final class LongSearches {
     return calls.isEmpty();
   }
 
+  long explainedBytes() {
+    return calls.isEmpty() ? 0 : calls.stream().mapToLong(call -> call.explainedBytes).sum();
+  }
+
   /** Adds a call, unless there are too many. */
   boolean offer(Call call, Outcome.SearchesOn unfinished) {
     if (calls.isEmpty()) {

@@ -13,6 +13,9 @@ import java.util.TreeSet;
 
 /** The reads that wait for a match. They consume nothing, so a dead client's costs no tuple. */
 final class Peeks {
+  /** A waiter's call, its search, and its places here and at its replica. */
+  private static final int WAITER_BYTES = 600;
+
   private record Waiter(Call call, Search search, long number) {}
 
   /** By key; those without one under their type's {@link #anyKey}. */
@@ -39,6 +42,11 @@ final class Peeks {
 
   long sizeBytes() {
     return sizeBytes;
+  }
+
+  /** A match is held as it came, and decoded. */
+  long heapBytes() {
+    return 3 * sizeBytes + (long) WAITER_BYTES * byDeadline.size();
   }
 
   void arrived(Parcel parcel) {

@@ -13,6 +13,7 @@ import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
+import blackboard.wire.codec.Since;
 import blackboard.wire.memory.Account;
 import blackboard.wire.memory.Use;
 import blackboard.wire.space.Filter;
@@ -43,12 +44,21 @@ final class Watches {
   /** A stored watch: it holds the events from {@code first} up to {@code next}. */
   record Stored(Filter filter, long first, long next, long polledMillis) {}
 
+  /** A watch's events are those of a feed, from a number on. */
+  @Since(6)
+  record Shared(long feed, long start) {}
+
   private record Poll(Caller caller, Watch watch, long from, long deadlineMillis, int mostBytes) {}
 
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
+  private static final Codec<Shared> SHARED = Codec.of(Shared.class);
+  private static final Codec<Filter> FILTERS = Codec.of(Filter.class);
 
   /** Beside a watch whose key came from one of its template's fields, with that field's index. */
   private static final long KEY_FIELD_ROW = 1;
+
+  /** From level 6 on, beside a watch that did not begin a feed under its own id. */
+  private static final long SHARED_ROW = 2;
 
   /** The unread events of all a partition's watches, if its node has room for them. */
   private static final long MOST_BYTES = 48 << 20;
@@ -74,6 +84,11 @@ final class Watches {
   private final long mostAddedBytes;
   private final long batchBytes;
 
+  /** Each answer has its own copy of the events, so a batch gives only so much. */
+  private final long mostAnsweredBytes;
+
+  private long answeredBytes;
+
   /** No event that arrives in this life has a lower number. */
   private final long leastNumber;
 
@@ -84,36 +99,64 @@ final class Watches {
   private long addedBytes;
 
   private final Map<Long, Watch> watches = new TreeMap<>();
+  private final Map<Long, Feed> feeds = new TreeMap<>();
   private final List<Poll> polls = new ArrayList<>();
 
-  private static final class Watch {
+  /** The events of one template. Each is stored once, until the last of its watches has read it. */
+  private static final class Feed {
     final long id;
     final Filter filter;
+    final byte[] encodedFilter;
+    final List<Watch> watches = new ArrayList<>(1);
     @Nullable Search search;
     long first;
     long next;
-    long polledMillis;
-    boolean changed;
 
     /** The events before this one may be of another revision. */
     long firstOfRevision;
 
-    /** Of its events, or -1 if they must be counted again. That is seldom asked. */
+    /** Of its events, or -1 if they have not been counted. That is seldom asked. */
     long bytes = -1;
 
     /** Its part of {@link Watches#addedBytes}. */
     long addedBytes;
 
+    Feed(long id, Filter filter, long next) {
+      this.id = id;
+      this.filter = filter;
+      this.next = next;
+      encodedFilter = FILTERS.encode(filter);
+    }
+
+    long firstUnread() {
+      return watches.stream().mapToLong(Watch::firstUnread).min().orElse(next);
+    }
+  }
+
+  private static final class Watch {
+    final long id;
+    final Feed feed;
+
+    /** Its feed's earlier events came before it. */
+    final long start;
+
+    long first;
+    long polledMillis;
+    boolean changed;
+
     /** When this leader last saw a poll of it. Unlike {@link #polledMillis} it is not stored. */
     long attendedMillis;
 
-    Watch(long id, Stored stored) {
+    Watch(long id, Feed feed, long start, Stored stored) {
       this.id = id;
-      filter = stored.filter;
+      this.feed = feed;
+      this.start = start;
       first = stored.first;
-      next = stored.next;
       polledMillis = stored.polledMillis;
-      attendedMillis = stored.polledMillis;
+    }
+
+    long firstUnread() {
+      return Math.max(first, start);
     }
 
     long idleEndMillis() {
@@ -130,30 +173,45 @@ final class Watches {
     this.outgoing = outgoing;
     mostAddedBytes = limits.batchEventBytes();
     batchBytes = limits.batchBytes();
+    mostAnsweredBytes = limits.queueBytes();
     // A space of one partition can forget a life's number, but not its group's era.
     Life life = Life.of(store);
     leastNumber = (life.number() + life.era()) * NUMBERS_PER_LIFE;
     chargedBytes = store.sizeBytes(Trees.EVENTS);
     store.scan(
         Trees.WATCHES,
-        row ->
-            row.row() == KEY_FIELD_ROW
-                || watches.put(row.high(), new Watch(row.high(), STORED.decode(row.bytes())))
-                    == null);
-    watches.values().forEach(watch -> watch.attendedMillis = context.clockMillis);
+        row -> {
+          if (row.row() == 0) {
+            byte[] shared = store.get(Trees.WATCHES, row.high(), 0, SHARED_ROW);
+            add(
+                row.high(),
+                STORED.decode(row.bytes()),
+                shared == null ? new Shared(row.high(), 0) : SHARED.decode(shared));
+          }
+          return true;
+        });
+    feeds.values().forEach(feed -> feed.first = feed.firstUnread());
+  }
+
+  private Watch add(long id, Stored stored, Shared place) {
+    Feed feed = feeds.computeIfAbsent(place.feed, it -> new Feed(it, stored.filter, stored.next));
+    var watch = new Watch(id, feed, place.start, stored);
+    watch.attendedMillis = context.clockMillis;
+    feed.watches.add(watch);
+    watches.put(id, watch);
+    return watch;
   }
 
   /** Ends the watches that the new revision cannot serve. */
   void use(Schema schema) {
-    for (Watch watch : List.copyOf(watches.values())) {
+    for (Feed feed : List.copyOf(feeds.values())) {
       try {
-        watch.search = new Search(schema, watch.filter, false);
-        if (!keepsKey(watch, watch.search.type)) {
-          stop(watch.id);
-        }
-        watch.firstOfRevision = watch.next;
+        var search = new Search(schema, feed.filter, false);
+        feed.search = search;
+        feed.firstOfRevision = feed.next;
+        stop(feed, watch -> !keepsKey(watch, search.type));
       } catch (Refusal refusal) {
-        stop(watch.id);
+        stop(feed, _ -> true);
       }
     }
   }
@@ -164,8 +222,8 @@ final class Watches {
     byte[] now = Codec.of(Integer.class).encode(field);
     byte[] before = store.get(Trees.WATCHES, watch.id, 0, KEY_FIELD_ROW);
     if (before == null
-        && watch.filter.key().isPresent()
-        && watch.filter.fields().stream().anyMatch(equal -> equal.field() == field)) {
+        && watch.feed.filter.key().isPresent()
+        && watch.feed.filter.fields().stream().anyMatch(equal -> equal.field() == field)) {
       store.put(Trees.WATCHES, watch.id, 0, KEY_FIELD_ROW, now);
     }
     return before == null || Arrays.equals(before, now);
@@ -183,20 +241,51 @@ final class Watches {
       throw Refusal.invalid(
           "a space may have %d watches at most; close some".formatted(MAX_WATCHES));
     }
-    var watch = new Watch(id, new Stored(filter, 0, 0, context.clockMillis));
-    watch.search = search;
+    Shared place = placeFor(id, filter);
+    if (!place.equals(new Shared(id, 0))) {
+      store.put(Trees.WATCHES, id, 0, SHARED_ROW, SHARED.encode(place));
+    }
+    Watch watch = add(id, new Stored(filter, 0, 0, context.clockMillis), place);
+    watch.feed.search = search;
     watch.changed = true;
-    watches.put(id, watch);
     var _ = keepsKey(watch, search.type);
   }
 
+  private Shared placeFor(long id, Filter filter) {
+    if (context.level().isAtLeast(FormatLevel.V6)) {
+      byte[] encoded = FILTERS.encode(filter);
+      for (Feed feed : feeds.values()) {
+        if (Arrays.equals(feed.encodedFilter, encoded)) {
+          return new Shared(feed.id, feed.next);
+        }
+      }
+    }
+    // A feed can outlive the watch whose id it has.
+    long unused = id;
+    while (feeds.containsKey(unused)) {
+      unused++;
+    }
+    return new Shared(unused, 0);
+  }
+
   void stop(long id) {
-    Watch watch = watches.remove(id);
+    Watch watch = watches.get(id);
     if (watch != null) {
-      addedBytes -= watch.addedBytes;
-      dropBelow(watch, watch.next);
-      store.remove(Trees.WATCHES, id, 0, 0);
-      store.remove(Trees.WATCHES, id, 0, KEY_FIELD_ROW);
+      stop(watch.feed, watch::equals);
+    }
+  }
+
+  private void stop(Feed feed, Predicate<Watch> which) {
+    for (Watch watch : feed.watches.stream().filter(which).toList()) {
+      feed.watches.remove(watch);
+      watches.remove(watch.id);
+      LongStream.of(0, KEY_FIELD_ROW, SHARED_ROW)
+          .forEach(row -> store.remove(Trees.WATCHES, watch.id, 0, row));
+    }
+    dropRead(feed);
+    if (feed.watches.isEmpty()) {
+      feeds.remove(feed.id);
+      addedBytes -= feed.addedBytes;
     }
   }
 
@@ -208,19 +297,19 @@ final class Watches {
     if (watches.isEmpty()) {
       return;
     }
-    for (Watch watch : watches.values()) {
-      if (watch.search != null && watch.search.matches(parcel)) {
-        watch.next = Math.max(watch.next, leastNumber);
-        store.put(Trees.EVENTS, watch.id, 0, watch.next++, parcel.bytes());
-        watch.bytes += watch.bytes < 0 ? 0 : parcel.bytes().length + EVENT_OVERHEAD_BYTES;
-        watch.changed = true;
-        watch.addedBytes += parcel.bytes().length + Store.ROW_OVERHEAD_BYTES;
-        addedBytes += parcel.bytes().length + Store.ROW_OVERHEAD_BYTES;
+    long bytes = (long) parcel.bytes().length + Store.ROW_OVERHEAD_BYTES;
+    for (Feed feed : feeds.values()) {
+      if (feed.search != null && feed.search.matches(parcel)) {
+        feed.next = Math.max(feed.next, leastNumber);
+        store.put(Trees.EVENTS, feed.id, 0, feed.next++, parcel.bytes());
+        feed.bytes += feed.bytes < 0 ? 0 : bytes;
+        feed.addedBytes += bytes;
+        addedBytes += bytes;
       }
     }
     // One task or chunk can bring any number of tuples, so this cannot wait for the batch's end.
     while (addedBytes > mostAddedBytes) {
-      stop(Collections.max(watches.values(), Comparator.comparingLong(it -> it.addedBytes)).id);
+      stop(Collections.max(feeds.values(), Comparator.comparingLong(it -> it.addedBytes)), _ -> true);
     }
     long roomBytes = Math.max(memory.freeBytes(), batchBytes + parcel.bytes().length);
     keepWithin(Math.min(MOST_BYTES, chargedBytes + roomBytes));
@@ -228,7 +317,7 @@ final class Watches {
 
   private void keepWithin(long bytes) {
     while (store.sizeBytes(Trees.EVENTS) > bytes) {
-      stop(furthestBehind(_ -> true).orElseThrow().id);
+      stopFurthestBehind();
     }
   }
 
@@ -241,17 +330,18 @@ final class Watches {
       throw new Refusal(Reply.Why.BUSY, "too many calls wait for watches; try again");
     }
     if (leastNumber > 0
-        && poll.from() > watch.first
-        && !store.contains(Trees.EVENTS, watch.id, 0, poll.from() - 1)) {
+        && poll.from() > watch.firstUnread()
+        && !store.contains(Trees.EVENTS, watch.feed.id, 0, poll.from() - 1)) {
       throw new Refusal(
           Reply.Why.EXPIRED, "the watch's partition has lost data since; start a new one");
     }
-    if (poll.from() > watch.next) {
+    if (poll.from() > watch.feed.next) {
       throw Refusal.invalid(
-          "the watch has seen %d events, not %d".formatted(watch.next, poll.from()));
+          "the watch has seen %d events, not %d".formatted(watch.feed.next, poll.from()));
     }
     if (poll.from() > watch.first || context.clockMillis - watch.polledMillis > NOTE_POLL_MILLIS) {
-      dropBelow(watch, poll.from());
+      watch.first = poll.from();
+      dropRead(watch.feed);
       watch.polledMillis = context.clockMillis;
       watch.changed = true;
     }
@@ -270,13 +360,13 @@ final class Watches {
     chargedBytes = store.sizeBytes(Trees.EVENTS);
     addedBytes = 0;
     for (Watch watch : watches.values()) {
-      watch.addedBytes = 0;
-      if (watch.changed) {
-        var stored = new Stored(watch.filter, watch.first, watch.next, watch.polledMillis);
+      if (watch.changed || watch.feed.addedBytes > 0) {
+        var stored = new Stored(watch.feed.filter, watch.first, watch.feed.next, watch.polledMillis);
         store.put(Trees.WATCHES, watch.id, 0, 0, STORED.encode(stored));
         watch.changed = false;
       }
     }
+    feeds.values().forEach(feed -> feed.addedBytes = 0);
   }
 
   /** Stores the watches and answers their polls; returns when a wait or a watch next ends. */
@@ -293,7 +383,11 @@ final class Watches {
         stop(watch.id);
       }
     }
-    polls.removeIf(this::answer);
+    answeredBytes = 0;
+    polls.removeIf(poll -> answeredBytes < mostAnsweredBytes && answer(poll));
+    if (answeredBytes >= mostAnsweredBytes) {
+      return context.clockMillis + 1;
+    }
     return LongStream.concat(
             polls.stream().mapToLong(Poll::deadlineMillis),
             watches.values().stream().mapToLong(Watch::idleEndMillis))
@@ -312,32 +406,42 @@ final class Watches {
     if (held <= room / 4 || own <= LITTLE_BYTES) {
       return;
     }
-    furthestBehind(
-            watch -> context.clockMillis - watch.attendedMillis > Timings.WATCH_UNATTENDED_MILLIS)
-        .or(() -> held > room / 4 * 3 ? furthestBehind(_ -> true) : Optional.empty())
-        .ifPresent(watch -> stop(watch.id));
+    Predicate<Watch> isUnattended =
+        watch ->
+            watch.firstUnread() < watch.feed.next
+                && context.clockMillis - watch.attendedMillis > Timings.WATCH_UNATTENDED_MILLIS;
+    Optional<Feed> neglected = largest(feed -> feed.watches.stream().anyMatch(isUnattended));
+    if (neglected.isPresent()) {
+      stop(neglected.get(), isUnattended);
+    } else if (held > room / 4 * 3) {
+      stopFurthestBehind();
+    }
   }
 
-  private Optional<Watch> furthestBehind(Predicate<Watch> among) {
-    return watches.values().stream()
-        .filter(watch -> watch.next > watch.first && among.test(watch))
-        .max(Comparator.comparingLong(this::bytesOf));
+  private void stopFurthestBehind() {
+    Feed feed = largest(it -> it.next > it.first).orElseThrow();
+    long first = feed.firstUnread();
+    stop(feed, watch -> watch.firstUnread() == first);
   }
 
-  private long bytesOf(Watch watch) {
-    if (watch.bytes < 0) {
-      watch.bytes = 0;
+  private Optional<Feed> largest(Predicate<Feed> among) {
+    return feeds.values().stream().filter(among).max(Comparator.comparingLong(this::bytesOf));
+  }
+
+  private long bytesOf(Feed feed) {
+    if (feed.bytes < 0) {
+      feed.bytes = 0;
       store.scanAt(
           Trees.EVENTS,
-          watch.id,
+          feed.id,
           0,
-          watch.first,
+          feed.first,
           row -> {
-            watch.bytes += row.bytes().length + EVENT_OVERHEAD_BYTES;
+            feed.bytes += row.bytes().length + Store.ROW_OVERHEAD_BYTES;
             return true;
           });
     }
-    return watch.bytes;
+    return feed.bytes;
   }
 
   private boolean answer(Poll poll) {
@@ -346,53 +450,57 @@ final class Watches {
       outgoing.answer(poll.caller, gone().reply);
       return true;
     }
-    if (poll.from == watch.next && context.clockMillis < poll.deadlineMillis) {
+    long from = Math.max(poll.from, watch.start);
+    if (from == watch.feed.next && context.clockMillis < poll.deadlineMillis) {
       return false;
     }
     var events = new ArrayList<byte[]>();
     long[] bytes = {0};
-    long first = numberFrom(watch, poll.from);
+    long first = numberFrom(watch.feed, from);
     store.scanAt(
         Trees.EVENTS,
-        watch.id,
+        watch.feed.id,
         0,
         first,
         row -> {
           if (row.row() != first + events.size()) {
             return false;
           }
-          if (row.row() < watch.firstOfRevision
-              && !Objects.requireNonNull(watch.search).decodes(row.bytes())) {
+          if (row.row() < watch.feed.firstOfRevision
+              && !Objects.requireNonNull(watch.feed.search).decodes(row.bytes())) {
             return false;
           }
           events.add(row.bytes());
           bytes[0] += row.bytes().length;
           return events.size() < Search.MAX_TUPLES && bytes[0] < poll.mostBytes;
         });
-    if (events.isEmpty() && poll.from < watch.next) {
+    if (events.isEmpty() && from < watch.feed.next) {
       // To pass over the event would be a gap.
       stop(watch.id);
       String why = "the program no longer accepts this watch's next tuple; start a new one";
       outgoing.answer(poll.caller, new Refusal(Reply.Why.EXPIRED, why).reply);
       return true;
     }
+    answeredBytes += bytes[0];
     outgoing.answerIfLeading(
         poll.caller, new Reply.Events(first, events, ledger.phase().revision()));
     return true;
   }
 
   /** The number of the first event from this number on, or else of the next. */
-  private long numberFrom(Watch watch, long number) {
-    var event = store.firstAt(Trees.EVENTS, watch.id, 0, number);
-    return event == null ? watch.next : event.row();
+  private long numberFrom(Feed feed, long number) {
+    var event = store.firstAt(Trees.EVENTS, feed.id, 0, number);
+    return event == null ? feed.next : event.row();
   }
 
-  private void dropBelow(Watch watch, long number) {
-    while (watch.first < number) {
-      boolean wasStored = store.remove(Trees.EVENTS, watch.id, 0, watch.first);
-      watch.first = wasStored ? watch.first + 1 : numberFrom(watch, watch.first);
-      watch.bytes = -1;
+  private void dropRead(Feed feed) {
+    long end = feed.firstUnread();
+    long bytesBefore = store.sizeBytes(Trees.EVENTS);
+    while (feed.first < end) {
+      boolean wasStored = store.remove(Trees.EVENTS, feed.id, 0, feed.first);
+      feed.first = wasStored ? feed.first + 1 : numberFrom(feed, feed.first);
     }
+    feed.bytes -= feed.bytes < 0 ? 0 : bytesBefore - store.sizeBytes(Trees.EVENTS);
   }
 
   private static Refusal gone() {

@@ -21,6 +21,7 @@ public final class Account {
   private final AtomicLong total = new AtomicLong();
   private final AtomicLong forReaders = new AtomicLong();
   private final AtomicLong unbuilt = new AtomicLong();
+  private final AtomicLong searches = new AtomicLong();
   private final AtomicLong refusals = new AtomicLong();
 
   private long partitionBytes;
@@ -110,6 +111,15 @@ public final class Account {
   /** Notes a change in what is charged for tasks that do not exist, as a follower's do not. */
   public void addUnbuilt(long bytes) {
     unbuilt.addAndGet(bytes);
+  }
+
+  /** Notes a change in what leaders keep for searches that wait or go on. */
+  public void addSearches(long bytes) {
+    searches.addAndGet(bytes);
+  }
+
+  public long freeSearchBytes() {
+    return limitBytes / 8 - searches.get();
   }
 
   /** How much more of the heap tasks may take, whether or not they have been charged. */

@@ -125,7 +125,7 @@ public final class Trees {
   /** (watch, 0, 0): clients' watches. */
   public static final int WATCHES = 9;
 
-  /** (watch, 0, number): what a watch has seen and its client has not. */
+  /** (feed, 0, number): what the watches of one template have seen, and some client has not. */
   public static final int EVENTS = 10;
 
   /** (0, 0, logical time): the trace. */
