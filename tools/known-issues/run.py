@@ -28,7 +28,6 @@ QUICK = [
     "drain-loses-partition-zero",
     "full-run-refuses-takes",
     "lost-merge-reorders-one-write",
-    "watches-share-48-mib",
 ]
 
 # With ports and process ids of its own, scripts cannot meet, and what one leaves running ends.

@@ -108,6 +108,26 @@ class OutgrownNodeTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void whatItIsStillLoadingCountsAgainstItsRoom(long logMegabytes) {
+    Program ranged = rules -> rules.bag(Box.class, rules.ranged(2), Box::id);
+    Script script = Script.withLog(2, ranged, HEAP_BYTES, logMegabytes << 20);
+    SimNode small = script.cluster.node(3);
+    for (int key = 0; key < 2; key++) {
+      for (int i = 0; i < 85; i++) {
+        script.await(script.space.write(new Box(key, new byte[50_000])));
+      }
+      if (key == 0) small.kill();
+      script.runFor(35 * SECONDS);
+    }
+    small.setHeapBytes(8 << 20);
+    small.start();
+    //SLOW
+    script.runFor(40 * SECONDS);
+    assertThat(problemsOf(script, small)).contains("no room to catch up");
+  }
+
   private static SimNode growWithout(Script script) {
     SimNode small = script.cluster.node(3);
     small.kill();
