@@ -14,6 +14,7 @@
 
 Each replica notes its sizes in `PeakSizes`. The peak is that since the probe's own index, since the follower's last known index is stale just after an image, and it would ask for images without end.
 For entries before its own checkpoint a restarted leader knows no sizes, and adds their bytes. That is too little if those entries also removed most of a large state, or held very small rows.
+Fourteen simulated tries at the first case, with logs of 4 to 20 MiB, did not show it.
 
 **Cost.** One more message with a probe, if the state has shrunk by over 256 KiB since its index.
 

@@ -14,7 +14,9 @@ since the log leads through the states that did not. Tasks are not counted, so a
 A node whose rows would fill over three quarters of its heap might have lived before, and now stays behind.
 The partitions that do fit may fill it, and it then [stops writes](full-follower-stops-writes.md) until it is stopped or has more room, where its death let them go on.
 
-**Still open,** by reading: a checkpoint that is still loading counts only once it is loaded or its leader has spoken.
+**Later,** a checkpoint that was still loading turned out to count for nothing, so another partition got its room. It now counts by its file's size: `OutgrownNodeTest.aCheckpointThatIsStillLoadingCountsAgainstItsRoom`.
+
+**Still open:** small rows take several times their file's size, and a replica's own log is not counted until it is applied. The same class shows it. A multiple of those sizes would make a half-full node of the usual size refuse to catch up after each restart.
 
 A log that grew and shrank again while the node was away was [another way to the same end](replay-through-a-peak.md).
 

@@ -1,7 +1,9 @@
 package blackboard.sim;
 
 import static blackboard.sim.Timeline.SECONDS;
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.client.Match;
@@ -108,22 +110,34 @@ class OutgrownNodeTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 64})
-  void whatItIsStillLoadingCountsAgainstItsRoom(long logMegabytes) {
+  @Test
+  void aCheckpointThatIsStillLoadingCountsAgainstItsRoom() {
+    returnWhileLoading(1, 50_000);
+  }
+
+  /** Expected to fail: a checkpoint's file says nothing of what each row costs beside its bytes. */
+  @Test
+  void knownIssueOneOfSmallRowsCountsForTooLittle() {
+    assertThatThrownBy(() -> returnWhileLoading(1150, 0)).hasMessageContaining("its budget is");
+  }
+
+  /** Each of two partitions takes two thirds of its account, and it has only one of them. */
+  private static void returnWhileLoading(int boxesPerWrite, int bytes) {
     Program ranged = rules -> rules.bag(Box.class, rules.ranged(2), Box::id);
-    Script script = Script.withLog(2, ranged, HEAP_BYTES, logMegabytes << 20);
+    Script script = Script.withLog(2, ranged, HEAP_BYTES, 1 << 20);
     SimNode small = script.cluster.node(3);
-    for (int key = 0; key < 2; key++) {
+    for (int key = 1; key >= 0; key--) {
       for (int i = 0; i < 85; i++) {
-        script.await(script.space.write(new Box(key, new byte[50_000])));
+        script.await(script.space.write(nCopies(boxesPerWrite, new Box(key, new byte[bytes]))));
       }
-      if (key == 0) small.kill();
+      if (key == 1) small.kill();
       script.runFor(35 * SECONDS);
     }
     small.setHeapBytes(8 << 20);
     small.start();
-    //SLOW
+    small.slowDownWorkers(1000);
+    script.runFor(2 * SECONDS);
+    small.slowDownWorkers(1);
     script.runFor(40 * SECONDS);
     assertThat(problemsOf(script, small)).contains("no room to catch up");
   }

@@ -164,9 +164,11 @@ final class Replica implements Environment {
 
   /** What its rows take, or will once it has caught up. */
   long countExpectedBytes() {
+    long loadingBytes =
+        feed.isRestoring() ? log.log().checkpoint().map(Checkpoint::sizeBytes).orElse(0L) : 0;
     countedBytes =
         Math.max(
-            owner.storedBytes(group), headroom.comingBytes(feed.isRestoring() ? 0 : feed.index()));
+            Math.max(owner.storedBytes(group), loadingBytes), headroom.comingBytes(feed.isRestoring() ? 0 : feed.index()));
     return countedBytes;
   }
 
