@@ -12,6 +12,7 @@ import blackboard.wire.control.NodeRequest;
 import blackboard.wire.memory.Use;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -148,7 +148,8 @@ public final class Calls implements Audience {
 
   public void add(Caller caller, Request request, int sizeBytes, long waitMillis) {
     boolean settles = settlesTake(request);
-    if ((settles ? settlingBytes : heldBytes - waiting.bytesForKeys()) > limits.queueBytes()) {
+    if ((settles ? settlingBytes : heldBytes - waiting.bytesForKeys()) > limits.queueBytes()
+        || (waitMillis > 0 && peeks.sizeBytes() > limits.queueBytes())) {
       leases.spare(request, batchMillis);
       throw new Refusal(
           Reply.Why.BUSY, "partition %d has too many calls waiting".formatted(context.partition));

@@ -15,6 +15,7 @@ import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
 import blackboard.wire.space.Tuple;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,7 +81,10 @@ class LaggingWatchesTest {
   }
 
   private void watch(long watch) {
-    var all = new Filter(node.schema.type(Note.class).id(), Optional.empty(), List.of());
+    TupleType type = node.schema.type(Note.class);
+    // Each later one has a template of its own, or they would share their events.
+    var fields = Collections.nCopies((int) Math.max(0, watch - 1), type.equal(0, 1L));
+    var all = new Filter(type.id(), Optional.empty(), fields);
     assertThat(ask(new Request.StartWatch(id(), watch, all))).isInstanceOf(Reply.Saved.class);
   }
 
