@@ -6,4 +6,4 @@
 - **Fix.** `LoanSizes` counts by key, not by task, so a key that is named again costs nothing. Rounds that share keys may pass their share, but together only by a sixteenth of the node's free memory.
 - **Considered.** No more than the usual share. A few hot keys that just pass it would then need a round for every few tasks.
 - **Cost.** More rounds for hot, large rows on a nearly full node.
-- **Test.** `LargeLoansTest`, also for tasks that take many tuples from one key.
+- **Test.** The script that showed it passes on real processes. `LargeLoansTest` has such loads, but they also pass without the fix.

@@ -40,7 +40,9 @@ final class RepeatedHeadersDecoder extends HttpRequestDecoder {
     this.config = config;
   }
 
-  /** Netty keeps a buffer as long as the longest line, so a new decoder takes over from this one. */
+  /**
+   * Netty keeps a buffer as long as the longest line, so a new decoder takes over from this one.
+   */
   @Override
   public void channelReadComplete(ChannelHandlerContext context) throws Exception {
     super.channelReadComplete(context);

@@ -31,11 +31,12 @@ class GzipBodyTest {
 
   @BeforeEach
   void start() throws IOException {
-    Routes.Handler note = call -> {
-      String text = new String(call.body(), UTF_8);
-      if (text.equals("deep")) throw new StackOverflowError();
-      return Response.json(bodies.add(text)).now();
-    };
+    Routes.Handler note =
+        call -> {
+          String text = new String(call.body(), UTF_8);
+          if (text.equals("deep")) throw new StackOverflowError();
+          return Response.json(bodies.add(text)).now();
+        };
     server =
         WebServer.start(
             new WebServer.Options("127.0.0.1", 0, 1, MAX_BODY, Optional.empty()),

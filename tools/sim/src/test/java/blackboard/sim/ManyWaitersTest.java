@@ -17,11 +17,11 @@ class ManyWaitersTest {
 
   record Note(long id, String text) {}
 
-  private static final Program STORE = rules -> rules.bag(Note.class, rules.ranged(4), Note::id);
+  private static final Program STORE = rules -> rules.bag(Note.class, rules.ranged(16), Note::id);
 
   @Test
   void theNodeKeepsOnlySomeAndEachStillGetsItsMatchSoon() {
-    var script = new Script(1, 4, STORE, 8 << 20);
+    var script = new Script(1, 16, STORE, 8 << 20);
     var reads = new ArrayList<CompletableFuture<Optional<Note>>>();
     for (int i = 0; i < WAITERS; i++) {
       var match = Match.of(Note.class).where(Note::id, note(i).id).where(Note::text, note(i).text);
@@ -32,11 +32,14 @@ class ManyWaitersTest {
       script.await(script.space.write(note(i)));
     }
     script.runFor(2 * SECONDS);
-    assertThat(reads).filteredOn(CompletableFuture::isDone).map(CompletableFuture::join).hasSize(20);
+    assertThat(reads)
+        .filteredOn(CompletableFuture::isDone)
+        .map(CompletableFuture::join)
+        .hasSize(20);
     assertThat(script.cluster.node(1).memory().freeSearchBytes()).isBetween(-50_000L, 0L);
   }
 
   private static Note note(int i) {
-    return new Note(i % 4, i + "x".repeat(5000));
+    return new Note(i % 16, i + "x".repeat(5000));
   }
 }

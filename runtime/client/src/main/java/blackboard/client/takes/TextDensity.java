@@ -37,7 +37,9 @@ final class TextDensity {
         switch (type) {
           case GenericArrayType array -> within(array.getGenericComponentType());
           case ParameterizedType generic ->
-              Math.max(within(generic.getRawType()), most(generic.getActualTypeArguments(), this::within));
+              Math.max(
+                  within(generic.getRawType()),
+                  most(generic.getActualTypeArguments(), this::within));
           case Class<?> it when it.isArray() -> within(it.getComponentType());
           case Class<?> it when it.isEnum() ->
               most(it.getFields(), constant -> constant.getName().length() + PUNCTUATION);
@@ -46,7 +48,9 @@ final class TextDensity {
                   it.getRecordComponents(),
                   field -> field.getName().length() + PUNCTUATION + within(field.getGenericType()));
           case Class<?> it when it.isSealed() ->
-              most(it.getPermittedSubclasses(), each -> each.getSimpleName().length() + within(each));
+              most(
+                  it.getPermittedSubclasses(),
+                  each -> each.getSimpleName().length() + within(each));
           default -> OF_SCALAR;
         };
     seen.put(type, density);

@@ -168,7 +168,8 @@ final class Replica implements Environment {
         feed.isRestoring() ? log.log().checkpoint().map(Checkpoint::sizeBytes).orElse(0L) : 0;
     countedBytes =
         Math.max(
-            Math.max(owner.storedBytes(group), loadingBytes), headroom.comingBytes(feed.isRestoring() ? 0 : feed.index()));
+            Math.max(owner.storedBytes(group), loadingBytes),
+            headroom.comingBytes(feed.isRestoring() ? 0 : feed.index()));
     return countedBytes;
   }
 

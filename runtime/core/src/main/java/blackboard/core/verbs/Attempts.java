@@ -230,7 +230,8 @@ final class Attempts {
     }
     Outcome outcome = inspection.get().explain(explain, turn.stretch(), call.explained);
     if (!(outcome instanceof Outcome.Ready(Reply reply))) {
-      call.explainedBytes = call.explained.stream().mapToLong(it -> it.tuple().bytes().length).sum();
+      call.explainedBytes =
+          call.explained.stream().mapToLong(it -> it.tuple().bytes().length).sum();
       if (call.explainedBytes > 0) {
         searchRoom.admit(call);
       }

@@ -128,7 +128,7 @@ public final class Calls implements Audience {
     dating = new Dating(context, term, ledger, surroundings.nanos());
     waiting = new WaitingCalls(context, limits.queuingCallBytes());
     searches = new LongSearches(context, clock);
-    searchRoom = new SearchRoom(peeks, searches, room);
+    searchRoom = new SearchRoom(peeks, searches, room, limits.queueBytes());
     attempts =
         new Attempts(
             context,
@@ -148,8 +148,7 @@ public final class Calls implements Audience {
 
   public void add(Caller caller, Request request, int sizeBytes, long waitMillis) {
     boolean settles = settlesTake(request);
-    if ((settles ? settlingBytes : heldBytes - waiting.bytesForKeys()) > limits.queueBytes()
-        || (waitMillis > 0 && peeks.sizeBytes() > limits.queueBytes())) {
+    if ((settles ? settlingBytes : heldBytes - waiting.bytesForKeys()) > limits.queueBytes()) {
       leases.spare(request, batchMillis);
       throw new Refusal(
           Reply.Why.BUSY, "partition %d has too many calls waiting".formatted(context.partition));

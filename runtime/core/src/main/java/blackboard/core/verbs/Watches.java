@@ -309,7 +309,9 @@ final class Watches {
     }
     // One task or chunk can bring any number of tuples, so this cannot wait for the batch's end.
     while (addedBytes > mostAddedBytes) {
-      stop(Collections.max(feeds.values(), Comparator.comparingLong(it -> it.addedBytes)), _ -> true);
+      stop(
+          Collections.max(feeds.values(), Comparator.comparingLong(it -> it.addedBytes)),
+          _ -> true);
     }
     long roomBytes = Math.max(memory.freeBytes(), batchBytes + parcel.bytes().length);
     keepWithin(Math.min(MOST_BYTES, chargedBytes + roomBytes));
@@ -361,7 +363,8 @@ final class Watches {
     addedBytes = 0;
     for (Watch watch : watches.values()) {
       if (watch.changed || watch.feed.addedBytes > 0) {
-        var stored = new Stored(watch.feed.filter, watch.first, watch.feed.next, watch.polledMillis);
+        var stored =
+            new Stored(watch.feed.filter, watch.first, watch.feed.next, watch.polledMillis);
         store.put(Trees.WATCHES, watch.id, 0, 0, STORED.encode(stored));
         watch.changed = false;
       }
