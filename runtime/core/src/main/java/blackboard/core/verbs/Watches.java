@@ -72,8 +72,6 @@ final class Watches {
   /** Events that take less are not worth ending a watch for. */
   private static final int LITTLE_BYTES = 16 << 10;
 
-  private static final int EVENT_OVERHEAD_BYTES = 16;
-
   private static final long NUMBERS_PER_LIFE = 1L << 40;
 
   private final Account memory;
