@@ -1,5 +1,6 @@
 package meridian.check;
 
+import java.util.BitSet;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.Map;
@@ -32,11 +33,15 @@ public final class Dijkstra {
   /** Each arc's edge in the graph, -1 for one that is always free, or {@link SplitMap#CROSSING}. */
   private final int[] edges;
 
+  /** The arcs that are free while their edge is closed, and else absent. */
+  private final BitSet turnarounds;
+
   private final long[] times;
   private final int[] parents;
   private final IntArrayList reached = new IntArrayList();
 
-  private Dijkstra(int[] firstArc, int[] ends, int[] edges) {
+  private Dijkstra(int[] firstArc, int[] ends, int[] edges, BitSet turnarounds) {
+    this.turnarounds = turnarounds;
     this.firstArc = firstArc;
     this.ends = ends;
     this.edges = edges;
@@ -47,7 +52,7 @@ public final class Dijkstra {
 
   public static Dijkstra forward(Graph graph) {
     return new Dijkstra(
-        graph.firstEdge(), graph.heads(), IntStream.range(0, graph.edgeCount()).toArray());
+        graph.firstEdge(), graph.heads(), IntStream.range(0, graph.edgeCount()).toArray(), new BitSet());
   }
 
   /** Searches against the edges, and so finds times to its start. */
@@ -66,7 +71,7 @@ public final class Dijkstra {
         edges[arc] = e;
       }
     }
-    return new Dijkstra(first, ends, edges);
+    return new Dijkstra(first, ends, edges, new BitSet());
   }
 
   /** The same over the vertices of a split map, with the weights of the map's own segments. */
@@ -74,20 +79,22 @@ public final class Dijkstra {
     Graph drivable = split.graph();
     Dijkstra search = backward(drivable);
     IntUnaryOperator node = vertex -> map.vertexOf(Copy.id(drivable.ids(), vertex));
-    Arrays.setAll(
-        search.edges,
-        arc ->
-            drivable.weights()[search.edges[arc]] == SplitMap.CROSSING
-                ? SplitMap.CROSSING
-                : map.edge(
-                    node.applyAsInt(search.ends[arc]),
-                    node.applyAsInt(drivable.heads()[search.edges[arc]])));
+    for (int arc = 0; arc < search.edges.length; arc++) {
+      int tail = search.ends[arc];
+      int weight = drivable.weights()[search.edges[arc]];
+      int to = node.applyAsInt(drivable.heads()[search.edges[arc]]);
+      if (weight == SplitMap.TURNAROUND) {
+        search.turnarounds.set(arc);
+        to = split.ahead(tail).stream().mapToInt(map::vertexOf).findAny().orElse(to);
+      }
+      search.edges[arc] = weight == SplitMap.CROSSING ? weight : map.edge(node.applyAsInt(tail), to);
+    }
     return search;
   }
 
   /** The same search for another thread. */
   public Dijkstra fork() {
-    return new Dijkstra(firstArc, ends, edges);
+    return new Dijkstra(firstArc, ends, edges, turnarounds);
   }
 
   /**
@@ -119,6 +126,9 @@ public final class Dijkstra {
       for (int arc = firstArc[vertex]; arc < firstArc[vertex + 1]; arc++) {
         int edge = edges[arc];
         long weight = edge >= 0 ? weights[edge] : edge == SplitMap.CROSSING ? PER_CROSSING : 0;
+        if (turnarounds.get(arc)) {
+          weight = weight < 0 ? 0 : -1;
+        }
         long time = next.time() + weight;
         if (weight >= 0 && time < times[ends[arc]] && isWanted.test(time)) {
           reach(ends[arc], time, vertex, queue);

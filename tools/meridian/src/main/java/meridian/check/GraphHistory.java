@@ -112,6 +112,11 @@ public final class GraphHistory implements TrafficHistory {
       return found < 0 ? -1 : backward.time(found);
     }
 
+    private boolean facesClosure(SplitMap split, int copy, int node) {
+      return split.turnaround(copy) >= 0
+          && split.ahead(copy).stream().allMatch(id -> weights[graph.edge(node, graph.vertexOf(id))] < 0);
+    }
+
     private String pathFault(Answer answer, long[] path) {
       var vertices = IntArrayList.from(Arrays.stream(path).mapToInt(graph::vertexOf).toArray());
       long time = 0;
@@ -124,6 +129,9 @@ public final class GraphHistory implements TrafficHistory {
         }
         if (split != null) {
           int move = split.edge(copy, vertices.get(i));
+          if (move < 0 && facesClosure(split, copy, vertices.get(i - 1))) {
+            move = split.edge(split.turnaround(copy), vertices.get(i));
+          }
           if (move < 0) {
             return "the path takes %d->%d where a car may not".formatted(path[i - 1], path[i]);
           }

@@ -1,5 +1,9 @@
 package meridian.graph;
 
+import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
+import java.util.OptionalLong;
+import meridian.rules.Turnarounds;
 import java.util.Arrays;
 import meridian.rules.Weights;
 
@@ -14,6 +18,9 @@ import meridian.rules.Weights;
 public record SplitMap(Graph graph, int[] firstVertex) {
   /** The weight of the edge between two copies of a node by which a car has crossed a zone. */
   public static final int CROSSING = Weights.CROSSING;
+
+  /** The weight of the edge between two copies that only {@link Turnarounds a closure} opens. */
+  public static final int TURNAROUND = -1;
 
   /** Whether the map has destination-only roads. This reads every label. */
   public boolean hasZones() {
@@ -35,6 +42,26 @@ public record SplitMap(Graph graph, int[] firstVertex) {
   /** The node's own vertex and its copies. */
   public int count(int node) {
     return firstVertex[node + 1] - firstVertex[node];
+  }
+
+  /** The copy at which a car goes on if the segment ahead of this one is closed, or -1. */
+  public int turnaround(int vertex) {
+    return headsOf(vertex, weight -> weight == TURNAROUND).findAny().orElse(-1);
+  }
+
+  /** The id of the node ahead of a copy that has a {@link #turnaround}, if it may go there. */
+  public OptionalLong ahead(int vertex) {
+    int outside = headsOf(vertex, weight -> weight == CROSSING).findAny().orElse(vertex);
+    return headsOf(outside, weight -> weight >= 0)
+        .mapToLong(head -> Copy.id(graph.ids(), head))
+        .filter(id -> id != Copy.id(graph.ids(), vertex))
+        .findAny();
+  }
+
+  private IntStream headsOf(int vertex, IntPredicate hasWeight) {
+    return IntStream.range(graph.firstEdge()[vertex], graph.firstEdge()[vertex + 1])
+        .filter(edge -> hasWeight.test(graph.weights()[edge]))
+        .map(edge -> graph.heads()[edge]);
   }
 
   /**

@@ -82,6 +82,7 @@ final class Splitter {
     do {
       lastCopy = copy(state);
       edges += states.first(state + 1) - states.first(state) + (hasEndingEdge(state) ? 1 : 0);
+      edges += states.turnaround(state) < 0 ? 0 : 1;
       state = next.intAt(state);
     } while (state != 0);
     SplitNode split = SplitNode.of(new long[lastCopy + 1], Math.toIntExact(edges));
@@ -103,6 +104,9 @@ final class Splitter {
     }
     if (hasEndingEdge(state)) {
       split.setEdge(edge++, copy, node, 0, 0);
+    }
+    if (states.turnaround(state) >= 0) {
+      split.setEdge(edge++, copy, node, copy(states.turnaround(state)), SplitMap.TURNAROUND);
     }
     for (long move = states.first(state); move < states.first(state + 1); move++) {
       long segment = states.segment(move);

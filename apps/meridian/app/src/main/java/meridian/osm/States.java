@@ -22,6 +22,9 @@ final class States implements Links {
   /** The states in which a trip may not end. */
   final BitSet unfinished = new BitSet();
 
+  /** For each state but the starts, one more than its {@link #turnaround}, or 0. */
+  private final Column turnarounds;
+
   private final SpatialGraph graph;
   private final int nodeCount;
   private final long segmentCount;
@@ -45,6 +48,7 @@ final class States implements Links {
     segmentCount = graph.edgeCount();
     count = nodeCount;
     nodes = columns.empty();
+    turnarounds = columns.empty();
     moveEnds = columns.empty();
     segments = columns.empty();
     heads = columns.ints(segmentCount);
@@ -98,10 +102,23 @@ final class States implements Links {
     networks.putInt(state, network - Copy.MAIN_NETWORK);
   }
 
+  /**
+   * The earlier state of the same node in which a car goes on if the segment ahead is closed. It is
+   * negative unless the car may turn round only then.
+   */
+  int turnaround(int state) {
+    return state < nodeCount ? -1 : turnarounds.intAt((long) state - nodeCount) - 1;
+  }
+
+  void setTurnaround(int state, int earlier) {
+    turnarounds.setInt((long) state - nodeCount, earlier + 1);
+  }
+
   int add(int node) {
     int state = count;
     count = Graph.checkedSize(count + 1L);
     nodes.putInt((long) state - nodeCount, node);
+    turnarounds.putInt((long) state - nodeCount, 0);
     flags.putInt(state, 0);
     setNetwork(state, Copy.MAIN_NETWORK);
     return state;
@@ -122,6 +139,6 @@ final class States implements Links {
   }
 
   void discard() {
-    List.of(nodes, moveEnds, segments, heads, flags, networks).forEach(Column::discard);
+    List.of(nodes, turnarounds, moveEnds, segments, heads, flags, networks).forEach(Column::discard);
   }
 }

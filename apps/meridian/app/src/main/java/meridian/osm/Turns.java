@@ -13,7 +13,7 @@ import meridian.graph.SpatialGraph;
  *
  * <p>A car that forgot at once could pass a banned turn, swing round at the next node and take it
  * from the other side. So it remembers its last segment up to the next junction or dead end, and
- * turns round only there.
+ * turns round only there, or at a closure.
  */
 final class Turns {
   private final Network network;
@@ -41,7 +41,7 @@ final class Turns {
         turns.addFirstMoves(state);
       } else {
         turns.addMoves(
-            turns.states.node(state), runs.segments(turns.memories.intAt(state - nodeCount)));
+            state, runs.segments(turns.memories.intAt(state - nodeCount)));
       }
       turns.states.finishState();
     }
@@ -64,15 +64,21 @@ final class Turns {
     }
   }
 
-  private void addMoves(int node, List<Long> memory) {
+  private void addMoves(int state, List<Long> memory) {
+    int node = states.node(state);
     int previous = graph.tail(memory.getLast());
     for (long edge = graph.first(node); edge < graph.first(node + 1); edge++) {
       List<Long> driven = new ArrayList<>(memory);
       driven.add(edge);
       boolean back = graph.head(edge) == previous;
       boolean possible = network.isBarrier(node) ? back : !back || network.isTurningPlace(node);
-      if (possible && endings(driven).stream().noneMatch(runs::isBanned)) {
+      if (endings(driven).stream().anyMatch(runs::isBanned)) {
+        continue;
+      }
+      if (possible) {
         states.move(edge, after(node, driven));
+      } else if (back && !network.isFerry(edge) && endings(driven).stream().noneMatch(runs::beginsBan)) {
+        states.setTurnaround(state, node);
       }
     }
   }

@@ -137,7 +137,7 @@ final class ZoneStates {
         return Phase.LEAVING;
       }
     }
-    return Phase.OPEN;
+    return turns.turnaround(origin) < 0 ? Phase.OPEN : leavingPhase(turns.turnaround(origin));
   }
 
   private int networkOf(int origin) {
@@ -154,7 +154,9 @@ final class ZoneStates {
   private int state(Phase phase, int origin) {
     long slot = slot(phase, origin);
     if (numbers.intAt(slot) == 0) {
+      int turned = turns.turnaround(origin) < 0 ? -1 : state(phase, turns.turnaround(origin));
       int state = states.add(turns.node(origin));
+      states.setTurnaround(state, turned);
       numbers.setInt(slot, state + 1);
       origins.putInt(state - nodeCount, origin);
     }

@@ -1,5 +1,6 @@
 package meridian.osm;
 
+import java.util.function.LongPredicate;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -159,6 +160,14 @@ public final class RandomTown {
   /** Whether a car that has just passed these nodes may take a loaded segment to the next. */
   public boolean mayGo(List<Long> past, long next) {
     return obeysTags(past, next) && !(turnsRound(past, next) && isMidRoad(past.getLast()));
+  }
+
+  /** The same, where a car may also turn round if its way on is closed. */
+  public boolean mayGo(List<Long> past, long next, LongPredicate isClosedToward) {
+    return mayGo(past, next)
+        || (obeysTags(past, next)
+            && neighbours(past.getLast()).stream()
+                .anyMatch(ahead -> isClosedToward.test(ahead) && obeysTags(past, ahead)));
   }
 
   public static boolean turnsRound(List<Long> past, long next) {

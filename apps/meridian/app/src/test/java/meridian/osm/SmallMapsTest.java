@@ -1,5 +1,6 @@
 package meridian.osm;
 
+import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -170,9 +171,8 @@ class SmallMapsTest {
     assertThat(index.tripEnd(500, 2000, Snap.End.START, 50, east)).isEmpty();
   }
 
-  /** A known issue: the car should turn round at the closure, and drive 1, 2, 4, 2, 3. */
   @Test
-  void aClosureStillStrandsACarThatARestrictionSendsTowardIt() {
+  void aCarThatARestrictionSendsTowardAClosureTurnsRoundThere() {
     map.way(1, ROAD, 1, 2)
         .way(2, ROAD, 2, 3)
         .way(3, ROAD, 2, 4, 5)
@@ -180,7 +180,12 @@ class SmallMapsTest {
     RoadIndex index = load();
     assertThat(index.route(1, 3, true).path()).containsExactly(1, 2, 4, 5, 4, 2, 3);
     close(index, 4, 5);
-    assertThat(index.route(1, 3, true).reachable()).as("the bug no longer shows").isFalse();
+    assertThat(index.route(1, 3, true).path()).containsExactly(1, 2, 4, 2, 3);
+    assertThat(index.changes(OptionalLong.empty(), 9).rows())
+        .containsExactly(new TrafficRow(4, 5, TrafficRow.CLOSED));
+    index.traffic(List.of(new TrafficRow(4, 5, TrafficRow.OPEN))).tuples().forEach(space::write);
+    space.runInStages();
+    assertThat(index.route(1, 3, true).path()).containsExactly(1, 2, 4, 5, 4, 2, 3);
   }
 
   /** The ring is drawn anticlockwise, but its only way with a bend bends the other way. */

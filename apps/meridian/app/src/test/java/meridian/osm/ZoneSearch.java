@@ -1,5 +1,6 @@
 package meridian.osm;
 
+import java.util.function.LongPredicate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -174,7 +175,8 @@ public final class ZoneSearch {
     }
     boolean added = town.edge(past.here(), next) < 0;
     boolean atBarrier = past.nodes().size() > 1 && town.barriers.contains(past.here());
-    if (added ? atBarrier : !town.mayGo(past.nodes(), next)) {
+    LongPredicate isClosed = ahead -> !weights.containsKey(List.of(past.here(), ahead));
+    if (added ? atBarrier : !town.mayGo(past.nodes(), next, isClosed)) {
       return Optional.empty();
     }
     boolean local = town.isLocal(past.here(), next);

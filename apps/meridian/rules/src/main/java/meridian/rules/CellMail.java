@@ -11,7 +11,8 @@ record CellMail(
     Bag<Long, Incident.Carried> carried,
     Bag<Long, Relay> relays,
     Bag<Long, Gates.Receipt> receipts,
-    Bag<Long, FarNames.NamesWanted> questions) {
+    Bag<Long, FarNames.NamesWanted> questions,
+    Bag<Long, Turnarounds.DeadEnd> deadEnds) {
   Consumer<Record> through(Out out) {
     return tuple -> {
       switch (tuple) {
@@ -20,6 +21,7 @@ record CellMail(
         case Relay relay -> out.emit(relays, relay);
         case Gates.Receipt receipt -> out.emit(receipts, receipt);
         case FarNames.NamesWanted question -> out.emit(questions, question);
+        case Turnarounds.DeadEnd end -> out.emit(deadEnds, end);
         default -> out.emit(carried, (Incident.Carried) tuple);
       }
     };

@@ -120,7 +120,11 @@ public final class Meridian extends MeridianProgram {
             rules.bag(Incident.Carried.class, numbers, _ -> Catalog.KEY),
             rules.bag(Relay.class, cells, relay -> Names.gateKey(relay.cell())).inOrder(),
             rules.bag(Gates.Receipt.class, cells, receipt -> Names.gateKey(receipt.cell())),
-            rules.bag(FarNames.NamesWanted.class, cells, wanted -> Names.key(wanted.home())));
+            rules.bag(FarNames.NamesWanted.class, cells, wanted -> Names.key(wanted.home())),
+            rules
+                .bag(Turnarounds.DeadEnd.class, cells, end -> Names.key(Names.home(end.vertex())))
+                .inOrder()
+                .neverDiscard("routes beside a closure would be wrong without it. Retry it"));
 
     var index =
         new Releasing.Index(
@@ -200,6 +204,7 @@ public final class Meridian extends MeridianProgram {
         });
 
     releasing.define(rules);
+    Turnarounds.define(rules, mail, shapes, places, stage);
     new IncidentRules(rules, numbers, catalogs, mail, releasing).define(rules);
     rules.table(FeedTime.class, numbers, _ -> Catalog.KEY, FeedTime::kind);
     rules.table(LastPlaces.class, numbers, LastPlaces::incident);

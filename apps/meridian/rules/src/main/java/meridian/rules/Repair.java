@@ -36,6 +36,7 @@ final class Repair {
   private final List<Edit.Retimed> news = new ArrayList<>();
 
   private final List<int[]> changedEdges = new ArrayList<>();
+  private final Turnarounds turnarounds = new Turnarounds();
   private boolean mayUnload;
   private int addedEdges;
   private @Nullable Draft draft;
@@ -122,6 +123,7 @@ final class Repair {
     }
     cliques.store();
     annotator.store(rebuilt, out);
+    turnarounds.send(out);
   }
 
   /** They take the decoding of the whole row, which a wide cell's usual task must not pay for. */
@@ -336,7 +338,9 @@ final class Repair {
       int slot = tail < 0 || head < 0 ? -1 : shape.edges().slot(tail, head);
       if (slot >= 0 && !(weight == Edit.Traffic.RESET && isAllThatJoins(slot))) {
         int next = weight == Edit.Traffic.RESET ? shape.edges().loaded()[slot] : weight;
-        if (edges.get(slot) != next) {
+        int before = edges.get(slot);
+        if (before != next) {
+          noteFlip(from, to, before, next);
           edges.set(slot, next);
           changedEdges.add(new int[] {tail, head});
         }
@@ -347,11 +351,19 @@ final class Repair {
       }
     }
     long far = Names.home(from) == shape.cell() ? to : from;
+    int before = draft().weight(from, to);
     int added = draft().set(from, to, weight);
+    noteFlip(from, to, before, draft().weight(from, to));
     if (added != 0 && Names.home(far) != shape.cell()) {
       addedEdges += added;
       var lift = new Edit.Lift(far, shape.cell());
       out.accept(new Change(Names.home(far), added > 0 ? lift : lift.undone()));
+    }
+  }
+
+  private void noteFlip(long from, long to, int before, int after) {
+    if ((before < 0) != (after < 0) && shape.loaded(from, to) >= 0) {
+      turnarounds.note(from, to, shape.loaded(from, to), after < 0);
     }
   }
 

@@ -170,7 +170,15 @@ public final class Moves {
         return weight < 0 ? Optional.empty() : Optional.of(new Car(head, car.cost + weight));
       }
     }
-    return outOfZone(car, from).flatMap(outside -> step(outside, from, to));
+    return turnedRound(car, from).or(() -> outOfZone(car, from)).flatMap(next -> step(next, from, to));
+  }
+
+  /** The car after it has turned round, if its copy may do so only at a closure and faces one. */
+  private Optional<Car> turnedRound(Car car, long node) {
+    return Arrays.stream(nodes.copies(nodes.end(node)))
+        .filter(copy -> copy < car.copy && weightOfEdge(tables, car.copy, copy) == 0)
+        .mapToObj(copy -> new Car(copy, car.cost))
+        .findAny();
   }
 
   private Optional<Car> outOfZone(Car car, long node) {
@@ -191,7 +199,7 @@ public final class Moves {
 
   /** The least cost at which a car comes to a terminal without leaving its node, if it can. */
   long costTo(Car car, long node, Terminal end) {
-    long least = outOfZone(car, node).map(out -> costTo(out, node, end)).orElse(Times.NEVER);
+    long least = turnedRound(car, node).or(() -> outOfZone(car, node)).map(next -> costTo(next, node, end)).orElse(Times.NEVER);
     for (int i = 0; i < end.vertices().length; i++) {
       long vertex = end.vertices()[i];
       if (vertex == car.copy
