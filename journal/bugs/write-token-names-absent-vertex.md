@@ -1,14 +1,20 @@
-# A `write` token can name a vertex that does not exist
+# A `write` token could name a vertex that does not exist
 
-**Open.** **Found by** reading the code, by a model. `OpenRecordsTest` asserts that the limit on writers lets such a row pass.
+**Mended without tiers, and open between them.** **Found by** reading the code, by a model.
 
-**Cause.** The limit sees only the tuple, and the cell that keeps an added edge knows only its own vertices.
+**How it showed.** A handmade row at a node added an edge to such a vertex. A cell's task failed on it, and a parked repair stops lookups.
 
-**Designs, none built.**
+**Cause.** The limit on writers sees only the tuple, and the cell that keeps an added edge knows only its own vertices.
 
-| Design | What it lacks |
+**Fix.** The keeper ignores a row whose own end does not exist. The far end's home already hears of each new edge by a `Lift`.
+If it lacks the vertex, or does not exist itself, it sends that back, and the keeper drops the edge in the same run (`AbsentVertices`).
+
+**Test.** `AbsentVerticesTest`.
+
+**What is left.** If the two cells lie in different tiers, one of those tuples is bound for an earlier tier, and its task is still parked. Only a joint run could carry it, and no later tier can ask for one.
+`OpenRecordsTest` asserts that the limit on writers lets such a row pass.
+
+| Other designs | What it lacks |
 |---|---|
-| The keeper checks its own end | The far end does the same harm. |
-| The far end's cell sends a reset back | The keeper may be in an earlier tier, which only a joint run reaches, and no later tier can ask for one. |
-| A cell that does not exist drops its work | Lookups would go on, but a path could lead through a vertex without an id. |
+| The far cell drops the `Lift` | Lookups would go on, but a path could lead through a vertex without an id. |
 | Only `admin` may add edges | Services that run with a `write` token add them today. |

@@ -1,8 +1,8 @@
 package meridian.check;
 
-import java.util.BitSet;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.IntPredicate;
@@ -52,7 +52,10 @@ public final class Dijkstra {
 
   public static Dijkstra forward(Graph graph) {
     return new Dijkstra(
-        graph.firstEdge(), graph.heads(), IntStream.range(0, graph.edgeCount()).toArray(), new BitSet());
+        graph.firstEdge(),
+        graph.heads(),
+        IntStream.range(0, graph.edgeCount()).toArray(),
+        new BitSet());
   }
 
   /** Searches against the edges, and so finds times to its start. */
@@ -87,7 +90,8 @@ public final class Dijkstra {
         search.turnarounds.set(arc);
         to = split.ahead(tail).stream().mapToInt(map::vertexOf).findAny().orElse(to);
       }
-      search.edges[arc] = weight == SplitMap.CROSSING ? weight : map.edge(node.applyAsInt(tail), to);
+      search.edges[arc] =
+          weight == SplitMap.CROSSING ? weight : map.edge(node.applyAsInt(tail), to);
     }
     return search;
   }

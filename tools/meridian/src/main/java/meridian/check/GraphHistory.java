@@ -114,7 +114,8 @@ public final class GraphHistory implements TrafficHistory {
 
     private boolean facesClosure(SplitMap split, int copy, int node) {
       return split.turnaround(copy) >= 0
-          && split.ahead(copy).stream().allMatch(id -> weights[graph.edge(node, graph.vertexOf(id))] < 0);
+          && split.ahead(copy).stream()
+              .allMatch(id -> weights[graph.edge(node, graph.vertexOf(id))] < 0);
     }
 
     private String pathFault(Answer answer, long[] path) {

@@ -1,10 +1,10 @@
 package meridian.graph;
 
-import java.util.stream.IntStream;
-import java.util.function.IntPredicate;
-import java.util.OptionalLong;
-import meridian.rules.Turnarounds;
 import java.util.Arrays;
+import java.util.OptionalLong;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import meridian.rules.Turnarounds;
 import meridian.rules.Weights;
 
 /**

@@ -139,6 +139,7 @@ final class States implements Links {
   }
 
   void discard() {
-    List.of(nodes, turnarounds, moveEnds, segments, heads, flags, networks).forEach(Column::discard);
+    List.of(nodes, turnarounds, moveEnds, segments, heads, flags, networks)
+        .forEach(Column::discard);
   }
 }

@@ -40,8 +40,7 @@ final class Turns {
       if (state < nodeCount) {
         turns.addFirstMoves(state);
       } else {
-        turns.addMoves(
-            state, runs.segments(turns.memories.intAt(state - nodeCount)));
+        turns.addMoves(state, runs.segments(turns.memories.intAt(state - nodeCount)));
       }
       turns.states.finishState();
     }
@@ -77,7 +76,9 @@ final class Turns {
       }
       if (possible) {
         states.move(edge, after(node, driven));
-      } else if (back && !network.isFerry(edge) && endings(driven).stream().noneMatch(runs::beginsBan)) {
+      } else if (back
+          && !network.isFerry(edge)
+          && endings(driven).stream().noneMatch(runs::beginsBan)) {
         states.setTurnaround(state, node);
       }
     }

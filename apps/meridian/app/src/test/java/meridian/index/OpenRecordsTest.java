@@ -69,7 +69,7 @@ class OpenRecordsTest {
           .noneMatch(limit::allowsWriteOf);
     }
 
-    // This asserts an open bug: the limit cannot know that a vertex does not exist.
+    // This asserts a bug that is open between tiers: the limit cannot know that a vertex is absent.
     long[] nowhere = {Names.vertex(Names.cell(Names.MAX_CELLS - 1, 0), 0)};
     assertThat(
             limit.allowsWriteOf(

@@ -89,7 +89,8 @@ class RandomMapsTest {
     }
 
     boolean mayGo(List<Long> past, long next) {
-      return weight(past.getLast(), next) >= 0 && town.mayGo(past, next, ahead -> weight(past.getLast(), ahead) < 0);
+      return weight(past.getLast(), next) >= 0
+          && town.mayGo(past, next, ahead -> weight(past.getLast(), ahead) < 0);
     }
 
     /** The time to each node, or with {@code next}, only where the car may go on to that node. */

@@ -44,7 +44,7 @@ final class Repair {
 
   /** Returns how many edges to other cells the changes have added, less those that went. */
   static int run(
-      List<Change> changes,
+      List<Change> waiting,
       Slot<Shape> shape,
       Slot<Weights> weights,
       Rows<Clique> cliques,
@@ -52,6 +52,7 @@ final class Repair {
       Consumer<Record> out,
       Room room,
       boolean mayUnload) {
+    List<Change> changes = AbsentVertices.sendBack(waiting, shape, out);
     // A service that has not heard of a release writes to the old map, which may even be deleted.
     if (!weights.exists() && changes.stream().allMatch(Change::isWritten)) {
       return 0;
@@ -168,7 +169,7 @@ final class Repair {
         case Edit.Traffic.EXPIRE -> expire(from, onward);
         case Edit.Traffic.INCIDENT -> incident = from;
         case Edit.Traffic.BLOCK -> {
-          if (from != to) {
+          if (mayBeEdge(from, to)) {
             block(incident, from, to, onward);
           }
         }
@@ -193,8 +194,12 @@ final class Repair {
     }
   }
 
-  private static boolean takes(Change change, long from, long to, int loaded) {
-    return from != to && (loaded >= 0 || !change.carried());
+  private boolean mayBeEdge(long from, long to) {
+    return from != to && !shape.lacks(from) && !shape.lacks(to);
+  }
+
+  private boolean takes(Change change, long from, long to, int loaded) {
+    return mayBeEdge(from, to) && (loaded >= 0 || !change.carried());
   }
 
   private void applyRow(Change change, @Nullable Stamp stamp, long from, long to, int weight) {
@@ -420,9 +425,22 @@ final class Repair {
   }
 
   private void lift(Edit.Lift lift) {
-    if (!shape.site().spans(lift.keeper())) {
+    if (lift.keeper() == shape.cell()) {
+      dropEdgesOf(lift.vertex());
+    } else if (!shape.site().spans(lift.keeper())) {
       draft().lift(lift);
       tellParent(lift);
+    }
+  }
+
+  /** The vertex is one of the {@link AbsentVertices}. */
+  private void dropEdgesOf(long absent) {
+    for (int i = 0; i < shape.site().nativeCount(); i++) {
+      long own = Names.vertex(shape.cell(), i);
+      closures.lift(own, absent);
+      closures.lift(absent, own);
+      setEdge(own, absent, Edit.Traffic.RESET);
+      setEdge(absent, own, Edit.Traffic.RESET);
     }
   }
 

@@ -114,10 +114,15 @@ public record Shape(
     return site.cell();
   }
 
+  /** Whether a name has this cell as its home, but is no vertex's. */
+  boolean lacks(long vertex) {
+    return Names.index(vertex) >= natives.length && Names.home(vertex) == cell();
+  }
+
   /** The local number of a native or a boundary vertex, or -1. */
   public int local(long vertex) {
     if (Names.home(vertex) == cell()) {
-      return natives[Names.index(vertex)];
+      return lacks(vertex) ? -1 : natives[Names.index(vertex)];
     }
     return Math.max(-1, Arrays.binarySearch(vertices, own, vertices.length, vertex));
   }

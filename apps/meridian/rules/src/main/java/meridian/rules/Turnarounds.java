@@ -1,6 +1,5 @@
 package meridian.rules;
 
-import java.util.stream.IntStream;
 import blackboard.api.Rules;
 import blackboard.api.Table;
 import java.util.ArrayList;
@@ -9,14 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Lets a car that a restriction has sent along a road turn round where that road is closed. Such a
  * car's copy of a node has no edge back. A loader gives it an absent edge to an earlier copy that
  * has one, and that edge is free for as long as the copy's edge ahead is closed.
  *
- * <p>The node's home holds the one edge, and a cell below it may hold the other. An instance gathers
- * what one task of that cell has to tell.
+ * <p>The node's home holds the one edge, and a cell below it may hold the other. An instance
+ * gathers what one task of that cell has to tell.
  */
 public final class Turnarounds {
   /** The loaded edge from a vertex has closed, or opened again. */
@@ -72,7 +72,9 @@ public final class Turnarounds {
         });
   }
 
-  /** Where a zone ends, a car inside it faces the same closure as the copy that it would cross to. */
+  /**
+   * Where a zone ends, a car inside it faces the same closure as the copy that it would cross to.
+   */
   private static void follow(DeadEnd end, Shape home, long[] labels, Consumer<Record> out) {
     long[] copies = copiesOfNode(end.vertex, labels);
     for (long copy : copies) {
@@ -90,7 +92,9 @@ public final class Turnarounds {
   }
 
   private static boolean isReserved(Shape home, long one, long other) {
-    return home.slot(one, other) >= 0 && home.loaded(one, other) == -1 && home.loaded(other, one) == -1;
+    return home.slot(one, other) >= 0
+        && home.loaded(one, other) == -1
+        && home.loaded(other, one) == -1;
   }
 
   /** A node's copies follow its own vertex, and have negative labels. */

@@ -170,7 +170,9 @@ public final class Moves {
         return weight < 0 ? Optional.empty() : Optional.of(new Car(head, car.cost + weight));
       }
     }
-    return turnedRound(car, from).or(() -> outOfZone(car, from)).flatMap(next -> step(next, from, to));
+    return turnedRound(car, from)
+        .or(() -> outOfZone(car, from))
+        .flatMap(next -> step(next, from, to));
   }
 
   /** The car after it has turned round, if its copy may do so only at a closure and faces one. */
@@ -199,7 +201,11 @@ public final class Moves {
 
   /** The least cost at which a car comes to a terminal without leaving its node, if it can. */
   long costTo(Car car, long node, Terminal end) {
-    long least = turnedRound(car, node).or(() -> outOfZone(car, node)).map(next -> costTo(next, node, end)).orElse(Times.NEVER);
+    long least =
+        turnedRound(car, node)
+            .or(() -> outOfZone(car, node))
+            .map(next -> costTo(next, node, end))
+            .orElse(Times.NEVER);
     for (int i = 0; i < end.vertices().length; i++) {
       long vertex = end.vertices()[i];
       if (vertex == car.copy
