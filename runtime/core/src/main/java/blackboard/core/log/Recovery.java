@@ -93,7 +93,7 @@ public final class Recovery {
     isOldCopy =
         standIn().isEmpty() && replaced.filter(it -> it.own().outdates(reach())).isPresent();
     if (isOldCopy) {
-      loseEnd("it lacks what this node has written since, to another copy of the folder");
+      loseEnd("it is a copy that lacks what this node has written since, to another copy");
       // It goes on beyond the other, so that the folder which ran last is always the further.
       lastNumber = Math.max(lastNumber, Segment.numberAt(replaced.orElseThrow().own().position()));
     }
