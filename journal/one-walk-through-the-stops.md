@@ -22,7 +22,7 @@ Adding those would have needed a new load. So a leg is searched twice where the 
 The route from the car's own copy counts with one crossing fewer, if it stands in a zone. Both are legal. The second missed [a faster way that leaves the zone and comes back](bugs/slower-leg-in-zone.md).
 
 With `continue_straight=false`, the manual promises that each leg is the fastest between its ends. At a stop on a bollard, that and one legal walk cannot both hold.
-The promise stays. The stops that `waypoints` leaves out lie within a leg, and there the state is kept.
+The promise stayed at first, and [the legal walk won later](bugs/fresh-legs-pass-a-bollard.md).
 
 Remembering the last segment at every node would make stretches needless, but multiplies the graph for every lookup.
 

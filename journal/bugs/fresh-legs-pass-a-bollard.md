@@ -1,8 +1,10 @@
-# With `continue_straight=false`, two legs can pass a bollard or make a banned turn
+# With `continue_straight=false`, two legs passed a bollard or made a banned turn
 
 - **Found by** reading the fix for stops, by a model.
-- **How it shows.** A stop snaps to a bollard, to the via node of a restriction, or to its via way. Each leg is legal, but the second leaves by a road that the first leg's car may not take.
-- **Open, because two promises conflict.** With that option each leg is the fastest route between its ends, and equals a table's cell.
-  For stops on either side of a bollard and one at it, those two legs are fixed, and they pass the bollard. Moving the stop to one side changes one of them just the same.
-  By default, and at stops that `waypoints` leaves out, the whole route is one legal walk.
-- **Test.** `SmallMapsTest.legsThatAreTripsOfTheirOwnStillMeetAtABollard` asserts that the bug still shows.
+- **How it showed.** A stop snapped to a bollard, to the via node of a restriction, or to its via way. Each leg was legal, but the second left by a road that the first leg's car may not take.
+- **Cause.** With that option each leg was a trip of its own, so that it would equal a table's cell.
+- **Fix.** The option now only lets the car turn round at a stop. The route is one legal walk, as it is by default.
+- **Cost.** Where the fastest legs do not join into a legal walk, a leg takes longer than its cell. Both cannot hold: with stops on either side of a bollard and one at it, the two fastest legs pass it.
+  Such a route also takes as many searches as one without the option.
+- **Tests.** `OsrmTest.optionsDecideHowTheCarMeetsEachStop`, and `SmallMapsTest.aCarLeavesABollardOnTheSideFromWhichItCame`.
+  `RandomStopsTest.withoutObstaclesACarThatMayTurnRoundDrivesTheFastestLegs` checks that other legs keep their times.

@@ -3,7 +3,6 @@ package meridian.osrm;
 import blackboard.web.Call;
 import blackboard.web.Response;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
@@ -43,7 +42,7 @@ public final class RouteQuery implements Query {
   private final Geometry geometry;
   private final String overview;
   private final List<Annotation> annotations;
-  private final boolean straight;
+  private final Onward onward;
 
   /** The stops at which legs begin or end. */
   private final int[] waypoints;
@@ -59,7 +58,10 @@ public final class RouteQuery implements Query {
                 .toUpperCase(Locale.ROOT));
     overview = options.choice("overview", "simplified", "full", "false");
     annotations = Annotation.parse(options.text("annotations").orElse("false"));
-    straight = !options.choice("continue_straight", "default", "true", "false").equals("false");
+    onward =
+        options.choice("continue_straight", "default", "true", "false").equals("false")
+            ? Onward.EITHER_WAY
+            : Onward.STRAIGHT;
     String alternatives = options.text("alternatives").orElse("false");
     if (!alternatives.equals("true") && !alternatives.equals("false")) {
       var _ = Options.whole(alternatives, "alternatives");
@@ -117,7 +119,7 @@ public final class RouteQuery implements Query {
     List<Drive> drives;
     try {
       drives =
-          Itinerary.through(index, points, this::onward)
+          Itinerary.through(index, points, _ -> onward)
               .or(() -> byThroughRoads(index, points))
               .orElseThrow(() -> noRoute(points));
     } catch (Itinerary.TooLongException e) {
@@ -145,18 +147,11 @@ public final class RouteQuery implements Query {
       boolean endsAndBeginsTrips =
           Stream.of(Snap.End.values())
               .allMatch(end -> asked.snap(index, end).nearest().connected());
-      if (endsAndBeginsTrips && !point.closed() && onward(stop) != Onward.AFRESH) {
+      if (endsAndBeginsTrips && !point.closed()) {
         moved.set(stop, asked.onThroughRoad(index).orElse(point));
       }
     }
-    return moved.equals(points) ? Optional.empty() : Itinerary.through(index, moved, this::onward);
-  }
-
-  private Onward onward(int stop) {
-    if (straight) {
-      return Onward.STRAIGHT;
-    }
-    return Arrays.binarySearch(waypoints, stop) >= 0 ? Onward.AFRESH : Onward.EITHER_WAY;
+    return moved.equals(points) ? Optional.empty() : Itinerary.through(index, moved, _ -> onward);
   }
 
   private List<Snap> points(RoadIndex index) {

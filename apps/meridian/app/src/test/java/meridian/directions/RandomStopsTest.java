@@ -59,6 +59,11 @@ class RandomStopsTest {
   }
 
   @Test
+  void withoutObstaclesACarThatMayTurnRoundDrivesTheFastestLegs() {
+    inTowns(0.25, Trial::checkLegs);
+  }
+
+  @Test
   void aCellIsItsPairsRoute() {
     inTowns(0.25, Trial::checkTable);
   }
@@ -169,6 +174,16 @@ class RandomStopsTest {
                     .orElse(-1L))
             .as("%s", stops)
             .isBetween(least, most.getAsLong());
+        checked++;
+      }
+    }
+
+    void checkLegs() {
+      for (int tour = 0; tour < TOURS && !hasObstacles; tour++) {
+        List<Snap> stops = stops();
+        assertThat(Itinerary.through(index, stops, _ -> Onward.EITHER_WAY).map(Trial::millis))
+            .as("%s", stops)
+            .isEqualTo(Itinerary.through(index, stops, _ -> Onward.AFRESH).map(Trial::millis));
         checked++;
       }
     }

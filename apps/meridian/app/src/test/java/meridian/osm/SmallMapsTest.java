@@ -95,15 +95,13 @@ class SmallMapsTest {
         .containsExactly(new long[] {1, 2, 3}, new long[] {2, 3, 4, 8, 6});
   }
 
-  /** A known issue: each leg is the fastest between its ends, so the two pass the bollard. */
   @Test
-  void legsThatAreTripsOfTheirOwnStillMeetAtABollard() {
+  void aCarLeavesABollardOnTheSideFromWhichItCame() {
     map.node(6, 1, 3, "barrier=bollard").way(1, ROAD, 1, 5, 3, 6, 1);
     List<Snap> stops = List.of(Snap.node(1), Snap.node(6), Snap.node(3));
-    assertThat(Itinerary.through(load(), stops, _ -> Onward.AFRESH).orElseThrow())
-        .as("the bug no longer shows")
+    assertThat(Itinerary.through(load(), stops, _ -> Onward.EITHER_WAY).orElseThrow())
         .map(drive -> drive.route().path())
-        .containsExactly(new long[] {1, 6}, new long[] {6, 3});
+        .containsExactly(new long[] {1, 6}, new long[] {6, 1, 5, 3});
   }
 
   @Test

@@ -65,6 +65,8 @@ class OsrmTest {
     map.node(38, 10, 2, "").way(14, "highway=road,oneway=yes", 38, 26);
     map.node(40, 0.5, -3, "barrier=bollard").node(41, 0.5, -4, "").node(42, 3, -4, "");
     map.way(16, "highway=road,oneway=yes", 42, 41, 40, 42).way(17, "highway=road", 4, 42);
+    map.node(43, 3, -6, "barrier=bollard").node(44, 5, -6, "");
+    map.way(18, "highway=road", 42, 43, 44, 42);
     return map.way(13, "highway=motorway_link,oneway=yes", 35, 37);
   }
 
@@ -211,6 +213,7 @@ class OsrmTest {
           0.001,0;0.0021,0.0005?approaches=;curb > [[1,2,10]]
           0.001,0;0.0019,0.0005?approaches=;curb > [[1,2,10,11,10,2]]
           0.008,0;0.009,0.0015;0.007,0?continue_straight=false > [[21,25], [25,21]]
+          0.003,-0.004;0.003,-0.006;0.005,-0.006?continue_straight=false > [[42,43], [43,42,44]]
           0.006,-0.002;0.007,0? > [[20,21]]
           0.006,-0.002;0.007,0?bearings=0,10; > [[23,20,21]]
           """)
