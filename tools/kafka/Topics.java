@@ -136,6 +136,7 @@ public class Topics {
   }
 
   private static void awaitEmpty(Admin admin, String group) throws Exception {
+    if (admin.listGroups().all().get().stream().noneMatch(it -> it.groupId().equals(group))) return;
     while (!admin.describeConsumerGroups(List.of(group)).all().get().get(group).members().isEmpty()) {
       Thread.sleep(100);
     }

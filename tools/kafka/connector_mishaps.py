@@ -196,6 +196,20 @@ def restored_start(rig: Rig) -> None:
     require(orders.count() == 11, "skipped records were read")
 
 
+def corrected_start(rig: Rig) -> None:
+    """A group's first offset was set too high, and a reader has run there."""
+    orders = Orders(rig, "corrected")
+    orders.order(10)
+    orders.reset(10)
+    reader = orders.connector()
+    orders.admin("await-note")
+    reader.stop(signal.SIGTERM)
+    orders.reset(5)
+    orders.order(1)
+    orders.read_until(11)
+    require(orders.count() == 6, "records that were never saved were skipped")
+
+
 def restored_growth(rig: Rig) -> None:
     """The offsets that the old space reached say nothing of which records are still to come."""
     orders = Orders(rig, "regrown", 12)

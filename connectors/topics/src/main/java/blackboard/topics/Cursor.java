@@ -87,7 +87,8 @@ public final class Cursor {
     if (at.isBroken()) throw cursor.lostEnd();
     if (at.done() > log.oldest()) cursor.witnessEnd(new RecordBatch(0, at.done(), List.of()));
     cursor.mark(at.offeredEnd(), false);
-    destination.startsAt(cursor.name(), at.done());
+    // A space cannot unlearn this, and the bookmark already keeps where the group began.
+    if (at.done() > at.start().origin()) destination.startsAt(cursor.name(), at.done());
     partition.startAt(at.done());
     return cursor;
   }
