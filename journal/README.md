@@ -86,6 +86,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 ## Memory and overload
 
 - [One account of bytes, and back-pressure on rules](memory-account.md)
+- [Merges that span several entries](owed-merges.md)
+- [Room for loans](room-for-loans.md)
 - [One gate on growth, and a bound on what tasks hold](one-gate-on-growth.md)
 - [Bounding what readers take](bounding-readers.md)
 - [Room before a reply](room-before-a-reply.md)
@@ -119,6 +121,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Rolling upgrades from a release that knows nothing of them](rolling-upgrades.md)
 - [Status names bad links and stalled runs](status-tells-the-truth.md)
 - [Named tokens](named-tokens.md)
+- [What a revocation cannot reach](limits-of-a-revocation.md)
 - [Reloading certificates](reloading-certificates.md)
 - [A thousand nodes under churn](a-thousand-nodes-under-churn.md)
 - [Nodes that all start alike](creating-a-cluster.md)
@@ -220,6 +223,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Simulating the places where two features meet](where-features-meet.md)
 - [Tests that pass on a fast machine and on a slow one](tests-that-pass-every-time.md)
 - [Tests that excused too much](narrower-excuses.md)
+- [The simulator's blind spots](blind-spots.md)
 - [A check from outside](outside-check.md)
 - [The outside check of 0.3.0](outside-check-of-0.3.md)
 - [What the outside check lacked](outside-check-additions.md)
@@ -230,6 +234,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Reading the fixes against each other](reading-the-fixes.md)
 - [Reading 0.3.0's features against each other](reading-0.3.md)
 - [Where the documents of 0.3.0 disagreed](contradictions.md)
+- [Promises that were weakened](weaker-promises.md)
+- [Where the documents of 0.5.0 disagreed](contradictions-of-0.5.md)
 - [What became of the doubts in 0.3.0's own records](the-earlier-records.md)
 - [What became of the caveats of 0.3.0](caveats.md)
 - [Six failed seeds of 0.5.0](six-failed-seeds.md)

@@ -47,3 +47,8 @@ With overdue beats ignored, all three fail. The wide mesh has three seeds too.
 | `PoolTest` | Its new case fails without the spare thread, and also if that serves the space that holds the others. |
 | A stale `askedAt` | `TuplesAwayTest.aSecondPauseWaitsForATakeThatCameAfterTheFirst` fails if the first pause's mark is kept. It passes without the call in every batch that was meant as the fix, since the question before each pause renews the mark too. |
 | `BadRuleTest`, `GreedyTaskTest` | They share `SmallCluster`. |
+
+## A stricter count of attempts, not kept
+
+In a bag that is leased in order, `RetriedJobs` demands that a key's oldest job in a batch uses up its attempt. A draft demanded the same of each job whose elders in the batch had been completed.
+One of 2,500 fresh seeds then failed: a job came twice as its first attempt. That was not traced, so either the draft or the product is wrong.
