@@ -224,6 +224,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Tests that pass on a fast machine and on a slow one](tests-that-pass-every-time.md)
 - [Tests that excused too much](narrower-excuses.md)
 - [The simulator's blind spots](blind-spots.md)
+- [Rehearsing the last check](rehearsing-the-last-check.md)
 - [A check from outside](outside-check.md)
 - [The outside check of 0.3.0](outside-check-of-0.3.md)
 - [What the outside check lacked](outside-check-additions.md)

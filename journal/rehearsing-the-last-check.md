@@ -48,3 +48,7 @@ Each new verdict rejects a doctored record, and was kept in the second run. On f
 | `grown-records` | Older rules move and wrap grown records after a rollback. | 12 of 24 lost their newer field. |
 
 The new faults have not run after an upgrade. Five workloads that 0.4.0 could not serve still begin only after `finalize`, although 0.5.0 has their features.
+
+## A third run
+
+A third run on 351122aa, with `--slow 3 --minutes 0` and the seed 986697, dealt the other seven faults, and kept 74 of 83 verdicts. `rush-rate` broke in all 3 seconds between faults. `hang-up` and `unknown-order` had no case to judge, and the faults of `two-lost`, `status`, `unsafe-step`, `partial-cut`, `detour` and `five-replicas` were not chosen.
