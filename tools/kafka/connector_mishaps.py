@@ -206,7 +206,9 @@ def corrected_start(rig: Rig) -> None:
     reader.stop(signal.SIGTERM)
     orders.reset(5)
     orders.order(1)
-    orders.read_until(11)
+    reader = orders.connector()
+    orders.admin("watch-group", 11)
+    reader.stop(signal.SIGTERM)
     require(orders.count() == 6, "records that were never saved were skipped")
 
 
