@@ -45,6 +45,22 @@ No request failed, and all checked answers were exact. The last run waited 44 s 
 | 0.5.0 | 11.9, 11.9, 12.0 | 39.7, 38.7, 39.2 | 467, 477, 490 | 7.5, 7.2, 7.5 |
 | Fixed | 12.9, 12.7, 12.9 | 44.3, 39.9, 46.3 | 524, 502, 502 | 7.7, 7.7, 7.7 |
 
+## On a starved host
+
+b2aff73e adds a check of room for closures, turns at closures, and other look-ups of channels. It was timed with the same commands, for 90 s. **All six runs missed the limits, those of 0.5.0 too.**
+Each waited longer for the host's processors than it ran, and the driver itself was 7 to 16 s late.
+
+| Run | Waited for processors, s | Acknowledgement, median, ms | Failed updates, of 3.6 million | Worst freshness, s | Server cores |
+|---|--:|--:|--:|--:|--:|
+| 0.5.0, 1 | 1,700 | 27 | 0 | 1.5 | 9.0 |
+| Fixed, 1 | 2,305 | 152 | 245,600 | 6.3 | 6.5 |
+| 0.5.0, 2 | 2,104 | 90 | 87,400 | 7.0 | 7.5 |
+| Fixed, 2 | 2,296 | 109 | 28,000 | 3.7 | 7.1 |
+| 0.5.0, 3 | 2,078 | 77 | 0 | 2.8 | 7.2 |
+| Fixed, 3 | 2,037 | 96 | 60,000 | 4.5 | 7.8 |
+
+Over half of the lookups failed in every run but the first. All checked answers were exact. The fixed code had the worse median in each pair, but the host hides what it costs, so this must be measured again.
+
 ## In the tests
 
 `TieredIndexTest.aSpaceWithoutTiersMovesToThemByARelease` ran twelve seeds under one limit of 180 s, and ran out of it on a crowded machine while it was still making progress. It injects no fault and judges no delay.
