@@ -198,8 +198,8 @@ final class Bans {
   }
 
   /**
-   * A car that has turned round on the via ways may not turn round on them again. It would be where
-   * it was before, but would have forgotten the ban.
+   * A car that has turned round on the via ways may not turn round on them again, even at a
+   * closure. It would be where it was before, but would have forgotten the ban.
    */
   private void banDrivingToAndFro(List<Integer> via, List<Long> segments) {
     for (int first = 1; first < via.size(); first++) {
@@ -210,9 +210,7 @@ final class Bans {
           break;
         }
         driven.add(back);
-        if (mayTurnRoundAt(via.get(at - 1))) {
-          runs.ban(Stream.concat(driven.stream(), Stream.of(segments.get(at))).toList());
-        }
+        runs.ban(Stream.concat(driven.stream(), Stream.of(segments.get(at))).toList());
       }
     }
   }

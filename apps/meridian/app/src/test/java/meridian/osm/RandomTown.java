@@ -119,7 +119,7 @@ public final class RandomTown {
         List<Long> toAndFro = new ArrayList<>(walk.subList(0, first + 1));
         toAndFro.addAll(walk.subList(second, first).reversed());
         toAndFro.add(walk.get(second + 1));
-        if (!isMidRoad(walk.get(first)) && !isMidRoad(walk.get(second))) {
+        if (!isMidRoad(walk.get(first))) {
           forbidden.add(toAndFro);
           remember(toAndFro);
         }

@@ -186,6 +186,22 @@ class SmallMapsTest {
     assertThat(index.route(1, 3, true).path()).containsExactly(1, 2, 4, 5, 4, 2, 3);
   }
 
+  @Test
+  void aClosureOnAViaWayLetsNoCarDriveToAndFroThroughItsBan() {
+    map.node(6, 0, 0, "")
+        .node(7, 9, 0, "")
+        .way(1, ONE_WAY, 1, 2)
+        .way(2, ROAD, 2, 4, 5)
+        .way(3, ROAD, 5, 6)
+        .way(4, ROAD, 5, 7)
+        .way(5, ROAD, 2, 3)
+        .restriction("restriction=no_u_turn", "from:w1 via:w2 to:w3");
+    RoadIndex index = load();
+    close(index, 2, 3);
+    close(index, 4, 2);
+    assertThat(index.route(1, 6, true).path()).containsExactly(1, 2, 4, 5, 7, 5, 6);
+  }
+
   /** The ring is drawn anticlockwise, but its only way with a bend bends the other way. */
   @ParameterizedTest
   @CsvSource({
