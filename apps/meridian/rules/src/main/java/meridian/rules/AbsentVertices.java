@@ -14,18 +14,33 @@ final class AbsentVertices {
 
   /** Sends back the lifts of vertices that a cell lacks, and returns its other changes. */
   static List<Change> sendBack(List<Change> changes, Slot<Shape> shape, Consumer<Record> out) {
-    List<Change> others = new ArrayList<>(changes.size());
+    if (!liftsAnyAbsent(changes, shape)) {
+      return changes;
+    }
+    List<Change> others = new ArrayList<>();
     for (Change change : changes) {
-      if (change.edit() instanceof Edit.Lift lift
-          && Names.home(lift.vertex()) == change.cell()
-          && (!shape.exists() || shape.get().lacks(lift.vertex()))) {
-        if (!lift.undoes()) {
-          out.accept(new Change(lift.keeper(), lift));
-        }
-      } else {
+      if (!liftsAbsent(change, shape)) {
         others.add(change);
+      } else if (change.edit() instanceof Edit.Lift lift && !lift.undoes()) {
+        out.accept(new Change(lift.keeper(), lift));
       }
     }
     return others;
+  }
+
+  /** Every task of a cell asks this, so it makes no stream. */
+  private static boolean liftsAnyAbsent(List<Change> changes, Slot<Shape> shape) {
+    for (Change change : changes) {
+      if (liftsAbsent(change, shape)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean liftsAbsent(Change change, Slot<Shape> shape) {
+    return change.edit() instanceof Edit.Lift lift
+        && Names.home(lift.vertex()) == change.cell()
+        && (!shape.exists() || shape.get().lacks(lift.vertex()));
   }
 }
