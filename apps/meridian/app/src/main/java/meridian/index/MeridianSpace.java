@@ -26,6 +26,7 @@ import meridian.rules.MeridianInPlace;
 import meridian.rules.MeridianInPlaceWithDoors;
 import meridian.rules.MeridianWithDoors;
 import meridian.rules.Names;
+import meridian.rules.ProgramWithDoors;
 import meridian.rules.Releasing;
 import meridian.rules.Shape;
 import meridian.rules.TallMeridian;
@@ -124,8 +125,7 @@ public final class MeridianSpace {
    * Whether it was made with doors, so that all its maps' traffic must be written as deliveries.
    */
   public static boolean hasDoors(SpaceInfo spec) {
-    Program rules = rules(spec);
-    return rules instanceof MeridianWithDoors || rules instanceof TallMeridianWithDoors;
+    return rules(spec) instanceof ProgramWithDoors;
   }
 
   /** Whether a space that gets tiers should get doors with them. */

@@ -15,17 +15,19 @@ import meridian.rules.Delivery;
 import meridian.rules.Edit;
 import meridian.rules.Incident;
 import meridian.rules.IncidentReport;
-import meridian.rules.Meridian;
 import meridian.rules.Names;
 import meridian.rules.Steer;
-import meridian.rules.TallMeridianWithDoors;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OpenRecordsTest {
   @ParameterizedTest
-  @ValueSource(classes = {Meridian.class, TallMeridianWithDoors.class})
-  void aFeedMaySendTrafficButNothingOfTheMap(Class<? extends Program> rules) {
+  @CsvSource({
+    "meridian.rules.Meridian, true",
+    "meridian.rules.MeridianWithDoors, false",
+    "meridian.rules.TallMeridianWithDoors, false"
+  })
+  void aFeedMaySendTrafficButNothingOfTheMap(Class<? extends Program> rules, boolean isDirect) {
     Schema schema = Programs.load(ProgramJar.of(rules), null);
     WritersLimit limit = schema.writersLimit().orElseThrow();
     assertThat(schema.types())
@@ -37,11 +39,11 @@ class OpenRecordsTest {
     var lift = new Change(1, new Edit.Lift(1, 2));
     assertThat(
             List.of(
-                traffic,
                 new Delivery(Delivery.doorOf(0), List.of(traffic)),
                 Steer.NOTHING,
                 IncidentReport.NOTHING))
         .allMatch(limit::allowsWriteOf);
+    assertThat(limit.allowsWriteOf(traffic)).as("a row that passes no door").isEqualTo(isDirect);
     assertThat(
             List.of(
                 lift,
@@ -71,9 +73,7 @@ class OpenRecordsTest {
 
     // This asserts a bug that is open between tiers: the limit cannot know that a vertex is absent.
     long[] nowhere = {Names.vertex(Names.cell(Names.MAX_CELLS - 1, 0), 0)};
-    assertThat(
-            limit.allowsWriteOf(
-                new Change(0, new Edit.Traffic(new long[] {1}, nowhere, new int[] {3}))))
-        .isTrue();
+    var astray = new Change(0, new Edit.Traffic(new long[] {1}, nowhere, new int[] {3}));
+    assertThat(limit.allowsWriteOf(new Delivery(Delivery.doorOf(0), List.of(astray)))).isTrue();
   }
 }

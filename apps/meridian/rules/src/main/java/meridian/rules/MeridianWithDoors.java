@@ -8,7 +8,7 @@ import blackboard.api.Rules;
  * {@link TieredMeridian} behind a tier of <i>doors</i>, which take all traffic and pass it on once
  * in each run. So a request is saved by a few partitions, and the cells' partitions log no writes.
  */
-public final class MeridianWithDoors extends MeridianProgram {
+public final class MeridianWithDoors extends ProgramWithDoors {
   public static final int TIERS = 4;
 
   public static int[] shares() {

@@ -4,7 +4,7 @@ import blackboard.api.Bag;
 import blackboard.api.Rules;
 
 /** {@link TallMeridian} behind a tier of {@linkplain MeridianWithDoors doors}. */
-public final class TallMeridianWithDoors extends MeridianProgram {
+public final class TallMeridianWithDoors extends ProgramWithDoors {
   public static final int TIERS = 7;
 
   /**
