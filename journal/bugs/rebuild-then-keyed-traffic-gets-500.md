@@ -4,5 +4,5 @@
 - **How it showed.** After an accepted loss and `load --replace`, `meridian traffic` failed, while the same rows without a key were taken.
 - **Cause.** A request with a key is first translated for each retired map, in case it is a repeat. The damaged map lacked rows.
 - **Fix.** `Writer` passes over a retired map that lacks a row which the request needs.
-- **Cost.** Such a request applies again if it repeats one from before the loss.
+- **Cost.** Such a request applied again if it repeated one from before the loss, until [a later fix](rebuild-repeats-keyed-traffic.md).
 - **Test.** `DamagedIndexTest.aMapThatHasLostACellIsBuiltAgainOnlyFromItsFile`.

@@ -63,7 +63,7 @@ final class Recall {
     return firstReply(weights, refusal, () -> saver.save(keyed, weights));
   }
 
-  private static boolean isInvalid(Throwable error) {
+  static boolean isInvalid(Throwable error) {
     return cause(error) instanceof BlackboardException failure
         && failure.reason() == BlackboardException.Reason.INVALID;
   }

@@ -87,7 +87,8 @@ final class Writer {
   /**
    * The rows as tuples for one map.
    *
-   * @param batch null if a retired map would have refused the request
+   * @param batch null if a retired map would have refused the request, or has lost rows
+   * @param hasLostRows whether a retired map lacks rows that the request needs
    * @param draftOf the view in which to judge the rows, if the batch is only a draft
    * @param safeUntil the run up to which the tuples count for certain
    * @param growth none for a draft or a retired map
@@ -96,6 +97,7 @@ final class Writer {
       long map,
       boolean served,
       @Nullable TrafficBatch batch,
+      boolean hasLostRows,
       @Nullable MirrorView draftOf,
       long safeUntil,
       IndexGrowth growth,
@@ -184,14 +186,7 @@ final class Writer {
     Releases releases = RoadIndex.releases(view);
     for (Releases.Retired old : releases.retired()) {
       if (key.isPresent() && old.map() > after) {
-        return new Attempt(
-            old.map(),
-            false,
-            ifTaken(view, old.map()),
-            null,
-            old.lastRun(),
-            IndexGrowth.NONE,
-            view.version());
+        return prepareForRetired(view, old);
       }
     }
     RoadIndex index = RoadIndex.of(view);
@@ -203,7 +198,8 @@ final class Writer {
         && RoadIndex.addedEdges(view) < MOST_EDGES_FOR_DRAFTS
         && open.budget().overlooks(IndexGrowth.closureBytes(draft), view.version())
         && open.budget().beginDraft(draft.newEdges(), view.version())) {
-      return new Attempt(map, true, draft, view, safeUntil, IndexGrowth.NONE, view.version());
+      return new Attempt(
+          map, true, draft, false, view, safeUntil, IndexGrowth.NONE, view.version());
     }
     TrafficBatch batch = translator.translate(index, this::isLeft);
     if (hasLostData) {
@@ -214,7 +210,7 @@ final class Writer {
     if (!open.budget().overlooks(closureBytes, view.version())) {
       growth = growth.withClosures(closureBytes);
     }
-    return new Attempt(map, true, batch, null, safeUntil, growth, view.version());
+    return new Attempt(map, true, batch, false, null, safeUntil, growth, view.version());
   }
 
   /** The view may be a later one than the draft's, in which the map is retired. */
@@ -228,17 +224,50 @@ final class Writer {
     return new Judged(batch, served.growth(batch));
   }
 
-  private @Nullable TrafficBatch ifTaken(MirrorView view, long map) {
+  private Attempt prepareForRetired(MirrorView view, Releases.Retired old) {
+    TrafficBatch batch = null;
+    boolean hasLostRows = false;
     try {
-      return translator.translate(RoadIndex.ofSpare(view, map), this::isLeft);
-    } catch (BadInputException
-        | NotFoundException
-        | HttpError
-        | MissingRowException
-        | NotLoadedException _) {
-      // A map that has lost the rows which the request needs cannot have taken it since.
-      return null;
+      batch = translator.translate(RoadIndex.ofSpare(view, old.map()), this::isLeft);
+    } catch (BadInputException | NotFoundException | HttpError _) {
+      // It would have refused an earlier attempt too.
+    } catch (MissingRowException | NotLoadedException _) {
+      hasLostRows = true;
     }
+    return new Attempt(
+        old.map(),
+        false,
+        batch,
+        hasLostRows,
+        null,
+        old.lastRun(),
+        IndexGrowth.NONE,
+        view.version());
+  }
+
+  /**
+   * A damaged map can no longer say what tuples an earlier attempt had, but the cluster knows if
+   * there was one: it refuses other tuples under the same key.
+   */
+  private CompletableFuture<Boolean> requireUnusedKey(Attempt attempt) {
+    return keyed(open.space().async(), attempt.map())
+        .write(Steer.NOTHING)
+        .thenApply(saved -> saved.version() > attempt.safeUntil())
+        .exceptionallyCompose(
+            error -> Recall.isInvalid(error) ? completedFuture(false) : failedFuture(error))
+        .thenCompose(isUnused -> isUnused ? completedFuture(true) : failedFuture(usedBeforeLoss()));
+  }
+
+  private static HttpError usedBeforeLoss() {
+    return new HttpError(
+        409,
+        "used_before_loss",
+        "this idempotency key was used before a loss of data, so nothing can tell what became of that request; send what holds now under a new key");
+  }
+
+  /** The first map's keys are as 0.2.0 wrote them. No header holds a line break. */
+  private AsyncSpace keyed(AsyncSpace space, long map) {
+    return key.map(text -> space.once(map == 0 ? text : text + "\n" + map)).orElse(space);
   }
 
   private Saver saverFor(long map) {
@@ -252,7 +281,9 @@ final class Writer {
   private CompletableFuture<Outcome> send(Attempt attempt, long after) {
     TrafficBatch batch = attempt.batch();
     if (batch == null) {
-      return writeAfter(attempt.map());
+      return attempt.hasLostRows()
+          ? requireUnusedKey(attempt).thenCompose(_ -> writeAfter(attempt.map()))
+          : writeAfter(attempt.map());
     }
     weigh.accept(batch.heapBytes());
     // The rules of 0.4.0 have no table in which to take turns.
@@ -329,10 +360,7 @@ final class Writer {
     GrowthTurns.Turn held = turn;
     AsyncSpace space =
         (held == null ? open.space() : open.space().within(GrowthTurns.SAVING)).async();
-    // The first map's keys are as 0.2.0 wrote them. No header holds a line break.
-    AsyncSpace keyed =
-        key.map(text -> space.once(attempt.map() == 0 ? text : text + "\n" + attempt.map()))
-            .orElse(space);
+    AsyncSpace keyed = keyed(space, attempt.map());
     if (!attempt.served()) {
       return saveOnce(keyed, tuples, attempt.map());
     }

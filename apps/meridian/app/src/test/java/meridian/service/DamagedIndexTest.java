@@ -21,11 +21,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import meridian.graph.EdgeList;
+import meridian.graph.Graph;
 import meridian.index.RoadIndex;
+import meridian.index.Standings;
 import meridian.rules.BuildStart;
 import meridian.rules.Catalog;
 import meridian.rules.Incident;
@@ -205,14 +208,7 @@ class DamagedIndexTest {
   @Test
   void aMapThatHasLostACellIsBuiltAgainOnlyFromItsFile() throws Exception {
     rig.ok("POST /v1/origins", "depot,1, depot," + LENGTH + ",");
-    Space space = rig.space();
-    for (Places places : space.readAll(Match.of(Places.class))) {
-      if (Arrays.stream(places.ids()).anyMatch(id -> id == LENGTH)) {
-        Stream.of(Places.class, Shape.class, Weights.class)
-            .forEach(type -> space.remove(Match.of(type).at(Names.key(places.cell()))));
-      }
-    }
-    acceptALoss();
+    loseTheLastCell();
     assertThatThrownBy(rig.loader(PARTITIONS, _ -> {})::readBack)
         .hasMessageContaining("name its file");
     load(() -> {});
@@ -223,15 +219,71 @@ class DamagedIndexTest {
     assertThat(time(LENGTH - 1, LENGTH)).isEqualTo(3);
   }
 
+  @Test
+  void aRepeatOfWhatALostCellTookDoesNotApplyAgain() throws Exception {
+    loadWithPlaces(v -> v);
+    List<String> requests = List.of("POST /v1/traffic", "POST /v1/speeds?ttl=600");
+    String edge = (LENGTH - 1) + "," + LENGTH + ",";
+    requests.forEach(it -> rig.ok(it, edge + 11, "Idempotency-Key", "before " + it));
+    loseTheLastCell();
+    loadWithPlaces(v -> v);
+    rig.serve(_ -> {});
+    requests.forEach(it -> rig.ok(it, edge + 33, "Idempotency-Key", "after " + it));
+    rig.ok("POST /v1/traffic", edge + 22);
+
+    for (String request : requests) {
+      var repeat = rig.send(request, edge + 11, "Idempotency-Key", "before " + request);
+      rig.ok(request, edge + 33, "Idempotency-Key", "after " + request);
+      assertThat(time(LENGTH - 1, LENGTH)).isEqualTo(22);
+      assertThat(repeat.statusCode()).isEqualTo(409);
+      assertThat(repeat.body()).contains("loss of data", "under a new key");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMemberInALostCellStaysUnlessTheFileNumbersItsVerticesAfresh(boolean renumbers)
+      throws Exception {
+    loadWithPlaces(v -> v);
+    rig.ok("POST /v1/origins", "depot," + LENGTH + ",");
+    loseTheLastCell();
+    loadWithPlaces(v -> renumbers || v == 0 ? v + LENGTH : v);
+    assertThat(Standings.origins(rig.space())).hasSize(renumbers ? 0 : 1);
+  }
+
+  private void loseTheLastCell() throws IOException {
+    Space space = rig.space();
+    int served = space.read(Match.of(Catalog.class).at(Catalog.KEY)).orElseThrow().firstCell();
+    for (Places places : space.readAll(Match.of(Places.class))) {
+      if (Names.number(places.cell()) >= served
+          && Arrays.stream(places.ids()).anyMatch(id -> id == LENGTH)) {
+        Stream.of(Places.class, Shape.class, Weights.class)
+            .forEach(type -> space.remove(Match.of(type).at(Names.key(places.cell()))));
+      }
+    }
+    acceptALoss();
+  }
+
+  /** The vertices lie on the equator, at the given multiples of about 100 m. */
+  private void loadWithPlaces(IntUnaryOperator place) {
+    int[] longitudes = IntStream.range(0, LENGTH).map(v -> 1000 * place.applyAsInt(v)).toArray();
+    var places = new Graph.Coordinates(longitudes, new int[LENGTH]);
+    rig.loader(PARTITIONS, _ -> {}).load(chain().withCoordinates(places), List.of(), true);
+  }
+
+  private static Graph chain() {
+    var edges = new EdgeList(2 * LENGTH);
+    for (int v = 1; v < LENGTH; v++) {
+      edges.addBothWays(v - 1, v, 10);
+    }
+    return edges.toGraph(LENGTH);
+  }
+
   private void load(Runnable beforeSwitch) {
     load("switching", beforeSwitch);
   }
 
   private void load(String atStep, Runnable action) {
-    var edges = new EdgeList(2 * LENGTH);
-    for (int v = 1; v < LENGTH; v++) {
-      edges.addBothWays(v - 1, v, 10);
-    }
     rig.loader(
             PARTITIONS,
             step -> {
@@ -239,7 +291,7 @@ class DamagedIndexTest {
                 action.run();
               }
             })
-        .load(edges.toGraph(LENGTH), List.of(), true);
+        .load(chain(), List.of(), true);
   }
 
   private long time(int from, int to) {

@@ -34,6 +34,9 @@ final class VertexMatching {
   /** In place of a count: the old map has this id in another place. */
   private static final int ELSEWHERE = -1;
 
+  /** A file is numbered afresh if more than one in so many of its ids have moved. */
+  private static final int IDS_PER_STRAY_MOVE = 100;
+
   private final GraphParts graph;
 
   /** For each vertex of the new graph, its name in the old map, and how many vertices it had. */
@@ -66,6 +69,7 @@ final class VertexMatching {
   private final Column natives;
 
   private int nativeCount;
+  private long movedCount;
 
   VertexMatching(GraphParts graph, Stream<Places> oldCells, Columns columns, Pace pace) {
     this.graph = graph;
@@ -129,6 +133,7 @@ final class VertexMatching {
         vertex = graph.vertexOf(places.ids()[i]);
         if (vertex >= 0 && hasMoved(vertex, places, i)) {
           oldCounts.setInt(vertex, ELSEWHERE);
+          movedCount++;
           vertex = -1;
         } else if (vertex >= 0) {
           oldNames.setLong(vertex, Names.vertex(places.cell(), i));
@@ -210,10 +215,17 @@ final class VertexMatching {
     return endsByCell.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
   }
 
-  /** For an id of the served map, whose cell a loss of data may have taken. */
+  /**
+   * For an id of the served map. If a loss of data has taken its cell, the other cells say whether
+   * the file's ids can be trusted.
+   */
   boolean keepsVertex(long id) {
     int vertex = graph.vertexOf(id);
-    return vertex >= 0 && oldCounts.intAt(vertex) != ELSEWHERE;
+    return isKept(vertex) || (vertex >= 0 && oldCounts.intAt(vertex) != ELSEWHERE && !renumbers());
+  }
+
+  private boolean renumbers() {
+    return movedCount * IDS_PER_STRAY_MOVE > movedCount + nativeCount;
   }
 
   boolean resizesAnyEdge() {
