@@ -42,18 +42,24 @@ public final class ValueFlow {
   }
 
   private final Map<Label, State> jumps = new HashMap<>();
+  private final boolean marksPrimitives;
   private BitSet variables;
   private BitSet stack = new BitSet();
   private int height;
   private boolean fallsThrough = true;
 
   public ValueFlow(BitSet arguments) {
+    this(arguments, false);
+  }
+
+  public ValueFlow(BitSet arguments, boolean marksPrimitives) {
     variables = (BitSet) arguments.clone();
+    this.marksPrimitives = marksPrimitives;
   }
 
   /** One that goes on from the same place. */
   public ValueFlow copy() {
-    var copy = new ValueFlow(variables);
+    var copy = new ValueFlow(variables, marksPrimitives);
     copy.stack = (BitSet) stack.clone();
     copy.height = height;
     copy.fallsThrough = fallsThrough;
@@ -82,7 +88,7 @@ public final class ValueFlow {
     return stack.get(Math.max(0, height - argumentSlots(instruction)), height);
   }
 
-  /** Passes one element. A reference that it produces is marked if {@code markResult}. */
+  /** Passes one element. What it produces is marked if {@code markResult}. */
   public void step(CodeElement element, boolean markResult) {
     if (element instanceof LabelTarget target) {
       arrive(jumps.remove(target.label()));
@@ -151,7 +157,7 @@ public final class ValueFlow {
     TypeKind result = result(instruction);
     boolean marked =
         instruction instanceof LoadInstruction load ? variables.get(load.slot()) : markResult;
-    stack.set(height, height + result.slotSize(), marked && result == TypeKind.REFERENCE);
+    stack.set(height, height + result.slotSize(), marked && (marksPrimitives || result == TypeKind.REFERENCE));
     height += result.slotSize();
   }
 

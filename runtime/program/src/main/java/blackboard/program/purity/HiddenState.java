@@ -37,7 +37,8 @@ import java.util.regex.Pattern;
  * define} and what they call) makes the <em>shared</em> objects: static fields, what its lambdas
  * capture, and instances of classes that only it creates. Task code may read those, and may change
  * only what it made itself. A value counts as shared only where that is certain, or where a shared
- * object is its default, so some state escapes notice but honest code is not refused.
+ * object is its default and no {@link Guards guard} protects it. So some state escapes notice, but
+ * honest code is not refused.
  */
 final class HiddenState {
   static final String ADVICE =
@@ -102,6 +103,7 @@ final class HiddenState {
   private final ArrayDeque<Entry> unread = new ArrayDeque<>();
   private final Set<String> problems = new LinkedHashSet<>();
   private int depth;
+  private boolean followsDefaults;
 
   private HiddenState(ProgramCode code) {
     this.code = code;
@@ -115,6 +117,8 @@ final class HiddenState {
     // The first pass learns which classes tasks create; the second knows that the rest are shared.
     search.followTasks();
     search.findSetupOnlyClasses();
+    search.followTasks();
+    search.followsDefaults = true;
     search.followTasks();
     return search.problems;
   }
@@ -247,8 +251,9 @@ final class HiddenState {
     // An iterator or a lambda is the task's own, but what it gives may be shared.
     var givers = new ValueFlow(new BitSet());
     int line = 0;
-    boolean isGuarded = constants.areComparedIn(entry.method());
+    boolean isGuarded = !followsDefaults || constants.areComparedIn(entry.method());
     var wrappers = new Wrappers(entry.arguments().paths(), constants, isGuarded);
+    var guards = new Guards(entry.method());
     boolean isInert = false;
     boolean isConstant = false;
     Set<Label> reachedWithConstant = new HashSet<>();
@@ -259,9 +264,17 @@ final class HiddenState {
       if (element instanceof LineNumber number) {
         line = number.line();
       }
-      boolean sharedResult =
-          element instanceof Instruction instruction
-              && inspect(instruction, flow, wrappers, ProgramCode.where(type, line));
+      boolean sharedResult = false;
+      boolean usesShared = false;
+      if (element instanceof Instruction instruction) {
+        var operands = Arguments.of(instruction, flow, wrappers);
+        if (!followsDefaults || !guards.mayProtect()) {
+          reportChanges(instruction, operands, ProgramCode.where(type, line));
+        }
+        sharedResult = givesShared(instruction, operands, wrappers);
+        usesShared = !operands.shared().isEmpty() || !operands.paths().isEmpty();
+      }
+      guards.step(element, usesShared);
       boolean overShared =
           element instanceof InvokeDynamicInstruction lambda
               && MemberRef.usedBy(lambda).stream()
@@ -278,11 +291,11 @@ final class HiddenState {
       }
       if (element instanceof ReturnInstruction) {
         results.add(!isInert && flow.top().get(0));
-        returnsConstant |= isConstant;
+        returnsConstant |= isConstant && followsDefaults;
       }
       wrappers.step(
           element,
-          element instanceof Instruction instruction
+          followsDefaults && element instanceof Instruction instruction
               ? pathsOf(instruction, flow, wrappers, sharedResult, isGuarded)
               : Set.of());
       flow.step(element, sharedResult);
@@ -336,41 +349,40 @@ final class HiddenState {
     return plain;
   }
 
-  /** Reports what an instruction changes, and returns whether its result is shared. */
-  private boolean inspect(
-      Instruction instruction, ValueFlow flow, Wrappers wrappers, String where) {
+  private void reportChanges(Instruction instruction, Arguments operands, String where) {
     switch (instruction) {
-      case FieldInstruction field -> {
-        MemberRef member = MemberRef.of(field.field());
-        if (field.opcode() == Opcode.GETSTATIC) {
-          return code.classes().containsKey(member.owner());
-        }
-        boolean shared =
-            field.opcode() != Opcode.PUTSTATIC
-                && (flow.operands(field).get(0) || setupOnlyClasses.contains(member.owner()));
-        if (shared && field.opcode() == Opcode.PUTFIELD) {
-          problems.add(where + ": sets the field " + member + ADVICE);
-        }
-        return shared
-            || (field.opcode() == Opcode.GETFIELD && wrappers.within(member).contains(Path.ITSELF));
-      }
-      case ArrayStoreInstruction store when flow.operands(store).get(0) ->
+      case FieldInstruction field
+          when field.opcode() == Opcode.PUTFIELD && isOfShared(field, operands) ->
+          problems.add(where + ": sets the field " + MemberRef.of(field.field()) + ADVICE);
+      case ArrayStoreInstruction _ when operands.shared().get(0) ->
           problems.add(where + ": changes an array from outside the rule" + ADVICE);
-      case ArrayLoadInstruction load -> {
-        return flow.operands(load).get(0);
-      }
-      case InvokeInstruction call -> {
-        MemberRef callee = MemberRef.of(call.method());
-        var arguments = Arguments.of(call, flow, wrappers);
-        follow(callee, call.opcode() == Opcode.INVOKESTATIC, arguments, where);
-        return resultOf(callee, arguments).isShared()
-            || inJdk(callee).stream().anyMatch(it -> givesPart(it) && arguments.shared().get(0));
-      }
-      case InvokeDynamicInstruction lambda ->
-          follow(lambda, Arguments.of(lambda, flow, wrappers), where);
+      case InvokeInstruction call ->
+          follow(
+              MemberRef.of(call.method()), call.opcode() == Opcode.INVOKESTATIC, operands, where);
+      case InvokeDynamicInstruction lambda -> follow(lambda, operands, where);
       default -> {}
     }
-    return false;
+  }
+
+  private boolean givesShared(Instruction instruction, Arguments operands, Wrappers wrappers) {
+    return switch (instruction) {
+      case FieldInstruction field when field.opcode() == Opcode.GETSTATIC ->
+          code.classes().containsKey(field.owner().asInternalName());
+      case FieldInstruction field when field.opcode() == Opcode.GETFIELD ->
+          isOfShared(field, operands)
+              || wrappers.within(MemberRef.of(field.field())).contains(Path.ITSELF);
+      case ArrayLoadInstruction _ -> operands.shared().get(0);
+      case InvokeInstruction call -> {
+        MemberRef callee = MemberRef.of(call.method());
+        yield resultOf(callee, operands).isShared()
+            || inJdk(callee).stream().anyMatch(it -> givesPart(it) && operands.shared().get(0));
+      }
+      default -> false;
+    };
+  }
+
+  private boolean isOfShared(FieldInstruction field, Arguments operands) {
+    return operands.shared().get(0) || setupOnlyClasses.contains(field.owner().asInternalName());
   }
 
   private Result resultOf(MemberRef callee, Arguments arguments) {

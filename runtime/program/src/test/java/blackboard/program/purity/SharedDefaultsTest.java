@@ -26,6 +26,15 @@ class SharedDefaultsTest {
       record Pair(Cart one, Cart other) { Pair(Cart one) { this(one, fresh()); } }
       record Tidy(List<Long> items) { Tidy { items = new ArrayList<>(items); } }
       static class Box { List<Long> items; Box(List<Long> first) { items = first; } }
+      enum Mode { LENT, OWN }
+      record Lazy(List<Long> items, boolean isOwn, Mode mode) {
+        static Lazy over(List<Long> items) { return new Lazy(items, false, Mode.LENT); }
+        Lazy copy() { return new Lazy(new ArrayList<>(items), true, Mode.OWN); }
+        Lazy plus(long x) { if (!isOwn) return copy().plus(x); items.add(x); return this; }
+        Lazy with(long x) { if (isOwn) { push(x); return this; } return copy().with(x); }
+        void push(long x) { items.add(x); }
+      }
+      static void addIf(boolean isOwn, Cart c) { if (isOwn) c.items().add(1L); }
       static Cart around(List<Long> items) { return new Cart(1, items); }
       static Cart fresh() { return new Cart(1, new ArrayList<>()); }
       static Cart same(long wide, Cart c) { return c; }
@@ -104,5 +113,47 @@ class SharedDefaultsTest {
   void aDefaultThatIsReplacedFirstIsAccepted(String replace) {
     assertThat(deploy("Cart c = slot.orElse(EMPTY); " + replace + " c.items().add(1L);").rules())
         .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Lazy.over(ITEMS).plus(1).plus(2);",
+        "new Lazy(ITEMS, false, Mode.LENT).with(1);",
+        "var it = Lazy.over(ITEMS); if (it.mode() == Mode.OWN) it.push(1);",
+        "var it = Lazy.over(ITEMS); switch (it.mode()) { case OWN -> it.push(1); default -> {} }",
+        "if (slot.exists()) c.items().add(1L);",
+        "boolean isNew = !slot.exists(); if (isNew) slot.set(fresh()); else c.items().add(1L);",
+        "addIf(slot.exists(), c);",
+        "if (c.items().isEmpty()) { slot.set(fresh()); return; } c.items().add(1L);",
+        "if (c.items().size() > 0) c.items().add(1L);",
+        "if (c.id() > 0) c.items().add(1L);",
+        "for (int i = 0; i < 2; i++) { if (c.id() != j.id()) continue; c.items().add(1L); }",
+        "if (c.items() instanceof LinkedList<Long> own) own.add(1L);",
+        "try { c.items().add(1L); } catch (UnsupportedOperationException e) { c = fresh(); }"
+      })
+  void aChangeBehindATestThatMayTellTheDefaultIsAccepted(String change) {
+    assertThat(deploy("Cart c = slot.orElse(EMPTY); " + change).rules()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "if (j.id() > 0) c.items().add(1L);",
+        "if (j.id() == 0) return; c.items().add(1L);",
+        "if (!c.items().contains(1L)) c.items().add(1L);",
+        "if (c.items().size() < 10) c.items().add(1L);",
+        "if (c.id() > 100) return; c.items().add(1L);",
+        "for (long i = 0; i < j.id(); i++) c.items().add(i);",
+        "for (long i : List.of(1L, 2L)) c.items().add(i);",
+        "if (slot.exists()) fresh(); c.items().add(1L);",
+        "c = slot.exists() ? slot.get() : EMPTY; if (j.id() != 0) c.items().add(1L);",
+        "Lazy.over(ITEMS).push(1);",
+        "if (ITEMS.isEmpty()) ITEMS.add(1L);",
+        "if (!slot.exists()) EMPTY.items().add(1L);"
+      })
+  void anotherTestOrACertainChangeIsStillRefused(String change) {
+    assertThatThrownBy(() -> deploy("Cart c = slot.orElse(EMPTY); " + change))
+        .hasMessageContaining("List.add changes an object from outside the rule");
   }
 }
