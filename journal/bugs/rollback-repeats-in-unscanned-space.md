@@ -1,11 +1,15 @@
-# A keyed rollback repeats after the restore of a first snapshot
+# A keyed rollback repeated after the restore of a first snapshot
 
-**Open. Found** by an outside check of other fixes, by a model.
+**Found by** an outside check of other fixes, by a model.
 
-**It shows** when the backup has version 0. The repeat undoes a later deploy.
+**How it showed.** The backup had version 0. After the restore, the repeat undid a later deploy.
 
-**Cause,** by reading. `RollbackNote.wasRestored` takes a first version of 0 for a space that was never restored.
+**Cause.** `RollbackNote.wasRestored` takes a first version of 0 for a space that was never restored.
 
-**Tried.** Nothing yet. Always asking would make each keyed rollback wait for a partition.
+**Fix.** A restored space starts at version 1 or above.
 
-**Test.** `tools/known-issues/rollback-repeats-in-unscanned-space.py`, which is expected to fail.
+**Considered.** Always asking would make each keyed rollback wait for a partition.
+
+**Cost.** None. [A backup between a rollback and its note](rollback-repeats-after-restore.md) still lacks the note.
+
+**Test.** `UpgradesTest.aRollbacksKeyOutlivesTheRestoreOfAFirstSnapshot`. The older test restored under a dropped name, which raises the version anyway.

@@ -252,7 +252,9 @@ public final class Restore {
     SpaceSpec old = head.spec();
     // The writes that waited belong to the run after the backup's, in the copy too.
     Layout layout = Layout.decode(old.layout());
-    long firstVersion = head.version() + (layout.inRuns() ? 1 : 0);
+    long next = head.version() + (layout.inRuns() ? 1 : 0);
+    // A start at 0 would say that the space came from no backup.
+    long firstVersion = Math.max(1, next);
     return NodeRoom.forPartitions(client, partitions, replicas)
         .thenCompose(_ -> client.currentMap())
         .thenCompose(map ->

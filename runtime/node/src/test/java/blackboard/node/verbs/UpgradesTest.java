@@ -43,6 +43,10 @@ class UpgradesTest {
   }
 
   private SpaceInfo deploy(String members, String key, String declarations) throws IOException {
+    return cluster.deploy("users", jar(members, key, declarations), Deployment.DEFAULT);
+  }
+
+  private byte[] jar(String members, String key, String declarations) throws IOException {
     String source =
         """
         import blackboard.api.*;
@@ -52,8 +56,7 @@ class UpgradesTest {
         }
         """
             .formatted(members, key, declarations);
-    byte[] jar = ProgramJar.read(Files.writeString(folder.resolve("Users.java"), source));
-    return cluster.deploy("users", jar, Deployment.DEFAULT);
+    return ProgramJar.read(Files.writeString(folder.resolve("Users.java"), source));
   }
 
   @Test
@@ -110,6 +113,25 @@ class UpgradesTest {
         .isEqualTo(mended.program());
     assertThat(cluster.rollback("users", OptionalInt.empty(), Optional.of("new"), false).program())
         .isNotEqualTo(mended.program());
+  }
+
+  @Test
+  void aRollbacksKeyOutlivesTheRestoreOfAFirstSnapshot() throws IOException {
+    deploy("", "User::mail");
+    deploy("static final int BAD = 1;", "User::mail");
+    cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), false);
+    var backup = new ByteArrayOutputStream();
+    Backup.save(cluster.client(), "users", backup).join();
+    try (Embedded other = Embedded.start()) {
+      Blackboard copy = other.client();
+      var file = new ByteArrayInputStream(backup.toByteArray());
+      Restore.from(copy.client(), file, Optional.empty(), OptionalInt.empty()).join();
+      byte[] jar = jar("static final int MENDED = 1;", "User::mail", "");
+      SpaceInfo mended = copy.deploy("users", jar, Deployment.DEFAULT);
+
+      assertThat(copy.rollback("users", OptionalInt.empty(), Optional.of("undo"), false).program())
+          .isEqualTo(mended.program());
+    }
   }
 
   @Test
