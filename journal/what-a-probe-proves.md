@@ -25,7 +25,7 @@ made-up values, a branch that they do not take, and the JDK's enums, which both 
 
 The first reading refused `hashAll(Object...)` of strings, since it took the array of arguments for an array that could be hashed. It now judges such an array by its elements.
 It also took `Locale.ROOT` or a constant `Pattern` for a field that might hide an enum, and so refused 6 of 53 harmless key functions that 0.4.0 accepts. Such constants are now passed over.
-It still errs towards refusing: a key function that both puts an enum into a collection and hashes a value of unknown type is refused, even if the two never meet. So is the hash of `days.stream().map(Day::name).toList()`; that of the joined names passes.
+It still errs towards refusing: a key function that both puts an enum into a collection and hashes a value of unknown type is refused, even if the two never meet. [A list of enums' names](bugs/sound-key-function-refused.md) passes since 0.6.0.
 
 Stricter checks must not trap a space, so a rollback now makes none of a deploy's checks of the code. Only jars of 0.3.0 were spared before.
 

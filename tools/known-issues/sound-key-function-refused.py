@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-# A key function hashes a list of enums' names, which is the same in every process.
+# A key function hashes a mutable list of enums' names, which is the same in every process.
 # CONTROL=1 hashes one name.
 
 from harness.one_node import CONTROL, deploy, judge, node
 
 RECORDS = "enum Color { RED, BLUE } record Flag(List<Color> colors) {}"
 ONE_NAME = "flag.colors().getFirst().name()"
-ALL_NAMES = "flag.colors().stream().map(Color::name).toList()"
+ALL_NAMES = "flag.colors().stream().map(Color::name).collect(java.util.stream.Collectors.toList())"
 
 
 def main() -> bool:

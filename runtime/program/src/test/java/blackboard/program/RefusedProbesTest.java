@@ -62,6 +62,10 @@ class RefusedProbesTest {
         "return hidden(h).hashCode();",
         "return Objects.hashCode(same(h.day()));",
         "return h.days().stream().mapToInt(Object::hashCode).sum();",
+        "return h.days().stream().map(day -> (Object) day).toList().hashCode();",
+        "return h.days().stream().map(Day::name).map(Day::valueOf).toList().hashCode();",
+        "return h.days().stream().map(day -> List.of(day)).toList().hashCode();",
+        "return h.days().stream().map(Box::new).toList().hashCode();",
         "return ALL.get(0).hashCode();"
       })
   void aHashBehindAnUnknownTypeIsRefused(String body) {
@@ -92,6 +96,9 @@ class RefusedProbesTest {
         "return listed(h.shop(), h.day().name());",
         "return hashAll(h.shop().toLowerCase(Locale.ROOT), h.day().name());",
         "return hashAll(DASH.matcher(h.shop()).replaceAll(\"\"));",
+        "return h.days().stream().map(Day::name).toList().hashCode();",
+        "return h.days().stream().map(day -> day.ordinal()).sorted().toList().hashCode();",
+        "return Objects.hash(h.shop(), h.days().stream().findFirst().map(Day::name));",
         "return EnumSet.copyOf(h.days()).toString().hashCode();"
       })
   void aHashThatNoEnumCanReachIsAccepted(String body) {

@@ -65,6 +65,10 @@ final class HiddenHashes {
   private static final Pattern HASHES_ELEMENTS =
       Pattern.compile("java/util/(Objects\\.hash|Arrays\\.(hashCode|deepHashCode))\\(\\[L.*");
 
+  private static final Pattern MAPS = Pattern.compile("java/util/(stream/Stream|Optional)\\.map");
+  private static final Pattern KEEPS_ELEMENTS =
+      Pattern.compile("java/util/stream/Stream\\.(filter|distinct|sorted|skip|limit|toList)");
+
   private record Visit(Body body, BitSet proven) {}
 
   private final ProgramCode code;
@@ -89,11 +93,13 @@ final class HiddenHashes {
     if (!visited.add(new Visit(body, provenArguments))) return;
     var values = new ValueFlow(provenArguments);
     var elements = new ValueFlow(new BitSet());
+    var functions = new ValueFlow(new BitSet());
     for (Step step : body.steps) {
       escapes |= letsEscape(body, step);
       if (!(step.element() instanceof Instruction next)) {
         values.step(step.element(), false);
         elements.step(step.element(), false);
+        functions.step(step.element(), false);
         continue;
       }
       BitSet proven = values.operands(next);
@@ -101,7 +107,12 @@ final class HiddenHashes {
       if (hashesUnproven(body, step, proven, inside)) unprovenLines.add(step.where());
       step.callees().forEach(callee -> visit(callee, proven));
       String result = types.resultType(next);
-      boolean holds = next instanceof InvokeInstruction call && holdsOnlyProven(call, proven);
+      boolean holds =
+          next instanceof InvokeInstruction call
+              && (holdsOnlyProven(call, proven)
+                  || (MAPS.matcher(nameOf(call)).matches() && functions.operands(call).get(1))
+                  || (KEEPS_ELEMENTS.matcher(nameOf(call)).matches() && proven.get(0)));
+      functions.step(next, next instanceof InvokeDynamicInstruction && isProven(result));
       values.step(next, holds || next instanceof ConstantInstruction || isProven(result));
       if ((next.opcode() == Opcode.CHECKCAST && isProven(result))
           || (holds && next.opcode() == Opcode.INVOKESPECIAL)) {
