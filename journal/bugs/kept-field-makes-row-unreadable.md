@@ -1,11 +1,17 @@
-# A kept field can make a row unreadable
+# A kept field could make a row unreadable
 
-**Open. Found** by an outside check of other fixes, by a model.
+**Found by** an outside check of other fixes, by a model.
 
-**It shows** when `Limit(id, low, high)` demands `low <= high`, 10 to 20 is stored, and JSON gives only a `high` of 5. The write is confirmed, and scans then get 400. 0.5.0 does the same for a last field.
+**How it showed.** `Limit(id, low, high)` demanded `low <= high`, 10 to 20 was stored, and JSON gave only a `high` of 5. The write was confirmed, and scans then got 400. 0.5.0 does the same for a last field.
 
-**Cause,** by reading. `AddedFields.complete` joins bytes, and nobody runs the constructor on the result.
+**Cause.** `AddedFields.complete` joins bytes, and nobody ran the constructor on the result.
 
-**Tried.** Nothing yet. The write could be refused beside `OlderWriters.requireNestedKept`.
+**Fix.** `OlderWriters` decodes the joined row, and refuses the write if that fails. `Merges` does the same, and the arrival is parked.
+In a space with runs a write is confirmed before it meets its row, so the check first plays the waiting writes and removals. Otherwise it would refuse a write that an earlier one has made sound.
 
-**Test.** `tools/known-issues/kept-field-makes-row-unreadable.py`, which is expected to fail.
+**Cost.** A write that leaves fields out runs the constructor once more. In runs it also reads up to 64 KiB of waiting writes, and all of them before it is refused. Not measured.
+
+**Open.** In runs, a rule may change the row after the check, and so may a write in a larger backlog: `tools/known-issues/kept-field-in-runs-unreadable.py`.
+The write has been confirmed by then. Storing it with defaults would erase the kept values in silence, which is worse than a row that a whole write mends. Tables have no place to park it.
+
+**Test.** `KeptFieldsTest`.

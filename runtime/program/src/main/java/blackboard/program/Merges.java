@@ -57,7 +57,9 @@ public final class Merges {
                 "the arrival changes %s without its records' added fields, and would lose the waiting tuple's; retry once that is gone"
                     .formatted(field));
           });
-      return outcome.of(type, result, added.complete(arrived, waiting));
+      byte[] whole = added.complete(arrived, waiting);
+      // The constructor may refuse the arrival's values beside the waiting tuple's.
+      return outcome.of(type, Arrays.equals(whole, arrived) ? result : codec.decode(whole), whole);
     }
     if (mayErase || (result == stored && type.wouldLoseData(arrived))) {
       throw new IllegalStateException(UNCLEAR);

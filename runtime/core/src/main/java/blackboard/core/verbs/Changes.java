@@ -210,7 +210,7 @@ record Changes(
     return turn.follow(parcels.stream().map(Parcel::spot))
         .or(() -> needKeys(parcels, turn))
         .orElseGet(() -> {
-          OlderWriters.requireNestedKept(parcels, context.store, engine.schema());
+          OlderWriters.requireSoundRows(parcels, context.store, engine.schema());
           room.admitMerges(parcels, engine);
           return new Ready(edit(new Edit.Add(parcels), engine));
         });

@@ -64,6 +64,11 @@ public final class Inbox {
     return Arrays.equals(waiting.bytes(), NO_EDIT);
   }
 
+  /** Whether a waiting row is an {@link Edit}, and no chunk from an earlier tier. */
+  static boolean isFromClients(Row waiting) {
+    return waiting.high() == 0 || waiting.low() == FROM_CLIENTS;
+  }
+
   boolean isFull() {
     return store.sizeBytes(Trees.INBOX) > limits.inboxBytes();
   }
@@ -78,7 +83,7 @@ public final class Inbox {
       store.scan(
           Trees.INBOX,
           row -> {
-            if (row.high() == 0 || row.low() == FROM_CLIENTS) {
+            if (isFromClients(row)) {
               growthBytes += growthOf(Edit.CODEC.decode(row.bytes()), engine);
             }
             return true;

@@ -3,49 +3,137 @@ package blackboard.core.verbs;
 import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.Spot;
 import blackboard.core.engine.tuples.Trees;
+import blackboard.core.engine.tuples.UserCode;
 import blackboard.core.store.Store;
 import blackboard.program.AddedFields;
-import blackboard.program.Layout;
 import blackboard.program.Schema;
+import blackboard.program.TupleType;
 import blackboard.wire.space.Reply;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps a writer from erasing what the records inside a row have gained without its knowledge. */
+/**
+ * Keeps a writer who leaves added fields out from spoiling a row: by erasing what the records
+ * inside it have gained, or with values that the program refuses beside those that stay.
+ */
 final class OlderWriters {
-  private record Place(Spot spot, long row) {}
-
-  private OlderWriters() {}
-
-  /** Throws a {@link Refusal} if a row would. One write may replace the same row several times. */
-  static void requireNestedKept(List<Parcel> written, Store store, Schema schema) {
-    var earlier = new HashMap<Place, byte[]>();
-    for (Parcel row : written) {
-      AddedFields added = schema.addedFields(row.type());
-      if (added == null || !added.hasExtensions()) continue;
-      Layout.Type type = schema.layout().types().get(row.type());
-      if (type.kind().isBag()) continue;
-      var place = new Place(row.spot(), row.row());
-      byte[] replaced =
-          earlier.containsKey(place)
-              ? earlier.get(place)
-              : store.get(Trees.tuples(row.type()), row.high(), row.low(), row.row());
-      earlier.put(
-          place, replaced == null ? row.bytes() : complete(type, added, row.bytes(), replaced));
+  private record Place(Spot spot, long row) {
+    static Place of(Parcel row) {
+      return new Place(row.spot(), row.row());
     }
   }
 
-  private static byte[] complete(
-      Layout.Type type, AddedFields added, byte[] written, byte[] replaced) {
-    Optional<String> stripped = added.strippedField(written, replaced);
-    if (stripped.isPresent()) {
-      throw new Refusal(
-          Reply.Why.CONFLICT,
-          ("the write changes %s in a stored %s, and would lose the data in fields that the records"
-                  + " there have gained; give those fields too")
-              .formatted(stripped.get(), type.name()));
+  /** A larger inbox is too much to read for every write, so it is read only before a refusal. */
+  private static final long ALWAYS_READ_BYTES = 64 << 10;
+
+  private final Store store;
+  private final Schema schema;
+
+  /** The rows that will differ from the stored ones by then. */
+  private final Map<Place, Optional<byte[]>> changed = new HashMap<>();
+
+  private OlderWriters(Store store, Schema schema) {
+    this.store = store;
+    this.schema = schema;
+  }
+
+  /** Throws a {@link Refusal} if a row would be spoilt. A write may replace one several times. */
+  static void requireSoundRows(List<Parcel> written, Store store, Schema schema) {
+    var check = new OlderWriters(store, schema);
+    if (written.stream().noneMatch(check::isPartial)) return;
+    if (store.sizeBytes(Trees.INBOX) > ALWAYS_READ_BYTES && check.objection(written).isEmpty()) {
+      return;
     }
-    return added.complete(written, replaced);
+    check.foreseeWaitingEdits(written.stream().map(Place::of).collect(Collectors.toSet()));
+    Optional<String> objection = check.objection(written);
+    if (objection.isPresent()) throw new Refusal(Reply.Why.CONFLICT, objection.get());
+  }
+
+  /** Starts over, with some rows as the writes and removals that wait for a run will leave them. */
+  private void foreseeWaitingEdits(Set<Place> places) {
+    changed.clear();
+    store.scan(
+        Trees.INBOX,
+        waiting -> {
+          if (Inbox.isFromClients(waiting)) foresee(Edit.CODEC.decode(waiting.bytes()), places);
+          return true;
+        });
+  }
+
+  private void foresee(Edit edit, Set<Place> places) {
+    if (edit instanceof Edit.Add add) {
+      add.parcels().stream().filter(it -> places.contains(Place.of(it))).forEach(this::foresee);
+    } else if (edit instanceof Edit.Remove(Spot spot, long row)) {
+      changed.put(new Place(spot, row), Optional.empty());
+    }
+  }
+
+  private void foresee(Parcel row) {
+    AddedFields added = addedFields(row);
+    if (added != null) {
+      byte[] whole = replacedBy(row).map(it -> added.complete(row.bytes(), it)).orElse(row.bytes());
+      changed.put(Place.of(row), Optional.of(whole));
+    }
+  }
+
+  private Optional<String> objection(List<Parcel> written) {
+    for (Parcel row : written) {
+      AddedFields added = addedFields(row);
+      if (added == null) continue;
+      Optional<String> objection = replacedBy(row).flatMap(it -> objection(added, row, it));
+      if (objection.isPresent()) return objection;
+      foresee(row);
+    }
+    return Optional.empty();
+  }
+
+  private Optional<String> objection(AddedFields added, Parcel row, byte[] replaced) {
+    TupleType type = Search.type(schema, row.type());
+    return added
+        .strippedField(row.bytes(), replaced)
+        .map(field ->
+            ("the write changes %s in a stored %s, and would lose the data in fields that the records"
+                    + " there have gained; give those fields too")
+                .formatted(field, type.name()))
+        .or(() -> whyUnreadable(type, row.bytes(), added.complete(row.bytes(), replaced)));
+  }
+
+  private static Optional<String> whyUnreadable(TupleType type, byte[] written, byte[] whole) {
+    if (Arrays.equals(written, whole)) return Optional.empty();
+    return UserCode.orElse(
+        () -> {
+          var _ = type.codec().decode(whole);
+          return Optional.empty();
+        },
+        error ->
+            Optional.of(
+                ("the program does not accept this %s with the stored values of the fields that the"
+                        + " write leaves out; give those fields too: %s")
+                    .formatted(type.name(), error)));
+  }
+
+  private boolean isPartial(Parcel row) {
+    AddedFields added = addedFields(row);
+    return added != null && !added.isWhole(row.bytes());
+  }
+
+  /** None for a bag's tuple, which replaces nothing. */
+  private @Nullable AddedFields addedFields(Parcel row) {
+    AddedFields added = schema.addedFields(row.type());
+    return added == null || schema.layout().types().get(row.type()).kind().isBag() ? null : added;
+  }
+
+  private Optional<byte[]> replacedBy(Parcel row) {
+    return changed.computeIfAbsent(
+        Place.of(row),
+        _ ->
+            Optional.ofNullable(
+                store.get(Trees.tuples(row.type()), row.high(), row.low(), row.row())));
   }
 }
