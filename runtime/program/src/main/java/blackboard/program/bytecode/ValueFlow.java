@@ -157,7 +157,10 @@ public final class ValueFlow {
     TypeKind result = result(instruction);
     boolean marked =
         instruction instanceof LoadInstruction load ? variables.get(load.slot()) : markResult;
-    stack.set(height, height + result.slotSize(), marked && (marksPrimitives || result == TypeKind.REFERENCE));
+    stack.set(
+        height,
+        height + result.slotSize(),
+        marked && (marksPrimitives || result == TypeKind.REFERENCE));
     height += result.slotSize();
   }
 

@@ -97,7 +97,8 @@ final class Guards {
       case ConstantInstruction _ -> !ends.isEmpty();
       case InvokeInstruction call -> {
         String name = call.owner().asInternalName() + "." + call.name();
-        yield PRESENCE.matcher(name).matches() || ((usesShared || usesClue) && !SEARCH.matcher(name).matches());
+        yield PRESENCE.matcher(name).matches()
+            || ((usesShared || usesClue) && !SEARCH.matcher(name).matches());
       }
       default -> usesShared || usesClue;
     };

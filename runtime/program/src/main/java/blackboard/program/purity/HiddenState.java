@@ -251,7 +251,10 @@ final class HiddenState {
     // An iterator or a lambda is the task's own, but what it gives may be shared.
     var givers = new ValueFlow(new BitSet());
     int line = 0;
-    boolean isGuarded = !followsDefaults || constants.areComparedIn(entry.method());
+    boolean isGuarded =
+        !followsDefaults
+            || constants.areComparedIn(entry.method())
+            || constants.areCopiedIn(entry.method());
     var wrappers = new Wrappers(entry.arguments().paths(), constants, isGuarded);
     var guards = new Guards(entry.method());
     boolean isInert = false;
@@ -291,7 +294,7 @@ final class HiddenState {
       }
       if (element instanceof ReturnInstruction) {
         results.add(!isInert && flow.top().get(0));
-        returnsConstant |= isConstant && followsDefaults;
+        returnsConstant |= isConstant && !isGuarded;
       }
       wrappers.step(
           element,

@@ -49,7 +49,7 @@ final class Wrappers {
   private Set<Path> justMade = Set.of();
   private int unconstructed;
 
-  /** A guarded method compares with a constant, so what only one arm makes does not count. */
+  /** A guarded method tests for a constant or copies it, so what one arm makes does not count. */
   Wrappers(Map<Path, BitSet> arguments, Constants constants, boolean isGuarded) {
     this.constants = constants;
     this.isGuarded = isGuarded;
@@ -115,7 +115,7 @@ final class Wrappers {
   private void noteWhatLeaves(CodeElement element) {
     if (element instanceof ReturnInstruction) {
       returned.add(top());
-      given.addAll(justMade);
+      if (!isGuarded) given.addAll(justMade);
     } else if (element instanceof FieldInstruction field
         && field.opcode() == Opcode.PUTFIELD
         && constants.isFinal(MemberRef.of(field.field()))) {

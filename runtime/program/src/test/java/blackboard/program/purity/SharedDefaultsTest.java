@@ -34,6 +34,8 @@ class SharedDefaultsTest {
         Lazy with(long x) { if (isOwn) { push(x); return this; } return copy().with(x); }
         void push(long x) { items.add(x); }
       }
+      static List<Long> items(boolean toChange) { return toChange ? new ArrayList<>(ITEMS) : ITEMS; }
+      static Cart blank(int use) { if (use == 0) return around(ITEMS); return around(new ArrayList<>(EMPTY.items())); }
       static void addIf(boolean isOwn, Cart c) { if (isOwn) c.items().add(1L); }
       static Cart around(List<Long> items) { return new Cart(1, items); }
       static Cart fresh() { return new Cart(1, new ArrayList<>()); }
@@ -108,6 +110,9 @@ class SharedDefaultsTest {
         "c = new Pair(around(ITEMS)).other();",
         "c = around(new Tidy(ITEMS).items());",
         "var box = new Box(ITEMS); box.items = new ArrayList<>(); c = around(box.items);",
+        "c = around(items(true));",
+        "c = blank(1);",
+        "c = j.id() == 0 ? EMPTY : around(new ArrayList<>(ITEMS)); if (j.id() == 0) return;",
         "c = deep(3);"
       })
   void aDefaultThatIsReplacedFirstIsAccepted(String replace) {
