@@ -212,6 +212,31 @@ def corrected_start(rig: Rig) -> None:
     require(orders.count() == 6, "records that were never saved were skipped")
 
 
+def corrected_skip(rig: Rig) -> None:
+    """The same for a group that has read. Each offset that skips or is ignored gets a line."""
+    orders = Orders(rig, "unskipped")
+
+    def start_at(offset: int) -> Process:
+        orders.reset(offset)
+        reader = orders.connector()
+        orders.admin("await-note")
+        return reader
+
+    orders.order(1)
+    orders.read_until(1)
+    orders.order(9)
+    too_high = start_at(10)
+    too_high.stop(signal.SIGTERM)
+    reader = start_at(5)
+    orders.admin("watch-group", 10)
+    reader.stop(signal.SIGTERM)
+    require(orders.count() == 6, "records that were never saved were skipped")
+    require(too_high.said("skipping offsets 1 to 9"), "it skipped records without a word")
+    too_low = start_at(0)
+    too_low.stop(signal.SIGTERM)
+    require(too_low.said("reading goes on at 10"), "it ignored an offset without a word")
+
+
 def restored_growth(rig: Rig) -> None:
     """The offsets that the old space reached say nothing of which records are still to come."""
     orders = Orders(rig, "regrown", 12)

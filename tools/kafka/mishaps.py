@@ -36,6 +36,7 @@ SIDE_BY_SIDE: list[Case] = [
     connector_mishaps.resumed_restore,
     connector_mishaps.restored_start,
     connector_mishaps.corrected_start,
+    connector_mishaps.corrected_skip,
     connector_mishaps.restored_growth,
     connector_mishaps.rivals,
     connector_mishaps.new_protocol,

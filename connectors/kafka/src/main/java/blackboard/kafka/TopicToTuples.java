@@ -15,6 +15,7 @@ import blackboard.topics.RecordBatch;
 import blackboard.topics.RejectedTopic;
 import blackboard.topics.RejectedTopic.Rejection;
 import blackboard.topics.Source;
+import blackboard.wire.FormatLevel;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -73,17 +74,34 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
       sourceName =
           "kafka %s %d %s %s"
               .formatted(log, partition.id.partition(), connection.type(), connection.group());
-      return insist(Appender::savedBelow);
+      long started =
+          formerReadings.stream()
+              .mapToLong(this::startOf)
+              .filter(it -> it >= 0)
+              .findFirst()
+              .orElse(0);
+      return Math.max(started, insist(Appender::savedBelow));
     }
 
     @Override
     public void startsAt(String reading, long offset) {
-      var _ = insist(to -> Futures.await(to.skipTo(offset)));
+      var _ = insist(to -> Futures.await(to.skipIn(startName(reading), offset + 1)));
+    }
+
+    /** It is stored one higher, so a reading that the space has not heard of gives -1. */
+    private long startOf(String reading) {
+      return insist(_ ->
+          Futures.await(Appender.open(connection.space(), startName(reading))).savedBelow() - 1);
+    }
+
+    /** A source without records, since the progress of the real one could never fall again. */
+    private String startName(String reading) {
+      return "kafka-start %s %s".formatted(connection.type(), reading);
     }
 
     /** A node refuses all its tuples for one that clashes with a stored row, and names none. */
     private RecordBatch save(RecordBatch records, Appender to) {
-      Appender.Batch batch = judge(records, to);
+      Appender.Batch batch = judge(records, to, connection.space().open.client.level());
       try {
         Futures.await(batch.save());
       } catch (BlackboardException e) {
@@ -101,10 +119,9 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
       return records;
     }
 
-    private Appender.Batch judge(RecordBatch records, Appender to) {
+    private Appender.Batch judge(RecordBatch records, Appender to, FormatLevel level) {
       Appender.Batch batch = to.batch(records.from(), records.end());
       Map<Schema, Function<byte[], Record>> readers = new HashMap<>();
-      var level = connection.space().open.client.level();
       var bad = new ArrayList<Rejection>();
       for (var record : records.records()) {
         // Whoever replays the rejected topic must not find it saved too.
@@ -121,6 +138,11 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
         } catch (Refused e) {
           bad.add(new Rejection(record, e.getMessage()));
         }
+      }
+      if (!bad.isEmpty() && !level.isAtLeast(FormatLevel.NEWEST)) {
+        // Nobody tells a client of `cluster finalize`, after which more records are good.
+        FormatLevel now = Futures.await(connection.space().open.client.confirmedMap()).level();
+        if (!level.isAtLeast(now)) return judge(records, to, now);
       }
       // Once the batch is saved, no successor need look at its records again.
       reject(bad, to);

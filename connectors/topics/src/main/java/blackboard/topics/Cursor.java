@@ -87,8 +87,10 @@ public final class Cursor {
     if (at.isBroken()) throw cursor.lostEnd();
     if (at.done() > log.oldest()) cursor.witnessEnd(new RecordBatch(0, at.done(), List.of()));
     cursor.mark(at.offeredEnd(), false);
-    // A space cannot unlearn this, and the bookmark already keeps where the group began.
+    // The bookmark keeps where the group began, which a reset after the backup can still lower.
     if (at.done() > at.start().origin()) destination.startsAt(cursor.name(), at.done());
+    else if (at.start().resets() > 0) destination.startsAt(cursor.name(), 0);
+    resumption.passedOver(at).ifPresent(it -> System.err.println(partition.id + ": " + it));
     partition.startAt(at.done());
     return cursor;
   }

@@ -13,6 +13,9 @@ public interface Destination {
    */
   long savedBelow(String log, List<String> formerReadings);
 
-  /** Learns where a reading goes on, which no batch may tell it before its next backup. */
+  /**
+   * Learns where a reading goes on, which no batch may tell it before its next backup. Only a
+   * restore may rely on that, since an operator can still lower the offset.
+   */
   void startsAt(String reading, long offset);
 }

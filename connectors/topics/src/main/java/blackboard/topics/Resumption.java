@@ -46,6 +46,21 @@ record Resumption(
             !isIntact(last, log)));
   }
 
+  /** Words for the records that go unread since an operator has set the offset, if any do. */
+  Optional<String> passedOver(Bookmark decided) {
+    if (note.filter(GroupNote::isOperators).isEmpty()) return Optional.empty();
+    if (notedOffset() < decided.done()) {
+      return Optional.of(
+          "the group's offset was set to %d, but reading goes on at %d, since the space has come so far. If records between were skipped, only a new --group can read them"
+              .formatted(notedOffset(), decided.done()));
+    }
+    return own.filter(it -> it.start().log().equals(decided.start().log()))
+        .filter(it -> it.done() < decided.done())
+        .map(it ->
+            "skipping offsets %d to %d, since the group's offset was set beyond them"
+                .formatted(it.done(), decided.done() - 1));
+  }
+
   /** A restored space goes on from where its backup ended, however far the group had come. */
   private static Bookmark afterRestore(
       Bookmark last, String purpose, Log log, ToLongFunction<String> savedBelow) {

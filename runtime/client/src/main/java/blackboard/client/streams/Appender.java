@@ -138,10 +138,9 @@ public final class Appender {
     return savedBelow;
   }
 
-  /** Has the records before a position count as saved. Says whether that was news. */
-  public CompletableFuture<Boolean> skipTo(long position) {
-    if (position <= savedBelow) return completedFuture(false);
-    return space.settingOut(() -> noteSaved(position)).thenApply(_ -> true);
+  /** Has the records of another source count as saved before a position. It cannot be undone. */
+  public CompletableFuture<SourceProgress> skipIn(String otherSource, long position) {
+    return space.settingOut(() -> new Appender(space, otherSource, types).noteSaved(position));
   }
 
   private CompletableFuture<SourceProgress> noteSaved(long below) {
