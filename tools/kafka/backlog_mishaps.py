@@ -4,7 +4,7 @@ import json
 import signal
 
 from orders import Orders
-from rig import Rig, until
+from rig import Rig, require, until
 
 
 def read_backlog(orders: Orders, count: int, text_bytes: int) -> None:
@@ -19,6 +19,7 @@ def read_all(orders: Orders, count: int) -> None:
     watcher = orders.rig.spawn(orders.name, *orders.rig.topics("watch-group", orders.name, count))
     until("all is read", lambda: reader.require_alive() or watcher.child.poll() == 0, 600)
     reader.stop(signal.SIGTERM)
+    require(not reader.said("set aside"), "a good record was rejected")
 
 
 def large_records(rig: Rig) -> None:
@@ -31,6 +32,11 @@ def oversized_records(rig: Rig) -> None:
     padded = json.dumps({"key": 0, "text": ""}) + " " * 900_000
     rig.produce(orders.name, (f"{it}\t{padded}" for it in range(300)))
     read_all(orders, 300)
+
+
+def oversized_tuples(rig: Rig) -> None:
+    """The same with compressed ones, of which Kafka's consumer keeps unpacked copies."""
+    read_backlog(Orders(rig, "tomes", 200), 600, 900_000)
 
 
 def many_partitions(rig: Rig) -> None:

@@ -18,6 +18,7 @@ SIDE_BY_SIDE: list[Case] = [
     stale_broker,
     backlog_mishaps.large_records,
     backlog_mishaps.oversized_records,
+    backlog_mishaps.oversized_tuples,
     backlog_mishaps.many_partitions,
     log_mishaps.old_markers,
     log_mishaps.emptied_batch,

@@ -128,13 +128,13 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
         if (setAside.contains(record.offset())) continue;
         byte[] text = Objects.requireNonNullElseGet(record.value(), () -> new byte[0]);
         try {
-          batch.add(
-              record.offset(),
+          Function<Schema, Record> reading =
               program ->
                   readers
                       .computeIfAbsent(
                           program, it -> TupleJson.readerOfOne(it, connection.type(), level))
-                      .apply(text));
+                      .apply(text);
+          FairReading.run(text.length, () -> batch.add(record.offset(), reading));
         } catch (Refused e) {
           bad.add(new Rejection(record, e.getMessage()));
         }

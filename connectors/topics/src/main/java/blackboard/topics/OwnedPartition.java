@@ -31,6 +31,9 @@ public final class OwnedPartition {
   /** A poll may bring this many batches too much. The rest is dropped, and fetched again. */
   private static final int MOST_BATCHES_WAITING = 8;
 
+  /** The consumer may keep a record of so many batches for each partition: an eighth of the heap. */
+  private static final int MOST_BATCHES_KEPT = 4;
+
   /** Each record counts for this on top of its bytes, which bounds the count of tiny ones. */
   private static final int RECORD_BYTES = 48;
 
@@ -62,6 +65,7 @@ public final class OwnedPartition {
   private long fetchedOffset;
   private boolean isStarted;
   private boolean needsSeek;
+  private boolean endsAtLargeRecord;
   private boolean isIdle;
   private boolean isCrowded;
   private boolean isOutsideLog;
@@ -322,6 +326,8 @@ public final class OwnedPartition {
   }
 
   synchronized void fetched(List<ConsumerRecord<byte[], byte[]>> records, long nextOffset) {
+    endsAtLargeRecord =
+        !records.isEmpty() && size(records.getLast()) > MOST_BATCHES_KEPT * batchBytes;
     if (needsSeek) return;
     fetchedOffset = nextOffset;
     for (var record : records) {
@@ -336,9 +342,15 @@ public final class OwnedPartition {
     notifyAll();
   }
 
-  /** Ends the fetching, since the log no longer has the consumer's position. */
+  /** Says whether the last fetch ended so. The consumer's position then counts for nothing. */
+  synchronized boolean giveUpPositionAtLargeRecord() {
+    needsSeek |= endsAtLargeRecord;
+    return endsAtLargeRecord;
+  }
+
+  /** Ends the fetching, since the log lacks the consumer's position, unless that was given up. */
   synchronized void fellOutsideLog() {
-    isOutsideLog = true;
+    isOutsideLog |= !needsSeek;
     notifyAll();
   }
 

@@ -1,6 +1,7 @@
 package blackboard.topics;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -58,6 +59,8 @@ public final class TopicReader {
 
   /** Under the newer group protocol, the consumer's assignment may still list a revoked one. */
   private final Set<TopicPartition> owned = new HashSet<>();
+
+  private Set<TopicPartition> lastPolled = Set.of();
 
   private final CompletableFuture<Boolean> ending = new CompletableFuture<>();
 
@@ -169,7 +172,9 @@ public final class TopicReader {
 
   /** Hands a few records to their workers, and returns false if there were none. */
   private boolean poll(Duration patience) {
+    List<TopicPartition> misled = misleadHoarders();
     ConsumerRecords<byte[], byte[]> records = consumer.poll(patience);
+    consumer.pause(misled.stream().filter(owned::contains).toList());
     records
         .nextOffsets()
         .forEach((id, next) -> {
@@ -177,7 +182,25 @@ public final class TopicReader {
           partition.fetched(records.records(id), next.offset());
           if (!partition.wantsRecords()) consumer.pause(List.of(id));
         });
-    return !records.nextOffsets().isEmpty();
+    lastPolled = records.nextOffsets().keySet();
+    return !lastPolled.isEmpty();
+  }
+
+  /**
+   * The consumer keeps a copy of the record at which a poll ended, for as long as its partition is
+   * paused. It lets go only if the next poll finds that partition running at another position.
+   */
+  private List<TopicPartition> misleadHoarders() {
+    var misled = new ArrayList<TopicPartition>();
+    for (TopicPartition id : lastPolled) {
+      Worker worker = workers.get(id);
+      if (worker == null || !worker.partition.giveUpPositionAtLargeRecord()) continue;
+      consumer.seek(id, Long.MAX_VALUE);
+      misled.add(id);
+    }
+    lastPolled = Set.of();
+    consumer.resume(misled);
+    return misled;
   }
 
   private void commit() {
