@@ -12,4 +12,4 @@
 
 **Test.** `tools/kafka/run.py --mishaps corrected_start`.
 
-**On the way.** A group that had read, and was then set too far ahead, still cannot go back. Keeping the skipped range in the bookmark would end that; it was not tried.
+**On the way.** That left [a group that had read](too-high-offset-stays.md).

@@ -7,4 +7,4 @@
 - **Cost.** Smaller batches on a wide topic with a small heap.
 - **Test.** `tools/kafka/run.py --mishaps large_records,many_partitions`.
 - **Later.** Each partition still held one record, however large. Records beyond their partition's share now have a sixteenth of the heap between them, and a worker that waits for another partition gives its room up (`--mishaps oversized_records`).
-- **Open.** That mends records which are large only as text. 200 partitions of compressed tuples of 900 kB still end a heap of 128 MB, and what holds them was not traced (`large-records-end-kafka-reader`). In one such run, a good record was set aside because its decoding had run out of memory.
+- **Later still.** [Compressed tuples](large-records-end-kafka-reader.md) needed another fix.

@@ -1,11 +1,13 @@
-# An idle `kafka in` has not heard of `cluster finalize`
+# An idle `kafka in` had not heard of `cluster finalize`
 
-**Open. Found** by an outside check of other fixes, by a model.
+**Found** by an outside check of other fixes, by a model.
 
-**It shows** when its next batch skips an added field. Those records go to the rejected topic.
+**It shows** when its next batch for a table skips an added field. Those records went to the rejected topic.
 
-**Cause,** by reading. `TopicToTuples.judge` takes the level from a cached map.
+**Cause.** `TopicToTuples.judge` took the level from a cached map, which only a call refreshes.
 
-**Tried.** Nothing yet. It could fetch the map before it rejects a record.
+**Fix.** Below the newest level it fetches the map before it rejects a record, and judges again if the level has risen.
 
-**Test.** `tools/known-issues/reader-rejects-after-finalize.py`, which is expected to fail.
+**Cost.** Until `cluster finalize`, one more call for each batch with a bad record.
+
+**Test.** `tools/kafka/run.py --mishaps finalize`. Its first version wrote to a bag, which has no stored fields to lose, and so passed without the fix.

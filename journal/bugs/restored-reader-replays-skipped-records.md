@@ -4,5 +4,5 @@
 - **How it showed.** A group began at offset 50, and one partition got no record before the backup. The restored space got its 50 old records.
 - **Cause.** Only a saved batch told the space how far the group was.
 - **Fix.** A cursor tells its space where it starts (`Destination.startsAt`). The bookmark also keeps the offset at which the group began, for a backup that is older than the group.
-- **Cost.** One call to the space at each start. An offset that was set too high cannot be taken back once a reader has started there.
+- **Cost.** One call to the space at each start. At first, [an offset that was set too high](too-high-offset-stays.md) could not be taken back.
 - **Test.** `ResumptionTest`, and `tools/kafka/run.py --mishaps restored_start`.

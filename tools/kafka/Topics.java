@@ -42,8 +42,8 @@ public class Topics {
     String name = args[2];
     switch (args[1]) {
       case "produce" -> produce(settings, name);
-      case "compress" -> {
-        settings.put("compression.type", "zstd");
+      case "compress", "produce-in-turn" -> {
+        if (args[1].equals("compress")) settings.put("compression.type", "zstd");
         // A new partition that misses a first batch and takes the second refuses the first for good.
         settings.put("max.in.flight.requests.per.connection", 1);
         produce(settings, name);

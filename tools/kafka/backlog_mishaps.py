@@ -30,7 +30,7 @@ def oversized_records(rig: Rig) -> None:
     """The heap has no room for a record of each partition."""
     orders = Orders(rig, "books", 200)
     padded = json.dumps({"key": 0, "text": ""}) + " " * 900_000
-    rig.produce(orders.name, (f"{it}\t{padded}" for it in range(300)))
+    rig.produce(orders.name, (f"{it}\t{padded}" for it in range(300)), "produce-in-turn")
     read_all(orders, 300)
 
 

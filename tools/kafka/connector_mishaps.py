@@ -1,10 +1,12 @@
 """What may change around a connector: its program, its space, its group and its own topics."""
 
 import base64
+import copy
 import json
 import random
 import signal
 import time
+from pathlib import Path
 
 from orders import Orders
 from rig import (
@@ -13,6 +15,7 @@ from rig import (
     Process,
     Rig,
     free_ports,
+    listens,
     require,
     run,
     shifted_clock,
@@ -30,6 +33,27 @@ def deploy(rig: Rig) -> None:
     orders.admin("watch-group", 20)
     require(orders.count() == 20 and not reader.said("set aside"), "good records were rejected")
     reader.stop(signal.SIGTERM)
+
+
+def finalize(shared: Rig) -> None:
+    """A record may skip an added field only at level 6, of which nobody tells a reader."""
+    rig = copy.copy(shared)
+    port = free_ports(1)[0]
+    rig.cluster = Path(f"127.0.0.1:{port}")
+    words = "--create", "--level", 5, "--listen", rig.cluster, "--data", rig.folder / "unfinalized"
+    node = rig.spawn("unfinalized", rig.home / "blackboard", "node", *words)
+    until("the node listens", lambda: node.require_alive() or listens(port))
+    orders = Orders(rig, "finalize")
+    orders.deploy(", long tip, long tax")
+    reader = orders.connector("in", "Offer")
+    orders.order(1)
+    orders.admin("watch-group", 1)
+    rig.blackboard("cluster", "finalize")
+    orders.produce({"key": it, "number": it, "tax": 1} for it in range(1, 11))
+    orders.admin("watch-group", 11)
+    require(orders.count("Offer") == 11 and not reader.said("set aside"), "good records were rejected")
+    reader.stop(signal.SIGTERM)
+    node.stop()
 
 
 def older_record(rig: Rig) -> None:

@@ -12,6 +12,7 @@ import blackboard.api.*;
 
 public class Orders implements Program {
   record Order(long key, long number%(more)s) {}
+  record Offer(long key, long number%(more)s) {}
   record Load(long kilos%(more)s) {}
   record Van(long key, Load load) {}
   record Pair(java.util.Set<Long> ends) {}
@@ -21,6 +22,7 @@ public class Orders implements Program {
   public void define(Rules rules) {
     var keys = rules.hashed(Long.class);
     rules.bag(Order.class, keys, Order::key);
+    rules.table(Offer.class, keys, Offer::key);
     rules.table(Van.class, keys, Van::key);
     rules.rule("shred", rules.bag(Paper.class, keys, Paper::key)).fire((paper, out) -> {});
     var pairs = rules.hashed(Pair.class);

@@ -1,10 +1,10 @@
 #!/usr/bin/env python3
-# A topic grows under a producer that places keys by CRC32, as librdkafka does. Each key has a
+# A topic grows under a producer that places keys by a hash of its own. Each key has a
 # record before and one after that, with one timestamp. Passes if each key's tuples are in order.
 # CONTROL=1 dates the second records a millisecond later.
 
 import json
-from zlib import crc32
+from zlib import adler32
 
 from harness.maps import CONTROL, judge, say
 from harness.topics import Kafka, Record, blackboard, connector, deploy_orders, now, order, until
@@ -13,7 +13,7 @@ KEYS = range(40)
 
 
 def records(partitions: int, millis: int, seq: int) -> list[Record]:
-    return [Record(crc32(b"%d" % key) % partitions, millis, key, order(key, seq)) for key in KEYS]
+    return [Record(adler32(b"%d" % it) % partitions, millis, it, order(it, seq)) for it in KEYS]
 
 
 def main() -> bool:

@@ -9,9 +9,10 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,13 +22,10 @@ final class Backlogs {
   /** The key of a record that has none, and so no order. */
   static final long NO_KEY = 0;
 
-  /** A key's bits from here up are the hash by which Kafka's own producers place it. */
-  static final int PLACING_SHIFT = 33;
-
-  /** A record, with a hash for its key. */
+  /** A record, with {@link Partitioner#hashesOf} its key. */
   record Entry(int partition, long offset, long key, long timestamp) {
-    boolean isPlacedBy(int partitions) {
-      return (key >>> PLACING_SHIFT) % partitions == partition;
+    boolean isPlacedBy(Partitioner partitioner, int partitions) {
+      return partitioner.partitionOf(key, partitions) == partition;
     }
   }
 
@@ -86,16 +84,16 @@ final class Backlogs {
   private final List<Backlog> all;
   private final Set<Long> scatteredKeys = new HashSet<>();
   private final int mostEntriesEach;
-  private final BooleanSupplier isPlacedByHash;
+  private final Supplier<Optional<Partitioner>> partitioner;
 
   /** It doubles, so a rare circle costs little order, and constant ones cost little time. */
   private int freedByCircle = 1;
 
   /**
-   * @param isPlacedByHash whether the topic's producers go by the hash of Kafka's own
+   * @param partitioner that of the topic's producers, if it is a known one
    */
-  Backlogs(int partitions, int mostEntriesEach, BooleanSupplier isPlacedByHash) {
-    this.isPlacedByHash = isPlacedByHash;
+  Backlogs(int partitions, int mostEntriesEach, Supplier<Optional<Partitioner>> partitioner) {
+    this.partitioner = partitioner;
     all = Stream.generate(Backlog::new).limit(partitions).toList();
     this.mostEntriesEach = mostEntriesEach;
   }
@@ -206,16 +204,15 @@ final class Backlogs {
   private boolean winsTie(Entry one, Entry other, Entry following) {
     if (following.partition == one.partition) return false;
     if (following.partition == other.partition) return true;
-    int count = lastCountThatPlaces(one);
-    int otherCount = lastCountThatPlaces(other);
-    return (count > 0 && otherCount > 0 && isPlacedByHash.getAsBoolean())
-        ? count < otherCount
-        : BY_AGE.compare(one, other) < 0;
+    Optional<Partitioner> known = partitioner.get();
+    int count = known.map(it -> lastCountThatPlaces(one, it)).orElse(0);
+    int otherCount = known.map(it -> lastCountThatPlaces(other, it)).orElse(0);
+    return (count > 0 && otherCount > 0) ? count < otherCount : BY_AGE.compare(one, other) < 0;
   }
 
-  private int lastCountThatPlaces(Entry entry) {
+  private int lastCountThatPlaces(Entry entry, Partitioner known) {
     int count = all.size();
-    while (count > 0 && !entry.isPlacedBy(count)) count--;
+    while (count > 0 && !entry.isPlacedBy(known, count)) count--;
     return count;
   }
 

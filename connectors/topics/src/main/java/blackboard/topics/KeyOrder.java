@@ -5,20 +5,20 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.utils.Utils;
 
 /**
  * Keeps a key's records in order although the topic has gained partitions, which moves keys even
@@ -60,7 +60,7 @@ final class KeyOrder implements AutoCloseable {
   private KafkaConsumer<byte[], Boolean> consumer;
   private final Map<TopicPartition, Long> positions = new HashMap<>();
   private List<TopicPartition> partitions = List.of();
-  private Backlogs backlogs = new Backlogs(0, 0, () -> false);
+  private Backlogs backlogs = new Backlogs(0, 0, Optional::empty);
   private List<Entry> newestPartitionsFirst = List.of();
   private long sampledEnd;
   private Map<TopicPartition, Long> lastEnds = Map.of();
@@ -133,7 +133,7 @@ final class KeyOrder implements AutoCloseable {
     consumer.assign(all);
     positions.clear();
     backlogs =
-        new Backlogs(all.size(), Math.ceilDiv(MOST_ENTRIES, all.size()), this::isPlacedByHash);
+        new Backlogs(all.size(), Math.ceilDiv(MOST_ENTRIES, all.size()), this::partitioner);
     sampledEnd = 0;
     newestPartitionsFirst = List.of();
     countSeenNanos = System.nanoTime();
@@ -144,7 +144,7 @@ final class KeyOrder implements AutoCloseable {
    * Only the present count of partitions can send a key to the last one. Its oldest records are
    * asked, and not those that wait, so that all processes of a group agree.
    */
-  private boolean isPlacedByHash() {
+  private Optional<Partitioner> partitioner() {
     TopicPartition newest = partitions.getLast();
     long end = lastEnds.getOrDefault(newest, 0L);
     if (newestPartitionsFirst.size() < SAMPLED_RECORDS
@@ -158,8 +158,12 @@ final class KeyOrder implements AutoCloseable {
         sampledEnd = end;
       }
     }
+    return Stream.of(Partitioner.values()).filter(this::explainsSample).findFirst();
+  }
+
+  private boolean explainsSample(Partitioner partitioner) {
     return newestPartitionsFirst.stream()
-        .allMatch(it -> it.key() == Backlogs.NO_KEY || it.isPlacedBy(partitions.size()));
+        .allMatch(it -> it.key() == Backlogs.NO_KEY || it.isPlacedBy(partitioner, partitions.size()));
   }
 
   private boolean isSettled(Map<TopicPartition, Long> done, Map<TopicPartition, Long> ends) {
@@ -199,15 +203,8 @@ final class KeyOrder implements AutoCloseable {
   }
 
   private static Entry entryOf(ConsumerRecord<byte[], ?> record) {
-    long key = Backlogs.NO_KEY;
-    if (record.key() != null && record.key().length > 0) {
-      var crc = new CRC32C();
-      crc.update(record.key());
-      key =
-          ((long) Utils.murmur2(record.key()) << Backlogs.PLACING_SHIFT)
-              | (crc.getValue() << 1)
-              | 1;
-    }
+    boolean hasKey = record.key() != null && record.key().length > 0;
+    long key = hasKey ? Partitioner.hashesOf(record.key()) : Backlogs.NO_KEY;
     return new Entry(record.partition(), record.offset(), key, record.timestamp());
   }
 

@@ -1,22 +1,26 @@
 package blackboard.topics;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.topics.Backlogs.Entry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
 import org.junit.jupiter.api.Test;
 
 class BacklogsTest {
   private static final int PARTITIONS = 5;
   private static final int RECORDS = 300;
+  private static final Optional<Partitioner> JAVA = Optional.of(Partitioner.JAVA);
 
   /** A topic that grows, whose two producers each hear of that in their own time. */
   private static List<List<Entry>> grownTopic(Random random, IntToLongFunction clock) {
@@ -36,12 +40,12 @@ class BacklogsTest {
 
   /** The order in which workers of any pace save the records. */
   private static List<Entry> read(Random random, List<List<Entry>> logs) {
-    return read(random, logs, 1 + random.nextInt(80), false);
+    return read(random, logs, 1 + random.nextInt(80), Optional.empty());
   }
 
   private static List<Entry> read(
-      Random random, List<List<Entry>> logs, int readAhead, boolean isPlacedByHash) {
-    var backlogs = new Backlogs(PARTITIONS, readAhead, () -> isPlacedByHash);
+      Random random, List<List<Entry>> logs, int readAhead, Optional<Partitioner> partitioner) {
+    var backlogs = new Backlogs(PARTITIONS, readAhead, () -> partitioner);
     int[] done = new int[PARTITIONS];
     int[] seen = new int[PARTITIONS];
     var saved = new ArrayList<Entry>();
@@ -81,7 +85,7 @@ class BacklogsTest {
 
   @Test
   void batchesThatAreJudgedTogetherWaitForEachOther() {
-    var backlogs = new Backlogs(3, 10, () -> false);
+    var backlogs = new Backlogs(3, 10, Optional::empty);
     var batches =
         List.of(
             List.of(new Entry(0, 0, 7, 1000), new Entry(0, 1, 7, 4000)),
@@ -109,23 +113,41 @@ class BacklogsTest {
             new Entry(
                 partition,
                 logs.get(partition).size(),
-                hashes[i % 4] << Backlogs.PLACING_SHIFT | 1,
+                hashes[i % 4] << Partitioner.JAVA_SHIFT | 1,
                 i / 20));
         logs.get(partition).add(written.getLast());
       }
       assertThat(
-              read(random, logs, RECORDS, true).stream().collect(Collectors.groupingBy(Entry::key)))
+              read(random, logs, RECORDS, JAVA).stream().collect(Collectors.groupingBy(Entry::key)))
           .as("seed " + seed)
           .isEqualTo(written.stream().collect(Collectors.groupingBy(Entry::key)));
     }
   }
 
   @Test
+  void aKeyThatLibrdkafkaMovesWithinAMillisecondKeepsItsOrder() {
+    for (int name = 0; name < 200; name++) {
+      byte[] key = String.valueOf(name).getBytes(UTF_8);
+      var crc = new CRC32();
+      crc.update(key);
+      var tied =
+          Stream.of(4, 5)
+              .map(it -> new Entry((int) (crc.getValue() % it), 0, Partitioner.hashesOf(key), 9))
+              .toList();
+      if (tied.getFirst().equals(tied.getLast())) continue;
+      var backlogs = new Backlogs(5, 10, () -> Optional.of(Partitioner.LIBRDKAFKA));
+      tied.forEach(backlogs::add);
+      IntStream.range(0, 5).forEach(it -> backlogs.setWhole(it, true));
+      assertThat(backlogs.mayGo(tied.stream().map(List::of).toList())).containsExactly(1, 0);
+    }
+  }
+
+  @Test
   void underAnotherPartitionerATieGoesToTheLowerPartition() {
     // Kafka's own hash would move this key from partition 5 of 6 to partition 1 of 8.
-    long key = 17L << Backlogs.PLACING_SHIFT;
+    long key = 17L << Partitioner.JAVA_SHIFT;
     var tied = List.of(new Entry(1, 0, key, 9), new Entry(5, 0, key, 9));
-    var backlogs = new Backlogs(8, 10, () -> false);
+    var backlogs = new Backlogs(8, 10, Optional::empty);
     tied.forEach(backlogs::add);
     IntStream.range(0, 8).forEach(it -> backlogs.setWhole(it, true));
 
@@ -146,7 +168,7 @@ class BacklogsTest {
 
   @Test
   void aKeyThatIsDealtToThePartitionsInTurnHoldsUpNoBatch() {
-    var backlogs = new Backlogs(2, 100, () -> true);
+    var backlogs = new Backlogs(2, 100, () -> JAVA);
     var dealt = IntStream.range(0, 100).mapToObj(i -> new Entry(i % 2, i / 2, 7, i)).toList();
     dealt.forEach(backlogs::add);
     backlogs.setWhole(1, true);
@@ -159,7 +181,7 @@ class BacklogsTest {
 
   /** How often each of four workers must ask, to move 20 batches of 500 records. */
   private static int turnsToRead(IntToLongFunction keyIn, LongBinaryOperator timeOfKeyAt) {
-    var backlogs = new Backlogs(4, 2000, () -> true);
+    var backlogs = new Backlogs(4, 2000, () -> JAVA);
     List<List<Entry>> logs = Stream.<List<Entry>>generate(ArrayList::new).limit(4).toList();
     int size = 10_000;
     for (int i = 0; i < 4 * size; i++) {
@@ -207,7 +229,7 @@ class BacklogsTest {
 
   @Test
   void recordsWithoutKeysWaitForNothing() {
-    var backlogs = new Backlogs(2, 10, () -> true);
+    var backlogs = new Backlogs(2, 10, () -> JAVA);
     backlogs.add(new Entry(0, 0, Backlogs.NO_KEY, 1));
     assertThat(backlogs.mayGo(List.of(List.of(new Entry(1, 0, Backlogs.NO_KEY, 2)))).getFirst())
         .isOne();
