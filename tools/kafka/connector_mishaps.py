@@ -1,12 +1,10 @@
 """What may change around a connector: its program, its space, its group and its own topics."""
 
 import base64
-import copy
 import json
 import random
 import signal
 import time
-from pathlib import Path
 
 from orders import Orders
 from rig import (
@@ -15,7 +13,6 @@ from rig import (
     Process,
     Rig,
     free_ports,
-    listens,
     require,
     run,
     shifted_clock,
@@ -37,12 +34,7 @@ def deploy(rig: Rig) -> None:
 
 def finalize(shared: Rig) -> None:
     """A record may skip an added field only at level 6, of which nobody tells a reader."""
-    rig = copy.copy(shared)
-    port = free_ports(1)[0]
-    rig.cluster = Path(f"127.0.0.1:{port}")
-    words = "--create", "--level", 5, "--listen", rig.cluster, "--data", rig.folder / "unfinalized"
-    node = rig.spawn("unfinalized", rig.home / "blackboard", "node", *words)
-    until("the node listens", lambda: node.require_alive() or listens(port))
+    rig, node = shared.with_own_node("unfinalized", 5)
     orders = Orders(rig, "finalize")
     orders.deploy(", long tip, long tax")
     reader = orders.connector("in", "Offer")
@@ -51,7 +43,9 @@ def finalize(shared: Rig) -> None:
     rig.blackboard("cluster", "finalize")
     orders.produce({"key": it, "number": it, "tax": 1} for it in range(1, 11))
     orders.admin("watch-group", 11)
-    require(orders.count("Offer") == 11 and not reader.said("set aside"), "good records were rejected")
+    require(
+        orders.count("Offer") == 11 and not reader.said("set aside"), "good records were rejected"
+    )
     reader.stop(signal.SIGTERM)
     node.stop()
 

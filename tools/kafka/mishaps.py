@@ -15,6 +15,8 @@ Case = Callable[[Rig], None]
 CASES_AT_ONCE = 4
 SIDE_BY_SIDE: list[Case] = [
     traffic_mishaps.traffic,
+    traffic_mishaps.restored_after_upgrade,
+    traffic_mishaps.restored_mid_request,
     stale_broker,
     backlog_mishaps.large_records,
     backlog_mishaps.oversized_records,

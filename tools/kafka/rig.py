@@ -1,6 +1,7 @@
 """A real broker and a real cluster on loopback, and the processes that run beside them."""
 
 import contextlib
+import copy
 import json
 import os
 import signal
@@ -198,6 +199,18 @@ class Rig:
             yield rig
         finally:
             rig.kill_processes()
+
+    def with_own_node(self, name: str, level: int) -> tuple["Rig", Process]:
+        """The same broker, for a case that needs a cluster to itself."""
+        rig = copy.copy(self)
+        rig.folder = self.folder / name
+        rig.folder.mkdir()
+        (port,) = free_ports(1)
+        rig.cluster = Path(f"127.0.0.1:{port}")
+        words = "--create", "--level", level, "--listen", rig.cluster, "--data", rig.folder / "node"
+        node = rig.spawn("node", rig.home / "blackboard", "node", *words)
+        until("the node listens", lambda: node.require_alive() or listens(port))
+        return rig, node
 
     def await_broker(self) -> None:
         until("the broker listens", lambda: self.broker.require_alive() or listens(self.ports[0]))

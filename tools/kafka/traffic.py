@@ -27,6 +27,8 @@ class Relay(ThreadingHTTPServer):
         self.service = service
         self.before_next: list[Callable[[], None]] = []
         self.seconds_per_byte = 0.0
+        self.has_old_rules = False
+        self.posted: set[str] = set()
         self.after_next: list[Callable[[], None]] = []
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
@@ -44,6 +46,7 @@ class Forwarding(BaseHTTPRequestHandler):
         while body and self.server.before_next:
             self.server.before_next.pop()()
         self.forward(body, {"Idempotency-Key": self.headers["Idempotency-Key"]})
+        self.server.posted.add(self.path.partition("?")[0])
 
     def do_GET(self) -> None:
         self.forward(None, {})
@@ -54,6 +57,8 @@ class Forwarding(BaseHTTPRequestHandler):
         except urllib.error.HTTPError as error:
             reply = error
         text = reply.read()
+        if self.server.has_old_rules:
+            text = text.replace(b'"takes_feed":true', b'"takes_feed":false')
         while body and self.server.after_next:
             self.server.after_next.pop()()
         self.send_response_only(reply.status)

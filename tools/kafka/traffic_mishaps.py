@@ -1,9 +1,10 @@
 """What may befall `meridian traffic --kafka`. No row may be skipped, or undo a later one."""
 
+import json
 import signal
 import time
 
-from rig import Process, Rig, run, say, shifted_clock, until
+from rig import Process, Rig, require, run, say, shifted_clock, until
 from traffic import HTTP, Relay, Traffic
 
 
@@ -115,3 +116,96 @@ def traffic(rig: Rig, takeover_seconds: int = 0) -> None:
     follower = reader("--group", "anew")
     await_weights({1: 7, 2: 9, 3: 11, 4: 11})
     follower.stop(signal.SIGTERM)
+
+
+class OwnRoads(Traffic):
+    """A map in a cluster of its own, whose topics' groups have their names."""
+
+    def __init__(self, shared: Rig, name: str) -> None:
+        rig, self.node = shared.with_own_node(name, 6)
+        super().__init__(rig)
+        self.relay = Relay(self.url)
+        self.backup = rig.folder / "roads.backup"
+
+    def follow(self, topic: str, *flags: str) -> Process:
+        words = "--url", f"http://127.0.0.1:{self.relay.server_port}", *self.rig.kafka, *flags
+        command = self.meridian, "traffic", "--topic", topic, "--group", topic, *words
+        return self.rig.spawn(topic, *command)
+
+    def status(self, field: str) -> object:
+        try:
+            return json.load(HTTP.open(self.url + "/v1/status")).get(field)
+        except OSError:
+            return None
+
+    def weight(self, node: int) -> int | None:
+        rows = json.load(HTTP.open(self.url + "/v1/traffic"))["rows"]
+        return next((it[2] for it in rows if it[0] == node), None)
+
+    def back_up(self) -> None:
+        self.rig.blackboard("backup", self.backup, "--space", "meridian")
+
+    def restore(self) -> None:
+        former = self.status("space_id")
+        self.rig.blackboard("drop", "--space", "meridian")
+        self.rig.blackboard("restore", self.backup)
+        until("the service follows", lambda: self.status("space_id") not in (former, None))
+
+    def close(self) -> None:
+        self.service.stop()
+        self.node.stop()
+
+
+def restored_after_upgrade(shared: Rig) -> None:
+    """One reader idles while the rules are upgraded, and one is down until after the backup."""
+    roads = OwnRoads(shared, "upgraded")
+    roads.relay.has_old_rules = True
+    rig, readers = roads.rig, {}
+    for topic, row in ("idle", "1,2,6"), ("down", "2,3,6"):
+        rig.admin("create", topic, 1)
+        rig.produce(topic, [f"1\t{row}"])
+        readers[topic] = roads.follow(topic)
+        rig.admin("watch-group", topic, 1)
+    readers["down"].stop(signal.SIGTERM)
+    roads.relay.has_old_rules = False
+    until("the reader stores its place", lambda: "/v1/feed-end" in roads.relay.posted, 60)
+    HTTP.open(roads.url + "/v1/traffic", b"1,2,7\n2,3,7").close()
+    roads.back_up()
+    readers["idle"].stop(signal.SIGTERM)
+    roads.restore()
+    roads.follow("down", "--restored").require_refusal("does not say how far")
+    rig.admin("reset-group", "down", 1, "down")
+    for topic in readers:
+        rig.produce(topic, ["3\t3,4,6"])
+        reader = roads.follow(topic, "--restored")
+        rig.admin("watch-group", topic, 2)
+        reader.stop(signal.SIGTERM)
+    until("the new rows show", lambda: roads.weight(3) == 6)
+    require(roads.weight(1) == roads.weight(2) == 7, "rows from before the backup came again")
+    roads.close()
+
+
+def restored_mid_request(shared: Rig) -> None:
+    """A key moved to an added partition after the backup, where a request was then cut short."""
+    roads = OwnRoads(shared, "interrupted")
+    rig, topic = roads.rig, "interrupted"
+    rig.admin("create", topic, 1)
+    roads.back_up()
+    rig.produce(topic, [*["2\t2,3,6"] * 100_000, "1\t1,2,6"])
+    rig.admin("grow", topic, 2)
+    rig.produce(topic, ["1\t1,2,7"])
+    reader = roads.follow(topic)
+    rig.admin("watch-group", topic, 100_002)
+    roads.relay.after_next.append(reader.stop)
+    rig.produce(topic, ["1\t3,4,6"])
+    until("it is dead", lambda: reader.child.poll() is not None)
+    roads.restore()
+    # Otherwise its successor would wait for that request, and the other partition go first.
+    time.sleep(15)
+    reader = roads.follow(topic, "--restored")
+    rig.admin("watch-group", topic, 100_003)
+    reader.stop(signal.SIGTERM)
+    HTTP.open(roads.url + "/v1/traffic", b"4,5,6").close()
+    until("all rows show", lambda: roads.weight(4) == 6)
+    require(roads.weight(1) == 7, "an edge went back to an older row")
+    roads.close()

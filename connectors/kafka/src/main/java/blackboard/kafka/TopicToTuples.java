@@ -84,6 +84,16 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
     }
 
     @Override
+    public boolean keepsOffsets() {
+      return true;
+    }
+
+    @Override
+    public boolean keptOldReadersOffsets() {
+      return true;
+    }
+
+    @Override
     public void startsAt(String reading, long offset) {
       var _ = insist(to -> Futures.await(to.skipIn(startName(reading), offset + 1)));
     }

@@ -15,6 +15,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param witness the last thing that was read, if the log had one
  * @param settledPartitions the topic's count of partitions when {@link KeyOrder} was last satisfied
  * @param isBroken whether the log was found to have lost what was read
+ * @param hasUncounted whether the space has had records of this log without learning their offsets
  */
 record Bookmark(
     Start start,
@@ -22,7 +23,8 @@ record Bookmark(
     long offeredEnd,
     @Nullable Witness witness,
     int settledPartitions,
-    boolean isBroken) {
+    boolean isBroken,
+    boolean hasUncounted) {
   /** A number that a stored bookmark lacks is 0. */
   static final JsonMapper JSON =
       JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();

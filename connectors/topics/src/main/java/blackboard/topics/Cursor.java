@@ -3,6 +3,7 @@ package blackboard.topics;
 import blackboard.topics.Bookmark.Start;
 import blackboard.topics.Bookmark.Witness;
 import blackboard.topics.RecordBatch.Gap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +29,10 @@ public final class Cursor {
 
   private static final long TURN_POLL_MILLIS = 20;
 
+  private static final Duration BETWEEN_IDLE_MARKS = Duration.ofMinutes(1);
+
   private final Source source;
+  private final Destination destination;
   private final OwnedPartition partition;
   private final Compaction compaction;
   private final Start start;
@@ -37,9 +41,19 @@ public final class Cursor {
   private @Nullable Witness witness;
   private int settledPartitions;
   private boolean hasMentionedCompaction;
+  private boolean hasUncounted;
+  private boolean hasToldStart;
+  private long markedNanos;
 
-  private Cursor(Source source, OwnedPartition partition, Compaction compaction, Bookmark at) {
+  private Cursor(
+      Source source,
+      Destination destination,
+      OwnedPartition partition,
+      Compaction compaction,
+      Bookmark at) {
     this.source = source;
+    this.destination = destination;
+    hasUncounted = at.hasUncounted();
     this.partition = partition;
     this.compaction = compaction;
     start = at.start();
@@ -83,16 +97,43 @@ public final class Cursor {
                     .mapToObj(resets -> name(source, partition, name, resets))
                     .toList());
     Bookmark at = resumption.decide(purpose, log, savedBelow).orElseThrow(partition::remade);
-    var cursor = new Cursor(source, partition, compaction, at);
+    var cursor = new Cursor(source, destination, partition, compaction, at);
+    cursor.hasUncounted |=
+        !destination.keptOldReadersOffsets()
+            && partition.inherited.filter(it -> it.isAheadOf(own)).isPresent();
+    if (cursor.hasUncounted
+        && at.done() <= at.start().origin()
+        && isTakeover(partition, own, purpose)) {
+      throw new KafkaException(
+          "the backup does not say how far its space had read %s, since that space kept no offsets before its upgrade was complete. To go on from the time of the backup, %s"
+              .formatted(partition.id, partition.howToReset("--to-datetime TIME")));
+    }
     if (at.isBroken()) throw cursor.lostEnd();
     if (at.done() > log.oldest()) cursor.witnessEnd(new RecordBatch(0, at.done(), List.of()));
     cursor.mark(at.offeredEnd(), false);
-    // The bookmark keeps where the group began, which a reset after the backup can still lower.
-    if (at.done() > at.start().origin()) destination.startsAt(cursor.name(), at.done());
-    else if (at.start().resets() > 0) destination.startsAt(cursor.name(), 0);
+    cursor.tellStart();
     resumption.passedOver(at).ifPresent(it -> System.err.println(partition.id + ": " + it));
     partition.startAt(at.done());
     return cursor;
+  }
+
+  /** Whether a restored space begins here, and no operator has said where. */
+  private static boolean isTakeover(
+      OwnedPartition partition, Optional<Bookmark> own, String purpose) {
+    return partition.inherited.filter(GroupNote::isOperators).isEmpty()
+        && own.map(it -> it.start().purpose())
+            .or(() -> partition.inherited.map(GroupNote::purpose))
+            .filter(it -> !it.equals(purpose))
+            .isPresent();
+  }
+
+  /** Tells the space where this stands, as soon as it can keep that. */
+  private void tellStart() {
+    if (hasToldStart || !destination.keepsOffsets()) return;
+    // The bookmark keeps where the group began, which a reset after the backup can still lower.
+    if (done > start.origin()) destination.startsAt(name(), done);
+    else if (start.resets() > 0) destination.startsAt(name(), 0);
+    hasToldStart = true;
   }
 
   private static long offset(Source source, OwnedPartition partition, OffsetSpec which) {
@@ -150,6 +191,7 @@ public final class Cursor {
     if (witness != null && !holds(source, partition, witness)) throw lostEnd();
     checkGaps(batch.gaps());
     witnessEnd(batch);
+    hasUncounted |= !destination.keepsOffsets();
     mark(batch.end(), false);
     return batch;
   }
@@ -183,11 +225,12 @@ public final class Cursor {
 
   private RecordBatch fetched() {
     while (true) {
+      tellStart();
       Optional<RecordBatch> batch = partition.awaitBatch(repeatEnd);
       if (batch.isPresent()) return batch.get();
       if (partition.isOutsideLog()) throw outsideLog();
       // An old owner's late bookmark must not be the one that compaction keeps.
-      mark(repeatEnd, false);
+      if (System.nanoTime() - markedNanos >= BETWEEN_IDLE_MARKS.toNanos()) mark(repeatEnd, false);
     }
   }
 
@@ -223,7 +266,9 @@ public final class Cursor {
   }
 
   private void mark(long offeredEnd, boolean isBroken) {
-    var bookmark = new Bookmark(start, done, offeredEnd, witness, settledPartitions, isBroken);
+    var bookmark =
+        new Bookmark(start, done, offeredEnd, witness, settledPartitions, isBroken, hasUncounted);
+    markedNanos = System.nanoTime();
     var _ =
         partition.insist(() -> {
           source.bookmarks.write(partition.id.partition(), bookmark);

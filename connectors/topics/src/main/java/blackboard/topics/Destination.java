@@ -13,6 +13,12 @@ public interface Destination {
    */
   long savedBelow(String log, List<String> formerReadings);
 
+  /** Whether it learns the offsets of what it is given now. An upgrade can make that true. */
+  boolean keepsOffsets();
+
+  /** Whether it has learnt them from the readers of 0.5.0. */
+  boolean keptOldReadersOffsets();
+
   /**
    * Learns where a reading goes on, which no batch may tell it before its next backup. Only a
    * restore may rely on that, since an operator can still lower the offset.

@@ -132,8 +132,7 @@ final class KeyOrder implements AutoCloseable {
     consumer = consumerOf(all.size());
     consumer.assign(all);
     positions.clear();
-    backlogs =
-        new Backlogs(all.size(), Math.ceilDiv(MOST_ENTRIES, all.size()), this::partitioner);
+    backlogs = new Backlogs(all.size(), Math.ceilDiv(MOST_ENTRIES, all.size()), this::partitioner);
     sampledEnd = 0;
     newestPartitionsFirst = List.of();
     countSeenNanos = System.nanoTime();
@@ -163,7 +162,8 @@ final class KeyOrder implements AutoCloseable {
 
   private boolean explainsSample(Partitioner partitioner) {
     return newestPartitionsFirst.stream()
-        .allMatch(it -> it.key() == Backlogs.NO_KEY || it.isPlacedBy(partitioner, partitions.size()));
+        .allMatch(
+            it -> it.key() == Backlogs.NO_KEY || it.isPlacedBy(partitioner, partitions.size()));
   }
 
   private boolean isSettled(Map<TopicPartition, Long> done, Map<TopicPartition, Long> ends) {

@@ -31,7 +31,9 @@ public final class OwnedPartition {
   /** A poll may bring this many batches too much. The rest is dropped, and fetched again. */
   private static final int MOST_BATCHES_WAITING = 8;
 
-  /** The consumer may keep a record of so many batches for each partition: an eighth of the heap. */
+  /**
+   * The consumer may keep a record of so many batches for each partition: an eighth of the heap.
+   */
   private static final int MOST_BATCHES_KEPT = 4;
 
   /** Each record counts for this on top of its bytes, which bounds the count of tiny ones. */
@@ -41,7 +43,7 @@ public final class OwnedPartition {
 
   private static final long CLAIM_POLL_MILLIS = 100;
 
-  private static final long IDLE_MILLIS = 60_000;
+  private static final long IDLE_MILLIS = 5000;
 
   public final TopicPartition id;
 
@@ -205,7 +207,12 @@ public final class OwnedPartition {
     fetchedOffset = offset;
     isStarted = true;
     needsSeek = true;
-    announce(inherited.map(GroupNote::text).orElse(""));
+    announce(predecessorsNote());
+  }
+
+  /** What the last owner has announced, unless it served the space from before a restore. */
+  public String predecessorsNote() {
+    return inherited.filter(it -> it.countsFor(purpose)).map(GroupNote::text).orElse("");
   }
 
   /**

@@ -30,7 +30,7 @@ record Resumption(
       // That reset counts here too, or the old topic's bookmark would outrank this one.
       var start = new Start(purpose, log.topicId, log.topicId, last.start().resets() + 1, 1, 0, 0);
       long done = Math.max(notedOffset(), savedBelow.applyAsLong(log.topicId));
-      return Optional.of(new Bookmark(start, done, done, null, 0, false));
+      return Optional.of(new Bookmark(start, done, done, null, 0, false, false));
     }
     if (!last.start().purpose().equals(purpose)) {
       return Optional.of(afterRestore(last, purpose, log, savedBelow));
@@ -43,7 +43,8 @@ record Resumption(
             last.offeredEnd(),
             last.witness(),
             last.settledPartitions(),
-            !isIntact(last, log)));
+            !isIntact(last, log),
+            last.hasUncounted()));
   }
 
   /** Words for the records that go unread since an operator has set the offset, if any do. */
@@ -77,7 +78,8 @@ record Resumption(
             was.partitions(),
             was.end(),
             was.origin());
-    return new Bookmark(start, done, done, null, 0, mayPredateLoss || !isIntact(last, log));
+    return new Bookmark(
+        start, done, done, null, 0, mayPredateLoss || !isIntact(last, log), last.hasUncounted());
   }
 
   /** Nothing says which partitions a topic had at that reset, so it counts for all that it left. */
@@ -100,7 +102,14 @@ record Resumption(
     long done = Math.max(notedOffset(), saved);
     long origin = Math.min(done, inLog.map(it -> it.start().origin()).orElse(saved > 0 ? 0 : done));
     var start = new Start(purpose, log.topicId, name, resets, log.partitions, log.end, origin);
-    return new Bookmark(start, done, done, inLog.map(Bookmark::witness).orElse(null), 0, false);
+    return new Bookmark(
+        start,
+        done,
+        done,
+        inLog.map(Bookmark::witness).orElse(null),
+        0,
+        false,
+        inLog.filter(Bookmark::hasUncounted).isPresent());
   }
 
   private Bookmark withoutBookmark(String purpose, Log log, ToLongFunction<String> savedBelow) {
@@ -110,11 +119,11 @@ record Resumption(
     if (isNewGroup) {
       var start =
           new Start(purpose, log.topicId, log.topicId, 0, log.partitions, log.end, log.oldest);
-      return new Bookmark(start, log.oldest, log.oldest, null, 0, false);
+      return new Bookmark(start, log.oldest, log.oldest, null, 0, false, false);
     }
     // An older group has begun every partition that it knew, so any other counts as added.
     var start = new Start(purpose, log.topicId, log.topicId, 0, 1, 0, 0);
-    return new Bookmark(start, done, done, null, 0, false);
+    return new Bookmark(start, done, done, null, 0, false, false);
   }
 
   private long notedOffset() {

@@ -56,7 +56,8 @@ class ResumptionTest {
       note = Optional.of(new GroupNote(end, PURPOSE, ""));
       bookmark =
           Optional.of(
-              new Bookmark(at.start(), end, end, end == 0 ? null : witnessAt(end - 1), 1, false));
+              new Bookmark(
+                  at.start(), end, end, end == 0 ? null : witnessAt(end - 1), 1, false, false));
       return true;
     }
 
@@ -134,7 +135,7 @@ class ResumptionTest {
 
   private static Bookmark begunIn(String topicId, int resets, int partitions) {
     var start = new Bookmark.Start(PURPOSE, topicId, topicId, resets, partitions, 0, 0);
-    return new Bookmark(start, 70, 70, null, 0, false);
+    return new Bookmark(start, 70, 70, null, 0, false, false);
   }
 
   @Test
@@ -172,10 +173,14 @@ class ResumptionTest {
          "settledPartitions":8,"isBroken":true}
         """;
     var start = new Bookmark.Start("p", "t", "t/1", 1, 2, 3, 0);
-    var bookmark = new Bookmark(start, 4, 6, new Witness(5, 7, null), 8, true);
+    var bookmark = new Bookmark(start, 4, 6, new Witness(5, 7, null), 8, true, false);
     var json = Bookmark.JSON;
     assertThat(json.readValue(stored, Bookmark.class)).isEqualTo(bookmark);
     assertThat(json.readTree(json.writeValueAsString(bookmark)))
-        .isEqualTo(json.readTree(stored.replace("3}", "3,\"origin\":0}")));
+        .isEqualTo(
+            json.readTree(
+                stored
+                    .replace("3}", "3,\"origin\":0}")
+                    .replace("true}", "true,\"hasUncounted\":false}")));
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import blackboard.topics.Cursor;
 import blackboard.topics.Destination;
 import blackboard.topics.OwnedPartition;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -19,10 +20,12 @@ import tools.jackson.databind.JsonNode;
 /** The space behind a service, as the worker of one of a topic's partitions knows it. */
 final class FedSpace implements Destination {
   private static final String ANY_TRAFFIC = "the traffic of space ";
+  private static final Duration STATUS_LIFE = Duration.ofSeconds(2);
 
   private final ServiceClient client;
   private final OwnedPartition partition;
   private JsonNode status;
+  private long statusNanos = System.nanoTime();
 
   FedSpace(ServiceClient client, OwnedPartition partition) {
     this.client = client;
@@ -79,6 +82,7 @@ final class FedSpace implements Destination {
   /** A service follows its space's name through a restore, and so hides that from its callers. */
   void requireUnchanged() {
     status = status(client, partition);
+    statusNanos = System.nanoTime();
     partition.requirePurpose(purpose());
   }
 
@@ -113,8 +117,19 @@ final class FedSpace implements Destination {
   }
 
   @Override
+  public boolean keepsOffsets() {
+    if (!keepsPlaces() && System.nanoTime() - statusNanos > STATUS_LIFE.toNanos())
+      requireUnchanged();
+    return keepsPlaces();
+  }
+
+  @Override
+  public boolean keptOldReadersOffsets() {
+    return false;
+  }
+
+  @Override
   public void startsAt(String reading, long offset) {
-    if (!keepsPlaces()) return;
     var _ = inSameSpace(() -> client.post(target(reading, offset), ""));
   }
 

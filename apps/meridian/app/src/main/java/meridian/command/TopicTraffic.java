@@ -127,7 +127,8 @@ final class TopicTraffic {
               .formatted(Math.ceilDiv(left, 1000)));
       partition.sleep(left);
     }
-    return Long.parseLong(note.group(1));
+    // What was sent to the space from before a restore is no repeat, and must wait for its turn.
+    return partition.predecessorsNote().isEmpty() ? 0 : Long.parseLong(note.group(1));
   }
 
   /** Empty if the request takes too long to arrive, and has surely not applied, so may be split. */
