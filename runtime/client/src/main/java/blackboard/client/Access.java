@@ -48,7 +48,7 @@ public record Access(Client client) {
   }
 
   public List<Grant> list() {
-    return Futures.await(client.currentMap()).tokens();
+    return Futures.await(client.currentMap()).grants().all();
   }
 
   /**

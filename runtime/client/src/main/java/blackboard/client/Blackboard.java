@@ -442,7 +442,10 @@ public final class Blackboard implements AutoCloseable {
     whileWanted(isOver -> Dropping.of(client, name, false, isOver));
   }
 
-  /** As {@link #drop}, but refused if the space has had another revision since it was seen. */
+  /**
+   * Drops a space in order to make it anew, so its tokens hold for the next one. It is refused if
+   * the space has had another revision since it was seen.
+   */
   public void dropIfUnchanged(SpaceInfo seen) {
     whileWanted(isOver -> Dropping.ifUnchanged(client, seen, isOver));
   }

@@ -119,7 +119,7 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     checkOptions();
     Optional<Credentials> credentials = credentialsOption.load();
-    NodeLog log = logFile == null ? new NodeLog(System.err) : NodeLog.toFile(logFile);
+    NodeLog log = logFile == null ? NodeLog.toStandardError() : NodeLog.toFile(logFile);
     credentials.ifPresent(it -> it.reportTo(log));
     Account memory = Account.forHeap(Runtime.getRuntime().maxMemory());
     Fatal.arm("blackboard");
@@ -134,7 +134,9 @@ final class NodeCommand implements Callable<Integer> {
                 memory,
                 log);
     RunningNode node = RunningNode.start(settings(credentials), memory, Programs::load, log);
+    node.syncLogWith(log::afterSync);
     if (service != null) {
+      service.syncLogWith(log::flush);
       service.useMapOf(node::map);
       node.tellGrantsTo(service::accept);
       service.useStatusOf(node::diagnosis);

@@ -516,6 +516,11 @@ public final class Agent implements Owner {
   }
 
   @Override
+  public void syncNotes(Runnable then) {
+    parts.events().syncLog(then);
+  }
+
+  @Override
   public void ask(int node, NodeRequest request, Consumer<NodeReply> then) {
     calls.node(node, request, then);
   }

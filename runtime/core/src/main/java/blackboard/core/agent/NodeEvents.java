@@ -38,4 +38,9 @@ public interface NodeEvents {
 
   /** Something that an operator may want in the node's log. */
   void log(String message);
+
+  /** Runs a job on the loop, once the lines so far would outlast a power cut. */
+  default void syncLog(Runnable then) {
+    then.run();
+  }
 }

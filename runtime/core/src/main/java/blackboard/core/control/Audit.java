@@ -1,4 +1,6 @@
 package blackboard.core.control;
+import blackboard.wire.access.Grant;
+import java.util.Set;
 
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
@@ -31,11 +33,20 @@ final class Audit {
         entry.delta().edits().stream()
             .filter(_ -> entry.receipt().isEmpty())
             .flatMap(edit -> unasked(edit, before).stream());
-    return Stream.concat(asked, unasked)
+    return Stream.of(asked, unasked, endedRights(entry.delta(), before))
+        .flatMap(lines -> lines)
         .distinct()
         .map(what -> "audit: %s (map %d)".formatted(what, before.version() + 1))
         // An address must not be able to begin a line of its own.
         .map(line -> line.replaceAll("\\p{Cc}", "?"));
+  }
+
+  private static Stream<String> endedRights(MapDelta delta, ClusterMap before) {
+    if (delta.edits().stream().noneMatch(MapDelta.AddSpace.class::isInstance)) return Stream.of();
+    Set<Grant> kept = Set.copyOf(before.apply(delta).grants().all());
+    return before.grants().all().stream()
+        .filter(it -> !kept.contains(it))
+        .map(it -> it.holder() + " was for a dropped space, and does not hold for the new one");
   }
 
   private static Optional<String> unasked(MapDelta.Edit edit, ClusterMap before) {

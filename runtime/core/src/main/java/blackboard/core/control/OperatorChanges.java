@@ -1,4 +1,5 @@
 package blackboard.core.control;
+import blackboard.wire.access.Grant;
 
 import blackboard.core.control.ControlState.Jar;
 import blackboard.wire.Digests;
@@ -37,17 +38,23 @@ public final class OperatorChanges {
 
   private OperatorChanges() {}
 
-  static Outcome decide(ControlRequest.Change change, MapDraft draft, Loads loads)
+  static Outcome decide(ControlRequest.Change change, Grant caller, MapDraft draft, Loads loads)
       throws ControlRefusal {
     return switch (change) {
-      case ControlRequest.CreateSpace create -> create(create, create.name(), draft, loads);
+      case ControlRequest.CreateSpace create -> {
+        Outcome created = create(create, create.name(), draft, loads);
+        TokenChanges.spaceCreated(create.name(), caller, draft);
+        yield created;
+      }
       case ControlRequest.StartRestore(var create) -> startRestore(create, draft, loads);
       case ControlRequest.FinishRestore finish -> finishRestore(finish, draft);
       case ControlRequest.UpgradeSpace upgrade -> upgrade(upgrade, draft);
       case ControlRequest.PauseRule pause -> pause(pause, draft);
       case ControlRequest.DropSpace drop -> {
         if (draft.map().roll().remains().stream().noneMatch(it -> it.space() == drop.space())) {
-          spendVersions(spec(draft.map(), drop.space()), draft);
+          SpaceSpec spec = spec(draft.map(), drop.space());
+          spendVersions(spec, draft);
+          TokenChanges.spaceDropped(spec.name(), draft);
         }
         draft.edit(new MapDelta.DropSpace(drop.space()));
         yield done(draft);
@@ -195,6 +202,7 @@ public final class OperatorChanges {
           Why.CONFLICT, "space " + name + " has changed meanwhile, so it stays");
     }
     spendVersions(spec, draft);
+    if (!retire.isReplacement()) TokenChanges.spaceDropped(name, draft);
     List<Roll.Holders> holders =
         draft.map().space(space).orElseThrow().partitions().stream()
             .map(at -> new Roll.Holders(at.holders().stream().sorted().toList(), harmless(at)))
@@ -236,6 +244,7 @@ public final class OperatorChanges {
           Why.CONFLICT,
           "a space was dropped meanwhile that may have had the same versions; restore again");
     }
+    TokenChanges.spaceRestored(name, draft);
     return new Outcome(
         revise(draft, old, name, old.program(), old.layout(), old.pausedRules()), Optional.empty());
   }

@@ -1,4 +1,6 @@
 package blackboard.core.control;
+import java.util.stream.Stream;
+import java.util.List;
 
 import blackboard.wire.FormatLevel;
 import blackboard.wire.access.Grant;
@@ -42,6 +44,41 @@ final class TokenChanges {
       throw new ControlRefusal(Why.NOT_FOUND, "there is no token " + name);
     }
     draft.edit(new MapDelta.RevokeToken(name));
+  }
+
+  /** Marks a space's tokens, so that they can be told from those of a later space of its name. */
+  static void spaceDropped(String space, MapDraft draft) {
+    // A process of 0.5.0 would take a marked token for a revoked one.
+    if (draft.map().level().isAtLeast(FormatLevel.V6)) {
+      rename(space, List.of(Grant.dropped(space)), draft);
+    }
+  }
+
+  static void spaceRestored(String space, MapDraft draft) {
+    rename(Grant.dropped(space), List.of(space), draft);
+  }
+
+  /** A dropped space's tokens pass to a new one only if one of them creates it. */
+  static void spaceCreated(String space, Grant creator, MapDraft draft) {
+    String dropped = Grant.dropped(space);
+    boolean isHeir =
+        draft.map().tokens().stream()
+            .anyMatch(it -> it.digest().equals(creator.digest()) && it.spaces().contains(dropped));
+    rename(dropped, isHeir ? List.of(space) : List.of(), draft);
+  }
+
+  private static void rename(String from, List<String> to, MapDraft draft) {
+    for (Grant grant : draft.map().tokens()) {
+      if (grant.spaces().contains(from)) {
+        List<String> spaces =
+            grant.spaces().stream()
+                .flatMap(it -> it.equals(from) ? to.stream() : Stream.of(it))
+                .toList();
+        draft.edit(new MapDelta.RevokeToken(grant.name()));
+        // With none left, it would be for all spaces.
+        if (!spaces.isEmpty()) draft.edit(new MapDelta.AddToken(grant.withSpaces(spaces)));
+      }
+    }
   }
 
   private static void require(boolean holds, String otherwise) throws ControlRefusal {

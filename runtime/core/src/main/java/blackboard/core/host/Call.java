@@ -29,6 +29,11 @@ final class Call implements Caller {
     /** See {@link Caller#audit}. Only clients make such changes. */
     default void audit(String deed) {}
 
+    /** Runs a job on the loop, once what was audited would outlast a power cut. */
+    default void afterAudit(Runnable job) {
+      job.run();
+    }
+
     /** Any thread may ask. */
     default boolean isGone() {
       return false;
@@ -76,6 +81,7 @@ final class Call implements Caller {
   private @Nullable Set<Call> unanswered;
   private boolean replied;
   private boolean pushes;
+  private boolean audited;
   private long reservedBytes;
   private volatile boolean swamped;
 
@@ -148,7 +154,10 @@ final class Call implements Caller {
 
   @Override
   public void audit(String deed) {
-    loop.execute(() -> origin.audit(deed));
+    loop.execute(() -> {
+ audited = true;
+ origin.audit(deed);
+});
   }
 
   @Override
@@ -188,7 +197,10 @@ final class Call implements Caller {
   }
 
   void answerOnLoop(byte[] body) {
-    if (claim()) {
+    if (!claim()) return;
+    if (audited) {
+      origin.afterAudit(() -> origin.reply(new Answer(id, body)));
+    } else {
       origin.reply(new Answer(id, body));
     }
   }

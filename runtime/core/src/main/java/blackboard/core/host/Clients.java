@@ -257,6 +257,11 @@ final class Clients {
     }
 
     @Override
+    public void afterAudit(Runnable job) {
+      owner.syncNotes(job);
+    }
+
+    @Override
     public void reply(Envelope envelope) {
       if (!open) {
         return;

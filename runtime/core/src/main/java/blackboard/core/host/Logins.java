@@ -110,7 +110,10 @@ final class Logins {
     new LinkedHashMap<>(byConnection)
         .forEach((connection, login) -> {
           if (!login.grant().equals(Grant.OWNER) && !good.contains(login.grant())) {
-            bar(connection, login.grant().holder() + " has been revoked");
+            // One that has only lost a space logs in again.
+            if (good.stream().noneMatch(it -> it.digest().equals(login.grant().digest()))) {
+              bar(connection, login.grant().holder() + " has been revoked");
+            }
             close(connection);
           }
         });

@@ -73,6 +73,11 @@ public interface Owner extends Peers {
     return Optional.empty();
   }
 
+  /** Runs a job on the loop, once the notes so far would outlast a power cut. */
+  default void syncNotes(Runnable then) {
+    then.run();
+  }
+
   /** A call to the node itself, from a client or another node. */
   void call(Caller caller, byte[] body);
 

@@ -70,6 +70,7 @@ public final class NodeHttp implements AutoCloseable {
       () -> CompletableFuture.completedFuture(Optional.empty());
 
   private volatile LongSupplier lateReturns = () -> 0;
+  private volatile Runnable syncLog = () -> {};
 
   private NodeHttp(
       Address listen,
@@ -95,7 +96,10 @@ public final class NodeHttp implements AutoCloseable {
             cluster,
             token -> Blackboard.open(node, credentials.map(it -> it.withToken(token)), settings),
             mayBlock,
-            log);
+            line -> {
+              log.accept(line);
+              syncLog.run();
+            });
     routes = routes(admin);
     try {
       server =
@@ -120,6 +124,11 @@ public final class NodeHttp implements AutoCloseable {
       throws IOException {
     // The node's own port has a quarter of the connections too.
     return new NodeHttp(listen, nodeAddress, credentials, new Capacity(memory, 2, log), log);
+  }
+
+  /** Has each change to a space wait, until this job has synced the line that names its caller. */
+  public void syncLogWith(Runnable sync) {
+    syncLog = sync;
   }
 
   private static ExecutorService pool(String name, int threads) {

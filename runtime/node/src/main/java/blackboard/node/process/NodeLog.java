@@ -1,9 +1,14 @@
 package blackboard.node.process;
+import java.util.concurrent.CompletableFuture;
+import java.nio.channels.FileChannel;
+import java.util.List;
+import java.util.Objects;
+import java.io.SyncFailedException;
+import java.io.FileOutputStream;
+import java.io.FileDescriptor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
 
 import blackboard.net.Fatal;
 import blackboard.net.UsersFiles;
@@ -14,54 +19,85 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
  * A node's log for people: one line an event, with the time. Lines are written by a thread of their
- * own, so that a stalled disk or a full pipe cannot stop the node's heartbeats.
+ * own, so that a stalled disk or a full pipe cannot stop the node's heartbeats. Audit lines are
+ * synced, and never dropped.
  */
 public final class NodeLog implements Consumer<String> {
+  private static final String AUDIT = "audit: ";
   private static final int MAX_WAITING = 1000;
   private static final long FLUSH_MILLIS = 2000;
 
   private static final long MAX_FILE_BYTES = 2L << 20;
 
   private final PrintStream out;
+  private final Runnable sync;
   private final Optional<Path> file;
   private final Pool writer = new Pool("log", 1, Fatal::failed);
-  private final Semaphore room = new Semaphore(MAX_WAITING);
+  private final AtomicInteger waiting = new AtomicInteger();
   private final AtomicInteger dropped = new AtomicInteger();
 
-  public NodeLog(PrintStream out) {
-    this(out, Optional.empty());
+  /** The latest wait that the writer has outlasted, until it gets there. */
+  private volatile CompletableFuture<?> overdue = CompletableFuture.completedFuture(true);
+
+  NodeLog(PrintStream out, Runnable sync, Optional<Path> file) {
+    this.out = out;
+    this.sync = sync;
+    this.file = file;
   }
 
-  private NodeLog(PrintStream out, Optional<Path> file) {
-    this.out = out;
-    this.file = file;
+  public static NodeLog toStandardError() {
+    return new NodeLog(System.err, () -> sync(FileDescriptor.err), Optional.empty());
   }
 
   /** A log that is appended to a file, whose older lines move to FILE.1 as it fills. */
   public static NodeLog toFile(Path file) throws IOException {
     UsersFiles.createPrivate(file);
-    var out = new PrintStream(Files.newOutputStream(file, CREATE, APPEND), true, UTF_8);
+    var stream = new FileOutputStream(file.toFile(), true);
+    FileDescriptor descriptor = stream.getFD();
     UsersFiles.keepPrivate(file);
     UsersFiles.keepPrivate(older(file));
-    return new NodeLog(out, Optional.of(file));
+    syncWithName(file);
+    return new NodeLog(
+        new PrintStream(stream, true, UTF_8), () -> sync(descriptor), Optional.of(file));
+  }
+
+  private static void sync(FileDescriptor descriptor) {
+    try {
+      descriptor.sync();
+    } catch (SyncFailedException _) {
+      // A pipe or a terminal has nothing to sync, and a node serves on without its log.
+    }
+  }
+
+  private static void syncWithName(Path file) {
+    if (!Files.isRegularFile(file)) return;
+    try {
+      for (Path each : List.of(file, Objects.requireNonNull(file.toRealPath().getParent()))) {
+        try (FileChannel channel = FileChannel.open(each)) {
+          channel.force(true);
+        }
+      }
+    } catch (IOException _) {
+      // The node may be allowed to write its log, and not to read that folder.
+    }
   }
 
   private static Path older(Path file) {
     return file.resolveSibling(file.getFileName() + ".1");
   }
 
-  /** Never blocks. When too many lines wait, this one is dropped and counted. */
+  /** Never blocks. When too many lines wait, an ordinary one is dropped and counted. */
   @Override
   public void accept(String message) {
     Instant now = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-    if (room.tryAcquire()) {
+    if (waiting.get() < MAX_WAITING || message.startsWith(AUDIT)) {
+      waiting.incrementAndGet();
       int before = dropped.getAndSet(0);
       writer.execute(() -> write(now, before, message));
     } else {
@@ -71,13 +107,25 @@ public final class NodeLog implements Consumer<String> {
 
   /** Waits a little for the lines so far to be written. */
   public void flush() {
-    try {
-      if (room.tryAcquire(MAX_WAITING, FLUSH_MILLIS, TimeUnit.MILLISECONDS)) {
-        room.release(MAX_WAITING);
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-    }
+    written().join();
+  }
+
+  /** Runs a job once the audit lines so far are synced. It does not wait for a log that is stuck. */
+  public void afterSync(Runnable job) {
+    var _ = written().thenRun(job);
+  }
+
+  private CompletableFuture<Boolean> written() {
+    if (!overdue.isDone()) return CompletableFuture.completedFuture(false);
+    var reached = new CompletableFuture<Boolean>();
+    writer.execute(() -> reached.complete(true));
+    return reached
+        .copy()
+        .orTimeout(FLUSH_MILLIS, TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> {
+          overdue = reached;
+          return false;
+        });
   }
 
   private void write(Instant time, int droppedBefore, String message) {
@@ -86,7 +134,8 @@ public final class NodeLog implements Consumer<String> {
       out.println(time + " " + droppedBefore + " lines were dropped: the log could not keep up");
     }
     out.println(time + " " + message);
-    room.release();
+    if (message.startsWith(AUDIT)) sync.run();
+    waiting.decrementAndGet();
   }
 
   /** It copies and truncates, because the process's own stderr may be appending to this file. */
@@ -95,6 +144,7 @@ public final class NodeLog implements Consumer<String> {
       try {
         try {
           Files.copy(path, older(path), REPLACE_EXISTING);
+          syncWithName(older(path));
         } finally {
           Files.write(path, new byte[0]);
         }

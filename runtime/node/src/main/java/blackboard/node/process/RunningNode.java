@@ -1,4 +1,5 @@
 package blackboard.node.process;
+import java.util.concurrent.Executor;
 
 import blackboard.core.Node;
 import blackboard.core.agent.Lineage;
@@ -117,6 +118,7 @@ public final class RunningNode implements AutoCloseable {
   private final Pool checkpointer;
   private final Pool background;
   private volatile Consumer<Grants> grantsListener = _ -> {};
+  private volatile Executor afterLogSync = Runnable::run;
   private volatile @Nullable Storage storage;
   private @Nullable Listener listener;
   private volatile @Nullable Node node;
@@ -204,6 +206,11 @@ public final class RunningNode implements AutoCloseable {
   /** Tells a listener the named tokens at each change and each beat, on the loop thread. */
   public void tellGrantsTo(Consumer<Grants> listener) {
     grantsListener = listener;
+  }
+
+  /** Has the reply to each audited change wait, until this executor has synced the log. */
+  public void syncLogWith(Executor afterSync) {
+    afterLogSync = afterSync;
   }
 
   /** What it sees, or nothing while it reads its data folder or waits to join. */
@@ -415,6 +422,11 @@ public final class RunningNode implements AutoCloseable {
       @Override
       public void log(String message) {
         log.accept(message);
+      }
+
+      @Override
+      public void syncLog(Runnable then) {
+        afterLogSync.execute(() -> network.execute(then));
       }
     };
   }

@@ -1,4 +1,5 @@
 package blackboard.node.access;
+import java.util.stream.Stream;
 
 import static blackboard.node.access.SecureCluster.OWNER;
 import static java.time.Duration.ZERO;
@@ -328,6 +329,69 @@ class AccessTest {
 
     assertThat(cluster.run("early", "cluster status").err())
         .contains("is running, but", "this token");
+  }
+
+  @Test
+  void aDroppedSpacesTokensDoNotHoldForANewOneOfItsName() {
+    remake("team", cluster.owner);
+    String only = cluster.add("only", "--role write --space team");
+    String both = cluster.add("both", "--role write --space team,shop");
+    try (Blackboard client = cluster.connect("both")) {
+      cluster.owner.drop("team");
+      String next = cluster.add("next", "--role write --space team");
+      remake("team", cluster.owner);
+
+      assertThat(Stream.of(only, both, next).map(it -> takeFrom("team", it)))
+          .containsExactly(401, 403, 200);
+      assertThat(takeFrom("shop", both)).isEqualTo(200);
+      assertForbidden(catchThrowable(() -> client.space("team", new Workshop()).take(NOTES)));
+      assertThat(client.space("shop").take(NOTES.where(Note::id, -1L))).isEmpty();
+    }
+    assertThat(cluster.log).anyMatch(it -> it.contains("the token only was for a dropped space"));
+  }
+
+  @Test
+  void tokensOutlastADropForARestoreAReplacementOrTheirOwnAdminsDeploy() {
+    remake("kept", cluster.owner);
+    String writer = cluster.add("writer", "--role write --space kept");
+    cluster.add("keeper", "--role admin --space kept");
+    Path backup = folder.resolve("kept.backup");
+    assertThat(cluster.run(OWNER, "backup --space kept " + backup).exit()).isZero();
+    cluster.owner.drop("kept");
+    assertThat(cluster.run(OWNER, "restore --space kept " + backup).exit()).isZero();
+    cluster.owner.dropIfUnchanged(cluster.owner.find("kept").orElseThrow());
+    remake("kept", cluster.owner);
+    try (Blackboard keeper = cluster.connect("keeper")) {
+      keeper.drop("kept");
+      remake("kept", keeper);
+    }
+    assertThat(takeFrom("kept", writer)).isEqualTo(200);
+  }
+
+  /** Returns once every node knows the new space. */
+  private static void remake(String space, Blackboard as) {
+    as.deploy(space, Workshop.class, Deployment.withPartitions(1));
+    new Access(cluster.owner.client()).revoke("nobody", LONG);
+  }
+
+  private static int takeFrom(String space, String token) {
+    String take = "POST /v1/spaces/%s/tuples/Note/take?id=-1".formatted(space);
+    return cluster.send(token, take).join().statusCode();
+  }
+
+  @Test
+  void aChangeIsConfirmedOnlyOnceItsAuditLinesAreSynced() throws Exception {
+    var asked = new CompletableFuture<Runnable>();
+    cluster.nodes.forEach(node -> node.syncLogWith(then -> {
+      if (!asked.complete(then)) then.run();
+    }));
+    var adding = CompletableFuture.runAsync(() -> cluster.add("slow", "--role read --all-spaces"), Thread::startVirtualThread);
+    CompletableFuture.anyOf(asked, adding).get();
+
+    assertThat(adding).isNotDone();
+    assertThat(cluster.log).anyMatch(it -> it.contains("adds the token slow"));
+    asked.get().run();
+    adding.get();
   }
 
   @Test

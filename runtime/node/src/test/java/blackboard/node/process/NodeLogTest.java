@@ -1,4 +1,10 @@
 package blackboard.node.process;
+import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
+import java.time.Duration;
+import java.io.PrintStream;
+import java.io.ByteArrayOutputStream;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -27,6 +33,25 @@ class NodeLogTest {
         Stream.concat(lastWords(folder.resolve("node.log.1")), lastWords(file)).toList();
     assertThat(kept.subList(0, kept.size() - 1))
         .isEqualTo(IntStream.range(63, 100).mapToObj(String::valueOf).toList());
+  }
+
+  @Test
+  void everyAuditLineIsSyncedHoweverManyWait() {
+    var out = new ByteArrayOutputStream();
+    var disk = new CompletableFuture<Boolean>();
+    var lastSynced = new CompletableFuture<String>();
+    Runnable sync =
+        () -> {
+          disk.join();
+          if (out.toString(UTF_8).contains("last")) lastSynced.complete(out.toString(UTF_8));
+        };
+    var log = new NodeLog(new PrintStream(out, true, UTF_8), sync, Optional.empty());
+    log.accept("audit: first");
+    IntStream.range(0, 2000).forEach(_ -> log.accept("noise"));
+    log.accept("audit: last");
+    disk.complete(true);
+
+    assertThat(lastSynced).succeedsWithin(Duration.ofMinutes(1)).asString().contains("were dropped");
   }
 
   private static Stream<String> lastWords(Path file) throws IOException {

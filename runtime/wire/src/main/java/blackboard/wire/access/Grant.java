@@ -6,13 +6,33 @@ import java.util.List;
 /**
  * What the cluster keeps of a named token.
  *
- * @param spaces their names, or none for all spaces
+ * @param spaces their names, or none for all spaces. From level 6 on, the map marks those that have
+ *     been {@link #dropped}.
  * @param digest see {@link Token#digest}
  */
 @Since(5)
 public record Grant(String name, Role role, List<String> spaces, String digest) {
   /** Stands for the cluster's own token, and for everyone where there are no credentials. */
   public static final Grant OWNER = new Grant("", Role.ADMIN, List.of(), "");
+
+  /** No space's name can end so. */
+  private static final String DROPPED = " (dropped)";
+
+  /** How a grant names a space that was dropped while the token held for it. */
+  public static String dropped(String space) {
+    return space + DROPPED;
+  }
+
+  public Grant withSpaces(List<String> others) {
+    return new Grant(name, role, others, digest);
+  }
+
+  /** As calls are judged. A dropped space's token still holds for its name, as a restore needs. */
+  public Grant unmarked() {
+    return spaces.stream().anyMatch(it -> it.endsWith(DROPPED))
+        ? withSpaces(spaces.stream().map(it -> it.replace(DROPPED, "")).toList())
+        : this;
+  }
 
   /** Whether it may make a call. The space is ignored by the needs that concern none. */
   public boolean allows(Need need, String space) {

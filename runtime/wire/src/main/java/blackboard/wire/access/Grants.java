@@ -37,6 +37,6 @@ public record Grants(long cluster, long mapVersion, List<Grant> all) {
     }
     return token.mapVersion() > mapVersion
         ? new Undecided()
-        : new Rejected("the token has been revoked, or is mistyped");
+        : new Rejected("the token has been revoked, or is mistyped, or was for a dropped space");
   }
 }

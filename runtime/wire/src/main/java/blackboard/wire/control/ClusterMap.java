@@ -90,7 +90,7 @@ public record ClusterMap(
   }
 
   public Grants grants() {
-    return new Grants(cluster, version, tokens);
+    return new Grants(cluster, version, tokens.stream().map(Grant::unmarked).toList());
   }
 
   /** The name under which a space is granted, also while it is being restored or dropped. */

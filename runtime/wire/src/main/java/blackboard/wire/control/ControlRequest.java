@@ -123,7 +123,12 @@ public sealed interface ControlRequest {
    *
    * @param lastRevision the space stays if it has a later one
    */
-  record RetireSpace(long token, int space, int lastRevision) implements Change {}
+  record RetireSpace(long token, int space, int lastRevision) implements Change {
+    /** Only a caller that will make the space anew sets a condition. The tokens then stay. */
+    public boolean isReplacement() {
+      return lastRevision < Integer.MAX_VALUE;
+    }
+  }
 
   /**
    * Makes a revision that changes nothing, as a fence for writes. Gets {@link
