@@ -1,4 +1,10 @@
 package blackboard.client;
+import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.ArrayList;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -23,6 +29,7 @@ import java.util.stream.Collectors;
 @Internal
 public record Access(Client client) {
   private static final long RETRY_MILLIS = 50;
+  private static final long SERVICES_RETRY_MILLIS = 200;
 
   /** A node that has yet to hear of a new token only has its holder try again. */
   private static final Duration SPREAD = Duration.ofSeconds(2);
@@ -52,7 +59,7 @@ public record Access(Client client) {
   }
 
   /**
-   * Revokes a token, and returns once every member's disk knows. Otherwise it ends as {@link
+   * Revokes a token, and returns once every member's disk knows, and every service that is connected to one. Otherwise it ends as {@link
    * Unknown}, and may be repeated.
    *
    * @return false if there was no such token, perhaps because an earlier attempt revoked it
@@ -63,7 +70,11 @@ public record Access(Client client) {
       client.awaitChange(client.change(token -> new ControlRequest.RevokeToken(token, name)));
     }
     ClusterMap map = Futures.await(client.currentMap());
-    List<Member> unaware = unaware(map.members(), map.version(), patience);
+    List<String> unaware =
+        unaware(map.members(), map.version(), patience).stream().map(Access::name).toList();
+    if (unaware.isEmpty() && map.level().isAtLeast(FormatLevel.V6)) {
+      unaware = unawareServices(map, patience);
+    }
     if (!unaware.isEmpty()) {
       throw new Unknown(
           Reason.UNAVAILABLE,
@@ -71,11 +82,51 @@ public record Access(Client client) {
                   + " %s. Revoke it again to check")
               .formatted(
                   exists ? "the token " + name + " is revoked" : "there is no token " + name,
-                  unaware.stream()
-                      .map(member -> "node " + member.id() + " at " + member.address())
-                      .collect(Collectors.joining(", "))));
+                  String.join(", ", unaware)));
     }
     return exists;
+  }
+
+  private static String name(Member member) {
+    return "node " + member.id() + " at " + member.address();
+  }
+
+  /** The connected services that do not judge by this map or a later one in time. */
+  private List<String> unawareServices(ClusterMap map, Duration patience) {
+    long endNanos = client.network.nanos() + patience.toNanos();
+    // Each node has only a service's last word to itself.
+    Set<Long> aware = new HashSet<>();
+    while (true) {
+      List<NodeReply.Service> all = services(map);
+      all.stream().filter(it -> it.have() >= map.version()).forEach(it -> aware.add(it.id()));
+      Map<Long, String> unaware = new TreeMap<>();
+      all.forEach(it -> unaware.put(it.id(), "the service that connects from " + it.address()));
+      unaware.keySet().removeAll(aware);
+      if (unaware.isEmpty() || client.network.nanos() - endNanos >= 0) {
+        return List.copyOf(unaware.values());
+      }
+      Futures.await(
+          new CompletableFuture<Boolean>()
+              .completeOnTimeout(true, SERVICES_RETRY_MILLIS, TimeUnit.MILLISECONDS));
+    }
+  }
+
+  private List<NodeReply.Service> services(ClusterMap map) {
+    List<CompletableFuture<NodeReply>> asked =
+        map.members().stream().map(it -> client.node(it, new NodeRequest.GetServices())).toList();
+    List<NodeReply.Service> all = new ArrayList<>();
+    try {
+      for (var reply : asked) {
+        if (Futures.await(reply) instanceof NodeReply.Services(var some)) all.addAll(some);
+      }
+    } catch (Refused refused) {
+      throw new Unknown(
+          Reason.UNAVAILABLE,
+          "no node accepts the token, but its services could not be checked: "
+              + refused.getMessage()
+              + ". Revoke it again to check");
+    }
+    return all;
   }
 
   private ClusterMap finalizedMap() {

@@ -54,6 +54,7 @@ public final class Node implements Network.Receiver, AutoCloseable {
 
   private void serve(Incarnation self, ClusterMap map) {
     if (!closed) {
+      lineage.doubtIfMayHaveMoved(map, config);
       agent = new Agent(self, map, config, parts, lineage, savedPins, this::dismissed);
       agent.start();
       parts.events().serving(self.node());

@@ -106,7 +106,7 @@ final class AccessCommand {
 
   @Command(
       name = "revoke",
-      description = "Ends a token and its connections, and returns when every node has saved that.")
+      description = "Ends a token and its connections, and returns when every node and service knows.")
   void revoke(
       @Mixin ClusterOption cluster,
       @Parameters(paramLabel = "NAME", description = "The token's name.") String name) {
@@ -131,7 +131,7 @@ final class AccessCommand {
           .commandLine()
           .getErr()
           .println(
-              "Every node has saved that. A service that reaches no node accepts the token until it does.");
+              "Every node has saved that. A service that reaches no node, and has no connection left, accepts the token until it does.");
     }
   }
 

@@ -146,6 +146,27 @@ class OldFoldersTest {
     assertThat(script.readAll(Note.class)).hasSize(2);
   }
 
+  @Test
+  void aLoneNodesFolderLeadsNothingOnceItHasMovedAndGrownElsewhere() {
+    Script script = new Script(1, 2, new TreeSum(false));
+    SimNode node = script.cluster.node(1);
+    node.kill();
+    SimDisk.Folder left = node.disk.exchange(new SimDisk.Folder(node.disk.copy(), new byte[0]));
+    node.start();
+    growTo(script, 3);
+    script.await(script.space.write(script.onePerPartition()));
+
+    script.cluster.nodes().forEach(SimNode::kill);
+    node.disk.exchange(left);
+    node.start();
+    script.runFor(20 * SECONDS);
+    assertThat(replicas(node)).hasSize(3).noneMatch(it -> it.leader() == 1);
+
+    script.cluster.nodes().subList(1, 3).forEach(SimNode::start);
+    script.rest();
+    assertThat(script.readAll(Note.class)).hasSize(2);
+  }
+
   /** Nothing can keep it from leading while it is out of reach and has been told of nobody. */
   @ParameterizedTest
   @ValueSource(ints = {0, 60})

@@ -1,4 +1,5 @@
 package meridian.service;
+import java.security.SecureRandom;
 
 import blackboard.client.Client;
 import blackboard.web.Keyring;
@@ -13,13 +14,15 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Keeps a service's copy of the cluster's tokens fresh, so that no lookup waits for a node to judge
- * its token. While no node answers, the last copy stands. It runs on the client's loop.
+ * its token. While no node answers, the last copy stands. It tells the control group's nodes which
+ * copy that is, so that a revocation can wait for it. It runs on the client's loop.
  */
 final class TokenFeed implements AutoCloseable {
   private static final long ASK_MILLIS = 250;
 
   private final Client client;
   private final Keyring keyring;
+  private final long id = new SecureRandom().nextLong();
   private CompletableFuture<?> asking = CompletableFuture.completedFuture(true);
   private Optional<ClusterMap> latest = Optional.empty();
   private long turn;
@@ -59,7 +62,7 @@ final class TokenFeed implements AutoCloseable {
           if (map.level().isAtLeast(FormatLevel.V6)) {
             var _ =
                 client
-                    .node(member.address(), new NodeRequest.GetOwnersDigest())
+                    .node(member.address(), new NodeRequest.ServiceBeat(id, map.version()))
                     .thenAcceptAsync(this::learnOwner, client.network);
           }
         });

@@ -146,12 +146,12 @@ public final class Needs {
           NodeRequest.GetLevels _,
           NodeRequest.GetWallClock _,
           NodeRequest.GetSecurity _,
-          NodeRequest.GetOwnersDigest _,
+          NodeRequest.ServiceBeat _,
           NodeRequest.Echo _ ->
           anywhere(Need.ANY_TOKEN);
       case NodeRequest.Reserve it -> new ById(Need.ADMIN, it.space());
       case NodeRequest.TryProgram _ -> anywhere(Need.ANY_ADMIN);
-      case NodeRequest.Abandon _, NodeRequest.GetIntact _ -> anywhere(Need.CLUSTER_ADMIN);
+      case NodeRequest.Abandon _, NodeRequest.GetIntact _, NodeRequest.GetServices _ -> anywhere(Need.CLUSTER_ADMIN);
       case NodeRequest.Follow _,
           NodeRequest.Introduce _,
           NodeRequest.Forward _,

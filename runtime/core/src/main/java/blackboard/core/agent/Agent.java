@@ -46,6 +46,7 @@ public final class Agent implements Owner {
   private final Consumer<Dismissal> whenDismissed;
   private final NodeConfig config;
   private final NodeParts parts;
+  private final KnownServices services = new KnownServices();
   private final MapHistory history;
   private final Host host;
   private final AgentCalls calls;
@@ -548,8 +549,11 @@ public final class Agent implements Owner {
         long version = (!saving && saved.tokens().equals(map().tokens()) ? map() : saved).version();
         answer(caller, new NodeReply.Security(version, parts.events().certificateWarnings()));
       }
-      case NodeRequest.GetOwnersDigest _ ->
-          answer(caller, new NodeReply.OwnersDigest(parts.events().ownersDigest()));
+      case NodeRequest.ServiceBeat beat -> {
+        services.heard(caller, beat);
+        answer(caller, new NodeReply.OwnersDigest(parts.events().ownersDigest()));
+      }
+      case NodeRequest.GetServices _ -> answer(caller, services.list());
       case NodeRequest.GetJar(String program) -> programs.giveJar(caller, program, map());
       case NodeRequest.TryProgram trial -> programs.tryToLoad(caller, trial);
       case NodeRequest.Reserve room -> answer(caller, meter.overload.reserve(room, host::wake));

@@ -110,6 +110,19 @@ public final class Lineage {
     return log.state().length == 0 && log.lastIndex() == 0 && !log.isAmnesic();
   }
 
+  /**
+   * A witness knows only of its own machine. So a folder that has always been alone, and is now
+   * told of other nodes, may have been copied elsewhere and have grown there. Its replicas then
+   * start as after a reboot, and {@link LoneVoters} has them hear those nodes first.
+   */
+  public void doubtIfMayHaveMoved(ClusterMap map, NodeConfig config) {
+    boolean wasAlwaysAlone =
+        map.version() > 0 && map.members().size() == 1 && map.roll().lastNode() == 0;
+    if (wasAlwaysAlone && !config.join().stream().allMatch(config.address()::equals)) {
+      Host.stored(storage).stream().filter(it -> storage.group(it).sure()).forEach(this::suspend);
+    }
+  }
+
   /** Makes a replica unsure and intact. It must be closed. */
   void suspend(Group group) {
     GroupLog log = storage.group(group);

@@ -257,6 +257,11 @@ final class Clients {
     }
 
     @Override
+    public String toString() {
+      return connection.toString();
+    }
+
+    @Override
     public void afterAudit(Runnable job) {
       owner.syncNotes(job);
     }

@@ -316,6 +316,24 @@ class AccessTest {
     assertThat(cluster.run("leaver", "cluster status").err()).contains("no node answers");
   }
 
+  @Test
+  void aRevocationNamesASilentServiceUntilThatHasHeardOrEnded() {
+    var access = new Access(cluster.owner.client());
+    cluster.add("stale", "--role read --all-spaces");
+    try (Blackboard ending = cluster.connect("read");
+        Blackboard late = cluster.connect("read")) {
+      late.client().node(cluster.address(1), new NodeRequest.ServiceBeat(1, 1)).join();
+      assertThat(catchThrowable(() -> access.revoke("stale", Duration.ofSeconds(2))))
+          .isInstanceOf(BlackboardException.Unknown.class)
+          .hasMessageContaining("have not confirmed it");
+
+      late.client().node(cluster.address(2), new NodeRequest.ServiceBeat(1, Long.MAX_VALUE)).join();
+      assertThat(access.revoke("stale", LONG)).isFalse();
+      ending.client().node(cluster.address(1), new NodeRequest.ServiceBeat(2, 1)).join();
+    }
+    assertThat(access.revoke("stale", LONG)).isFalse();
+  }
+
   /** A node that is cut off from the control group treats every new token like this one. */
   @Test
   void aNodeThatHasNotHeardOfATokenIsStillSeenToRun() throws IOException {

@@ -136,6 +136,13 @@ public sealed interface NodeReply {
   @Since(6)
   record OwnersDigest(Optional<String> digest) implements NodeReply {}
 
+  /** The last {@link NodeRequest.ServiceBeat} on each connection that is still open. */
+  @Since(6)
+  record Services(List<Service> services) implements NodeReply {}
+
+  @Since(6)
+  record Service(long id, String address, long have) {}
+
   /** What a node says in place of a status while it waits to join. Clients know it by its words. */
   String NOT_JOINED = "it has not joined a cluster yet";
 

@@ -152,7 +152,16 @@ public sealed interface NodeRequest {
   @Since(value = 6, anyLevel = true)
   record GetWallClock() implements NodeRequest {}
 
-  /** Gets {@link NodeReply.OwnersDigest}. */
+  /**
+   * From a service that judges tokens itself. Gets {@link NodeReply.OwnersDigest}.
+   *
+   * @param service drawn at random by its process
+   * @param have the version of the map that it judges by
+   */
   @Since(6)
-  record GetOwnersDigest() implements NodeRequest {}
+  record ServiceBeat(long service, long have) implements NodeRequest {}
+
+  /** Gets {@link NodeReply.Services}. */
+  @Since(6)
+  record GetServices() implements NodeRequest {}
 }
