@@ -7,6 +7,6 @@ Two scripts show a revoked token at work. In both, the process that accepts it h
 | A service hears from no node. | Refuse all named tokens after some silence. | `stale=ok` exists to answer during such a silence. |
 | A loss is accepted, and every remaining folder missed the revocation. | End all named tokens with the loss. | Every application would stay locked out after the cluster is back, until each has a new token. And `access revoke` had exited with 1, unless the folders are old copies. |
 
-The command cannot wait for services either: they are clients, and a list of them would never shrink, since a stopped one looks like one that is cut off.
+A stored list of services would never shrink. So the command waits only for [those that still have a connection](bugs/revoked-token-works-at-service.md).
 
 So the commands now say what they know. `access revoke` says that every node has saved the revocation, and what that leaves out. A command that accepts the control group's loss tells the operator to check `access list`.

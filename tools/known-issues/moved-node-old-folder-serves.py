@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # A lone node moves to another machine, and grows there. Its old folder is then started on the first
-# machine, with `--join`, while the members are out of reach. A machine is here a folder of
+# machine, with no `--join`, while the members are out of reach. A machine is here a folder of
 # witnesses. CONTROL=1 moves it within one machine.
 
 import os
@@ -32,7 +32,7 @@ def main() -> bool:
         os.rename(witnesses + ".first", witnesses)
     for member in members:
         member.pause()
-    first = Node("first", 0, *nodes.join(4), wait=False)
+    first = Node("first", 0, wait=False)
     found = until(lambda: not first.alive() or rows(0), 30)
     say(first.tail(2))
     if not first.alive():

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # flake8: noqa: E731
 # `access revoke` reports success although a Meridian service has not heard, and that service goes
-# on serving the token.
+# on serving the token. The node restarts meanwhile, and so has no connection from it.
 
 import shutil
 import signal
@@ -22,6 +22,9 @@ def trial(c):
 
     if not CONTROL:
         process.send_signal(signal.SIGSTOP)
+    c.stop(1)
+    c.start(1)
+    c.ready(1)
     revoke = c.bb("access", "revoke", "app", check=False)
     print(f"access revoke: exit {revoke.returncode}: {revoke.said}")
     if CONTROL:
