@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # A lone node moves to another machine, and grows there. Its old folder is then started on the first
 # machine, with no `--join`, while the members are out of reach. A machine is here a folder of
-# witnesses. CONTROL=1 moves it within one machine.
+# witnesses. CONTROL=1 starts it with `--join`.
 
 import os
 import shutil
@@ -19,20 +19,18 @@ def main() -> bool:
     first.stop()
     shutil.copytree(first.folder, os.path.join(nodes.WORK, "moved"))
     witnesses = os.path.dirname(nodes.witness(first.folder))
-    if not CONTROL:
-        os.rename(witnesses, witnesses + ".first")
+    os.rename(witnesses, witnesses + ".first")
     members = [Node("moved", 1)]
     need(healthy(1, 1), "not healthy after the move")
     for slot in (2, 3):
         members.append(Node(f"n{slot}", slot, "--join", nodes.address(1)))
     need(healthy(1, 3), "it did not grow")
     need(until(lambda: write(1, range(100, 200)), 30), "second write")
-    if not CONTROL:
-        os.rename(witnesses, witnesses + ".second")
-        os.rename(witnesses + ".first", witnesses)
+    os.rename(witnesses, witnesses + ".second")
+    os.rename(witnesses + ".first", witnesses)
     for member in members:
         member.pause()
-    first = Node("first", 0, wait=False)
+    first = Node("first", 0, *(nodes.join(4) if CONTROL else ()), wait=False)
     found = until(lambda: not first.alive() or rows(0), 30)
     say(first.tail(2))
     if not first.alive():

@@ -21,6 +21,9 @@ final class Presence extends ChannelInboundHandlerAdapter {
   /** Changes are sent for so long after their client was last seen. */
   private static final long TRUST_NANOS = 250_000_000;
 
+  /** After so long, only reading the socket shows that the client is still there. */
+  private static final long ABSENT_NANOS = 2_000_000_000;
+
   /** A socket that held so much may have been full, with more held back at the client's end. */
   private static final int BACKLOG_BYTES = 32 << 10;
 
@@ -85,6 +88,10 @@ final class Presence extends ChannelInboundHandlerAdapter {
   /** Whether the socket must be read, or else its requests will soon be in doubt. */
   synchronized boolean needsLook() {
     return isLongAgo(seenNanos() - 2 * Rounds.TICK_NANOS);
+  }
+
+  synchronized boolean isLongUnseen() {
+    return clock.getAsLong() - seenNanos() > ABSENT_NANOS;
   }
 
   long pausedNanos(Arrival request) {

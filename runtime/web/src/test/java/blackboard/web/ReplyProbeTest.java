@@ -1,4 +1,5 @@
 package blackboard.web;
+import java.util.concurrent.TimeUnit;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,7 +38,8 @@ class ReplyProbeTest {
                 "/write",
                 Need.ANY_TOKEN,
                 RouteInput.BODY,
-                _ -> begun.incrementAndGet() == 1 ? stalled : Response.json("done").now());
+                _ -> begun.incrementAndGet() == 1 ? stalled : Response.json("done").now())
+            .post("/pause", Need.ANY_TOKEN, _ -> standStill());
     var options = new WebServer.Options("127.0.0.1", 0, 1, 32 << 20, Optional.empty());
     server = WebServer.start(options, routes, capacity);
     socket = new Socket(InetAddress.getLoopbackAddress(), server.port());
@@ -50,6 +52,13 @@ class ReplyProbeTest {
           socket.getOutputStream().write(all.getBytes(US_ASCII));
           return true;
         }));
+  }
+
+  /** Holds the server's only thread. */
+  private CompletableFuture<Response> standStill() {
+    new CompletableFuture<>().completeOnTimeout(true, 2200, TimeUnit.MILLISECONDS).join();
+    stalled.complete(Response.json("done"));
+    return stalled;
   }
 
   @AfterEach
@@ -72,6 +81,16 @@ class ReplyProbeTest {
     assertThat(Pattern.compile("HTTP/1.1 200").matcher(replies).results().count())
         .isEqualTo(WRITES);
     assertThat(replies).startsWith("HTTP/1.1 200");
+  }
+
+  /** It would take the probes even if it had closed its sending side long ago. */
+  @Test
+  void afterALongPauseNoProbeVouchesForAWriter() throws Exception {
+    awaitProbeOrFullRoom();
+    try (var other = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      other.getOutputStream().write("POST /pause HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(US_ASCII));
+      assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII)).contains("HTTP/1.1 429");
+    }
   }
 
   @Test

@@ -27,11 +27,14 @@ class LostMajorityTest {
 
   record Count(long key, long value) {}
 
+  record Sheet(long key, long number, String text) {}
+
   private record Counting() implements Program {
     @Override
     public void define(Rules rules) {
       var keys = rules.ranged(PARTITIONS * KEYS_EACH);
       var counts = rules.table(Count.class, keys, Count::key);
+      rules.table(Sheet.class, keys, Sheet::key, Sheet::number);
       var hops = rules.bag(Hop.class, keys, Hop::key);
       rules
           .rule("hop", hops)
@@ -193,6 +196,17 @@ class LostMajorityTest {
     script.await(trigger);
     script.finish();
     assertThat(count(here)).isEqualTo(11);
+  }
+
+  @Test
+  void aLargeRowIsReadAtItsKeyButNeverInPlaceOfSeveral() {
+    var large = new Sheet(here, 1, "x".repeat(300_000));
+    script.await(script.space.write(large, new Sheet(here, 2, "small")));
+    var atKey = Match.of(Sheet.class).where(Sheet::key, here);
+    assertThat(script.await(script.space.readAll(atKey))).hasSize(2);
+
+    down.forEach(id -> script.cluster.node(id).kill());
+    assertThat(script.await(script.space.readAll(atKey.where(Sheet::number, 1L)))).hasSize(1);
   }
 
   private long count(long key) {

@@ -360,11 +360,19 @@ public final class Reads {
                 timeoutMillis,
                 version -> page(search, start(search, version), most, timeoutMillis, room));
     if (!search.atLeader() || room.isShortened()) return fromSnapshot.get();
-    return peek(search.first(), search, most + 1, false, 0, timeoutMillis)
-        .thenCompose(found ->
-            found.size() <= most && bytes(found) < Request.Peek.WHOLE_BYTES
-                ? completedFuture(charged(new Slice(-1, found, Optional.empty()), room))
+    var peek = new Request.Peek(search.filter(), most + 1, false, 0, search.fit(), false);
+    return partitions
+        .ask(search.first(), peek, Reply.Page.class, 0, timeoutMillis)
+        .thenCompose(page ->
+            page.found().size() <= most && isWholeAndFits(page, room)
+                ? completedFuture(charged(new Slice(-1, page.found(), Optional.empty()), room))
                 : fromSnapshot.get());
+  }
+
+  private static boolean isWholeAndFits(Reply.Page peeked, ReplyRoom room) {
+    long bytes = bytes(peeked.found());
+    return bytes < Request.Peek.WHOLE_BYTES
+        || (peeked.next().isPresent() && (peeked.found().size() == 1 || bytes <= room.pageBytes()));
   }
 
   static Slice charged(Slice slice, ReplyRoom room) {

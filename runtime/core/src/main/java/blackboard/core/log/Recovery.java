@@ -82,6 +82,9 @@ public final class Recovery {
     for (String name : names) {
       Segment.numberIn(name).ifPresent(number -> scan(name, number));
     }
+    if (witness.filter(this::hasOutlived).isPresent()) {
+      witness = Optional.empty();
+    }
     checkEnd();
     if (hasLostItsEnd) {
       readBlob(CheckpointList.BLOB)
@@ -97,6 +100,14 @@ public final class Recovery {
       // It goes on beyond the other, so that the folder which ran last is always the further.
       lastNumber = Math.max(lastNumber, Segment.numberAt(replaced.orElseThrow().own().position()));
     }
+  }
+
+  /** Whether these files have gone on elsewhere, so far that the witness's segment is recycled. */
+  private boolean hasOutlived(Witness old) {
+    long segment = Segment.numberAt(old.own().position());
+    return old.own().bootId() != bootId
+        && BootIds.areRelated(old.own().bootId(), bootId)
+        && segments.keySet().stream().allMatch(it -> it.number() > segment);
   }
 
   private Reach reach() {

@@ -1,4 +1,5 @@
 package blackboard.core.verbs;
+import blackboard.wire.space.Position;
 
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.Engine;
@@ -288,7 +289,19 @@ final class Attempts {
     return new Outcome.Ready(
         new Reply.Page(
             rows.stream().map(peek.bare() ? Search::bare : Search::found).toList(),
-            Optional.empty(),
+            peek.takeable() || peek.bare() || peek.most() == 1 ? Optional.empty() : endOfLargeKey(search, rows),
             ledger.phase().revision()));
+  }
+
+  /** See {@link Request.Peek#WHOLE_BYTES}. */
+  private Optional<Position> endOfLargeKey(Search search, List<Row> rows) {
+    if (search.key.isEmpty()
+        || search.type.isBag()
+        || rows.stream().mapToLong(it -> it.bytes().length).sum() < Request.Peek.WHOLE_BYTES) {
+      return Optional.empty();
+    }
+    Optional<Position> last = Optional.of(search.cursorOf(rows.getLast()));
+    var rest = new Search.Stretch(last, Long.MAX_VALUE);
+    return last.filter(_ -> search.first(context.store, rest, 1, _ -> true).rows().isEmpty());
   }
 }

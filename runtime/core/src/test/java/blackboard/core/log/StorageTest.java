@@ -107,6 +107,25 @@ class StorageTest {
   }
 
   @Test
+  void aFolderThatReturnsFromLongWorkElsewhereHasLostNothing() {
+    sureGroup(A, 5);
+    byte[] witness = disk.witness;
+    disk.witness = new byte[0];
+    GroupLog log = rig.restart().group(A);
+    for (int i = 0; i < 20; i++) {
+      append(log, 100);
+      checkpoint(log);
+      rig.storage.dueForCheckpoint();
+      rig.settle();
+    }
+
+    disk.witness = witness;
+    var found = new Recovery(disk);
+    assertThat(found.loss()).isEmpty();
+    assertThat(found.doubt()).isPresent();
+  }
+
+  @Test
   void aWipedFolderIsNotTrusted() {
     long bootId = rig.storage.bootId();
     sureGroup(A, 5);
