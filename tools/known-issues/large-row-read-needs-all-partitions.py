@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # flake8: noqa: E501
-# Partition 1 loses its majority. Reads of a table's key at partition 0 must go on, also for a large
-# row or a short page. CONTROL=1: no node is killed.
+# Partition 1 loses its majority. Reads of a table's key at partition 0 must go on, also if its
+# rows need several pages. CONTROL=1: no node is killed.
 
 import time
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # A client pipelines 9,000 writes behind a poll, and closes its sending side while the node is
-# paused. None of them may apply 3 s later, over a confirmed write. CONTROL=1 pipelines 1,000.
+# paused. None of them may apply 1 s later, over a confirmed write. CONTROL=1 pipelines 1,000.
 
 import signal
 import socket
@@ -28,7 +28,7 @@ def main() -> bool:
             process.send_signal(signal.SIGSTOP)
             time.sleep(0.3)
             client.shutdown(socket.SHUT_WR)
-            time.sleep(3)
+            time.sleep(1)
             process.send_signal(signal.SIGCONT)
             write("s", "Row", [{"id": 1, "n": 2}])
             with suppress(OSError):

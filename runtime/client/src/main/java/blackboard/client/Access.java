@@ -1,10 +1,4 @@
 package blackboard.client;
-import java.util.concurrent.TimeUnit;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.ArrayList;
 
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
@@ -21,8 +15,14 @@ import blackboard.wire.control.Member;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** Makes, lists and revokes a cluster's named tokens. Each method blocks. */
@@ -59,8 +59,8 @@ public record Access(Client client) {
   }
 
   /**
-   * Revokes a token, and returns once every member's disk knows, and every service that is connected to one. Otherwise it ends as {@link
-   * Unknown}, and may be repeated.
+   * Revokes a token, and returns once every member's disk knows, and every service that is
+   * connected to one. Otherwise it ends as {@link Unknown}, and may be repeated.
    *
    * @return false if there was no such token, perhaps because an earlier attempt revoked it
    */

@@ -106,7 +106,8 @@ final class AccessCommand {
 
   @Command(
       name = "revoke",
-      description = "Ends a token and its connections, and returns when every node and service knows.")
+      description =
+          "Ends a token and its connections, and returns when every node and service knows.")
   void revoke(
       @Mixin ClusterOption cluster,
       @Parameters(paramLabel = "NAME", description = "The token's name.") String name) {

@@ -483,8 +483,10 @@ final class Conversation extends ChannelInboundHandlerAdapter {
     presence.listen(hasRoom || (readsOn && !probes));
   }
 
-  /** A live client refills its socket as fast as it is read, until it would have to be refused. But
-   * a probe cannot show that only the sending side has closed, so it covers only a short stall. */
+  /**
+   * A live client refills its socket as fast as it is read, until it would have to be refused. But
+   * a probe cannot show that only the sending side has closed, so it covers only a short stall.
+   */
   private boolean shouldProbe(Channel channel) {
     return readsOn
         && depth() >= MAX_PIPELINED

@@ -1,5 +1,4 @@
 package blackboard.web;
-import java.util.concurrent.TimeUnit;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import java.net.Socket;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
@@ -88,8 +88,11 @@ class ReplyProbeTest {
   void afterALongPauseNoProbeVouchesForAWriter() throws Exception {
     awaitProbeOrFullRoom();
     try (var other = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
-      other.getOutputStream().write("POST /pause HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(US_ASCII));
-      assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII)).contains("HTTP/1.1 429");
+      other
+          .getOutputStream()
+          .write("POST /pause HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(US_ASCII));
+      assertThat(new String(socket.getInputStream().readAllBytes(), US_ASCII))
+          .contains("HTTP/1.1 429");
     }
   }
 

@@ -1,5 +1,4 @@
 package meridian.service;
-import java.security.SecureRandom;
 
 import blackboard.client.Client;
 import blackboard.web.Keyring;
@@ -8,6 +7,7 @@ import blackboard.wire.access.Grants;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

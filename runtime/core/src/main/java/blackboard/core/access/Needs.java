@@ -151,7 +151,8 @@ public final class Needs {
           anywhere(Need.ANY_TOKEN);
       case NodeRequest.Reserve it -> new ById(Need.ADMIN, it.space());
       case NodeRequest.TryProgram _ -> anywhere(Need.ANY_ADMIN);
-      case NodeRequest.Abandon _, NodeRequest.GetIntact _, NodeRequest.GetServices _ -> anywhere(Need.CLUSTER_ADMIN);
+      case NodeRequest.Abandon _, NodeRequest.GetIntact _, NodeRequest.GetServices _ ->
+          anywhere(Need.CLUSTER_ADMIN);
       case NodeRequest.Follow _,
           NodeRequest.Introduce _,
           NodeRequest.Forward _,

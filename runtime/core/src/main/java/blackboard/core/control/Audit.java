@@ -1,7 +1,6 @@
 package blackboard.core.control;
-import blackboard.wire.access.Grant;
-import java.util.Set;
 
+import blackboard.wire.access.Grant;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlRequest;
@@ -12,6 +11,7 @@ import blackboard.wire.space.SpaceSpec;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**

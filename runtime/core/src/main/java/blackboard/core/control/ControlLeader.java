@@ -259,7 +259,8 @@ final class ControlLeader {
     ControlReply reply = latest.replyTo(change.token()).orElse(null);
     if (reply == null) {
       MapDraft draft = new MapDraft(latest.map());
-      OperatorChanges.Outcome outcome = OperatorChanges.decide(change, caller.grant(), draft, loads);
+      OperatorChanges.Outcome outcome =
+          OperatorChanges.decide(change, caller.grant(), draft, loads);
       reply = outcome.reply();
       caller.audit(Audit.request(change, latest));
       deedsByToken.put(change.token(), new Deed(caller, Audit.describe(change, latest, reply)));

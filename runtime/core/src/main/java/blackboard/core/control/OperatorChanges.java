@@ -1,9 +1,9 @@
 package blackboard.core.control;
-import blackboard.wire.access.Grant;
 
 import blackboard.core.control.ControlState.Jar;
 import blackboard.wire.Digests;
 import blackboard.wire.FormatLevel;
+import blackboard.wire.access.Grant;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
 import blackboard.wire.control.ControlReply.Why;

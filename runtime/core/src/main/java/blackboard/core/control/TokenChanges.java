@@ -1,6 +1,4 @@
 package blackboard.core.control;
-import java.util.stream.Stream;
-import java.util.List;
 
 import blackboard.wire.FormatLevel;
 import blackboard.wire.access.Grant;
@@ -8,6 +6,8 @@ import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply.Why;
 import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.MapDelta;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Checks the making and revoking of named tokens, and turns them into edits of the map. */
 final class TokenChanges {

@@ -155,9 +155,9 @@ final class Call implements Caller {
   @Override
   public void audit(String deed) {
     loop.execute(() -> {
- audited = true;
- origin.audit(deed);
-});
+      audited = true;
+      origin.audit(deed);
+    });
   }
 
   @Override

@@ -1,5 +1,4 @@
 package blackboard.core.verbs;
-import blackboard.wire.space.Position;
 
 import blackboard.core.channel.Outgoing;
 import blackboard.core.engine.Engine;
@@ -7,6 +6,7 @@ import blackboard.core.engine.tuples.Context;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.room.LeadersRoom;
 import blackboard.core.store.Row;
+import blackboard.wire.space.Position;
 import blackboard.wire.space.Reply;
 import blackboard.wire.space.Request;
 import blackboard.wire.space.RequestId;
@@ -289,7 +289,9 @@ final class Attempts {
     return new Outcome.Ready(
         new Reply.Page(
             rows.stream().map(peek.bare() ? Search::bare : Search::found).toList(),
-            peek.takeable() || peek.bare() || peek.most() == 1 ? Optional.empty() : endOfLargeKey(search, rows),
+            peek.takeable() || peek.bare() || peek.most() == 1
+                ? Optional.empty()
+                : endOfLargeKey(search, rows),
             ledger.phase().revision()));
   }
 

@@ -1,24 +1,24 @@
 package blackboard.node.process;
-import java.util.concurrent.CompletableFuture;
-import java.nio.channels.FileChannel;
-import java.util.List;
-import java.util.Objects;
-import java.io.SyncFailedException;
-import java.io.FileOutputStream;
-import java.io.FileDescriptor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import blackboard.net.Fatal;
 import blackboard.net.UsersFiles;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.io.SyncFailedException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -110,7 +110,9 @@ public final class NodeLog implements Consumer<String> {
     written().join();
   }
 
-  /** Runs a job once the audit lines so far are synced. It does not wait for a log that is stuck. */
+  /**
+   * Runs a job once the audit lines so far are synced. It does not wait for a log that is stuck.
+   */
   public void afterSync(Runnable job) {
     var _ = written().thenRun(job);
   }

@@ -1,5 +1,4 @@
 package blackboard.node.process;
-import java.util.concurrent.Executor;
 
 import blackboard.core.Node;
 import blackboard.core.agent.Lineage;
@@ -36,6 +35,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;

@@ -1,5 +1,4 @@
 package blackboard.node.access;
-import java.util.stream.Stream;
 
 import static blackboard.node.access.SecureCluster.OWNER;
 import static java.time.Duration.ZERO;
@@ -48,6 +47,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -400,10 +400,13 @@ class AccessTest {
   @Test
   void aChangeIsConfirmedOnlyOnceItsAuditLinesAreSynced() throws Exception {
     var asked = new CompletableFuture<Runnable>();
-    cluster.nodes.forEach(node -> node.syncLogWith(then -> {
-      if (!asked.complete(then)) then.run();
-    }));
-    var adding = CompletableFuture.runAsync(() -> cluster.add("slow", "--role read --all-spaces"), Thread::startVirtualThread);
+    cluster.nodes.forEach(node ->
+        node.syncLogWith(then -> {
+          if (!asked.complete(then)) then.run();
+        }));
+    var adding =
+        CompletableFuture.runAsync(
+            () -> cluster.add("slow", "--role read --all-spaces"), Thread::startVirtualThread);
     CompletableFuture.anyOf(asked, adding).get();
 
     assertThat(adding).isNotDone();

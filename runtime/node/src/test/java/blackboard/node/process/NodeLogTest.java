@@ -1,17 +1,17 @@
 package blackboard.node.process;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import java.time.Duration;
-import java.io.PrintStream;
-import java.io.ByteArrayOutputStream;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,7 +51,10 @@ class NodeLogTest {
     log.accept("audit: last");
     disk.complete(true);
 
-    assertThat(lastSynced).succeedsWithin(Duration.ofMinutes(1)).asString().contains("were dropped");
+    assertThat(lastSynced)
+        .succeedsWithin(Duration.ofMinutes(1))
+        .asString()
+        .contains("were dropped");
   }
 
   private static Stream<String> lastWords(Path file) throws IOException {

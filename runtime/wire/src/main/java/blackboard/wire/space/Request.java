@@ -272,15 +272,19 @@ public sealed interface Request {
   /**
    * To the leader of a free-running space: the matches that are here now, waiting up to {@code
    * waitMillis} for one. With {@code takeable}, leased and parked tuples do not count. Gets {@link
-   * Reply.Page}; see {@link #WHOLE_BYTES} for its next position. An empty page proves nothing about a bag, whose tuples
-   * may be on their way. In a space that works in runs it is only a hint of when to look again.
+   * Reply.Page}; see {@link #WHOLE_BYTES} for its next position. An empty page proves nothing about
+   * a bag, whose tuples may be on their way. In a space that works in runs it is only a hint of
+   * when to look again.
    *
    * @param bare whether the matches come without their bytes
    */
   record Peek(
       Filter filter, int most, boolean takeable, long waitMillis, Optional<Fit> fit, boolean bare)
       implements Request {
-    /** A reply that is smaller than this was not cut short for its size. Nor was a larger one that has a position, after which its key has no match. 0.5.0 gives none. */
+    /**
+     * A reply that is smaller than this was not cut short for its size. Nor was a larger one that
+     * has a position, after which its key has no match. 0.5.0 gives none.
+     */
     public static final int WHOLE_BYTES = 256 << 10;
 
     public Peek(Filter filter, int most, boolean takeable, long waitMillis) {
