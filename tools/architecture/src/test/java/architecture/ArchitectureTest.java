@@ -39,7 +39,7 @@ class ArchitectureTest {
     "core, api wire program",
     "check, api wire program client",
     "node, api wire program net web client cli core",
-    "kafka, program net client node topics",
+    "kafka, wire program net client node topics",
     "tools, api wire program net web client cli core node check kafka",
     "sim, api wire program client core check"
   })
