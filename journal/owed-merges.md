@@ -12,6 +12,8 @@
 Once a batch has rewritten its share, `OwedMerges` stores further arrivals as they came. The batch then runs no more tasks or calls, and ends without a report. Any leader merges those rows first.
 The batch that merges the last one answers waiting reads and reports. If a call began it all, tasks get the next batch, or constant writers would starve them.
 
+The rows are kept place by place, and a batch finishes a place that it has begun, or [each result would be logged many times](bugs/small-merges-stall-partition.md).
+
 The rows are new, so this starts at level 6. From then on no call is refused or cut for its merges.
 
 **A trap.** A batch that ended without a report stored watches' events, but not how far they were numbered. It now stores both.

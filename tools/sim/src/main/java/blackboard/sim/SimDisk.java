@@ -70,6 +70,7 @@ final class SimDisk {
   private final TreeMap<String, Content> names = new TreeMap<>();
   private final TreeMap<String, Content> durableNames = new TreeMap<>();
   private final List<Naming> unsyncedNamings = new ArrayList<>();
+  private long writtenBytes;
   private byte[] witness = new byte[0];
   private byte[] replacedWitness = new byte[0];
   private long capacityBytes = ROOMY_BYTES;
@@ -190,6 +191,10 @@ final class SimDisk {
     }
     restore(files);
     return name + (kind == 4 ? " deleted" : (kind < 2 ? " flipped at " : " cut at ") + position);
+  }
+
+  long writtenBytes() {
+    return writtenBytes;
   }
 
   long usedBytes() {
@@ -348,6 +353,7 @@ final class SimDisk {
 
     @Override
     public void write(long position, ByteBuffer from) {
+      writtenBytes += from.remaining();
       step.run();
       byte[] bytes = new byte[Math.clamp(size() + freeBytes() - position, 0, from.remaining())];
       from.get(bytes);

@@ -95,6 +95,19 @@ class LargeMergesTest {
     requireEach(script, "ba");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void linesThatGoRoundTheKeysRewriteEachTupleAboutOnce(boolean inRuns) {
+    Script script = filled(inRuns, FormatLevel.NEWEST, 1);
+    String letters = "abcdefghijklmnopqrst";
+    SimDisk disk = script.leader(script.partition(0)).disk;
+    long before = disk.writtenBytes();
+    script.await(script.space.write(lines(letters.split(""))));
+    script.finish();
+    assertThat(disk.writtenBytes() - before).isBetween(1L, 5L * KEYS * TEXT.length());
+    requireEach(script, new StringBuilder(letters).reverse().toString());
+  }
+
   @Test
   void soAreThoseOfAKeyedWrite() {
     Script script = filled(false, FormatLevel.NEWEST, 1);

@@ -77,9 +77,15 @@ final class RunAdmission implements Receivers.Doorstep {
     }
   }
 
-  /** As much of an edit as a batch can merge. The rest goes back to its place in the inbox. */
+  /**
+   * As much of an edit as a batch can merge. The rest goes back to its place in the inbox. From
+   * level 6 on, the engine spreads merges over batches itself.
+   */
   private Edit firstPart(Row waiting, Engine engine, Batch batch) {
     Edit edit = Edit.CODEC.decode(waiting.bytes());
+    if (context.level().isAtLeast(FormatLevel.V6)) {
+      return edit;
+    }
     List<Parcel> parcels =
         switch (edit) {
           case Edit.Add add -> add.parcels();

@@ -8,14 +8,17 @@ import blackboard.core.store.Row;
 import blackboard.core.store.Store;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Spreads merges over several log entries. A merge stores and logs its whole result, however small
  * the arrival is. So once a batch has rewritten its share, further arrivals are stored as they are.
- * Until those are merged, the leader does nothing else, and so nobody sees the difference.
+ * Until those are merged, the leader does nothing else, and so nobody sees the difference. They are
+ * merged place by place, so that each result is logged once.
  */
 public final class OwedMerges {
   /** A result that is hardly larger than its arrival was paid for with that. */
@@ -23,11 +26,16 @@ public final class OwedMerges {
 
   private static final Codec<Parcel> PARCELS = Codec.of(Parcel.class);
 
-  private record Place(Spot spot, long row) {}
+  private record Place(Spot spot, long row) {
+    static Place of(Parcel parcel) {
+      return new Place(parcel.spot(), parcel.row());
+    }
+  }
 
   private final Context context;
   private final long mostBytes;
   private Set<Place> rewritten = new HashSet<>();
+  private Map<Place, Long> firstPutOff = new HashMap<>();
   private long rewrittenBytes;
   private boolean any;
 
@@ -38,7 +46,7 @@ public final class OwedMerges {
   }
 
   public static boolean anyIn(Store store) {
-    return oldest(store) != null;
+    return next(store) != null;
   }
 
   public boolean any() {
@@ -50,11 +58,14 @@ public final class OwedMerges {
       rewritten = new HashSet<>();
       rewrittenBytes = 0;
     }
+    if (!firstPutOff.isEmpty()) {
+      firstPutOff = new HashMap<>();
+    }
   }
 
   void noteMerge(Parcel arrival, Parcel result) {
     int moreBytes = result.bytes().length - arrival.bytes().length;
-    if (moreBytes > LITTLE_BYTES && rewritten.add(new Place(result.spot(), result.row()))) {
+    if (moreBytes > LITTLE_BYTES && rewritten.add(Place.of(result))) {
       rewrittenBytes += moreBytes;
     }
   }
@@ -67,24 +78,39 @@ public final class OwedMerges {
             Trees.tuples(arrival.type()), arrival.high(), arrival.low(), arrival.row())) {
       return false;
     }
-    context.store.put(
-        Trees.META, Trees.META_OWED_MERGES, 0, context.newNumber(), PARCELS.encode(arrival));
+    long number = context.newNumber();
+    long first = firstPutOff.computeIfAbsent(Place.of(arrival), _ -> number);
+    context.store.put(Trees.META, Trees.META_OWED_MERGES, first, number, PARCELS.encode(arrival));
     any = true;
     return true;
   }
 
-  /** Takes out the oldest arrival, if this batch may merge it. */
+  /** Takes out the next arrival, if this batch may merge it. */
   @Nullable Parcel poll() {
-    Row row = rewrittenBytes < mostBytes ? oldest(context.store) : null;
+    Row row = next(context.store);
     if (row == null) {
+      return null;
+    }
+    Parcel arrival = PARCELS.decode(row.bytes());
+    if (rewrittenBytes >= mostBytes && !rewritten.contains(Place.of(arrival))) {
       return null;
     }
     context.store.remove(Trees.META, row.high(), row.low(), row.row());
     any = anyIn(context.store);
-    return PARCELS.decode(row.bytes());
+    return arrival;
   }
 
-  private static @Nullable Row oldest(Store store) {
-    return store.firstAt(Trees.META, Trees.META_OWED_MERGES, 0, 0);
+  private static @Nullable Row next(Store store) {
+    @Nullable Row[] next = {null};
+    store.scan(
+        Trees.META,
+        Trees.META_OWED_MERGES,
+        0,
+        0,
+        row -> {
+          next[0] = row.high() == Trees.META_OWED_MERGES ? row : null;
+          return false;
+        });
+    return next[0];
   }
 }

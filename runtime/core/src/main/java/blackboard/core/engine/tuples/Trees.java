@@ -84,7 +84,10 @@ public final class Trees {
    */
   public static final long META_INDEXES = 96;
 
-  /** Also in {@link #META}, from level 6 on, at (this, 0, number): arrivals yet to be merged. */
+  /**
+   * Also in {@link #META}, from level 6 on, at (this, the number of its place's first, its own
+   * number): arrivals yet to be merged.
+   */
   public static final long META_OWED_MERGES = 120;
 
   /** Also in {@link #META}, from level 6 on, at (this, 0, time): how {@link WallClock} was set. */
