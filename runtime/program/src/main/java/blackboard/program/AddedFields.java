@@ -89,13 +89,18 @@ public final class AddedFields {
   }
 
   private int[] skippedIn(byte[] tuple) {
-    for (int i = 1; i < tuple.length; i++) {
+    for (int i = 0; i < tuple.length; i++) {
       // Few tuples have these two bytes anywhere, and only those are worth a walk.
-      if (tuple[i - 1] == SKIPPED[0] && tuple[i] == 0) {
+      if (maySkipAt(i, tuple)) {
         return IntStream.range(required, shapes.size()).filter(it -> skips(it, tuple)).toArray();
       }
     }
     return new int[0];
+  }
+
+  /** Whether the bytes at an offset are the mark of a skipped field, or look like it. */
+  static boolean maySkipAt(int offset, byte[] tuple) {
+    return offset + 1 < tuple.length && tuple[offset] == SKIPPED[0] && tuple[offset + 1] == 0;
   }
 
   private boolean skips(int place, byte[] tuple) {

@@ -7,6 +7,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.classfile.constantpool.ClassEntry;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import java.util.stream.StreamSupport;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
@@ -98,6 +100,14 @@ public final class ProgramJar {
         .flatMap(caller -> ProgramCode.instructions(caller).stream())
         .flatMap(instruction -> MemberRef.usedBy(instruction).stream())
         .anyMatch(used -> used.owner().equals(name) && used.name().equals(method));
+  }
+
+  /** Whether a class that a program can reach names this one. */
+  public static boolean mentions(byte[] jar, Class<?> type) {
+    String name = type.getName().replace('.', '/');
+    return open(jar).classes().values().stream()
+        .flatMap(it -> StreamSupport.stream(it.constantPool().spliterator(), false))
+        .anyMatch(it -> it instanceof ClassEntry named && named.name().equalsString(name));
   }
 
   private static ProgramCode open(byte[] jar, boolean renewing) {

@@ -78,10 +78,11 @@ final class Sieve {
   /** Judges a tuple by its bytes alone, for when its record refuses them. */
   static boolean holds(Class<?> record, Layout.Type stored, Filter filter, byte[] tuple) {
     var cutter = new AddedFields(stored);
+    byte[] whole = cutter.filled(tuple, null);
     return filter.fields().stream()
         .allMatch(equal -> {
           Type type = record.getRecordComponents()[equal.field()].getGenericType();
-          byte[] held = cutter.asInTemplate(equal.field(), tuple);
+          byte[] held = cutter.asInTemplate(equal.field(), whole);
           byte[] wanted = equal.value();
           if (type == int[].class || type == long[].class) {
             // It may have been stored packed.
@@ -132,6 +133,8 @@ final class Sieve {
     }
     // An older tuple ends early, and has the field's default.
     if (!in.hasRemaining()) return true;
+    // So has a parked arrival whose writer skipped it.
+    if (AddedFields.maySkipAt(in.position(), tuple)) return true;
     if (in.remaining() < wanted.length) return false;
     for (int i = 0; i < wanted.length; i++) {
       if (tuple[in.position() + i] != wanted[i]) return false;

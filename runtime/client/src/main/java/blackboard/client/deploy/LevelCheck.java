@@ -1,6 +1,7 @@
 package blackboard.client.deploy;
 
 import blackboard.api.InPlace;
+import blackboard.api.OpenToWriters;
 import blackboard.client.BlackboardException.Reason;
 import blackboard.client.BlackboardException.Refused;
 import blackboard.client.Internal;
@@ -41,8 +42,13 @@ public final class LevelCheck {
     }
   }
 
-  /** The same for the parts of the API that only a rule's body uses. */
+  /** The same for the parts of the API that only the program's code shows. */
   public static void requireCalls(FormatLevel level, byte[] jar) {
+    if (!level.isAtLeast(FormatLevel.V6) && ProgramJar.mentions(jar, OpenToWriters.Partly.class)) {
+      throw new Refused(
+          Reason.INVALID,
+          "the program uses OpenToWriters.Partly, which 0.5.0 cannot load; run 'blackboard cluster finalize' first");
+    }
     if (level.isAtLeast(FormatLevel.V5)) return;
     refuseIf(ProgramJar.calls(jar, InPlace.Ints.class, "add"), "the program uses add() in place");
   }

@@ -33,12 +33,15 @@ class SkippedFieldsTest {
 
     record Sum(long id) {}
 
+    record Bid(long id) {}
+
     @Override
     public void define(Rules rules) {
       var ids = rules.hashed(Long.class);
       rules.table(Old.User.class, ids, Old.User::id);
       rules.bag(Old.Latest.class, ids, Old.Latest::id).merge((_, next) -> next);
       rules.bag(Old.Sum.class, ids, Old.Sum::id).merge((_, next) -> next);
+      rules.bag(Old.Bid.class, ids, Old.Bid::id).merge((_, next) -> next);
     }
   }
 
@@ -55,6 +58,8 @@ class SkippedFieldsTest {
 
     record Sum(long id, Optional<String> note, long count) {}
 
+    record Bid(long id, long limit, String name, long price) {}
+
     @Override
     public void define(Rules rules) {
       var ids = rules.hashed(Long.class);
@@ -63,6 +68,7 @@ class SkippedFieldsTest {
       rules
           .bag(Grown.Sum.class, ids, Grown.Sum::id)
           .merge((a, b) -> new Grown.Sum(a.id, b.note, a.count + b.count));
+      rules.bag(Grown.Bid.class, ids, Grown.Bid::id).merge((a, b) -> b.price > a.price ? b : a);
     }
   }
 
@@ -112,6 +118,18 @@ class SkippedFieldsTest {
     assertThat(space.readAll(Match.of(Grown.Sum.class)))
         .contains(new Grown.Sum(1, Optional.of("keep"), 1), new Grown.Sum(2, Optional.empty(), 7));
     assertThat(space.parked(1).total()).isOne();
+  }
+
+  @Test
+  void aParkedArrivalMatchesTheDefaultsOfItsSkippedFields() {
+    Space space = grown(embedded, false);
+    space.write(new Grown.Bid(1, 5, "Ann", 1));
+    write(space, "Bid", "[{'id': 1, 'price': 2}]");
+
+    assertThat(space.parked(1).total()).isOne();
+    assertThat(space.readAll(Match.of(Grown.Bid.class).where("limit", 0L).where("name", "")))
+        .containsExactly(new Grown.Bid(1, 0, "", 2));
+    assertThat(space.readAll(Match.of(Grown.Bid.class).where("limit", 128L))).isEmpty();
   }
 
   @Test

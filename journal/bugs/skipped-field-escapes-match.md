@@ -1,0 +1,15 @@
+# A match missed a parked arrival that had skipped a field
+
+**Found by** an outside test of the core, by a model, on real processes.
+
+**How it showed.** JSON skipped an added `limit`, and a merge parked it. A scan showed `limit: 0`, but `?limit=0` found nothing, also after the bag had lost its merge.
+
+**Cause.** A parked arrival keeps [the mark of the skipped field](json-erases-earlier-added-field.md) for its retry, and `Sieve` compared those two bytes with the default's one.
+
+**Fix.** The sieve passes a tuple with the mark to the full test, and fills the defaults in where it judges by bytes alone.
+
+**Considered.** Filling them in when the bag loses its merge would let a retry erase the waiting value, if the merge came back first.
+
+**Left,** by reading. `hasDataAfter` counts the mark as data. An older client's take thus refuses such a tuple even if the later field that it gives is zero too. It loses nothing.
+
+**Test.** `SkippedFieldsTest.aParkedArrivalMatchesTheDefaultsOfItsSkippedFields`.
