@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.api.Slot;
 import blackboard.check.Checkers;
 import blackboard.check.Ending;
 import blackboard.check.Promise;
@@ -125,6 +126,65 @@ class KeyOrderTest {
     assertThat(script.readAll(Seen.class))
         .hasSize(visits.size())
         .allMatch(seen -> seen.position() == seen.number() && seen.era() == 0);
+  }
+
+  record Sale(long key, long number) {}
+
+  record Refund(long key, long number) {}
+
+  /** Two rules count at key 0, and report to the second partition. */
+  record Tills() implements Program {
+    static final long FAR = 10;
+
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.ranged(2 * FAR);
+      var counts = rules.table(Count.class, keys, Count::key);
+      var peers = rules.table(Peer.class, keys, Peer::id);
+      var seen = rules.bag(Seen.class, keys, Seen::key);
+      rules
+          .rule("sell", rules.bag(Sale.class, keys, Sale::key))
+          .with(counts.slot())
+          .with(peers.slot(_ -> FAR))
+          .fire((it, count, _, out) -> out.emit(seen, new Seen(FAR, it.number, next(count), 0)));
+      rules
+          .rule("refund", rules.bag(Refund.class, keys, Refund::key))
+          .with(counts.slot())
+          .with(peers.slot(_ -> FAR))
+          .fire((it, count, _, out) -> out.emit(seen, new Seen(0, it.number, next(count), 0)));
+    }
+
+    static long next(Slot<Count> count) {
+      long position = count.orElse(new Count(0, 0)).count();
+      count.set(new Count(0, position + 1));
+      return position;
+    }
+  }
+
+  @Test
+  void aTaskThatWaitsForAFullDiskIsNotOvertakenByARuleThatSharesItsRows() {
+    var script = new Script(6, 2, new Tills(), 32L << 20);
+    var far = script.placement(script.partition(1));
+    var disks =
+        script.cluster.nodes().stream().filter(it -> far.holds(it.id())).map(it -> it.disk).toList();
+    disks.forEach(disk -> disk.fill(300 << 10));
+    script.runFor(3 * Timeline.SECONDS);
+    int count = 400;
+    List<Record> tuples =
+        LongStream.range(0, count)
+            .<Record>mapToObj(n -> n / 8 % 2 == 0 ? new Sale(0, n) : new Refund(0, n))
+            .toList();
+    script.await(script.space.write(tuples.subList(0, 16)));
+    script.runFor(Timeline.SECONDS);
+    script.await(script.space.write(tuples.subList(16, count)));
+    script.runFor(3 * Timeline.SECONDS);
+    assertThat(script.await(script.space.count(Match.of(Sale.class)))).isPositive();
+    disks.forEach(SimDisk::makeRoom);
+    script.finish();
+
+    assertThat(script.readAll(Seen.class))
+        .hasSize(count)
+        .allMatch(seen -> seen.position() == seen.number());
   }
 
   @Test

@@ -8,12 +8,13 @@ import java.util.BitSet;
 public final class Emissions {
   private final Schema schema;
   private final boolean[][] emits;
-  private final BitSet feedingThemselves = new BitSet();
-  private boolean hasNews;
+  private final BitSet[] fedBy;
+  private boolean hasNews = true;
 
   public Emissions(Schema schema) {
     this.schema = schema;
     emits = new boolean[schema.rules().size()][Schema.MAX_TYPES];
+    fedBy = new BitSet[schema.rules().size()];
   }
 
   void note(RuleDef rule, int type) {
@@ -23,21 +24,31 @@ public final class Emissions {
     }
   }
 
+  /** For an attempt that may not commit. */
+  void note(Attempt attempt) {
+    for (int i = 0; i < attempt.outputs.emittedCount(); i++) {
+      note(attempt.task.rule, attempt.outputs.emitted(i).type);
+    }
+  }
+
+  boolean haveTypeInCommon(RuleDef one, RuleDef other) {
+    return schema.types().stream().anyMatch(type -> has(one, type.id()) && has(other, type.id()));
+  }
+
   boolean has(RuleDef rule, int type) {
     return emits[rule.index()][type];
   }
 
-  /** Whether a rule emits its own triggers, directly or by way of other rules. */
-  boolean feedsItself(RuleDef rule) {
+  /** Whether a rule emits another's triggers, or its own, directly or by way of other rules. */
+  boolean feeds(RuleDef rule, RuleDef other) {
     if (hasNews) {
       hasNews = false;
       for (RuleDef each : schema.rules()) {
-        var fed = new BitSet();
-        addFedBy(each, fed);
-        feedingThemselves.set(each.index(), fed.get(each.index()));
+        fedBy[each.index()] = new BitSet();
+        addFedBy(each, fedBy[each.index()]);
       }
     }
-    return feedingThemselves.get(rule.index());
+    return fedBy[rule.index()].get(other.index());
   }
 
   private void addFedBy(RuleDef rule, BitSet fed) {
