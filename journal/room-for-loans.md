@@ -10,7 +10,7 @@ An owner stores and logs the rows that it lends, and cannot refuse. So borrowers
 
 No message or stored byte changed.
 
-**Cost.** A new leader of a large partition needs one or two more small rounds. A leader that waits looks for room every 10 ms. Rounds that are stuck can delay those that need the spare, by 2 s for each time that they fill it.
+**Cost.** A new leader of a large partition needs one or two more small rounds. A leader that waits looks for room every 10 ms. Rounds that are stuck can delay those that need the spare by a few seconds, until [their partitions are known to be lost](bugs/lost-partition-stalls-other-loans.md).
 
 **Limits,** by reading. The estimate does not foresee rows that are far larger than the last ones. Each space has its own spare, which follows the borrower's heap and not the owner's. Rounds whose charges have lapsed may all be granted at once.
 Owners that put off their grants while memory is short would cover these.

@@ -1,11 +1,17 @@
 package blackboard.sim;
 
+import static blackboard.sim.Timeline.SECONDS;
+import static java.util.stream.Collectors.partitioningBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
 import blackboard.client.Match;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +97,49 @@ class LargeLoansTest {
         script.space.write(LongStream.range(0, rows).mapToObj(id -> new Purge(-id, id)).toList()));
     script.finish();
     assertThat(script.await(script.space.count(Match.of(Entry.class)))).isZero();
+  }
+
+  @Test
+  void roundsForLostPartitionsLeaveTheRoomToOthers() {
+    int partitions = 40;
+    int keysEach = 100;
+    Program program =
+        rules -> {
+          var ids = rules.ranged(partitions * keysEach);
+          var entries = rules.table(Entry.class, ids, Entry::id);
+          rules
+              .rule("purge", rules.bag(Purge.class, ids, Purge::source))
+              .with(entries.slot(Purge::id))
+              .fire((_, entry, _) -> entry.remove());
+        };
+    var script = new Script(4, partitions, program, 8 << 20);
+    List<Integer> down = script.placement(script.partition(0)).replicas().subList(0, 2);
+    Map<Boolean, List<Integer>> isLost =
+        IntStream.range(0, partitions)
+            .boxed()
+            .collect(
+                partitioningBy(
+                    it -> script.placement(script.partition(it)).replicas().containsAll(down)));
+    List<Integer> living = isLost.get(false);
+    var entry = new Entry(living.getLast() * (long) keysEach, new byte[0]);
+    script.await(script.space.write(entry));
+    down.forEach(id -> script.cluster.node(id).kill());
+    var stuck = new ArrayList<Purge>();
+    for (long home : living) {
+      for (long lost : isLost.get(true)) {
+        stuck.add(new Purge(home * keysEach + 1 + lost, lost * keysEach));
+      }
+    }
+    script.await(script.space.write(stuck));
+    script.runFor(SECONDS);
+    long key = living.getFirst() * (long) keysEach;
+    script.await(script.space.write(new Purge(key, entry.id)));
+    script.runFor(5 * SECONDS);
+    assertThat(script.await(script.space.read(Match.of(Entry.class).at(entry.id)))).isEmpty();
+
+    down.forEach(id -> script.cluster.node(id).start());
+    script.finish();
+    assertThat(script.await(script.space.count(Match.of(Purge.class)))).isZero();
   }
 
   @Test

@@ -262,6 +262,12 @@ public final class Senders implements Post {
   }
 
   @Override
+  public boolean isUnreachable(int partition) {
+    Runnable ask = () -> outgoing.send(partition, new Message.Poke(sender(partition).sent));
+    return surroundings.quota().answers.isOverdue(partition, surroundings.nanos(), ask);
+  }
+
+  @Override
   public LoanRoom loanRoom() {
     return new LeadersLoanRoom(surroundings, context.partition);
   }
@@ -405,6 +411,7 @@ public final class Senders implements Post {
   }
 
   public void acknowledged(int from, Message.Ack ack) {
+    surroundings.quota().answers.heard(from);
     committed(from, ack.committed());
     Sender sender = sender(from);
     sender.pressure = ack.pressure();

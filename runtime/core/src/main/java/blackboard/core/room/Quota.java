@@ -26,6 +26,8 @@ public final class Quota {
 
   final SpareLoans spareLoans;
 
+  public final Answers answers = new Answers();
+
   final AtomicInteger replicaCount = new AtomicInteger();
 
   final OldStateBudget.Tally oldStates = new OldStateBudget.Tally();

@@ -2,7 +2,7 @@ package blackboard.core.engine.reservations;
 
 import blackboard.core.engine.scheduling.Lanes;
 import blackboard.core.engine.scheduling.Task;
-import blackboard.core.engine.tuples.LoanRoom;
+import blackboard.core.engine.tuples.Post;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,6 +52,7 @@ final class RoundGrouping {
 
   private final int home;
   private final Lanes lanes;
+  private final Post post;
   private final LoanBudget budget;
   final LoanSizes sizes;
 
@@ -61,6 +62,7 @@ final class RoundGrouping {
   private final SequencedMap<Kind, ArrayDeque<Task>> gathering = new LinkedHashMap<>();
   private long count;
   private boolean waitsForRoom;
+  private boolean waitsForAnswers;
 
   /** The followers of escorts, which would starve if their size parted them. */
   private final Set<Task> escorted = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -68,11 +70,12 @@ final class RoundGrouping {
   /** Partitions that let a round wait too long, and have granted nothing since. */
   final Set<Integer> silent = new HashSet<>();
 
-  RoundGrouping(int home, Lanes lanes, LoanRoom room) {
+  RoundGrouping(int home, Lanes lanes, Post post) {
     this.home = home;
     this.lanes = lanes;
-    budget = new LoanBudget(room);
-    sizes = new LoanSizes(home, room);
+    this.post = post;
+    budget = new LoanBudget(post.loanRoom());
+    sizes = new LoanSizes(home, post.loanRoom());
   }
 
   void add(Task task) {
@@ -88,13 +91,18 @@ final class RoundGrouping {
     return waitsForRoom;
   }
 
+  boolean waitsForAnswers() {
+    return waitsForAnswers;
+  }
+
   /** Takes out the tasks of one round for each kind that has none under way, and has room. */
   List<Load> take(Set<Kind> underWay) {
     if (count == 0) {
+      waitsForAnswers = false;
       return List.of();
     }
     gatherHeads();
-    List<Kind> idle = gathering.keySet().stream().filter(it -> !underWay.contains(it)).toList();
+    List<Kind> idle = worthStarting(underWay);
     var loads = new ArrayList<Load>();
     int rounds = underWay.size() + idle.size();
     waitsForRoom =
@@ -105,6 +113,28 @@ final class RoundGrouping {
     }
     gathering.values().removeIf(ArrayDeque::isEmpty);
     return loads;
+  }
+
+  /**
+   * Once room is short, none goes to rounds that would only wait for a lost partition. A widened
+   * round starts even so, since its tasks part only when it is called off. So does a leader's only
+   * one, which tells what it waits for.
+   */
+  private List<Kind> worthStarting(Set<Kind> underWay) {
+    List<Kind> idle = gathering.keySet().stream().filter(it -> !underWay.contains(it)).toList();
+    if (!waitsForRoom && !waitsForAnswers) {
+      return idle;
+    }
+    List<Kind> hopeful =
+        idle.stream().filter(it -> it.manner != Manner.ANY || !isAnyUnreachable(it)).toList();
+    waitsForAnswers = hopeful.size() < idle.size();
+    return waitsForAnswers && hopeful.isEmpty() && underWay.isEmpty()
+        ? idle.subList(0, 1)
+        : hopeful;
+  }
+
+  private boolean isAnyUnreachable(Kind kind) {
+    return kind.partitions.stream().anyMatch(it -> it != home && post.isUnreachable(it));
   }
 
   private ArrayDeque<Task> waitingFor(Kind kind) {

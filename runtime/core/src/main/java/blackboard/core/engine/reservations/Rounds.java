@@ -36,6 +36,9 @@ public final class Rounds {
   /** Other leaders give room for loans back without a word. */
   private static final long ROOM_MILLIS = 10;
 
+  /** Another leader may get the answer of a partition that has returned. */
+  private static final long ANSWER_MILLIS = 250;
+
   private final Context context;
   private final Locks locks;
   private final RoundGrouping convoys;
@@ -52,7 +55,7 @@ public final class Rounds {
   public Rounds(Context context, Locks locks, Lanes lanes, Post post, Consumer<Round> decide) {
     this.context = context;
     this.locks = locks;
-    convoys = new RoundGrouping(context.partition, lanes, post.loanRoom());
+    convoys = new RoundGrouping(context.partition, lanes, post);
     this.post = post;
     this.decide = decide;
     var engaged = new ArrayList<Row>();
@@ -113,9 +116,11 @@ public final class Rounds {
 
   /** When a batch is due, to call off a round or to look for room for one. */
   public long nextBatchMillis() {
-    return Math.min(
-        nextCallOffMillis(),
-        convoys.waitsForRoom() ? context.clockMillis + ROOM_MILLIS : Long.MAX_VALUE);
+    if (!convoys.waitsForRoom() && !convoys.waitsForAnswers()) {
+      return nextCallOffMillis();
+    }
+    long restMillis = convoys.waitsForRoom() ? ROOM_MILLIS : ANSWER_MILLIS;
+    return Math.min(nextCallOffMillis(), context.clockMillis + restMillis);
   }
 
   private long nextCallOffMillis() {

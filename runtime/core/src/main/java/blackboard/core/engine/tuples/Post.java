@@ -32,6 +32,11 @@ public interface Post {
 
   default void noteTrial(int partition, String source, long bytes) {}
 
+  /** Whether a partition has stopped answering. This asks it, so call again to learn more. */
+  default boolean isUnreachable(int partition) {
+    return false;
+  }
+
   default LoanRoom loanRoom() {
     return LoanRoom.UNBOUNDED;
   }
