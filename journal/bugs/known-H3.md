@@ -15,3 +15,4 @@ which named nothing. All three ways worked as they were.
 
 **Still open.** That such takes are refused is listed among the known issues, with `tools/known-issues/full-run-refuses-takes.py`. A take from an unfinished run would show a state that no run ends in.
 Giving out only the tuples that no rule can read was considered again. A taker would still act on part of a run, which a snapshot does not have. The other way is to spill a run's outputs to disk, and the store has no such part.
+Letting takes through only once a run has stalled was weighed last, and not built. A run's tasks may still need any tuple that is taken, so its result would depend on the size of the heap. That would trade a refusal that names its ways out for a wrong answer.

@@ -234,6 +234,29 @@ class OtherPartitionsRoomTest {
     assertThat(script.await(script.space.count(Match.of(Entry.class)))).isBetween(230L, 290L);
   }
 
+  @Test
+  void outputsThatAreSpreadOverManyChannelsStopInTime() {
+    Program spreading =
+        rules -> {
+          var ids = rules.hashed(Long.class);
+          var done = rules.bag(Done.class, ids, Done::account);
+          rules
+              .rule("render", rules.bag(Order.class, ids, Order::id))
+              .fire((it, out) -> out.emit(done, new Done(~it.id, it.id, new byte[5000])));
+        };
+    var script = new Script(6, 32, spreading, 2 * HEAP_BYTES);
+    script.await(script.clients.create("other", new Books(Way.LEASE, false), 1, false));
+    var other = script.await(script.clients.operator().space("other"));
+    for (long id = 0; id < 350; id++) {
+      script.await(other.write(new Job(0, id, new byte[TEXT_BYTES])));
+    }
+    script.await(
+        script.space.write(LongStream.range(0, 6000).mapToObj(id -> new Order(0, id)).toList()));
+    script.runFor(5 * SECONDS);
+    assertThat(script.await(script.space.count(Match.of(Order.class)))).isPositive();
+    assertThat(script.await(script.space.count(Match.of(Done.class)))).isGreaterThan(500);
+  }
+
   private static Script start(Program program, long heapBytes) {
     var script = new Script(6, 2, program, heapBytes);
     assertThat(script.placement(script.partition(0)).replicas())

@@ -65,6 +65,11 @@ public final class Senders implements Post {
   /** With so much, a channel's deferred chunks do better to travel while the stage goes on. */
   private static final long MOST_UNPOSTED_BYTES = 128 << 10;
 
+  private static final long BULKY_BYTES = 1 << 10;
+
+  /** A node that is being overrun may acknowledge nothing for several seconds. */
+  private static final long LOST_MILLIS = 10_000;
+
   private final Context context;
   private final LeadersSurroundings surroundings;
   private final Ledger ledger;
@@ -109,6 +114,10 @@ public final class Senders implements Post {
     Pressure pressure = Pressure.NONE;
     @Nullable Trials trials;
     long heardMillis;
+
+    /** When a chunk was last acknowledged, or entered the empty channel. */
+    long movedMillis;
+
     long resentFrom = -1;
     long resentMillis;
 
@@ -352,6 +361,23 @@ public final class Senders implements Post {
     return unacknowledgedParcels;
   }
 
+  /**
+   * What is on its way to partitions on other nodes, as far as it is bulky. That for a later stage
+   * or a lost partition is left out, since it must not stop the tasks that go on meanwhile.
+   */
+  public long bytesSentApart() {
+    long bytes = 0;
+    for (Sender sender : unacknowledged) {
+      if (sender.unacknowledgedBytes >= BULKY_BYTES
+          && context.clockMillis - sender.movedMillis < LOST_MILLIS
+          && !patient.contains(sender)
+          && liesApart(sender)) {
+        bytes += sender.unacknowledgedBytes;
+      }
+    }
+    return bytes;
+  }
+
   /** How many channels await a prompt acknowledgement. */
   public int busyCount() {
     return unacknowledged.size() - patient.size();
@@ -397,6 +423,7 @@ public final class Senders implements Post {
       double left = (double) sender.unacknowledgedBytes / Math.max(1, bytesBefore);
       setParcels(sender, (long) (sender.unacknowledgedParcels * left));
       sender.acknowledged = upTo;
+      sender.movedMillis = context.clockMillis;
       sender.awaitedSinceMillis = context.clockMillis;
       // Only the answer to a poke renews trials.
       if (sender.trials == null) {
@@ -523,6 +550,9 @@ public final class Senders implements Post {
     context.store.put(Trees.OUTBOX, sender.to, 0, sequence, chunk);
     ledger.noteSent(sender.to, sequence, header.isForLater());
     noteIfAwaited(sender, sequence, header);
+    if (sender.unacknowledgedBytes == 0) {
+      sender.movedMillis = context.clockMillis;
+    }
     sender.unacknowledgedBytes += chunk.length;
     if (header.isDeferred()) {
       defer(sender, chunk.length);

@@ -46,6 +46,12 @@ final class Leader {
   /** What a batch's change of phase asks of it. */
   private record Entered(boolean admitsRun, boolean mustBeLogged) {}
 
+  /**
+   * Nodes that this one cannot see store what it sends three times over, and get as much from other
+   * nodes, before they can object. So it sends only a small part of its own room at a time.
+   */
+  private static final int TIMES_SENT_APART = 9;
+
   private final LeaderParts parts;
   private final OwnReport report;
   private final CallDispatcher dispatcher;
@@ -539,7 +545,8 @@ final class Leader {
    * What the tuples that it has under way may take on any one node, where each has three copies.
    */
   long comingBytes() {
-    return senders.unacknowledgedParcels() * TupleOverheads.USUAL_BYTES * 3;
+    return senders.unacknowledgedParcels() * TupleOverheads.USUAL_BYTES * 3
+        + TIMES_SENT_APART * senders.bytesSentApart();
   }
 
   Optional<Partition.RunWait> runWait(long nowNanos) {
