@@ -166,7 +166,10 @@ class KeyOrderTest {
     var script = new Script(6, 2, new Tills(), 32L << 20);
     var far = script.placement(script.partition(1));
     var disks =
-        script.cluster.nodes().stream().filter(it -> far.holds(it.id())).map(it -> it.disk).toList();
+        script.cluster.nodes().stream()
+            .filter(it -> far.holds(it.id()))
+            .map(it -> it.disk)
+            .toList();
     disks.forEach(disk -> disk.fill(300 << 10));
     script.runFor(3 * Timeline.SECONDS);
     int count = 400;

@@ -57,7 +57,8 @@ record Overtaking(Context context, TypePlan plan, Lanes lanes, Emissions emissio
         .map(InputDef::type)
         .anyMatch(type ->
             type.id() == rule.trigger().id()
-                || rule.inputs().stream().anyMatch(it -> it.type().id() == type.id() && changes(it)));
+                || rule.inputs().stream()
+                    .anyMatch(it -> it.type().id() == type.id() && changes(it)));
   }
 
   private static boolean changes(InputDef input) {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -60,7 +61,7 @@ public final class Lanes {
         };
 
     private final Name name;
-    private final TreeSet<Task> tasks = new TreeSet<>(ORDER);
+    private final NavigableSet<Task> tasks = new TreeSet<>(ORDER);
 
     /** One that has lost its turn to older ones that woke, without having been tried. */
     private @Nullable Task starving;
@@ -69,7 +70,7 @@ public final class Lanes {
     private @Nullable Task lastTimer;
 
     /** The same tasks by the index of their rule, from when one is first held back. */
-    private @Nullable Map<Integer, TreeSet<Task>> byRule;
+    private @Nullable Map<Integer, NavigableSet<Task>> byRule;
 
     /** Those that have been held back, though they may since have been let go. */
     private int heldCount;
@@ -79,15 +80,15 @@ public final class Lanes {
     }
 
     /** The tasks among which one keeps its order whatever it does. */
-    private TreeSet<Task> queueOf(Task task) {
+    private NavigableSet<Task> queueOf(Task task) {
       return heldCount == 0 ? tasks : ofRule(task);
     }
 
-    private Collection<TreeSet<Task>> ofEachRule() {
+    private Collection<NavigableSet<Task>> ofEachRule() {
       return Objects.requireNonNull(byRule).values();
     }
 
-    private TreeSet<Task> ofRule(Task task) {
+    private NavigableSet<Task> ofRule(Task task) {
       return Objects.requireNonNull(byRule)
           .computeIfAbsent(task.rule.index(), _ -> new TreeSet<>(ORDER));
     }
@@ -183,7 +184,7 @@ public final class Lanes {
     behindCount++;
   }
 
-  private static @Nullable Task firstBefore(Task task, TreeSet<Task> queue) {
+  private static @Nullable Task firstBefore(Task task, NavigableSet<Task> queue) {
     for (Task first : queue) {
       if (precedes(first, task)) {
         return first;
@@ -231,7 +232,7 @@ public final class Lanes {
       lane.tasks.forEach(other -> lane.ofRule(other).add(other));
     }
     // Now that its outputs are known, those that fell behind may turn out to consume them.
-    for (TreeSet<Task> queue : lane.ofEachRule()) {
+    for (NavigableSet<Task> queue : lane.ofEachRule()) {
       if (!queue.isEmpty()) {
         queue.first().waiting().behind = null;
       }
@@ -363,7 +364,7 @@ public final class Lanes {
     }
   }
 
-  private void advance(TreeSet<Task> queue) {
+  private void advance(NavigableSet<Task> queue) {
     for (Task task : queue) {
       if (ahead(task) != null) {
         break;
