@@ -105,7 +105,7 @@ class LargeLoansTest {
     int keysEach = 100;
     Program program =
         rules -> {
-          var ids = rules.ranged(partitions * keysEach);
+          var ids = rules.ranged((long) partitions * keysEach);
           var entries = rules.table(Entry.class, ids, Entry::id);
           rules
               .rule("purge", rules.bag(Purge.class, ids, Purge::source))
