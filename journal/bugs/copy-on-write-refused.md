@@ -12,8 +12,10 @@ A search, a bound other than zero, or a test of the trigger alone is no guard.
 
 **On the way.** Of 26 further sound programs, 11 were refused before and 5 still were, such as `toChange ? new ArrayList<>(ITEMS) : ITEMS`. A method that copies a constant by name now counts as guarded, like one that compares with it.
 
+**A gap in the fix.** Another outside check, by a model, found `if (row.exists()) row.set(poll.counted())` still refused. A constructor or a method that returns a value is also read for its result, and that reading reported its changes. The guard now goes along with the call's arguments.
+
 **Considered.** Refusing only changes that happen on every path is simpler, and would accept `if (order.count() > 0) cart.items().add(item)` again.
 
 **Cost.** A faulty rule whose change stands behind such a test passes, as in 0.5.0. A sound one that relies on a test of something else is still refused. One more reading in each deploy; not measured.
 
-**Test.** `SharedDefaultsTest`: 13 guarded forms that were all refused before, three that copy, and 12 that must stay refused.
+**Test.** `SharedDefaultsTest`: 17 guarded forms that were all refused before, three that copy, and 14 that must stay refused.

@@ -70,23 +70,24 @@ final class HiddenState {
   /** A method entered with these argument slots. */
   private record Entry(MethodModel method, Arguments arguments) {}
 
-  /** The slots that are shared, and those that lead to a shared object. */
-  private record Arguments(BitSet shared, Map<Path, BitSet> paths) {
+  /**
+   * The slots that are shared, and those that lead to a shared object. If a guard protects the
+   * call, it also protects all that the callee does.
+   */
+  private record Arguments(BitSet shared, Map<Path, BitSet> paths, boolean areProtected) {
+    static final Arguments NONE = firstShared(0);
+
     static Arguments firstShared(int slots) {
       var shared = new BitSet();
       shared.set(0, slots);
-      return new Arguments(shared, slots == 0 ? Map.of() : Map.of(Path.ITSELF, shared));
-    }
-
-    static Arguments of(Instruction instruction, ValueFlow flow, Wrappers wrappers) {
-      return new Arguments(flow.operands(instruction), wrappers.operands(instruction));
+      return new Arguments(shared, slots == 0 ? Map.of() : Map.of(Path.ITSELF, shared), false);
     }
 
     /** An object that is being constructed is never shared. */
     Arguments passedTo(MemberRef callee) {
       var slots = (BitSet) shared.clone();
       if (callee.name().equals("<init>")) slots.clear(0);
-      return new Arguments(slots, paths);
+      return new Arguments(slots, paths, areProtected);
     }
   }
 
@@ -203,7 +204,7 @@ final class HiddenState {
     }
     for (MethodModel method : code.methods()) {
       if (isCalledFromOutside(method)) {
-        enter(method, Arguments.firstShared(0));
+        enter(method, Arguments.NONE);
       }
     }
     while (!unread.isEmpty()) {
@@ -269,19 +270,23 @@ final class HiddenState {
       }
       boolean sharedResult = false;
       boolean usesShared = false;
+      boolean overShared = false;
+      var operands = Arguments.NONE;
       if (element instanceof Instruction instruction) {
-        var operands = Arguments.of(instruction, flow, wrappers);
-        if (!followsDefaults || !guards.mayProtect()) {
+        boolean isProtected =
+            entry.arguments().areProtected() || (followsDefaults && guards.mayProtect());
+        operands =
+            new Arguments(flow.operands(instruction), wrappers.operands(instruction), isProtected);
+        if (!isProtected) {
           reportChanges(instruction, operands, ProgramCode.where(type, line));
         }
         sharedResult = givesShared(instruction, operands, wrappers);
         usesShared = !operands.shared().isEmpty() || !operands.paths().isEmpty();
       }
       guards.step(element, usesShared);
-      boolean overShared =
-          element instanceof InvokeDynamicInstruction lambda
-              && MemberRef.usedBy(lambda).stream()
-                  .anyMatch(it -> resultOf(it, Arguments.of(lambda, flow, wrappers)).isShared());
+      if (element instanceof InvokeDynamicInstruction lambda) {
+        overShared = givesSharedWhenRun(lambda, operands);
+      }
       if (element instanceof InvokeInstruction call) {
         overShared = call.name().equalsString("iterator") && flow.operands(call).get(0);
         sharedResult |= call.name().equalsString("next") && givers.operands(call).get(0);
@@ -299,7 +304,7 @@ final class HiddenState {
       wrappers.step(
           element,
           followsDefaults && element instanceof Instruction instruction
-              ? pathsOf(instruction, flow, wrappers, sharedResult, isGuarded)
+              ? pathsOf(instruction, operands, wrappers, sharedResult, isGuarded)
               : Set.of());
       flow.step(element, sharedResult);
       givers.step(element, overShared);
@@ -327,7 +332,7 @@ final class HiddenState {
   /** What leads from an instruction's result to shared objects. A lambda stands for its result. */
   private Set<Path> pathsOf(
       Instruction instruction,
-      ValueFlow flow,
+      Arguments operands,
       Wrappers wrappers,
       boolean isShared,
       boolean isGuarded) {
@@ -339,8 +344,7 @@ final class HiddenState {
     }
     for (MemberRef callee : MemberRef.usedBy(instruction)) {
       if (code.resolve(callee).isPresent()) {
-        var paths =
-            new HashSet<>(resultOf(callee, Arguments.of(instruction, flow, wrappers)).paths());
+        var paths = new HashSet<>(resultOf(callee, operands).paths());
         if (!isShared) paths.remove(Path.ITSELF);
         return paths;
       } else if (!isShared && !isGuarded && hasDefault(callee)) {
@@ -382,6 +386,10 @@ final class HiddenState {
       }
       default -> false;
     };
+  }
+
+  private boolean givesSharedWhenRun(InvokeDynamicInstruction lambda, Arguments captured) {
+    return MemberRef.usedBy(lambda).stream().anyMatch(it -> resultOf(it, captured).isShared());
   }
 
   private boolean isOfShared(FieldInstruction field, Arguments operands) {

@@ -37,6 +37,10 @@ class SharedDefaultsTest {
       static List<Long> items(boolean toChange) { return toChange ? new ArrayList<>(ITEMS) : ITEMS; }
       static Cart blank(int use) { if (use == 0) return around(ITEMS); return around(new ArrayList<>(EMPTY.items())); }
       static void addIf(boolean isOwn, Cart c) { if (isOwn) c.items().add(1L); }
+      static Cart grown(Cart c) { c.items().add(1L); return c; }
+      static Cart grownTwice(Cart c) { push(c); return grown(c); }
+      static void push(Cart c) { c.items().add(1L); }
+      record Grown(Cart c) { Grown { c.items().add(1L); } }
       static Cart around(List<Long> items) { return new Cart(1, items); }
       static Cart fresh() { return new Cart(1, new ArrayList<>()); }
       static Cart same(long wide, Cart c) { return c; }
@@ -128,6 +132,10 @@ class SharedDefaultsTest {
         "var it = Lazy.over(ITEMS); if (it.mode() == Mode.OWN) it.push(1);",
         "var it = Lazy.over(ITEMS); switch (it.mode()) { case OWN -> it.push(1); default -> {} }",
         "if (slot.exists()) c.items().add(1L);",
+        "if (slot.exists()) slot.set(grown(c));",
+        "if (slot.exists()) slot.set(grownTwice(c));",
+        "if (slot.exists()) slot.set(new Grown(c).c());",
+        "Cart d = c; if (slot.exists()) maybe.orElseGet(() -> grown(d));",
         "boolean isNew = !slot.exists(); if (isNew) slot.set(fresh()); else c.items().add(1L);",
         "addIf(slot.exists(), c);",
         "if (c.items().isEmpty()) { slot.set(fresh()); return; } c.items().add(1L);",
@@ -153,6 +161,8 @@ class SharedDefaultsTest {
         "for (long i : List.of(1L, 2L)) c.items().add(i);",
         "if (slot.exists()) fresh(); c.items().add(1L);",
         "c = slot.exists() ? slot.get() : EMPTY; if (j.id() != 0) c.items().add(1L);",
+        "if (slot.exists()) grown(c); slot.set(grown(c));",
+        "if (!slot.exists()) slot.set(grown(EMPTY));",
         "Lazy.over(ITEMS).push(1);",
         "if (ITEMS.isEmpty()) ITEMS.add(1L);",
         "if (!slot.exists()) EMPTY.items().add(1L);"
