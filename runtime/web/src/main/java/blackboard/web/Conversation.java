@@ -70,6 +70,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private final ArrayDeque<Exchange> started = new ArrayDeque<>();
 
   private final ArrayDeque<Exchange> waiting = new ArrayDeque<>(1);
+  private int waitingChanges;
 
   /** The request whose body is arriving; null while the rest of a refused one is skipped. */
   private @Nullable HttpRequest request;
@@ -298,6 +299,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
       capacity.pipelinedBytes.addAndGet(exchange.pipelinedBytes);
     }
     waiting.add(exchange);
+    if (!exchange.onlyReads()) waitingChanges++;
     closing |= !exchange.keepAlive;
     advance(context);
   }
@@ -332,6 +334,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   private void start(ChannelHandlerContext context, Exchange exchange) {
     started.add(exchange);
+    if (!exchange.onlyReads()) waitingChanges--;
     CompletableFuture<Response> reply = exchange.start();
     watchIfProbed(context.channel());
     if (exchange.bodyBytes > 0) {
@@ -485,7 +488,8 @@ final class Conversation extends ChannelInboundHandlerAdapter {
 
   /**
    * A live client refills its socket as fast as it is read, until it would have to be refused. But
-   * a probe cannot show that only the sending side has closed, so it covers only a short stall.
+   * a probe cannot show that only the sending side has closed, so for changes it covers only a
+   * short stall.
    */
   private boolean shouldProbe(Channel channel) {
     return readsOn
@@ -494,7 +498,7 @@ final class Conversation extends ChannelInboundHandlerAdapter {
         && !closing
         && ending == null
         && !probe.isSpent()
-        && !presence.isLongUnseen()
+        && (waitingChanges == 0 || !presence.hasStoodStill())
         && channel.isWritable();
   }
 

@@ -45,6 +45,9 @@ final class Presence extends ChannelInboundHandlerAdapter {
   /** No hang-up had come by this time. */
   private long seenNanos;
 
+  /** Replies have flowed until this time, with no long gap since the client was seen. */
+  private long flowedNanos;
+
   private long hungUpNanos = NEVER;
 
   // The reads of one turn, and the earliest time at which their bytes can have been sent.
@@ -63,6 +66,7 @@ final class Presence extends ChannelInboundHandlerAdapter {
     this.clock = clock;
     seenNanos = inbox.emptyNanos();
     earliestNanos = seenNanos;
+    flowedNanos = seenNanos;
   }
 
   /** Dates the request that has just been read. */
@@ -90,8 +94,9 @@ final class Presence extends ChannelInboundHandlerAdapter {
     return isLongAgo(seenNanos() - 2 * Rounds.TICK_NANOS);
   }
 
-  synchronized boolean isLongUnseen() {
-    return clock.getAsLong() - seenNanos() > ABSENT_NANOS;
+  /** Whether the connection has long stood still, since its client was last seen. */
+  synchronized boolean hasStoodStill() {
+    return clock.getAsLong() - Math.max(seenNanos(), flowedNanos) > ABSENT_NANOS;
   }
 
   long pausedNanos(Arrival request) {
@@ -105,6 +110,7 @@ final class Presence extends ChannelInboundHandlerAdapter {
   synchronized void replied() {
     long now = clock.getAsLong();
     if (now - seenNanos() <= TRUST_NANOS) seenNanos = now;
+    else if (!hasStoodStill()) flowedNanos = now;
     backlogAnsweredNanos = Math.min(backlogAnsweredNanos, now);
   }
 
