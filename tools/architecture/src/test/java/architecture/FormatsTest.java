@@ -36,13 +36,18 @@ class FormatsTest {
 
   private static final Map<Integer, String> LISTS_BY_LEVEL =
       Map.of(
-          4, "files1-partitions4-backups3-connections3-peers4.txt",
-          5, "files1-partitions5-backups4-connections3-peers4.txt");
+          4,
+          "files1-partitions4-backups3-connections3-peers4.txt",
+          5,
+          "files1-partitions5-backups4-connections3-peers4.txt",
+          6,
+          "files1-partitions6-backups5-connections3-peers4.txt");
 
   @ParameterizedTest
   @CsvSource({
     "4, 4934358fd4dc6ce4c75306248febdb1f647b3b68c1fc552612cadd24a9909ad5",
-    "5, 00a7b09ebba7d994624a3181c5d164aa5998b3ee1f6df8e557134135a7b1e217"
+    "5, 00a7b09ebba7d994624a3181c5d164aa5998b3ee1f6df8e557134135a7b1e217",
+    "6, b9292142d41d6d8859208e67bd88e9d5826a77b543398091c24567af031435bb"
   })
   void aReleasedListIsNeverEdited(int level, String digest) {
     assertThat(FOLDER.resolve(LISTS_BY_LEVEL.get(level))).hasDigest("SHA-256", digest);
@@ -64,13 +69,13 @@ class FormatsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 5})
+  @ValueSource(ints = {4, 5, 6})
   void aReleasedLevelKeepsItsShapesAndAllElseIsMarkedAsLater(int level) throws IOException {
     var released =
         new ReleasedShapes(level, Files.readAllLines(FOLDER.resolve(LISTS_BY_LEVEL.get(level))));
     assertThat(released.differencesFrom(encodedTypes()))
         .as(
-            "Never edit a released record. Add a case, marked @Since(6); see docs/internals/formats.md")
+            "Never edit a released record. Add a case, marked @Since(7); see docs/internals/formats.md")
         .isEmpty();
   }
 

@@ -34,21 +34,23 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Every build must serve a map that 0.5.0 loaded and released again, with its doors, gates, street
- * names, way ids, zone, expiring speeds and incidents.
+ * Every build must serve a map that 0.5.0 or 0.6.0 loaded and released again, with its doors,
+ * gates, street names, way ids, zone, expiring speeds and incidents.
  */
 @Timeout(120)
 class FeedsFixtureTest {
   private static final String FIXTURE = "fed-space-5.zip";
+  private static final String NEWEST_FIXTURE = "fed-space-6.zip";
   private static final String ROAD_WORKS = "[2,1,\"closed\"]";
   private static final String LASTING_SPEED = "[1,2,40030]";
 
   @TempDir Path folder;
 
   /** Deadlines follow the wall clock, so only the state after them is the same on every date. */
-  @Test
-  void itsFeedsGoOn() throws Exception {
-    Path zip = Path.of(getClass().getResource("/" + FIXTURE).toURI());
+  @ParameterizedTest
+  @ValueSource(strings = {FIXTURE, NEWEST_FIXTURE})
+  void itsFeedsGoOn(String name) throws Exception {
+    Path zip = Path.of(getClass().getResource("/" + name).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);
         var rig = new FeedRig(Embedded.start())) {
       Restore.from(
@@ -193,7 +195,7 @@ class FeedsFixtureTest {
   @Test
   @EnabledIfSystemProperty(named = "fixture.folder", matches = ".+")
   void write() throws Exception {
-    Path zip = Path.of(System.getProperty("fixture.folder"), FIXTURE);
+    Path zip = Path.of(System.getProperty("fixture.folder"), NEWEST_FIXTURE);
     try (FileSystem fixture = FileSystems.newFileSystem(zip, Map.of("create", "true"));
         var rig = new FeedRig(Embedded.start())) {
       rig.loader(12, _ -> {}).load(town(), List.of(), false);

@@ -51,7 +51,8 @@ class ReleasedSpaceTest {
   static final String TIERED_FIXTURE = "loaded-space-3.zip";
 
   private static final String LEVEL_4_FIXTURE = "loaded-space-4.zip";
-  private static final String NEWEST_FIXTURE = "loaded-space-5.zip";
+  private static final String LEVEL_5_FIXTURE = "loaded-space-5.zip";
+  private static final String NEWEST_FIXTURE = "loaded-space-6.zip";
 
   private static final String SPACE = "meridian";
   private static final int SIDE = 45;
@@ -62,7 +63,8 @@ class ReleasedSpaceTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {FIXTURE, TIERED_FIXTURE, LEVEL_4_FIXTURE, NEWEST_FIXTURE})
+  @ValueSource(
+      strings = {FIXTURE, TIERED_FIXTURE, LEVEL_4_FIXTURE, LEVEL_5_FIXTURE, NEWEST_FIXTURE})
   void answersAsTheReleaseDid(String name) throws Exception {
     Path zip = Path.of(getClass().getResource("/" + name).toURI());
     try (FileSystem fixture = FileSystems.newFileSystem(zip);

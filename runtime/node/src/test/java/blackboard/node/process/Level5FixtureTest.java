@@ -32,14 +32,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 
 /**
- * Every build must open a folder and a backup in which 0.5.0 stored what began with level 5:
- * indexes, grown nested records, retries, stacks, tokens, writes' plans and connectors' progress.
+ * Every build must open a folder and a backup in which 0.5.0 or 0.6.0 stored what began with level
+ * 5: indexes, grown nested records, retries, stacks, tokens, writes' plans and connectors'
+ * progress.
  */
 @Timeout(120)
 class Level5FixtureTest {
-  private static final String FIXTURE = "new-forms-5.zip";
+  private static final List<String> FIXTURES = List.of("new-forms-5.zip", "new-forms-6.zip");
   private static final Duration PATIENCE = Duration.ofSeconds(60);
   private static final Duration PAUSE = Duration.ofHours(1);
   private static final int PARTITIONS = 2;
@@ -96,9 +99,10 @@ class Level5FixtureTest {
 
   @TempDir Path folder;
 
-  @Test
-  void opensItsFolder() throws IOException {
-    Fixtures.unpack(FIXTURE, folder);
+  @ParameterizedTest
+  @FieldSource("FIXTURES")
+  void opensItsFolder(String fixture) throws IOException {
+    Fixtures.unpack(fixture, folder);
     try (Embedded embedded = Embedded.start(folder.resolve("data"))) {
       Space shop = embedded.client().space("shop", new Shop());
       String digest = Files.readString(folder.resolve("digest"));
@@ -127,9 +131,10 @@ class Level5FixtureTest {
     }
   }
 
-  @Test
-  void restoresItsBackup() throws IOException {
-    Fixtures.unpack(FIXTURE, folder);
+  @ParameterizedTest
+  @FieldSource("FIXTURES")
+  void restoresItsBackup(String fixture) throws IOException {
+    Fixtures.unpack(fixture, folder);
     try (Embedded embedded = Embedded.start()) {
       Restore.from(
           folder.resolve("backup"), embedded.client(), Optional.empty(), OptionalInt.of(3));
@@ -196,7 +201,7 @@ class Level5FixtureTest {
       Files.writeString(folder.resolve("digest"), access.list().getFirst().digest());
       Backup.save(embedded.client(), "shop", folder.resolve("backup"));
     }
-    Fixtures.pack(folder, FIXTURE);
+    Fixtures.pack(folder, FIXTURES.getLast());
   }
 
   private static List<Record> drain(Space shop, int most) {
