@@ -25,6 +25,10 @@ class OvertakingTest {
 
   record Packing() {}
 
+  record Label() {}
+
+  record Pickup() {}
+
   record Mail(String text) {}
 
   private final Engines engines = new Engines(2, OvertakingTest::define);
@@ -34,12 +38,14 @@ class OvertakingTest {
     var orders = rules.table(Order.class, keys, Order::key);
     var mails = rules.bag(Mail.class, keys, _ -> FAR);
     var packings = rules.bag(Packing.class, keys, _ -> 0L);
+    var labels = rules.bag(Label.class, keys, _ -> 0L);
     rules
         .rule("place", rules.bag(Place.class, keys, _ -> 0L))
         .with(orders.slot(Place::id))
         .fire((it, order, out) -> {
           order.set(new Order(it.id, "placed"));
           out.emit(packings, new Packing());
+          out.emit(labels, new Label());
           out.emit(mails, new Mail("placed"));
         });
     rules.rule("pack", packings).with(orders.slot()).fire((_, _, _) -> {});
@@ -55,6 +61,7 @@ class OvertakingTest {
         .rule("purge", rules.bag(Purge.class, keys, _ -> 0L))
         .with(orders.slot(Purge::id))
         .fire((_, order, _) -> order.remove());
+    rules.rule("pick up", rules.bag(Pickup.class, keys, _ -> 0L)).with(labels.take(_ -> 0L)).with(orders.slot()).fire((_, _, _, _) -> {});
     rules.rule("ping", rules.bag(Ping.class, keys, _ -> 0L)).fire((_, _) -> {});
   }
 
@@ -99,6 +106,13 @@ class OvertakingTest {
   void aTaskThatClearsOtherKeysPasses() {
     run(new Order(1, "old"), new Place(0), new Ship(0), new Purge(1));
     assertThat(engines.read(Order.class)).isEmpty();
+  }
+
+  @Test
+  void soDoesOneThatTakesTheOutputsAsAnInput() {
+    run(new Label(), new Place(0), new Pickup());
+    assertThat(engines.read(Pickup.class)).isEmpty();
+    assertThat(engines.read(Place.class)).hasSize(1);
   }
 
   @Test

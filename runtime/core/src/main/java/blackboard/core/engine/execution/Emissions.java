@@ -1,4 +1,5 @@
 package blackboard.core.engine.execution;
+import blackboard.program.InputDef;
 
 import blackboard.program.RuleDef;
 import blackboard.program.Schema;
@@ -49,6 +50,21 @@ public final class Emissions {
       }
     }
     return fedBy[rule.index()].get(other.index());
+  }
+
+  /** Whether another rule's tasks consume what a rule emits, or what becomes of that. */
+  boolean supplies(RuleDef rule, RuleDef other) {
+    return feeds(rule, other)
+        || schema.rules().stream()
+            .filter(maker -> maker.index() == rule.index() || feeds(rule, maker))
+            .anyMatch(maker -> other.inputs().stream().anyMatch(it -> takes(it) && has(maker, it.type().id())));
+  }
+
+  private static boolean takes(InputDef input) {
+    return switch (input.kind()) {
+      case TAKE, TAKE_ANY, GATHER -> true;
+      case EXISTING, SLOT, ROWS, READ, ALL -> false;
+    };
   }
 
   private void addFedBy(RuleDef rule, BitSet fed) {

@@ -34,7 +34,7 @@ record Overtaking(Context context, TypePlan plan, Lanes lanes, Emissions emissio
   }
 
   private boolean stops(Task task, List<Task> passed) {
-    if (passed.stream().anyMatch(older -> emissions.feeds(older.rule, task.rule))) {
+    if (passed.stream().anyMatch(older -> emissions.supplies(older.rule, task.rule))) {
       return false;
     }
     for (Task older : passed) {
