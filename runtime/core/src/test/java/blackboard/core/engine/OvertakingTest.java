@@ -61,7 +61,11 @@ class OvertakingTest {
         .rule("purge", rules.bag(Purge.class, keys, _ -> 0L))
         .with(orders.slot(Purge::id))
         .fire((_, order, _) -> order.remove());
-    rules.rule("pick up", rules.bag(Pickup.class, keys, _ -> 0L)).with(labels.take(_ -> 0L)).with(orders.slot()).fire((_, _, _, _) -> {});
+    rules
+        .rule("pick up", rules.bag(Pickup.class, keys, _ -> 0L))
+        .with(labels.take(_ -> 0L))
+        .with(orders.slot())
+        .fire((_, _, _, _) -> {});
     rules.rule("ping", rules.bag(Ping.class, keys, _ -> 0L)).fire((_, _) -> {});
   }
 

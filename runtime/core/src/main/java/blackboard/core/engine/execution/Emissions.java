@@ -1,6 +1,6 @@
 package blackboard.core.engine.execution;
-import blackboard.program.InputDef;
 
+import blackboard.program.InputDef;
 import blackboard.program.RuleDef;
 import blackboard.program.Schema;
 import java.util.BitSet;
@@ -57,7 +57,8 @@ public final class Emissions {
     return feeds(rule, other)
         || schema.rules().stream()
             .filter(maker -> maker.index() == rule.index() || feeds(rule, maker))
-            .anyMatch(maker -> other.inputs().stream().anyMatch(it -> takes(it) && has(maker, it.type().id())));
+            .anyMatch(maker ->
+                other.inputs().stream().anyMatch(it -> takes(it) && has(maker, it.type().id())));
   }
 
   private static boolean takes(InputDef input) {
