@@ -91,11 +91,6 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [One gate on growth, and a bound on what tasks hold](one-gate-on-growth.md)
 - [Bounding what readers take](bounding-readers.md)
 - [Room before a reply](room-before-a-reply.md)
-- [The last check of 0.5.0](last-check-of-0.5.md)
-- [The last check of 0.4.0](last-check-of-0.4.md)
-- [The fixes of 0.4.0, one line each](fixes-of-0.4.0.md)
-- [Open bugs and untried leads](open-bugs.md)
-- [What correctness cost the main job](the-cost-of-correctness.md)
 - [An image starts a new lineage of stores](an-image-starts-a-lineage.md)
 - [A flood of connections](a-flood-of-connections.md)
 - [Three ways in which a node wrongly stayed full](a-full-heap-that-was-not.md)
@@ -214,6 +209,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Figures of 0.5.0](figures-of-0.5.0.md)
 - [A generated country that does not flatter the index](generated-roads.md)
 - [A cheaper driver](a-cheaper-driver.md)
+- [What correctness cost the main job](the-cost-of-correctness.md)
 - [What the fixes after 0.5.0 cost the main job](cost-of-the-fixes.md)
 
 ## Checking
@@ -224,6 +220,8 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Tests that pass on a fast machine and on a slow one](tests-that-pass-every-time.md)
 - [Tests that excused too much](narrower-excuses.md)
 - [The simulator's blind spots](blind-spots.md)
+- [The last check of 0.4.0](last-check-of-0.4.md)
+- [The last check of 0.5.0](last-check-of-0.5.md)
 - [Rehearsing the last check](rehearsing-the-last-check.md)
 - [A check from outside](outside-check.md)
 - [The outside check of 0.3.0](outside-check-of-0.3.md)
@@ -241,6 +239,12 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [What became of the caveats of 0.3.0](caveats.md)
 - [Six failed seeds of 0.5.0](six-failed-seeds.md)
 - [The scripted tests on other seeds](scripted-tests-on-other-seeds.md)
+
+## Bugs
+
+- [One file for each bug](bugs): who found it, how it showed, its cause, its fix and its test
+- [Open bugs and untried leads](open-bugs.md)
+- [The fixes of 0.4.0, one line each](fixes-of-0.4.0.md)
 
 ## The source tree
 

@@ -7,7 +7,7 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 
 | Script | Cause, and an idea |
 |---|---|
-| `drain-loses-partition-zero`, `watches-share-48-mib` | Each has a file of its name in [bugs](bugs), with designs or an unfinished attempt. |
+| `drain-loses-partition-zero` | [Its file](bugs/drain-loses-partition-zero.md) has the designs. |
 | `lagging-region-refuses-stale` | [The services hold no run in common](bugs/lagging-region-refuses-stale.md). No design is small. |
 | `full-run-refuses-takes` | [The outputs belong to a run that has not ended](bugs/known-H3.md). |
 | `overflow-breaks-class` | [Mended in part](bugs/overflow-breaks-class.md). A probe of the stack works, but is too slow. |
