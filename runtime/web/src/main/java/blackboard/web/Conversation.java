@@ -477,7 +477,9 @@ final class Conversation extends ChannelInboundHandlerAdapter {
   private void pushBack(ChannelHandlerContext context) {
     boolean hasRoom = depth() < MAX_PIPELINED && context.channel().isWritable();
     boolean awaitsClient = isNextDue(context.channel());
-    if (awaitsClient || (!hasRoom && !readsOn && isAnyRunning())) {
+    // While replies are backed up no change starts, and a closed socket fails their write.
+    boolean hidesHangUp = !hasRoom && context.channel().isWritable();
+    if (awaitsClient || (hidesHangUp && !readsOn && isAnyRunning())) {
       readsOn |= awaitsClient || presence.needsLook();
       lookAgain(context);
     }

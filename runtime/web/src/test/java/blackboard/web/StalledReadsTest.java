@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,18 +28,37 @@ class StalledReadsTest {
 
   private final AtomicInteger begun = new AtomicInteger();
 
-  private CompletableFuture<Response> read(Call call) {
-    if (begun.incrementAndGet() == 1000) {
-      // It holds the server's only thread.
-      new CompletableFuture<>().completeOnTimeout(true, 2200, MILLISECONDS).join();
-    }
+  private static CompletableFuture<Response> after(long millis, String text) {
     return new CompletableFuture<Response>()
-        .completeOnTimeout(Response.json("done"), 10, MILLISECONDS);
+        .completeOnTimeout(Response.json(text), millis, MILLISECONDS);
   }
 
   @Test
-  void allAreServedAfterThePause() throws Exception {
-    Routes routes = new Routes().get("/read", Need.ANY_TOKEN, this::read);
+  void allAreServedAfterTheServerStoodStill() throws Exception {
+    assertAllAreServed(
+        0,
+        () -> {
+          // It holds the server's only thread.
+          if (begun.incrementAndGet() == 1000) after(2200, "").join();
+          return after(10, "done");
+        });
+  }
+
+  /** Large replies fill the socket, while a later read is still under way. */
+  @Test
+  void allAreServedAfterTheClientLeftRepliesUnread() throws Exception {
+    assertAllAreServed(
+        1500,
+        () -> {
+          int number = begun.incrementAndGet();
+          if (number == 1) return after(50, "x".repeat(12 << 20));
+          return after(number == 2 ? 1000 : 0, "done");
+        });
+  }
+
+  private static void assertAllAreServed(
+      long unreadMillis, Supplier<CompletableFuture<Response>> read) throws Exception {
+    Routes routes = new Routes().get("/read", Need.ANY_TOKEN, _ -> read.get());
     var options = new WebServer.Options("127.0.0.1", 0, 1, 1000, Optional.empty());
     var capacity = new Capacity(new Account(64 << 20), _ -> false, _ -> {});
     String all = READ.repeat(READS - 1) + READ.replace("Host:", "Connection: close\r\nHost:");
@@ -49,6 +69,7 @@ class StalledReadsTest {
             socket.getOutputStream().write(all.getBytes(US_ASCII));
             return true;
           }));
+      Thread.sleep(unreadMillis);
       String replies = new String(socket.getInputStream().readAllBytes(), US_ASCII);
       assertThat(Pattern.compile("HTTP/1.1 200").matcher(replies).results().count())
           .isEqualTo(READS);
