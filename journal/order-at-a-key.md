@@ -43,7 +43,7 @@ The first version kept a held task's place always, and four tests failed.
 
 - **Room.** A tree of tasks on 61 keys finishes only if it is walked depth first, and oldest first is breadth first. Giving way only
   when a space stalls would reorder a bank just when it is full. So the exception goes by the rule: one that emits its own triggers
-  keeps no place while it is held. Any other keeps its place among its own tasks, and lets other rules pass, since those may be its consumers. That was [narrowed later](bugs/held-task-overtaken.md).
+  keeps no place while it is held. Any other keeps its place among its own tasks, and lets other rules pass, since those may be its consumers.
 - **A lost partition.** A task behind one that needs it must wait, or a fault would change the answer. The test that tasks on other
   keys go on had given all its triggers one key, and now gives them their own.
 

@@ -33,7 +33,7 @@ With `--power --slow 3` and the seed 276692, it dealt the three new faults, `dam
 | `rush-rate` broke | One of five seconds between faults was short. |
 | `minority`, `two-lost`, `unsafe-step`, `placement`, `departed`, `detour` and `five-replicas` were untested | Their faults were not chosen. |
 
-**`key-order` was [mended afterwards](bugs/held-task-overtaken.md).** It was seen once. Four full disks under the tills alone did not show it, here or on 0.5.0. One possible cause is that tasks now wait when a partition on other nodes lacks room, and that other rules' tasks
+**`key-order` is [open](bugs/held-task-overtaken.md).** It was seen once. Four full disks under the tills alone did not show it, here or on 0.5.0. One possible cause is that tasks now wait when a partition on other nodes lacks room, and that other rules' tasks
 [may overtake them](../docs/internals/overload.md#tasks), as the manual of 0.5.0 already allows. But triggers at a key are also promised [their order, whichever rules they trigger](../docs/internals/programs.md#order-at-a-key), so the checker stays as it is.
 
 ## What the check gained

@@ -1,10 +1,24 @@
-# Refunds fired before earlier sales while a disk was full
+# Refunds fire before earlier sales while a disk is full
+
+**This is open.** A fix was made, and was undone before the release because it stopped ordinary programs for good.
 
 - **Found by** the project's outside check, [in a rehearsal](../rehearsing-the-last-check.md).
-- **How it showed.** Eight sales at one key were confirmed as a disk filled. Eight later refunds, which count in the same row, fired before seven of them. The simulator shows the same with full disks under another partition.
-- **Cause.** A held task's rule moved to a lane of its own, and every other rule passed it, since any might be what makes room. That also held for a channel that was merely full, and lasted until the rule had caught up.
-- **Fix.** A key has one lane. While a task in it is held, the first task of each other rule is tried, and `Overtaking` judges the attempt. It commits if it consumes the older tasks' outputs, if it clears out other keys, or if the rules have no type in common. Otherwise it waits, also if it threw. Strict order returns as soon as the held task has fired.
-- **Considered.** Letting nothing pass: a consumer at its producer's key would never run, and `OtherPartitionsRoomTest` has its cures at that key. Letting every removal pass: a cancellation would overtake its order. Merging and splitting the rules' lanes: each hold would cost a pass over all their tasks.
-- **Cost.** A rule that shares a type with a held one now waits at that key. If it would have made room in another way, such as by removing rows at that very key or by consuming large triggers from elsewhere, the space waits for its operator, and `await` says so.
-- **Limits.** The tasks that still pass are [listed in the manual](../../docs/internals/programs.md#order-at-a-key). Their order can be seen: through the rows that they clear out, or the order of their outputs.
-- **Tests.** `OvertakingTest`, and `KeyOrderTest.aTaskThatWaitsForAFullDiskIsNotOvertakenByARuleThatSharesItsRows`. The rehearsal's own case was seen once, and was not run again.
+- **How it shows.** Eight sales at one key were confirmed as a disk filled. Eight later refunds, which count in the same row, fired before seven of them. The simulator shows the same with full disks under another partition.
+- **Cause.** A held task's rule moves to a lane of its own, and every other rule passes it, since any might be what makes room. 0.5.0 does the same, and its internals say so.
+- **Test.** `KeyOrderTest.knownIssueATaskThatWaitsForAFullDiskIsOvertakenByARuleThatSharesItsRows`, which is expected to fail.
+
+## The fix that was undone
+
+In 065f71f4 a key had one lane. While a task in it was held, the first task of each other rule was tried. It committed if it consumed the older tasks' outputs, if it cleared out other keys, or if the rules had no type in common. Otherwise it waited.
+That mended the test. Two models then checked it on real processes, and within twenty minutes had four programs that 0.5.0 finishes and that now waited for good, with no fault:
+
+| The later task that would have made room | Why it waited |
+|---|---|
+| It takes the held rule's outputs as an input. | Only consumers of triggers were excused. 1d7bb51c mended this one. |
+| A timer removes old rows at the writer's key. | Removals at the same key never passed, lest a cancellation overtake its order. |
+| Its own triggers are what fills the space. | A task's trigger did not count as room that it frees. |
+| It is a stage of a pipeline of four rules that would end empty. | The same. The pipeline stopped after one job of 6,000. |
+
+Each exception that ends a deadlock gives some of the order back, and nothing says when the list is whole: a task that frees nothing may enable one that does. A space that stops in plain use is worse than an order that changes when room runs out.
+
+**Not tried.** Keeping the order only while the hold is for a disk or a full channel, and not for memory.

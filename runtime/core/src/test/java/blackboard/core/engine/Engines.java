@@ -30,9 +30,6 @@ final class Engines implements Audience {
   /** The partitions that do nothing for now. */
   final Set<Integer> stopped = new HashSet<>();
 
-  /** The partitions whose channels are full. */
-  final Set<Integer> full = new HashSet<>();
-
   long millis;
   long longestBatchMillis;
   int largestLetterBytes;
@@ -97,7 +94,7 @@ final class Engines implements Audience {
 
     @Override
     public boolean isFull(int partition) {
-      return full.contains(partition);
+      return false;
     }
   }
 

@@ -53,7 +53,6 @@ public final class Runner {
   private final Post post;
   private final RuleCounters tally;
   private final Throttle throttle;
-  private final Overtaking overtaking;
   private final TableAccess.Changes changeRow = this::changeRow;
 
   /** The run under way, or 0 in a space without runs. */
@@ -79,8 +78,6 @@ public final class Runner {
     HELD,
     /** The same, but it gives up its place: a recursion in strict order would be breadth first. */
     SET_ASIDE,
-    /** It has changed nothing, and waits in its lane for an older task of another rule. */
-    BEHIND,
     /** It must reserve its {@link Task#keys} first. */
     NEEDS_ROUND;
 
@@ -117,7 +114,6 @@ public final class Runner {
     this.intake = intake;
     this.post = post;
     this.tally = tally;
-    overtaking = new Overtaking(context, plan, agenda.lanes, tally.emissions);
   }
 
   /** Tries a task, with the keys of {@code round} if it has one. */
@@ -148,14 +144,10 @@ public final class Runner {
     } finally {
       attempt.budget.end();
     }
-    if (step != Step.FIRED || attempt.heldBack || (round != null && !attempt.misses.isEmpty())) {
-      return putOff(attempt, step);
-    }
-    if (overtaking.stops(attempt)) {
-      task.keys = attempt.needs.toList();
-      return Outcome.BEHIND;
-    }
-    if (!throttle.admits(attempt, round != null)) {
+    if (step != Step.FIRED
+        || attempt.heldBack
+        || (round != null && !attempt.misses.isEmpty())
+        || !throttle.admits(attempt, round != null)) {
       return putOff(attempt, step);
     }
     matcher.committingSince = task.since();
@@ -171,9 +163,6 @@ public final class Runner {
     Retrial retrial = Budget.current().retrial(thrown);
     Supplier<Outcome> park =
         () -> {
-          if (overtaking.stopsFailed(task)) {
-            return Outcome.BEHIND;
-          }
           matcher.park(task, Failure.of(task.rule.name(), thrown));
           return Outcome.SETTLED;
         };
@@ -231,8 +220,10 @@ public final class Runner {
 
   private Outcome held(Attempt attempt) {
     Task task = attempt.task;
-    tally.emissions.note(attempt);
-    if (!tally.emissions.feeds(task.rule, task.rule)) {
+    for (int i = 0; i < attempt.outputs.emittedCount(); i++) {
+      tally.emissions.note(task.rule, attempt.outputs.emitted(i).type);
+    }
+    if (!tally.emissions.feedsItself(task.rule)) {
       return Outcome.HELD;
     }
     if (task.rule.keepsOrder() && !throttle.wasRetriedInVain(task)) {

@@ -104,7 +104,7 @@ public final class TaskTurns {
     boolean admitted = lanes.admits(task);
     if (!admitted) {
       runner.nameKeys(task);
-      memory.keepsPlace(task, !lanes.isHeldUp(task));
+      memory.keepsPlace(task, !lanes.isInSiding(task));
     }
     return admitted;
   }
@@ -127,8 +127,6 @@ public final class TaskTurns {
       lanes.leave(task);
     } else if (outcome == Runner.Outcome.HELD) {
       lanes.hold(task);
-      memory.keepsPlace(task, false);
-    } else if (outcome == Runner.Outcome.BEHIND) {
       memory.keepsPlace(task, false);
     }
     return outcome != Runner.Outcome.NEEDS_ROUND;

@@ -42,7 +42,7 @@ public final class Agenda {
     this.isCurrent = isCurrent;
     timers = new Postponed(true, isCurrent);
     readyByRule = new long[ruleCount];
-    lanes = new Lanes(this::add);
+    lanes = new Lanes(ruleCount, this::add);
   }
 
   static int compare(Task a, Task b) {

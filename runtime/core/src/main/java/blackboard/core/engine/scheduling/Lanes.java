@@ -2,15 +2,12 @@ package blackboard.core.engine.scheduling;
 
 import blackboard.core.engine.tuples.Context;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,11 +17,12 @@ import org.jspecify.annotations.Nullable;
  * is enough until one leaves it unsettled, for a round or for back-pressure. That one opens a lane
  * at its key, and younger tasks wait in it. A partition whose tasks all run at once has no lanes.
  *
- * <p>While a task of a lane is held back, the first of each other rule is tried too, since it may
- * be what makes room. If it turns out that it must not pass, it {@link #fallsBehind}.
- * journal/order-at-a-key.md has the reasons.
+ * <p>A rule that is held back moves to a siding, a lane of its own, since the tasks of other rules
+ * may be the ones that make room for it. journal/order-at-a-key.md has the reasons.
  */
 public final class Lanes {
+  private static final int ANY_RULE = -1;
+
   /** Where a task of a lane is. */
   public enum Place {
     AGENDA,
@@ -34,15 +32,15 @@ public final class Lanes {
     AWAY
   }
 
-  private record Name(long high, long low) {
+  private record Name(long high, long low, int rule) {
     @Override
     public int hashCode() {
-      return Long.hashCode((high + 31 * low) * 0x9E3779B97F4A7C15L);
+      return Long.hashCode((high + 31 * low + ((long) rule << 40)) * 0x9E3779B97F4A7C15L);
     }
 
     @Override
     public boolean equals(Object other) {
-      return other instanceof Name n && high == n.high && low == n.low;
+      return other instanceof Name n && high == n.high && low == n.low && rule == n.rule;
     }
   }
 
@@ -61,7 +59,7 @@ public final class Lanes {
         };
 
     private final Name name;
-    private final NavigableSet<Task> tasks = new TreeSet<>(ORDER);
+    private final TreeSet<Task> tasks = new TreeSet<>(ORDER);
 
     /** One that has lost its turn to older ones that woke, without having been tried. */
     private @Nullable Task starving;
@@ -69,38 +67,21 @@ public final class Lanes {
     /** The last of its timers. Once that has left, so have those before it. */
     private @Nullable Task lastTimer;
 
-    /** The same tasks by the index of their rule, from when one is first held back. */
-    private @Nullable Map<Integer, NavigableSet<Task>> byRule;
-
-    /** Those that have been held back, though they may since have been let go. */
-    private int heldCount;
-
     private Lane(Name name) {
       this.name = name;
-    }
-
-    /** The tasks among which one keeps its order whatever it does. */
-    private NavigableSet<Task> queueOf(Task task) {
-      return heldCount == 0 ? tasks : ofRule(task);
-    }
-
-    private Collection<NavigableSet<Task>> ofEachRule() {
-      return Objects.requireNonNull(byRule).values();
-    }
-
-    private NavigableSet<Task> ofRule(Task task) {
-      return Objects.requireNonNull(byRule)
-          .computeIfAbsent(task.rule.index(), _ -> new TreeSet<>(ORDER));
     }
   }
 
   private final Map<Name, Lane> lanes = new HashMap<>();
+  private final int ruleCount;
   private final Consumer<Task> ready;
+  private int sidingCount;
   private long behindCount;
   private long nextTicket;
 
   /** {@code ready} puts on the agenda a task whose turn has come. */
-  Lanes(Consumer<Task> ready) {
+  Lanes(int ruleCount, Consumer<Task> ready) {
+    this.ruleCount = ruleCount;
     this.ready = ready;
   }
 
@@ -118,18 +99,9 @@ public final class Lanes {
 
   /** Notes that a task is on the agenda, where it may be older than one that is in a round. */
   void readied(Task task) {
-    if (!canJoinLater(task) && joinIfOpen(task)) {
+    if (joinIfOpen(task)) {
       task.waiting().place = Place.AGENDA;
     }
-  }
-
-  /** Where memory may be short, the youngest tasks take none for a place until they are tried. */
-  private boolean canJoinLater(Task task) {
-    Lane lane = task.lane() == null ? openLane(task) : null;
-    return lane != null
-        && lane.byRule != null
-        && !task.isTimer()
-        && lane.tasks.last().waiting().laneAge < task.age;
   }
 
   /** Whether a task may be tried now. If not, it returns to the agenda when it may. */
@@ -153,48 +125,17 @@ public final class Lanes {
     task.waiting().wasBehind = true;
   }
 
-  /** The oldest of the tasks that this one is known to have to wait for. */
+  /** The oldest of the tasks that this one must wait for. */
   public @Nullable Task ahead(Task task) {
     Lane lane = task.lane();
-    if (lane == null) {
-      return null;
-    }
-    Task first = firstBefore(task, lane.queueOf(task));
-    Task other = task.waiting().behind;
-    return first == null && other != null && other.lane() == lane && precedes(other, task)
-        ? other
-        : first;
-  }
-
-  /** The oldest task of each rule that one which has been admitted would pass. */
-  public List<Task> passedBy(Task task) {
-    Lane lane = task.lane();
-    return lane == null || lane.heldCount == 0
-        ? List.of()
-        : lane.ofEachRule().stream()
-            .map(queue -> firstBefore(task, queue))
-            .filter(Objects::nonNull)
-            .toList();
-  }
-
-  /** Makes a task that was admitted wait for one that it would have passed. */
-  public void fallsBehind(Task task, Task older) {
-    task.waiting().behind = older;
-    task.waiting().place = Place.BEHIND;
-    behindCount++;
-  }
-
-  private static @Nullable Task firstBefore(Task task, NavigableSet<Task> queue) {
-    for (Task first : queue) {
-      if (precedes(first, task)) {
-        return first;
-      }
+    Task first = lane == null ? task : lane.tasks.first();
+    if (lane != null && task.isTimer() && !precedes(first, task)) {
       // Only the other rules of one trigger can lie before the first timer.
-      if (!task.isTimer() || first.isTimer() || first.waiting().laneAge > task.waiting().laneAge) {
-        break;
+      for (var rest = lane.tasks.iterator(); !first.isTimer(); ) {
+        first = rest.next();
       }
     }
-    return null;
+    return first != task && precedes(first, task) ? first : null;
   }
 
   /** Whether the second of two tasks of a lane must wait for the first. */
@@ -213,37 +154,33 @@ public final class Lanes {
   /** Keeps the place of a task that has gone to a round. */
   public void keep(Task task) {
     if (task.lane() == null && task.rule.keepsOrder()) {
-      enter(task, lanes.computeIfAbsent(new Name(task.high, task.low), Lane::new));
+      enter(task, lanes.computeIfAbsent(new Name(task.high, task.low, ANY_RULE), Lane::new));
       task.waiting().place = Place.AWAY;
     }
   }
 
-  /** Keeps the place of a task that is held back, and has other rules' tasks tried. */
+  /** Keeps the place of a task that is held back, among those of its rule. */
   public void hold(Task task) {
     keep(task);
     Lane lane = task.lane();
-    if (lane == null || task.waiting().wasHeld) {
+    if (lane == null || lane.name.rule != ANY_RULE) {
       return;
     }
-    task.waiting().wasHeld = true;
-    lane.heldCount++;
-    if (lane.byRule == null) {
-      lane.byRule = new TreeMap<>();
-      lane.tasks.forEach(other -> lane.ofRule(other).add(other));
-    }
-    // Now that its outputs are known, those that fell behind may turn out to consume them.
-    for (NavigableSet<Task> queue : lane.ofEachRule()) {
-      if (!queue.isEmpty()) {
-        queue.first().waiting().behind = null;
+    var siding = new Lane(new Name(task.high, task.low, task.rule.index()));
+    lanes.put(siding.name, siding);
+    sidingCount++;
+    for (Task other : List.copyOf(lane.tasks)) {
+      if (other.rule == task.rule) {
+        remove(other, lane);
+        join(other, siding);
       }
     }
     advance(lane);
   }
 
-  /** Whether a task at the same key is held back. */
-  public boolean isHeldUp(Task task) {
+  public boolean isInSiding(Task task) {
     Lane lane = task.lane();
-    return lane != null && lane.heldCount > 0;
+    return lane != null && lane.name.rule != ANY_RULE;
   }
 
   /** For a task that has fired, or cannot. */
@@ -253,9 +190,6 @@ public final class Lanes {
       remove(task, lane);
       task.waiting().lane = null;
       task.waiting().wasBehind = false;
-      task.waiting().behind = null;
-      lane.heldCount -= task.waiting().wasHeld ? 1 : 0;
-      task.waiting().wasHeld = false;
       if (lane.starving == task) {
         lane.starving = null;
       }
@@ -270,7 +204,7 @@ public final class Lanes {
       return List.of();
     }
     var followers = new ArrayList<Task>();
-    for (Task next : lane.queueOf(task).tailSet(task, false)) {
+    for (Task next : lane.tasks.tailSet(task, false)) {
       if (followers.size() == most
           || next.waiting().place != Place.BEHIND
           || (next.keys.isEmpty() && !task.escorts)) {
@@ -289,8 +223,8 @@ public final class Lanes {
   }
 
   private Optional<Lane> starvedBy(Task task) {
-    return Optional.ofNullable(openLane(task))
-        .filter(it -> it.starving != null && precedes(task, it.starving));
+    return Optional.ofNullable(lanes.get(new Name(task.high, task.low, ANY_RULE)))
+        .filter(it -> it.starving != null && task.rule.keepsOrder() && precedes(task, it.starving));
   }
 
   /** For a follower that goes along to a round. */
@@ -304,23 +238,26 @@ public final class Lanes {
    * Waking draws none, so one that woke just before has that very number.
    */
   boolean hasTaskSince(long high, long low, long number) {
-    Lane lane = lanes.get(new Name(high, low));
-    return lane != null
-        && lane.tasks.stream()
-            .takeWhile(task -> task.waiting().laneAge < number)
-            .anyMatch(task -> task.since() <= number);
-  }
-
-  private @Nullable Lane openLane(Task task) {
-    return lanes.isEmpty() || !task.rule.keepsOrder()
-        ? null
-        : lanes.get(new Name(task.high, task.low));
+    for (int rule = ANY_RULE; rule < (sidingCount == 0 ? 0 : ruleCount); rule++) {
+      Lane lane = lanes.get(new Name(high, low, rule));
+      if (lane != null
+          && lane.tasks.stream()
+              .takeWhile(task -> task.waiting().laneAge < number)
+              .anyMatch(task -> task.since() <= number)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean joinIfOpen(Task task) {
-    Lane lane = task.lane() == null ? openLane(task) : null;
-    if (lane != null) {
-      enter(task, lane);
+    if (task.lane() == null && !lanes.isEmpty() && task.rule.keepsOrder()) {
+      Lane lane =
+          sidingCount == 0 ? null : lanes.get(new Name(task.high, task.low, task.rule.index()));
+      lane = lane == null ? lanes.get(new Name(task.high, task.low, ANY_RULE)) : lane;
+      if (lane != null) {
+        enter(task, lane);
+      }
     }
     return task.lane() != null;
   }
@@ -332,12 +269,13 @@ public final class Lanes {
         last != null && Task.compareTimes(last, task) <= 0 && task.waiting().wokenAt == 0
             ? Math.max(task.age, last.waiting().laneAge)
             : task.age;
+    join(task, lane);
+  }
+
+  private void join(Task task, Lane lane) {
     task.waiting().ticket = nextTicket++;
     task.waiting().lane = lane;
     lane.tasks.add(task);
-    if (lane.byRule != null) {
-      lane.ofRule(task).add(task);
-    }
     if (task.isTimer()
         && (lane.lastTimer == null || Lane.ORDER.compare(lane.lastTimer, task) < 0)) {
       lane.lastTimer = task;
@@ -346,9 +284,6 @@ public final class Lanes {
 
   private static void remove(Task task, Lane lane) {
     lane.tasks.remove(task);
-    if (lane.byRule != null) {
-      lane.ofRule(task).remove(task);
-    }
     if (lane.lastTimer == task) {
       lane.lastTimer = null;
     }
@@ -357,15 +292,10 @@ public final class Lanes {
   private void advance(Lane lane) {
     if (lane.tasks.isEmpty()) {
       lanes.remove(lane.name);
-    } else if (lane.heldCount == 0) {
-      advance(lane.tasks);
-    } else {
-      lane.ofEachRule().forEach(this::advance);
+      sidingCount -= lane.name.rule == ANY_RULE ? 0 : 1;
+      return;
     }
-  }
-
-  private void advance(NavigableSet<Task> queue) {
-    for (Task task : queue) {
+    for (Task task : lane.tasks) {
       if (ahead(task) != null) {
         break;
       }

@@ -102,12 +102,6 @@ public final class Task {
     /** Whether it has had to wait for an older task since it was last tried. */
     boolean wasBehind;
 
-    /** Whether it has been held back since it entered its lane. */
-    boolean wasHeld;
-
-    /** The older task of another rule that it was last found unable to pass. */
-    @Nullable Task behind;
-
     /** Whether it has let {@link UnindexedWaiters} go first since it was last blocked. */
     boolean hasYielded;
 
