@@ -214,6 +214,28 @@ def restored_start(rig: Rig) -> None:
     require(orders.count() == 11, "skipped records were read")
 
 
+def restored_withdrawn_skip(rig: Rig) -> None:
+    """The backup knows of a skip, which an operator has taken back since."""
+    orders = Orders(rig, "withdrawn")
+    orders.order(10)
+    orders.read_until(10)
+    orders.order(10)
+    orders.reset(20)
+    reader = orders.connector()
+    orders.admin("await-note")
+    reader.stop(signal.SIGTERM)
+    orders.blackboard("backup", orders.folder / "backup")
+    orders.reset(15)
+    orders.read_until(20)
+    orders.blackboard("drop")
+    rig.blackboard("restore", orders.folder / "backup")
+    orders.order(1)
+    reader = orders.connector("in", "Order", "--restored")
+    orders.admin("watch-group", 21)
+    reader.stop(signal.SIGTERM)
+    require(orders.count() == 16, "the restored space did not go on at the lowered offset")
+
+
 def corrected_start(rig: Rig) -> None:
     """A group's first offset was set too high, and a reader has run there."""
     orders = Orders(rig, "corrected")

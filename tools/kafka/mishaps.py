@@ -39,6 +39,7 @@ SIDE_BY_SIDE: list[Case] = [
     connector_mishaps.restore,
     connector_mishaps.resumed_restore,
     connector_mishaps.restored_start,
+    connector_mishaps.restored_withdrawn_skip,
     connector_mishaps.corrected_start,
     connector_mishaps.corrected_skip,
     connector_mishaps.restored_growth,

@@ -70,13 +70,13 @@ record TopicToTuples(Connection connection, Brokers brokers, RejectedTopic rejec
     }
 
     @Override
-    public long savedBelow(String log, List<String> formerReadings) {
+    public long savedBelow(String log, List<Reading> formerReadings) {
       sourceName =
           "kafka %s %d %s %s"
               .formatted(log, partition.id.partition(), connection.type(), connection.group());
       long started =
           formerReadings.stream()
-              .mapToLong(this::startOf)
+              .mapToLong(it -> Math.min(startOf(it.name()), it.loweredTo()))
               .filter(it -> it >= 0)
               .findFirst()
               .orElse(0);

@@ -1,6 +1,9 @@
 package blackboard.topics;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Comparator;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
@@ -44,6 +47,7 @@ record Bookmark(
    * @param partitions those beyond this count were added later, so none of their records is old
    * @param end the log's end, before which the group takes whatever is left
    * @param origin the group has read nothing of this log before it
+   * @param lowerings where each reset went on that took the group back in this log, by its number
    */
   record Start(
       String purpose,
@@ -52,7 +56,23 @@ record Bookmark(
       int resets,
       int partitions,
       long end,
-      long origin) {}
+      long origin,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> lowerings) {
+    Start {
+      lowerings = Map.copyOf(Objects.requireNonNullElse(lowerings, Map.of()));
+    }
+
+    Start(
+        String purpose,
+        String topicId,
+        String log,
+        int resets,
+        int partitions,
+        long end,
+        long origin) {
+      this(purpose, topicId, log, resets, partitions, end, origin, Map.of());
+    }
+  }
 
   /**
    * What a log held at one offset. While it still does, it has lost nothing before that.

@@ -94,7 +94,9 @@ public final class Cursor {
             destination.savedBelow(
                 name,
                 IntStream.iterate(former.map(Start::resets).orElse(-1), it -> it >= 0, it -> it - 1)
-                    .mapToObj(resets -> name(source, partition, name, resets))
+                    .mapToObj(resets ->
+                        new Destination.Reading(
+                            name(source, partition, name, resets), resumption.loweredSince(resets)))
                     .toList());
     Bookmark at = resumption.decide(purpose, log, savedBelow).orElseThrow(partition::remade);
     var cursor = new Cursor(source, destination, partition, compaction, at);

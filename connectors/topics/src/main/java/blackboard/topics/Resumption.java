@@ -2,6 +2,8 @@ package blackboard.topics;
 
 import blackboard.topics.Bookmark.Start;
 import blackboard.topics.Bookmark.Witness;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -62,6 +64,16 @@ record Resumption(
                 .formatted(it.done(), decided.done() - 1));
   }
 
+  /** The lowest offset that an operator has gone back to since that reset, if any. */
+  long loweredSince(int reset) {
+    long noted = note.filter(GroupNote::isOperators).map(GroupNote::offset).orElse(Long.MAX_VALUE);
+    return own.stream()
+        .flatMap(it -> it.start().lowerings().entrySet().stream())
+        .filter(it -> it.getKey() > reset)
+        .mapToLong(Map.Entry::getValue)
+        .reduce(noted, Math::min);
+  }
+
   /** A restored space goes on from where its backup ended, however far the group had come. */
   private static Bookmark afterRestore(
       Bookmark last, String purpose, Log log, ToLongFunction<String> savedBelow) {
@@ -77,7 +89,8 @@ record Resumption(
             was.resets() + 1,
             was.partitions(),
             was.end(),
-            was.origin());
+            was.origin(),
+            was.lowerings());
     return new Bookmark(
         start, done, done, null, 0, mayPredateLoss || !isIntact(last, log), last.hasUncounted());
   }
@@ -101,7 +114,10 @@ record Resumption(
     long saved = savedBelow.applyAsLong(name);
     long done = Math.max(notedOffset(), saved);
     long origin = Math.min(done, inLog.map(it -> it.start().origin()).orElse(saved > 0 ? 0 : done));
-    var start = new Start(purpose, log.topicId, name, resets, log.partitions, log.end, origin);
+    var lowerings = new HashMap<>(inLog.map(it -> it.start().lowerings()).orElse(Map.of()));
+    if (inLog.filter(it -> done < it.done()).isPresent()) lowerings.put(resets, done);
+    var start =
+        new Start(purpose, log.topicId, name, resets, log.partitions, log.end, origin, lowerings);
     return new Bookmark(
         start,
         done,

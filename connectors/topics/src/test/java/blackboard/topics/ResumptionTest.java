@@ -165,6 +165,26 @@ class ResumptionTest {
   }
 
   @Test
+  void aLoweredOffsetWithdrawsOnlyEarlierSkipsAndOutlastsResetsAndRestores() {
+    var log = new Resumption.Log("id", 1, 0, 90, _ -> true);
+    var own = Optional.of(begunIn("id", 0, 1));
+    for (long offset : List.of(80L, 75L, 85L)) {
+      var note = Optional.of(new GroupNote(offset, "", ""));
+      own = new Resumption(0, note, own, own).decide(PURPOSE, log, _ -> 70);
+    }
+    own =
+        new Resumption(0, Optional.empty(), own, own)
+            .decide("copy", log, _ -> 70)
+            .map(it ->
+                Bookmark.JSON.readValue(Bookmark.JSON.writeValueAsString(it), Bookmark.class));
+    var later = new Resumption(0, Optional.empty(), own, own);
+    assertThat(later.loweredSince(1)).isEqualTo(75);
+    assertThat(later.loweredSince(3)).isEqualTo(Long.MAX_VALUE);
+    var reset = new Resumption(0, Optional.of(new GroupNote(72, "", "")), own, own);
+    assertThat(reset.loweredSince(3)).isEqualTo(72);
+  }
+
+  @Test
   void aStoredBookmarkStillReads() {
     String stored =
         """

@@ -108,9 +108,9 @@ final class FedSpace implements Destination {
   }
 
   @Override
-  public long savedBelow(String log, List<String> formerReadings) {
+  public long savedBelow(String log, List<Reading> formerReadings) {
     return formerReadings.stream()
-        .map(it -> inSameSpace(() -> client.get(target(it, 0))))
+        .map(it -> inSameSpace(() -> client.get(target(it.name(), 0))))
         .flatMapToLong(it -> it.path(FeedEnds.OFFSET).longValueOpt().stream())
         .findFirst()
         .orElse(0);
