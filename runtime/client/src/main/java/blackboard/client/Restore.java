@@ -18,6 +18,7 @@ import blackboard.client.writes.WriteBatch;
 import blackboard.program.DiscardableBags;
 import blackboard.program.Layout;
 import blackboard.program.Schema;
+import blackboard.wire.FormatLevel;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.control.ClusterMap;
 import blackboard.wire.control.ControlReply;
@@ -179,7 +180,7 @@ public final class Restore {
                       () ->
                           fill(client, spec, file, head.spec().partitions(), nothing)
                               .exceptionallyCompose(failure -> abandon(client, spec, failure))
-                              .thenCompose(all -> finish(client, spec).thenApply(_ -> all))));
+                              .thenCompose(all -> finish(client, spec, head.spec().name()).thenApply(_ -> all))));
         });
   }
 
@@ -314,9 +315,10 @@ public final class Restore {
         : Futures.cause(failure);
   }
 
-  private static CompletableFuture<SpaceSpec> finish(Client client, SpaceSpec spec) {
+  private static CompletableFuture<SpaceSpec> finish(Client client, SpaceSpec spec, String formerName) {
+    boolean saysRenamed = !formerName.equals(spec.finalName()) && client.level().isAtLeast(FormatLevel.V6);
     return client
-        .change(token -> new ControlRequest.FinishRestore(token, spec.id()))
+        .change(token -> saysRenamed ? new ControlRequest.FinishRenamedRestore(token, spec.id()) : new ControlRequest.FinishRestore(token, spec.id()))
         .exceptionallyCompose(failure ->
             Futures.cause(failure) instanceof Unknown unknown
                 ? failedFuture(

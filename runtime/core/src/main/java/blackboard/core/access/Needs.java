@@ -111,6 +111,7 @@ public final class Needs {
       case ControlRequest.CreateSpace it -> new ByName(Need.ADMIN, it.name());
       case ControlRequest.StartRestore it -> of(it.space());
       case ControlRequest.FinishRestore it -> new ById(Need.ADMIN, it.space());
+      case ControlRequest.FinishRenamedRestore it -> new ById(Need.ADMIN, it.space());
       case ControlRequest.UpgradeSpace it -> new ById(Need.ADMIN, it.space());
       case ControlRequest.Replicate it -> new ById(Need.ADMIN, it.space());
       case ControlRequest.PauseRule it -> new ById(Need.ADMIN, it.space());

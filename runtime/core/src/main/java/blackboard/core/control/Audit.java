@@ -42,7 +42,10 @@ final class Audit {
   }
 
   private static Stream<String> endedRights(MapDelta delta, ClusterMap before) {
-    if (delta.edits().stream().noneMatch(MapDelta.AddSpace.class::isInstance)) return Stream.of();
+    // A restored space gets its name in a revision.
+    if (delta.edits().stream().noneMatch(it -> it instanceof MapDelta.AddSpace || it instanceof MapDelta.ReviseSpace)) {
+      return Stream.of();
+    }
     Set<Grant> kept = Set.copyOf(before.apply(delta).grants().all());
     return before.grants().all().stream()
         .filter(it -> !kept.contains(it))
@@ -92,6 +95,7 @@ final class Audit {
       case ControlRequest.CreateSpace it -> "creates the space " + it.name();
       case ControlRequest.StartRestore it -> "starts to restore the space " + it.space().name();
       case ControlRequest.FinishRestore it -> "finishes restoring " + space(it.space(), map);
+      case ControlRequest.FinishRenamedRestore it -> "finishes restoring " + space(it.space(), map);
       case ControlRequest.UpgradeSpace it -> upgrade(it, before);
       case ControlRequest.Revise it -> "fences " + space(it.space(), map);
       case ControlRequest.PauseRule it when it.rule().equals(Pauses.holdsName()) ->

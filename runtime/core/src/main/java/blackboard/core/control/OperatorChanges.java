@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /** Checks an operator's change, and turns it into edits of the map. */
@@ -47,7 +48,10 @@ public final class OperatorChanges {
         yield created;
       }
       case ControlRequest.StartRestore(var create) -> startRestore(create, draft, loads);
-      case ControlRequest.FinishRestore finish -> finishRestore(finish, draft);
+      case ControlRequest.FinishRestore finish ->
+          finishRestore(finish.space(), draft, name -> TokenChanges.spaceRestored(name, draft));
+      case ControlRequest.FinishRenamedRestore finish ->
+          finishRestore(finish.space(), draft, name -> TokenChanges.spaceCreated(name, caller, draft));
       case ControlRequest.UpgradeSpace upgrade -> upgrade(upgrade, draft);
       case ControlRequest.PauseRule pause -> pause(pause, draft);
       case ControlRequest.DropSpace drop -> {
@@ -234,9 +238,9 @@ public final class OperatorChanges {
     return create(create, name, draft, loads);
   }
 
-  private static Outcome finishRestore(ControlRequest.FinishRestore finish, MapDraft draft)
+  private static Outcome finishRestore(int space, MapDraft draft, Consumer<String> settleTokens)
       throws ControlRefusal {
-    SpaceSpec old = spec(draft.map(), finish.space());
+    SpaceSpec old = spec(draft.map(), space);
     String name = old.finalName();
     refuseIfTaken(name, draft.map());
     if (old.firstVersion() < draft.map().roll().spent().end(name)) {
@@ -244,7 +248,7 @@ public final class OperatorChanges {
           Why.CONFLICT,
           "a space was dropped meanwhile that may have had the same versions; restore again");
     }
-    TokenChanges.spaceRestored(name, draft);
+    settleTokens.accept(name);
     return new Outcome(
         revise(draft, old, name, old.program(), old.layout(), old.pausedRules()), Optional.empty());
   }

@@ -47,6 +47,7 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -384,6 +385,26 @@ class AccessTest {
       remake("kept", keeper);
     }
     assertThat(takeFrom("kept", writer)).isEqualTo(200);
+  }
+
+  @Test
+  void aDroppedSpacesTokensHoldForAnotherSpacesBackupOnlyIfOneOfThemRestoresIt() {
+    remake("donor", cluster.owner);
+    remake("host", cluster.owner);
+    String writer = cluster.add("lodger", "--role write --space host");
+    cluster.add("landlord", "--role admin --space host");
+    Path backup = folder.resolve("donor.backup");
+    assertThat(cluster.run(OWNER, "backup --space donor " + backup).exit()).isZero();
+    ToIntFunction<String> takeAfterRestoreBy =
+        who -> {
+          cluster.owner.drop("host");
+          assertThat(cluster.run(who, "restore --space host " + backup).exit()).isZero();
+          new Access(cluster.owner.client()).revoke("nobody", LONG);
+          return takeFrom("host", writer);
+        };
+    assertThat(takeAfterRestoreBy.applyAsInt("landlord")).isEqualTo(200);
+    assertThat(takeAfterRestoreBy.applyAsInt(OWNER)).isEqualTo(401);
+    assertThat(cluster.log).anyMatch(it -> it.contains("the token lodger was for a dropped space"));
   }
 
   /** Returns once every node knows the new space. */

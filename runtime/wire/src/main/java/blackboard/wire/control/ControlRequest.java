@@ -156,6 +156,10 @@ public sealed interface ControlRequest {
   /** Gives a restored space its name, in a new revision. Gets {@link ControlReply.Deployed}. */
   record FinishRestore(long token, int space) implements Change {}
 
+  /** The same for a backup that had another name, and so is no heir to this name's tokens. */
+  @Since(6)
+  record FinishRenamedRestore(long token, int space) implements Change {}
+
   /**
    * Says that the client which restores or holds a space is still at work. Gets {@link
    * ControlReply.Done}.
