@@ -226,7 +226,7 @@ def restored_withdrawn_skip(rig: Rig) -> None:
     reader.stop(signal.SIGTERM)
     orders.blackboard("backup", orders.folder / "backup")
     orders.reset(15)
-    orders.read_until(20)
+    orders.read_until(15)
     orders.blackboard("drop")
     rig.blackboard("restore", orders.folder / "backup")
     orders.order(1)

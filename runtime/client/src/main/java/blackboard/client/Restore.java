@@ -180,7 +180,8 @@ public final class Restore {
                       () ->
                           fill(client, spec, file, head.spec().partitions(), nothing)
                               .exceptionallyCompose(failure -> abandon(client, spec, failure))
-                              .thenCompose(all -> finish(client, spec, head.spec().name()).thenApply(_ -> all))));
+                              .thenCompose(all ->
+                                  finish(client, spec, head.spec().name()).thenApply(_ -> all))));
         });
   }
 
@@ -315,10 +316,15 @@ public final class Restore {
         : Futures.cause(failure);
   }
 
-  private static CompletableFuture<SpaceSpec> finish(Client client, SpaceSpec spec, String formerName) {
-    boolean saysRenamed = !formerName.equals(spec.finalName()) && client.level().isAtLeast(FormatLevel.V6);
+  private static CompletableFuture<SpaceSpec> finish(
+      Client client, SpaceSpec spec, String formerName) {
+    boolean saysRenamed =
+        !formerName.equals(spec.finalName()) && client.level().isAtLeast(FormatLevel.V6);
     return client
-        .change(token -> saysRenamed ? new ControlRequest.FinishRenamedRestore(token, spec.id()) : new ControlRequest.FinishRestore(token, spec.id()))
+        .change(token ->
+            saysRenamed
+                ? new ControlRequest.FinishRenamedRestore(token, spec.id())
+                : new ControlRequest.FinishRestore(token, spec.id()))
         .exceptionallyCompose(failure ->
             Futures.cause(failure) instanceof Unknown unknown
                 ? failedFuture(

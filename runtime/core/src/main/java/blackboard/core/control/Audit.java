@@ -43,7 +43,8 @@ final class Audit {
 
   private static Stream<String> endedRights(MapDelta delta, ClusterMap before) {
     // A restored space gets its name in a revision.
-    if (delta.edits().stream().noneMatch(it -> it instanceof MapDelta.AddSpace || it instanceof MapDelta.ReviseSpace)) {
+    if (delta.edits().stream()
+        .noneMatch(it -> it instanceof MapDelta.AddSpace || it instanceof MapDelta.ReviseSpace)) {
       return Stream.of();
     }
     Set<Grant> kept = Set.copyOf(before.apply(delta).grants().all());

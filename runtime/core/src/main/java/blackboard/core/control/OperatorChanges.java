@@ -51,7 +51,8 @@ public final class OperatorChanges {
       case ControlRequest.FinishRestore finish ->
           finishRestore(finish.space(), draft, name -> TokenChanges.spaceRestored(name, draft));
       case ControlRequest.FinishRenamedRestore finish ->
-          finishRestore(finish.space(), draft, name -> TokenChanges.spaceCreated(name, caller, draft));
+          finishRestore(
+              finish.space(), draft, name -> TokenChanges.spaceCreated(name, caller, draft));
       case ControlRequest.UpgradeSpace upgrade -> upgrade(upgrade, draft);
       case ControlRequest.PauseRule pause -> pause(pause, draft);
       case ControlRequest.DropSpace drop -> {
