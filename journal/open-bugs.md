@@ -3,7 +3,7 @@
 The [known issues](../docs/known-issues.md) say what a user sees. This has what it takes to mend some of them; many others have a file in [bugs](bugs). All were found by models that had not
 written the code, or by a fix's author in what it left. [The caveats](caveats.md) and [the stalls around faults](stalls-around-faults.md) have their own lists.
 
-## With a script
+## By their scripts
 
 | Script | Cause, and an idea |
 |---|---|
@@ -14,7 +14,9 @@ written the code, or by a fix's author in what it left. [The caveats](caveats.md
 | `page-expires-after-checkpoint` | [A replica cannot replay a version from before its checkpoint](bugs/page-expires-in-restart.md). A fix was undone, since it filled disks. |
 | `old-copies-on-majority` | [They can equal what a power cut leaves](telling-an-old-copy.md#what-cannot-be-told). |
 
-## Without one
+## Others
+
+The known issues name their tests, where they have any.
 
 | Bug | Cause, and an idea |
 |---|---|
