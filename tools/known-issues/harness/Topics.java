@@ -4,7 +4,9 @@ import java.io.*;
 import java.util.*;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.*;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.*;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.*;
 import org.apache.kafka.common.resource.*;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -29,6 +31,11 @@ public class Topics {
           case "committed" -> {
             var offsets = admin.listConsumerGroupOffsets(name).partitionsToOffsetAndMetadata();
             answer = offsets.get().values().stream().mapToLong(it -> it.offset()).sum();
+          }
+          case "set-offset" -> {
+            var offset = new OffsetAndMetadata(Long.parseLong(words[2]));
+            var offsets = Map.of(new TopicPartition(name, 0), offset);
+            admin.alterConsumerGroupOffsets(name, offsets).all().get();
           }
           case "send" -> send(new HashMap<>(settings), words);
           default -> throw new IllegalArgumentException(words[0]);
