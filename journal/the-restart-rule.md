@@ -71,3 +71,5 @@ those told, it can lead alone with old data. That removal already needs the flag
 Since then it stands only if no survivor has a later log, so its data is the best that is left.
 
 The rule also took each node to have one folder; see [one seat, many folders](one-seat-many-folders.md).
+
+A node that reboots beside a dead partner still waits for it. The script `reboot-beside-dead-partner-waits` shows that.

@@ -8,3 +8,4 @@
 - **Cost.** A producer of triggers adds a channel's worth more before it stops. Until the partition has room, its cure goes at a trial every 200 ms.
 - **Test.** `OtherPartitionsRoomTest.triggersEmptyThePartitionThatOtherTriggersHaveFilled`.
 - **Limits.** A trial must free more than all trials add. So a rule stays held if its first triggers remove nothing. A leader of 0.5.0 invites no second trial.
+- **Expected to fail.** `OtherPartitionsRoomTest.knownIssueARuleStaysHeldIfItsFirstTriggersFreeNothing` shows the rule that stays held. Twenty such triggers of 2 kB were enough.

@@ -7,3 +7,4 @@
 - **Cost.** None.
 - **Test.** `BacklogsTest` checks the joint verdicts. No test checks the speed.
 - **Open.** The same backlog took 41 and 42 s, which is still twice as long as 0.5.0. A new group reads the topic twice, and each batch is checked against its log and noted in a synced topic.
+- **Expected to fail.** The script `wide-backlog-slows-kafka-in` shows what is open. A million records took 16 and 17 s, and 6 and 7 s with 0.5.0.

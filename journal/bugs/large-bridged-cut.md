@@ -16,3 +16,5 @@
 
 **The control.** With 76 nodes it gave three 503s in its first run after the fix, soon after a load average of 100, and passed in a second on a calmer machine. The first was not traced.
 The fix allows more dials beside a known cut in small clusters too, so it may be the cause.
+
+**Expected to fail.** `PartialCutTest.knownIssueAbove80NodesACutStallsARun` shows what is left. Among 82 nodes, one cut link stalled a run for 12 s on heaps of 100 MB, and a bridge without links for 24 s on 1,000 MB. A leader's disk that was 1,000 times slower, or a link that lost large frames, stalled none.

@@ -32,3 +32,5 @@ No format changes, so this works at level 4. A leader of 0.4.0 still goes back u
 **What is left.** Without the lost jar, only keys are checked. A mirror that is already open can still fetch from its last version; that is from reading.
 
 **Test.** `LostLayoutsTest`.
+
+**Expected to fail.** `LostLayoutsTest.aLostKeyFunctionStillStopsASpaceWhoseTuplesAllFit` shows that the space stops though its tuples fit.

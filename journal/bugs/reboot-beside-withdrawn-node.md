@@ -40,3 +40,4 @@ So a node whose disk is full also weighs a leader's state against its free bytes
 - A disk with no room at all saves no vote, so its node cannot abstain. Status says to free some space.
 - After an abstention the small node is unsure until it has caught up. If a large node then dies, giving the small one room is not enough.
 - If all three reboot, the small node has forgotten that it is outgrown, and may take entries until its heap is full. This is from reading.
+- **Expected to fail.** `OutgrownNodeTest.knownIssueAPartnersRebootStopsTheSpaceIfItsDiskIsWhollyFull` shows the full disk. With few partitions, one reboot does not, probably because the log has room written ahead. It takes a restart of the small node, a second reboot, or 100 partitions.

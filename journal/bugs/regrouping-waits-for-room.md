@@ -21,3 +21,5 @@ waits and serves nobody until there is room.
 
 **On the way.** A reservation in the partition's log would last, but two leaders on different nodes could each grant the same room of a third. Leaving the last arrivals unmerged and unparked
 needs no room, but hides their failure, and gives a merged bag rows that nothing expects.
+
+**Expected to fail.** `FullSpaceTest.knownIssueAfterARestartAnotherSpaceTakesTheRoomOfANewMergesErrors` shows what is open. Without the restart its take succeeds. A second merge in place of the other space's writes was accepted after the restart, but both fitted in the reserve.

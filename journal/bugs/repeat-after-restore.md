@@ -11,3 +11,4 @@
 - **Considered.** Saving the writes that wait for a run would have spared the filter, but each replica freezes its inbox at another moment. A connector takes its group over only with `--restored`, since the original of a copy may still be using it.
 - **Cost.** Backup format 5, which a cluster below level 6 refuses. A backup grows by the keys of the last 16 minutes.
 - **Test.** `RepeatsAfterRestoreTest` takes backups amid writes, takes and appends, and restores them into several counts of partitions. `tools/kafka/run.py --mishaps resumed_restore` uses a real broker.
+- **Expected to fail.** A backup lacks earlier programs, so a batch that was saved in part before a deploy cannot be finished. `RepeatsAfterRestoreTest.knownIssueASourceCannotFinishABatchFromBeforeADeploy` shows that in the `Appender`, through which `kafka in` writes.

@@ -13,3 +13,4 @@
 - **On the way.** A node that had answered its leader before it learnt the size had also told its allowance, and so stopped writes. It now takes that back.
 - **Cost.** If a small node has missed more than that, though it would fit, and only one larger node runs, the partition waits for a second.
 - **Test.** `FullNodeTest.aSmallNodeTakesOnlyWhatFitsFromALeaderThatHasJustRestarted`, and `aNodeThatIsAsLargeAsItsRestartedLeaderTakesAllThatItHasMissed`.
+- **Expected to fail.** `FullNodeTest.knownIssueASmallNodeRefusesARestartedLeadersEntriesThatWouldFit` shows that cost: 2 MB of missed entries stop a heap of 8 MB.

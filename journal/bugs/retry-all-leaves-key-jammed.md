@@ -13,3 +13,5 @@ are left. A discard retries them too, since they never failed and came after it 
 **Cost.** A call lasts for as long as a feed to such a key outruns its pages, of 4,096 tuples or 4 MiB each.
 
 **Test.** `InOrderTest.aKeyFlowsAgainThoughTuplesArriveBetweenThePagesOfARetryOrDiscard`.
+
+**Expected to fail.** `InOrderTest.knownIssueARetryOfAllLastsAsLongAsAFeedOutrunsIt` shows that cost. Its operator is half a second away, so that 20 MB a second outrun the pages.

@@ -28,3 +28,6 @@ missed their 25 s, with the same edges saved and no word of lacking room. When n
 The holder of a turn may use all the room, so the others' shares come on top; only the slack in the estimates covers them.
 
 **Tests.** Three in `RoomTest`: for the wait and the second judgement, for claims that meet, and for a frozen holder.
+
+**Expected to fail.** The script `unfinalized-services-share-room` shows what is left before finalizing: nine services each took 50 edges, and the run stopped on a heap of 64 MB. On 128 MB, 785 each still fitted. No test floods regional services.
+Its first control failed too, which showed that [one service can accept too much](added-edges-outgrow-small-node.md).

@@ -26,3 +26,5 @@ The test later failed at 1.12 s. The leader was waiting for its own checkpoint, 
 A hurried checkpoint now writes up to 1 MiB in each trip.
 
 **Test.** `SlowCheckpointTest.aLeaderDoesNotWaitForACopyOverASlowLink`. Without the fix, its writes are refused.
+
+**Expected to fail.** `SlowCheckpointTest.knownIssueAReplicaBehindALinkThatIsSlowerThanTheWritesStaysBehind` shows the follower that stays behind, although a fourth node is free.

@@ -6,3 +6,4 @@
 - **Fix.** A take, lease or read keeps one `Place` for all its waits. It goes to the end only when a look for it has been sent, and that look may wake its next wait. The looks also keep their own place in the line for memory.
 - **Cost.** None. The last of those 30 is served after 20 to 30 s on a crowded machine, which is one round of looks.
 - **Test.** `ManySearchesTest.waitersKeepTheirPlacesIfLookingForAllOutlastsOneWait`.
+- **Expected to fail.** One round of looks can still be long. `ManyWaitersTest.knownIssueTheLastOfHundredsOfReadsInRunsIsServedLate` shows that, with a client that has 200 kB of room and links of 20 ms. It looked for about 17 reads a second.

@@ -3,6 +3,7 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.client.AsyncSpace;
@@ -198,6 +199,27 @@ class FullNodeTest {
     for (int node = 1; node <= 3; node++) script.cluster.node(node).cutPower();
     for (int node = 1; node <= 3; node++) script.cluster.node(node).start();
     assertServesBeside(small, script);
+  }
+
+  /** Expected to fail: a leader that has just restarted cannot yet say that the state would fit. */
+  @Test
+  void knownIssueASmallNodeRefusesARestartedLeadersEntriesThatWouldFit() {
+    missAndMeetARestartedLeader(5);
+    assertThatThrownBy(() -> missAndMeetARestartedLeader(40)).hasMessageContaining("no leader");
+  }
+
+  private static void missAndMeetARestartedLeader(int boxes) {
+    Script script = Script.withLog(1, STORE, HEAP_BYTES, 64 << 20);
+    SimNode small = shrink(script);
+    small.kill();
+    script.runFor(5 * SECONDS);
+    write(script, 0, boxes);
+    script.cluster.node(2).kill();
+    script.cluster.node(1).kill();
+    script.cluster.node(1).start();
+    small.start();
+    script.runFor(30 * SECONDS);
+    assertThat(script.await(script.space.count(Match.of(Box.class)))).isEqualTo(boxes);
   }
 
   private static void assertServesBeside(SimNode small, Script script) {

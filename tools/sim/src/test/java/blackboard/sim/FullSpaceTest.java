@@ -208,6 +208,30 @@ class FullSpaceTest {
     }
   }
 
+  /** Expected to fail: the room that a deploy has reserved is not stored. */
+  @Test
+  void knownIssueAfterARestartAnotherSpaceTakesTheRoomOfANewMergesErrors() {
+    Script script = new Script(3, 3, merging(0, false), HEAP_BYTES);
+    script.await(script.clients.create("second", merging(0, false), 3, false));
+    var second = script.await(script.clients.operator().space("second"));
+    for (int at = 0; at < 33_000; at += 1000) {
+      script.await(script.space.write(jobs(at)));
+    }
+    deploy(script, merging(1, true));
+    script.cluster.nodes().forEach(SimNode::kill);
+    script.cluster.nodes().forEach(SimNode::start);
+    var impatient = second.within(Duration.ofSeconds(5));
+    var spread = LongStream.range(0, 5000).mapToObj(it -> new Job(it * 20_000)).toList();
+    assertThatThrownBy(() ->
+            Stream.generate(() -> spread)
+                .limit(100)
+                .forEach(it -> script.await(impatient.write(it))))
+        .hasMessageContaining("no room");
+    script.runFor(20 * SECONDS);
+    assertThatThrownBy(() -> script.await(script.space.take(Match.of(Job.class).at(0L))))
+        .hasMessageContaining("a bag's new merge makes more than it takes");
+  }
+
   record MergeAndRule(boolean hasThem) implements Program {
     @Override
     public void define(Rules rules) {

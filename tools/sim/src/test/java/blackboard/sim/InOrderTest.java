@@ -1,9 +1,12 @@
 package blackboard.sim;
 
+import static blackboard.sim.Timeline.MILLIS;
+import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;
+import blackboard.client.AsyncSpace;
 import blackboard.client.Match;
 import java.time.Duration;
 import java.util.Collections;
@@ -96,6 +99,35 @@ class InOrderTest {
     assertThat(dropped).as("only what came before the first page").isLessThan(32);
     assertThat(texts(script))
         .containsExactly(("o".repeat(30) + "n".repeat(fed)).substring((int) dropped));
+  }
+
+  /** Expected to fail: each page also takes what has been parked since the one before. */
+  @Test
+  void knownIssueARetryOfAllLastsAsLongAsAFeedOutrunsIt() {
+    assertThat(doesARetryEndBesideAFeed(SECONDS)).isTrue();
+    assertThat(doesARetryEndBesideAFeed(25 * MILLIS)).isFalse();
+  }
+
+  /** The backlog is two pages, and the operator is far away. It has the time for eight. */
+  private static boolean doesARetryEndBesideAFeed(long gapNanos) {
+    Script script = new Script(3, 1, new Counting());
+    var feeder = new SimClients("feeder", script.world, script.cluster);
+    AsyncSpace feed = script.await(feeder.operator().space("test"));
+    var word = new Word(1, "o".repeat(500_000));
+    script.await(feed.write(new Line(1, "", true)));
+    for (int i = 0; i < 12; i++) script.await(feed.write(word));
+    script.finish();
+    script.await(feed.write(new Line(1, "", false)));
+    script.world.network().delay(script.clients.process.address(), 500 * MILLIS);
+
+    var retry = script.space.unpark(Optional.empty(), false);
+    for (long fed = 0; fed < 4 * SECONDS && !retry.isDone(); fed += gapNanos) {
+      var _ = feed.write(word);
+      script.runFor(gapNanos);
+    }
+    boolean hasEnded = retry.isDone();
+    script.await(retry);
+    return hasEnded;
   }
 
   record Fetch(long from, long key) {}

@@ -223,6 +223,25 @@ class OtherPartitionsRoomTest {
     assertThat(script.await(script.space.count(Match.of(Entry.class)))).isEqualTo(orders - 200);
   }
 
+  /** Expected to fail: a trial that frees nothing earns its rule no other. */
+  @Test
+  void knownIssueARuleStaysHeldIfItsFirstTriggersFreeNothing() {
+    purgeAfterMisses(0);
+    assertThatThrownBy(() -> purgeAfterMisses(60)).hasMessageContaining("did not finish");
+  }
+
+  /** The first purges name entries that do not exist. */
+  private static void purgeAfterMisses(int misses) {
+    Script script = start(new Archive(Way.EMIT), HEAP_BYTES);
+    int orders = 400;
+    LongStream.range(0, orders).forEach(id -> script.await(script.space.write(new Order(0, id))));
+    script.runFor(5 * SECONDS);
+    LongStream.concat(LongStream.range(orders, orders + misses), LongStream.range(0, 200))
+        .forEach(id -> script.await(script.space.write(new Purge(0, id))));
+    script.finish();
+    assertThat(script.await(script.space.count(Match.of(Entry.class)))).isEqualTo(orders - 200);
+  }
+
   @Test
   void aBacklogThatIsLetGoAtOnceStopsInTime() {
     Script script = start(new Books(Way.ROW, false), HEAP_BYTES);

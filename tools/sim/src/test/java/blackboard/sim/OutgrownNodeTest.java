@@ -3,6 +3,7 @@ package blackboard.sim;
 import static blackboard.sim.Timeline.SECONDS;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
@@ -109,6 +110,34 @@ class OutgrownNodeTest {
       script.runFor(10 * SECONDS);
       script.await(script.space.write(new Box(-round, new byte[0])));
     }
+  }
+
+  /** Expected to fail: a disk with no room at all saves no vote, so its node cannot abstain. */
+  @Test
+  void knownIssueAPartnersRebootStopsTheSpaceIfItsDiskIsWhollyFull() {
+    rebootAPartner(false);
+    assertThatThrownBy(() -> rebootAPartner(true)).hasMessageContaining("after the reboot");
+  }
+
+  private static void rebootAPartner(boolean isDiskFull) {
+    Script script = Script.withLog(3, STORE, HEAP_BYTES, 1 << 20);
+    SimNode small = growWithout(script);
+    small.setHeapBytes(8 << 20);
+    small.start();
+    script.runFor(10 * SECONDS);
+    if (isDiskFull) small.disk.fill(-small.disk.usedBytes());
+    // Its log has room written ahead, which a restart leaves behind.
+    small.kill();
+    small.start();
+    script.runFor(10 * SECONDS);
+    assertThat(script.await(script.space.count(Match.of(Box.class)))).isEqualTo(BOXES);
+
+    script.cluster.node(1).cutPower();
+    script.cluster.node(1).start();
+    script.runFor(30 * SECONDS);
+    assertThatCode(() -> script.await(script.space.count(Match.of(Box.class))))
+        .as("after the reboot")
+        .doesNotThrowAnyException();
   }
 
   @Test

@@ -17,6 +17,7 @@ import blackboard.wire.control.ControlRequest;
 import blackboard.wire.control.NodeReply;
 import blackboard.wire.control.NodeRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -189,6 +190,39 @@ class PartialCutTest {
       assertThat(script.world.timeline().nanos() - startNanos)
           .isLessThan((restSeconds == 2 ? 1 : 25) * SECONDS);
     }
+  }
+
+  /** Expected to fail: a large cluster is slow to notice a cut, and to dial round it. */
+  @ParameterizedTest
+  @CsvSource({"100, false", "1000, true"})
+  void knownIssueAbove80NodesACutStallsARun(long heapMib, boolean leavesOneBridge) {
+    assertThat(timeOfARunBesideACut(9, heapMib, leavesOneBridge)).isLessThan(5 * SECONDS);
+    assertThat(timeOfARunBesideACut(82, heapMib, leavesOneBridge)).isGreaterThan(5 * SECONDS);
+  }
+
+  /** Cuts one link between two leaders, or else partition 0's nodes from all the others but one. */
+  private static long timeOfARunBesideACut(int nodes, long heapMib, boolean leavesOneBridge) {
+    var script = new Script(nodes, 4, new TreeSum(true), Limits.forHeap(heapMib << 20));
+    script.await(script.space.write(TreeSum.leaves(10_000, 3000)));
+    script.finish();
+    List<String> near = List.of(script.leader(script.partition(0)).address());
+    List<String> far = List.of(script.leader(script.partition(1)).address());
+    if (leavesOneBridge) {
+      near =
+          script.placement(script.partition(0)).replicas().stream()
+              .map(SimNode::addressOf)
+              .toList();
+      far = new ArrayList<>(script.cluster.nodes().stream().map(SimNode::address).toList());
+      far.removeAll(near);
+      far.removeLast();
+    }
+    script.world.network().cut(near, far);
+    script.world.network().cut(far, near);
+
+    long startNanos = script.world.timeline().nanos();
+    script.await(script.space.write(TreeSum.leaves(10_000, 3000)));
+    script.finish();
+    return script.world.timeline().nanos() - startNanos;
   }
 
   /** The node that reaches both sides holds no replica, so it has few links. */

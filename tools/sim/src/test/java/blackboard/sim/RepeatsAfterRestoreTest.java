@@ -259,6 +259,30 @@ class RepeatsAfterRestoreTest {
     assertThat(next.tuples()).isNotEmpty().filteredOn(open::contains).hasSize(done == 0 ? 2 : 0);
   }
 
+  /** Expected to fail: a backup lacks the program that placed the saved part. */
+  @Test
+  void knownIssueASourceCannotFinishABatchFromBeforeADeploy() {
+    finishABatchInACopy(false);
+    assertThatThrownBy(() -> finishABatchInACopy(true)).hasMessageContaining("no longer keeps");
+  }
+
+  private void finishABatchInACopy(boolean deploys) {
+    script = new Script(6, 2, new Book(false));
+    Appender first = script.await(Appender.open(script.space, "log"));
+    List<Integer> away = script.placement(script.partition(1)).replicas();
+    away.forEach(id -> script.cluster.node(id).kill());
+    assertThatThrownBy(() -> script.await(append(first, 0, 30, 30)));
+    away.forEach(id -> script.cluster.node(id).start());
+    script.rest();
+    assertThat(script.await(script.space.count(ANY))).isStrictlyBetween(0L, 30L);
+
+    AsyncSpace original = deploys ? script.deploy(new AnnotatedBook()) : script.space;
+    AsyncSpace copy = restore(backUp(original), 2);
+    Appender successor = script.await(Appender.open(copy, "log"));
+    script.await(append(successor, successor.savedBelow(), 30, 30));
+    assertThat(script.await(copy.readAll(ANY))).containsExactlyInAnyOrderElementsOf(entries(0, 30));
+  }
+
   @Test
   void aClusterThatMayGoBackRefusesTheBackup() {
     var backup = backUp(start(false));

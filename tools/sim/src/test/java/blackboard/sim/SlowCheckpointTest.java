@@ -87,6 +87,29 @@ class SlowCheckpointTest {
     assertThat(slowestWriteNanos).isLessThan(SECONDS);
   }
 
+  /** Expected to fail: a replica that only lags is not moved, though a node is free to take it. */
+  @Test
+  void knownIssueAReplicaBehindALinkThatIsSlowerThanTheWritesStaysBehind() {
+    assertThat(copiesAfterTwoMinutesOfWrites(1_000_000)).isEqualTo(3);
+    assertThat(copiesAfterTwoMinutesOfWrites(20_000)).isEqualTo(2);
+  }
+
+  /** The writes are about 80 kB a second. A copy counts if it has nine tenths of them. */
+  private static long copiesAfterTwoMinutesOfWrites(long bytesPerSecond) {
+    var four = new Script(4, 1, new TreeSum(false));
+    int first = four.leader(four.partition(0)).id();
+    List<Integer> replicas = four.placement(four.partition(0)).replicas();
+    String slow = SimNode.addressOf(replicas.get((replicas.indexOf(first) + 1) % 3));
+    List<SimNode> nodes = four.cluster.nodes();
+    nodes.forEach(it -> four.world.network().throttle(it.address(), slow, bytesPerSecond));
+    int writes = 1200;
+    for (int key = 0; key < writes; key++) {
+      four.await(four.space.write(new Note(key, four.world.dice().longs(1000).toArray())));
+      four.runFor(100 * MILLIS);
+    }
+    return nodes.stream().filter(it -> it.memory().heldBytes(Use.TUPLES) > writes * 7200L).count();
+  }
+
   /** Stops a follower until it needs a copy, from a leader that has little room. */
   private SimNode missWrites() {
     SimNode returning = followers.getFirst();

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A take consumes only what its caller's record can hold. */
@@ -163,6 +164,28 @@ class TakesAcrossUpgradesTest {
         .isInstanceOf(Refused.class);
     assertThat(script.await(newer.take(Match.of(Vouchers.Order.class), 100, Duration.ZERO)))
         .isEqualTo(Collections.nCopies(51, voucher));
+  }
+
+  /** Expected to fail: such takers all name the same few tuples, and most must try again. */
+  @Test
+  void knownIssueKeyedTakersWithAnOlderEnumTakeTurns() {
+    AsyncSpace older = upgrade(new Paying());
+    AsyncSpace newer = upgrade(new Vouchers());
+    long usualNanos = timeOfKeyedTakers(newer, new Vouchers.Order(1, Vouchers.Pay.CARD));
+    assertThat(usualNanos).isLessThan(SECONDS);
+    assertThat(timeOfKeyedTakers(older, new Paying.Order(1, Paying.Pay.CARD)))
+        .isGreaterThan(3 * usualNanos);
+  }
+
+  private long timeOfKeyedTakers(AsyncSpace space, Record order) {
+    script.await(space.write(Collections.nCopies(600, order)));
+    long startNanos = script.world.timeline().nanos();
+    var takes =
+        IntStream.range(0, 600)
+            .mapToObj(it -> space.once(startNanos + " " + it).take(Match.of(order.getClass())))
+            .toList();
+    takes.forEach(it -> assertThat(script.await(it).orElseThrow()).isEqualTo(order));
+    return script.world.timeline().nanos() - startNanos;
   }
 
   @Test
