@@ -66,7 +66,7 @@ Going back by itself would need offsets in the space, and would start old rows' 
 - Before `finalize`, a command or node of 0.4.0, or a user's Java client, can still discard a repair.
 - A restore by 0.4.0 under a dropped name erases the sign of a loss.
 - A map that 0.4.0 loaded has no noted start until after `finalize`, and 0.4.0 keeps only its last loader's turn. So in a space that has ever had a loss, a sound map is refused from when a later loader of 0.4.0 begins until one switches.
-  We saw that on real nodes. By the code, so is a first map that 0.4.0 loaded under the name of a dropped space which had been restored from after a loss.
+  We saw that on real nodes, and `DamagedIndexTest.knownIssue…` shows it with the starts removed by hand. By the code, so is a first map that 0.4.0 loaded under the name of a dropped space which had been restored from after a loss.
 - If an old cell's first failure comes in the few runs between the loader's last look and the switch, the map has no mark. The parked task then stops lookups, and a settlement makes the closures before it discards one.
   But if the loader dies just then, and an operator retries that task instead of loading again, its rows are lost.
 - A reader of a silent topic notices a restore only at the next record.

@@ -63,6 +63,8 @@ removing three quarters of them lets writes resume.
 ## Not charged
 
 Pages left sparse by removals, and a task's buffers. The check on the heap covers these, late.
+A trial found little of the first. After a half to nine tenths of 400,000 small rows were taken, evenly, the live heap had grown by 6 to 18% more than the account, whose charges were then mostly for old states.
+Meridian's cache has such a gap too, which the script `cache-leaves-out-segments` shows: 3.5 MB beside 58.
 What a checkpoint holds was among them until [old states were counted](counting-old-states.md).
 
 ## Large heaps, and a hundred runs

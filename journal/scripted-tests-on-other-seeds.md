@@ -24,6 +24,8 @@ Every class but `CampaignTest` and `AcceptedLossTest` ran once, mostly with far 
 | `LastSurvivorTest`, 4 cases, and one of `EmptiedDisksTest` | A drained node had not left after 20 s. Its replica was sent to the node that had just been killed, and such a move waits until that counts as dead. | The test's |
 | `ManyPartitionsTest.chunksToAll…` | 369,000 posts against a bound of 250,000. Quicker commits probably make smaller chunks. | Not traced |
 
+`OtherSpeedsTest` keeps two of these as known issues. Among nine seeds whose syncs take under 1 ms, the walk made 62,000 to 464,000 posts, and six passed the bound. Sound nodes limped in five seeds of sixteen.
+
 ## Other histories
 
 | Test | Failed | Cause | Now |

@@ -8,3 +8,4 @@
 - **Test.** `RoomTest.closuresAreRefusedWhileAnIncidentCanStillBeEnded`.
 - **Open.** A space is also full if another has taken its room, or if its nodes got smaller heaps. It then refuses ends, as it does all traffic. Letting them pass is not enough, by reading:
   an end's run emits changes up the tree before it frees anything, so past the spare room it would wait and stop fresh lookups too. A fix needs room that the runtime keeps for one space.
+  The script `crowded-space-keeps-incident` shows the refusal. Beside its small map it takes three full spaces; with two, the end passed.

@@ -9,4 +9,4 @@
 - **Cost.** A second for each silent node, and for a control group that is down.
 - **Left.** For 16 minutes after a deploy with a hold, a call whose key's home is lost needs the list of earlier programs, which only the control group has.
   With three of five nodes dead, that refused 36 of the 61 keyed writes to living partitions, whether or not the client had missed the deploy.
-- **Test.** `FetchingJarsTest`.
+- **Test.** `FetchingJarsTest`. `KeysWithoutHomeTest.knownIssue…` shows what is left.

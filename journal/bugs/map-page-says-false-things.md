@@ -16,3 +16,4 @@
 **Cost.** A view of over 60,000 edges makes a second search at each refresh.
 
 **Tests.** `MapPageTest`, in Chromium, and `AtlasTest`.
+The script `box-misses-crossing-edge` shows what is left on a DIMACS graph: 13 of a grid's 1,740 edges are missed.

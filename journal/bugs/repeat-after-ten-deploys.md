@@ -11,3 +11,4 @@
 - **Left.** The size must be bounded. Past 256 lingering programs or 32 MiB in all spaces, the space with the most loses its oldest, and a repeat that needs it ends as `Unknown`.
   Refusing the deploy instead was rejected, since that could be an urgent rollback. A take that waits for over 16 minutes after the ten deploys can also outlast its program.
 - **Tests.** `RepeatsAcrossUpgradesTest.aCallThatNoDeployHasChangedNeedsNoneOfTheirPrograms` and `aCallThatHasMovedGetsItsFirstResult...`; `ControlMachineTest.programsLingerWithinABound...`.
+  `ManyDeploysTest.knownIssueARepeat…` shows what is left, with a removal whose field is no longer the key: it fails after 271 deploys, and not after 251. A write that had moved ended as `Unknown` only at level 4.

@@ -8,3 +8,4 @@
 - **Cost.** None measured.
 - **Test.** `ManyWatchesTest`.
 - **Limits.** Different templates that match the same tuple still store it once each, as do watches from before `cluster finalize`.
+  The script `overlapping-watches-end-early` shows the first: 27 of 100 watches end on a node of 1.2 GB.

@@ -86,6 +86,23 @@ class KeysWithoutHomeTest {
     assertOthersAreRefused();
   }
 
+  /** Expected to fail: only the control group has the list of earlier programs. */
+  @Test
+  void knownIssueWhileTheDeployIsNewSomeAreRefused() {
+    deployMove();
+    succeed(each(n -> space.write(new Row(n % PARTITIONS, n))));
+    chooseTwo(true);
+    loseTwo();
+
+    succeed(each(n -> space.write(new Job(here, n))));
+    var keyed = each(n -> space.once("k" + n).write(new Job(here, n)));
+    script.runFor(10 * SECONDS);
+    assertThat(keyed)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .isNotEmpty()
+        .allMatch(it -> Depot.failureOf(script, it).reason() == Reason.UNAVAILABLE);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void soDoThoseOfAClientThatMissedTheDeploy(boolean hasOwnCopy) {

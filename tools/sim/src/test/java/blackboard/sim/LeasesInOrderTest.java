@@ -185,6 +185,22 @@ class LeasesInOrderTest {
     }
   }
 
+  /** Expected to fail: an older lease that still stands is taken for one that will fail. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void knownIssueALeaseThatEndsBeforeAnOlderOneIsCompletedIsNoAttempt(boolean endsFirst) {
+    Script script = new Script(3, 1, new Retried(false, 1));
+    script.await(script.space.write(WAITING, PAID));
+    var batch = script.await(script.space.lease(ANY, 2, Duration.ofSeconds(3), TERM));
+    script.await(script.space.renew(batch.getFirst().lease(), TERM));
+    if (endsFirst) script.runFor(4 * SECONDS);
+    assertThat(complete(script, batch.subList(0, 1))).isEmpty();
+    script.runFor(5 * SECONDS);
+
+    assertThat(script.readAll(Abandoned.class)).hasSize(endsFirst ? 0 : 1);
+    assertThat(lease(script, 2)).hasSize(endsFirst ? 1 : 0);
+  }
+
   @Test
   void aCompletionWakesTheWorkerThatWaitsBehindIt() {
     Script script = withThree(false);

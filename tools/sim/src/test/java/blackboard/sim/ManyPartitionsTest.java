@@ -217,7 +217,7 @@ class ManyPartitionsTest {
         .sum();
   }
 
-  private static long postsToWalk(Script script, int count, String kind) {
+  static long postsToWalk(Script script, int count, String kind) {
     List<Walk.Walker> walkers =
         LongStream.range(0, count).mapToObj(key -> new Walk.Walker(key, 0)).toList();
     long before = script.world.coverage().of(kind);

@@ -132,6 +132,21 @@ class DamagedIndexTest {
     });
   }
 
+  /** Expected to fail: 0.4.0 notes no starts, and keeps only its last loader's turn. */
+  @Test
+  void knownIssueItIsRefusedOnceALaterLoadHasFailed() throws Exception {
+    acceptALoss();
+    load(() -> {});
+    Runnable die =
+        () -> {
+          throw new IllegalStateException("the loader dies");
+        };
+    assertThatThrownBy(() -> load(die)).hasMessageContaining("the loader dies");
+    forgetStarts();
+    rig.serve(_ -> {});
+    assertRefused();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aRestoredSpaceIsRefusedOnlyIfItsBackupCameAfterTheLoss(boolean notesStarts)
