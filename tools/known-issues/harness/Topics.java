@@ -23,6 +23,15 @@ public class Topics {
         long answer = 0;
         switch (words[0]) {
           case "create" -> create(admin, words);
+          case "create-on" -> {
+            var brokers = Map.of(0, List.of(Integer.parseInt(words[2])));
+            admin.createTopics(List.of(new NewTopic(name, brokers))).all().get();
+          }
+          case "delete" -> admin.deleteTopics(List.of(name)).all().get();
+          case "rewind" -> {
+            var start = Map.of(new TopicPartition(words[2], 0), new OffsetAndMetadata(0));
+            admin.alterConsumerGroupOffsets(name, start).all().get();
+          }
           case "grow" -> {
             var count = NewPartitions.increaseTo(Integer.parseInt(words[2]));
             admin.createPartitions(Map.of(name, count)).all().get();

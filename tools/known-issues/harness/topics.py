@@ -72,22 +72,26 @@ def listens(port: int) -> bool:
 class Kafka:
     """Starts a node and a broker."""
 
-    def __init__(self) -> None:
+    def __init__(self, more_settings: str = "") -> None:
         pid = node().pid
         until("the node listens", lambda: listens(PORT))
         java = [os.readlink(f"/proc/{pid}/exe"), "-Xmx600m", "-XX:TieredStopAtLevel=1"]
         java += ["-XX:+UseSerialGC", "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn"]
         java += ["-cp", os.environ["KAFKA_CLASSPATH"]]
-        settings = Path("broker.properties")
-        settings.write_text(SETTINGS)
-        storage = ["kafka.tools.StorageTool", "format", "-t", "YmxhY2tib2FyZC10ZXN0cw"]
-        sp.run([*java, *storage, "-c", settings], check=True, capture_output=True)
-        with open("broker.log", "w") as log:
-            started.append(sp.Popen([*java, "kafka.Kafka", settings], stdout=log, stderr=log))
-        until("the broker listens", lambda: listens(PORT + 50))
+        self.java = java
+        self.start_broker("broker", SETTINGS + more_settings, PORT + 50)
         client = [*java, Path(__file__).with_name("Topics.java"), BROKER]
         self.client = sp.Popen(client, stdin=sp.PIPE, stdout=sp.PIPE, text=True)
         started.append(self.client)
+
+    def start_broker(self, name: str, settings: str, port: int) -> None:
+        file = Path(name + ".properties")
+        file.write_text(settings)
+        storage = ["kafka.tools.StorageTool", "format", "-t", "YmxhY2tib2FyZC10ZXN0cw"]
+        sp.run([*self.java, *storage, "-c", file], check=True, capture_output=True)
+        with open(name + ".log", "w") as log:
+            started.append(sp.Popen([*self.java, "kafka.Kafka", file], stdout=log, stderr=log))
+        until("the broker listens", lambda: listens(port))
 
     def ask(self, *words: object) -> int:
         print(" ".join(map(str, words)), file=self.client.stdin, flush=True)

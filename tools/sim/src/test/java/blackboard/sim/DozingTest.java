@@ -1,5 +1,6 @@
 package blackboard.sim;
 
+import java.util.function.LongFunction;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -75,6 +76,48 @@ class DozingTest {
       script.finish();
       assertThat(script.readAll(Sold.class)).contains(new Sold(id, 1));
     }
+  }
+
+  /** Expected to fail: a younger trigger lets those that doze go first only once. */
+  @Test
+  void knownIssueAYoungerTriggerGetsAnInputThatAnOlderOneWaitsFor() {
+    assertThat(buyerOfAContestedItem(1L << 30)).isLessThan(ORDERS);
+    assertThat(buyerOfAContestedItem(HEAP_BYTES)).as("the rival").isEqualTo(ORDERS);
+  }
+
+  /** Only the rival needs the other partition, whose grant comes together with the item. */
+  private static long buyerOfAContestedItem(long heapBytes) {
+    long home = 1_000_000;
+    Program program =
+        rules -> {
+          var ids = rules.ranged(2 * home);
+          var sold = rules.bag(Sold.class, ids, it -> home + it.id);
+          rules
+              .rule("sell", rules.bag(Order.class, ids, Order::shop))
+              .with(
+                  rules
+                      .bag(Item.class, ids, Item::shelf)
+                      .takeAny(it -> LongStream.range(it.shelf, it.shelf + SHELVES).boxed().toList()))
+              .fire((it, _, out) -> out.emit(sold, new Sold(it.id, 0)));
+        };
+    Script script = new Script(3, 2, program, heapBytes);
+    long older = ORDERS / 2;
+    // Only the older order's shelves begin at the border.
+    LongFunction<Order> order = id -> new Order(id, home + id, home + Math.floorMod(id - older, ORDERS) * SHELVES);
+    script.await(script.space.write(LongStream.range(0, ORDERS).mapToObj(order).toList()));
+    script.finish();
+    SimNode near = script.leader(script.partition(1));
+    SimNode far = script.leader(script.partition(0));
+    assertThat(far).isNotSameAs(near);
+    Runnable grant = script.world.network().hold(far.address(), near.address());
+    var unwanted = new Item(2 * home - 1);
+    script.await(script.space.write(unwanted, new Order(ORDERS, home + older, home - 1)));
+    script.runFor(SECONDS / 5);
+    var item = script.space.write(new Item(home));
+    grant.run();
+    script.await(item);
+    script.finish();
+    return script.readAll(Sold.class).getFirst().id;
   }
 
   @Test

@@ -1,5 +1,7 @@
 package blackboard.sim;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static blackboard.sim.Timeline.MILLIS;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -314,6 +316,24 @@ class HandoversTest {
     assertThat(script.readAll(Count.class)).containsExactly(new Count(1, 100));
   }
 
+  /** Expected to fail: after an hour the taker counts as dead, and its take as delivered. */
+  @Test
+  void knownIssueACancelledTakeGivesNothingBackAfterACutOfOverAnHour() {
+    assertThat(rowsAfterCancelAndCut(Duration.ofMinutes(50))).containsExactly(new Count(1, 100));
+    assertThat(rowsAfterCancelAndCut(Duration.ofMinutes(70))).isEmpty();
+  }
+
+  private List<Count> rowsAfterCancelAndCut(Duration cut) {
+    script.await(script.space.write(new Count(1, 100)));
+    Runnable mend = takeUnheardAndCancel(at(Count.class, 1));
+    Runnable unmute = muteTaker();
+    script.runFor(cut.toNanos());
+    mend.run();
+    unmute.run();
+    script.runFor(20 * SECONDS);
+    return script.readAll(Count.class);
+  }
+
   /** A return that gets through before the cut must not count again once its reply is swept. */
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true", "true, true"})
@@ -470,6 +490,34 @@ class HandoversTest {
     script.runFor(7 * SECONDS);
 
     assertThat(script.readAll(Alarm.class)).isEmpty();
+  }
+
+  /** Expected to fail: having seen a row that fits, the take gets whichever is there by then. */
+  @Test
+  void knownIssueAKeyedTakeConsumesARowThatChangedToOneThatItRefuses() {
+    var hasLooked = new AtomicBoolean();
+    var looks =
+        new Interception(request -> {
+          if (request instanceof Request.Peek peek && !peek.bare()) hasLooked.set(true);
+          return Optional.empty();
+        });
+    script = new Script(3, 3, new Office(false), 1L << 30, looks);
+    taker = openTaker();
+    script.await(taker.write(new Count(1, 100)));
+    Match<Picky.Count> row = at(Picky.Count.class, 1);
+    assertThat(Depot.failureOf(script, taker.once("calm").take(row))).isInstanceOf(Refused.class);
+    assertThat(read(Count.class, 1)).contains(new Count(1, 100));
+
+    script.await(taker.write(new Count(1, 0)));
+    hasLooked.set(false);
+    var take = taker.once("overtaken").take(row);
+    assertThat(script.world.timeline().runUntil(hasLooked::get, SECONDS)).isTrue();
+    Runnable unmute = muteTaker();
+    script.await(script.space.write(new Count(1, 100)));
+    unmute.run();
+    assertThat(Depot.failureOf(script, take)).isInstanceOf(Unknown.class);
+    script.runFor(20 * SECONDS);
+    assertThat(read(Count.class, 1)).isEmpty();
   }
 
   @Test

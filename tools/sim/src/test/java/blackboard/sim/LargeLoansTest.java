@@ -2,6 +2,7 @@ package blackboard.sim;
 
 import static blackboard.sim.Timeline.SECONDS;
 import static java.util.stream.Collectors.partitioningBy;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import blackboard.api.Program;
@@ -95,6 +96,29 @@ class LargeLoansTest {
     }
     script.await(
         script.space.write(LongStream.range(0, rows).mapToObj(id -> new Purge(-id, id)).toList()));
+    script.finish();
+    assertThat(script.await(script.space.count(Match.of(Entry.class)))).isZero();
+  }
+
+  /** Expected to fail: a round's size follows what the rule's last rounds were lent. */
+  @Test
+  void knownIssueRowsThatAreFarLargerThanTheLastOnesAreLentAllAtOnce() {
+    purgeAfterBurstsThatFoundNothing(0);
+    assertThatThrownBy(() -> purgeAfterBurstsThatFoundNothing(10))
+        .hasMessageContaining("its budget is");
+  }
+
+  private static void purgeAfterBurstsThatFoundNothing(int bursts) {
+    var script = new Script(3, 6, new Purges(false), 8 << 20);
+    List<Purge> purges = LongStream.range(0, ROWS).mapToObj(id -> new Purge(-id, id)).toList();
+    for (int i = 0; i < bursts; i++) {
+      script.await(script.space.write(purges.subList(0, ROWS / 4)));
+      script.finish();
+    }
+    for (long id = 0; id < ROWS; id++) {
+      script.await(script.space.write(new Entry(id, new byte[5000])));
+    }
+    script.await(script.space.write(purges));
     script.finish();
     assertThat(script.await(script.space.count(Match.of(Entry.class)))).isZero();
   }

@@ -207,6 +207,25 @@ class LateCallsTest {
     assertThat(script.readAll(Row.class)).containsExactly(new Row(1, 3));
   }
 
+  /** Expected to fail: a copy that is on its way lasts half a second, whatever its caller does. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void knownIssueAWriteWhoseCallerLeftUndoesOneThatComesAtOnce(boolean dies) {
+    start(false);
+    Runnable deliver = holdUpQuitter();
+    var write = quitters.write(new Row(1, 2));
+    script.runFor(10 * MILLIS);
+    if (dies) {
+      quitter.process.die(true);
+    } else {
+      assertThat(write.cancel(false)).isTrue();
+    }
+    script.await(script.space.write(new Row(1, 3)));
+    deliver.run();
+
+    assertThat(script.readAll(Row.class)).containsExactly(new Row(1, 2));
+  }
+
   @Test
   void aClientThatClosesWaitsOnlyWhileAWriteMayYetApply() {
     start(false);

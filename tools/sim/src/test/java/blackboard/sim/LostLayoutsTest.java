@@ -85,6 +85,33 @@ class LostLayoutsTest {
     }
   }
 
+  record OneColor() implements Program {
+    enum Color {
+      RED
+    }
+
+    record Paint(long id, OneColor.Color color) {}
+
+    @Override
+    public void define(Rules rules) {
+      rules.table(OneColor.Paint.class, rules.hashed(Long.class), OneColor.Paint::id);
+    }
+  }
+
+  record TwoColors() implements Program {
+    enum Color {
+      RED,
+      BLUE
+    }
+
+    record Paint(long id, TwoColors.Color color) {}
+
+    @Override
+    public void define(Rules rules) {
+      rules.table(TwoColors.Paint.class, rules.hashed(Long.class), TwoColors.Paint::id);
+    }
+  }
+
   private final Script script = Script.withVoters(Set.of(1, 2, 3), 9, 1, new First());
   private String name;
   private List<SimNode> others;
@@ -99,8 +126,13 @@ class LostLayoutsTest {
   }
 
   private void loseADeploy(Program lost, Record... written) {
-    List<Integer> voters = script.placement(Group.CONTROL).replicas();
     placeApart(1, 0);
+    loseTheNextDeploy(lost, written);
+    assertThat(Layout.decode(spec().layout()).types()).hasSize(1);
+  }
+
+  private void loseTheNextDeploy(Program lost, Record... written) {
+    List<Integer> voters = script.placement(Group.CONTROL).replicas();
     others = script.cluster.nodes().stream().filter(it -> !voters.contains(it.id())).toList();
     SimNode behind = script.cluster.node(voters.getLast());
     behind.kill();
@@ -109,7 +141,6 @@ class LostLayoutsTest {
 
     others.forEach(SimNode::kill);
     loseAllBut(behind, voters);
-    assertThat(Layout.decode(spec().layout()).types()).hasSize(1);
   }
 
   private void loseAllBut(SimNode behind, List<Integer> replicas) {
@@ -239,6 +270,34 @@ class LostLayoutsTest {
     startOthers();
     script.await(space().write(row));
     assertThat(rows()).containsExactly(row);
+  }
+
+  @Test
+  void aLostConstantStopsTheSpaceSinceItsOlderProgramCannotReadIt() {
+    loseAConstant();
+    startOthers();
+    assertThatThrownBy(this::paints).hasMessageContaining("needs a deploy");
+    assertThatThrownBy(() -> deploy(new OneColor())).hasMessageContaining("BLUE");
+  }
+
+  /** Expected to fail: without the lost program a leader tries only the keys. */
+  @Test
+  void knownIssueALostConstantThatNoNodeCanLoadDoesNotStopTheSpace() {
+    loseAConstant();
+    others.forEach(node -> node.cannotLoad = new TwoColors()::equals);
+    startOthers();
+    script.await(space().write(new OneColor.Paint(2, OneColor.Color.RED)));
+    assertThatThrownBy(this::paints).hasMessageContaining("does not accept a stored tuple");
+  }
+
+  private void loseAConstant() {
+    placeApart(1, 0);
+    deploy(new OneColor());
+    loseTheNextDeploy(new TwoColors(), new TwoColors.Paint(1, TwoColors.Color.BLUE));
+  }
+
+  private List<OneColor.Paint> paints() {
+    return script.await(space().readAll(Match.of(OneColor.Paint.class)));
   }
 
   private void assertKeyedCallsAreRefused(String why) {

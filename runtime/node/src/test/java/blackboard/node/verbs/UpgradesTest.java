@@ -1,5 +1,8 @@
 package blackboard.node.verbs;
 
+import java.util.concurrent.Executors;
+import java.time.Duration;
+import blackboard.client.Space;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -113,6 +116,37 @@ class UpgradesTest {
         .isEqualTo(mended.program());
     assertThat(cluster.rollback("users", OptionalInt.empty(), Optional.of("new"), false).program())
         .isNotEqualTo(mended.program());
+  }
+
+  /** Expected to fail: the space gets its note of a rollback only as the call ends. */
+  @Test
+  void knownIssueABackupLacksTheKeyOfARollbackThatHasNotEnded() throws Exception {
+    SpaceInfo good = deploy("", "User::mail");
+    deploy("static final int BAD = 1;", "User::mail");
+    Space users = cluster.space("users");
+    users.write(new User("a", 1));
+    // No partition enters a revision while a take is undecided.
+    var take = users.async().takeFor(Match.of(User.class), 1, Optional.empty(), Duration.ZERO).join();
+    take.prolong();
+    try (var caller = Executors.newSingleThreadExecutor()) {
+      var first =
+          caller.submit(
+              () -> cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), false));
+      while (!cluster.find("users").orElseThrow().program().equals(good.program())) {
+        Thread.sleep(10);
+      }
+      assertThat(first.cancel(true)).isTrue();
+    }
+    take.keep(0);
+    var backup = new ByteArrayOutputStream();
+    Backup.save(cluster.client(), "users", backup).join();
+    cluster.drop("users");
+    var file = new ByteArrayInputStream(backup.toByteArray());
+    Restore.from(cluster.client(), file, Optional.empty(), OptionalInt.empty()).join();
+    deploy("static final int MENDED = 1;", "User::mail");
+
+    assertThat(cluster.rollback("users", OptionalInt.empty(), Optional.of("undo"), false).program())
+        .isEqualTo(good.program());
   }
 
   @Test
