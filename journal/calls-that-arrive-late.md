@@ -110,6 +110,7 @@ Both clients ran against one node of 0.4.0 on a busy machine, three times in tur
 
 ## What is left
 
+- A copy outlives a caller that has left by up to half a second: `LateCallsTest.knownIssue…`.
 - At a leader of 0.4.0, operators' changes have only the reset of their connections, and so has a keyed call in the window above. Clients of 0.4.0 have nothing.
 - HTTP carries no date. A request that reaches its server late, from a proxy or from its client's kernel, begins then.
 - Between two partitions, a snapshot or a run can have the later change without the unknown one. The first partition had left that version, and had kept its answer for that reason.

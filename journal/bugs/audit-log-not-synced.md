@@ -8,6 +8,6 @@
 
 **Fix.** Audit lines are never dropped, and each is synced, also when standard error is a file. The reply to an audited call waits for that, and a change over HTTP waits for the line with its caller's address. `FILE.1` is synced before `FILE` is emptied.
 
-**Cost.** Two or three syncs of the log for each change by an operator. A log that is stuck holds one change for 2 s, and no later one: a full pipe must not prevent a revocation. The line of a change that was never confirmed is synced beside the commit, not before it. A pipe's reader decides for itself.
+**Cost.** Two or three syncs of the log for each change by an operator. A log that is stuck holds one change for 2 s, and no later one: a full pipe must not prevent a revocation. The line of a change that was never confirmed is synced beside the commit, not before it. A pipe's reader decides for itself, so lines can still be lost there: `tools/known-issues/audit-line-dies-in-pipe.py`.
 
 **Test.** `AccessTest.aChangeIsConfirmedOnlyOnceItsAuditLinesAreSynced` and `NodeLogTest.everyAuditLineIsSyncedHoweverManyWait`. No test cuts the power.

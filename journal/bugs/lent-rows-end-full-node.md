@@ -8,4 +8,4 @@
 - **What failed on the way.** With rounds forced down to a few tasks, one simulated storm in 300 ended a node. The cut had parted an escort from followers that named no key, so their round asked nobody. Size no longer parts them, and a round without keys gets an empty loan at home. `CampaignTest` met the same crash.
 - **Cost.** A new leader's first few rounds are small, and large rows take more rounds.
 - **Test.** `LargeLoansTest`.
-- **Left.** The estimate does not foresee rows far larger than the last ones. Owners that put off grants while memory is short would cover that. [Tasks that share keys](shared-loans-end-full-node.md) and [spaces with many partitions](spread-loans-end-nodes.md) were mended later.
+- **Left.** The estimate does not foresee rows far larger than the last ones (`LargeLoansTest.knownIssue…`). Owners that put off grants while memory is short would cover that. [Tasks that share keys](shared-loans-end-full-node.md) and [spaces with many partitions](spread-loans-end-nodes.md) were mended later.

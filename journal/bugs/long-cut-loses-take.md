@@ -7,4 +7,4 @@
   return that it has had (`verbs.Returns`). A return whose id may have been forgotten counts only if the handover is open or the receipt lacks it, so none counts twice.
 - **Cost.** A taker that dies in mid-take leaves its reply and a small row for an hour, where the reply went after eleven minutes.
 - **Tests.** `HandoversTest.aTakeWhoseReplyIsLostGivesBackAfterACutThatOutlastsOtherReplies` and `heldTuplesGoBackOnceAfterSuchACut`.
-- **Left.** After an hour the taker counts as dead. Time in which the partition has no leader is not counted. Without a limit, dead takers would fill a space.
+- **Left.** After an hour the taker counts as dead (`HandoversTest.knownIssueACancelledTake…`). Time in which the partition has no leader is not counted. Without a limit, dead takers would fill a space.

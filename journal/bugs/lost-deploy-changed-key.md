@@ -29,7 +29,7 @@ No format changes, so this works at level 4. A leader of 0.4.0 still goes back u
 - No node had the lost jar, and the space went back unchecked. Always refusing would have locked a space for good whenever that jar is gone, since a deploy's hold needs the running program.
   But without its program the space stands still anyway. So each leader tries the keys itself, and only a space with a misplaced tuple waits for the lost program.
 
-**What is left.** Without the lost jar, only keys are checked. A mirror that is already open can still fetch from its last version; that is from reading.
+**What is left.** Without the lost jar, only keys are checked, so a row with a lost constant of an enum fails every read of its table: `LostLayoutsTest.knownIssue…`. A mirror that is already open can still fetch from its last version; that is from reading.
 
 **Test.** `LostLayoutsTest`.
 

@@ -17,3 +17,5 @@ A service that ran with a named token refused the owner's too, since it had noth
 | Put the digest in the service's folder | It would go on accepting a token that was replaced because it leaked. |
 
 A digest lets its holder test guesses, so a node gives none for a token of under 32 characters. The cost is four small requests a second from each secured service.
+
+Until `cluster finalize` a service still refuses it: `tools/known-issues/unfinalized-service-refuses-owner.py`.

@@ -5,5 +5,5 @@
 - **Cause.** Ties go by a row's number, which stands for its arrival. A restore drew new numbers in the backup's order, which is by key.
 - **Fix.** `Imports.numberOf` keeps the backup's numbers, and the partition goes on above them. Backups have held them since format 2.
 - **Cost.** One look-up for each restored tuple.
-- **Open.** A tuple that was between partitions at the backup has no number. It stays last at its key, but can pass an older tuple of equal value at another key.
+- **Later.** A tuple that was between partitions at the backup could still pass an older one at another key. That was [mended too](restore-misnumbers-tuples.md).
 - **Test.** `RestoredOrderTest.equalValuesOfAnOrderStayOldestFirst`.

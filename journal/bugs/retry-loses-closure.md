@@ -7,3 +7,4 @@
 - **Cost.** From the hand-over to the switch, each task of an old cell sends a copy of its writes to its gate. After such a failure, only a release brings lookups back.
 - **Test.** `FailuresAtASwitchTest`, for retired cells and others, with all tasks retried or one at a time.
 - **Open.** Only a cell's repair is guarded. Writes that are parked in front of it, as behind a malformed `Delivery` at a door, are still dropped by a retry after the switch. The same test shows that.
+- **Until `cluster finalize`** a map keeps the rules of 0.5.0, and so the whole bug: `tools/known-issues/unfinalized-retry-loses-closure.py`.

@@ -14,3 +14,5 @@ tuples, so it waits like any take, and is refused only if a fresh snapshot has n
 it [goes on another way](take-gives-up-at-50000.md).
 
 **Test.** `HandoversTest.takesAndLeasesPassOver…` and `aTakeThatRefusesARowEnds…`.
+
+**Open.** A take with an idempotency key looks first, and then gets whatever is there. If its record refuses that, the tuple cannot go back: `HandoversTest.knownIssueAKeyedTake…`.

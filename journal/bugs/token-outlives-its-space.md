@@ -13,3 +13,5 @@
 **Test.** `AccessTest.aDroppedSpacesTokensDoNotHoldForANewOneOfItsName` and `tokensOutlastADropFor…`.
 
 **On the way.** Revoking at the drop would lock everyone out after each restore. Meridian's loader drops an unfinished load and deploys again, which would have ended the tokens that were made for it, so `dropIfUnchanged` marks nothing.
+
+**Open.** A drop before level 6 marks nothing: `tools/known-issues/unfinalized-drop-keeps-tokens.py`.

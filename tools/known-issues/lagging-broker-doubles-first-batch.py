@@ -59,7 +59,9 @@ def send(kafka: Kafka, count: int, wave: int) -> None:
 
 def main() -> bool:
     flowing.set()
-    Thread(target=relay, args=[socket.create_server(("127.0.0.1", RELAY_PORT))], daemon=True).start()
+    Thread(
+        target=relay, args=[socket.create_server(("127.0.0.1", RELAY_PORT))], daemon=True
+    ).start()
     kafka = Kafka(BEHIND_RELAY)
     deploy_orders()
     kafka.ask("create", "orders", 1)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# A service stands still when it has saved the row of Meridian's Kafka reader, but not yet its place.
+# A service stands still when it has saved a row of the Kafka reader, but not yet its place.
 # Another feed overwrites the row, and a backup is taken. Passes if the row stays so once the reader
 # has caught up with the restored space. CONTROL=1 lets the service save the place too.
 

@@ -1,6 +1,5 @@
 package blackboard.sim;
 
-import java.util.function.LongFunction;
 import static blackboard.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import blackboard.api.Rules;
 import blackboard.wire.Group;
 import blackboard.wire.memory.Use;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,13 +97,15 @@ class DozingTest {
               .with(
                   rules
                       .bag(Item.class, ids, Item::shelf)
-                      .takeAny(it -> LongStream.range(it.shelf, it.shelf + SHELVES).boxed().toList()))
+                      .takeAny(
+                          it -> LongStream.range(it.shelf, it.shelf + SHELVES).boxed().toList()))
               .fire((it, _, out) -> out.emit(sold, new Sold(it.id, 0)));
         };
     Script script = new Script(3, 2, program, heapBytes);
     long older = ORDERS / 2;
     // Only the older order's shelves begin at the border.
-    LongFunction<Order> order = id -> new Order(id, home + id, home + Math.floorMod(id - older, ORDERS) * SHELVES);
+    LongFunction<Order> order =
+        id -> new Order(id, home + id, home + (id + older) % ORDERS * SHELVES);
     script.await(script.space.write(LongStream.range(0, ORDERS).mapToObj(order).toList()));
     script.finish();
     SimNode near = script.leader(script.partition(1));

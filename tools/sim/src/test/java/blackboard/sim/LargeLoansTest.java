@@ -2,8 +2,8 @@ package blackboard.sim;
 
 import static blackboard.sim.Timeline.SECONDS;
 import static java.util.stream.Collectors.partitioningBy;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Program;
 import blackboard.api.Rules;

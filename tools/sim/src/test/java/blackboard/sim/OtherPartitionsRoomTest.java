@@ -255,15 +255,7 @@ class OtherPartitionsRoomTest {
 
   @Test
   void outputsThatAreSpreadOverManyChannelsStopInTime() {
-    Program spreading =
-        rules -> {
-          var ids = rules.hashed(Long.class);
-          var done = rules.bag(Done.class, ids, Done::account);
-          rules
-              .rule("render", rules.bag(Order.class, ids, Order::id))
-              .fire((it, out) -> out.emit(done, new Done(~it.id, it.id, new byte[5000])));
-        };
-    var script = new Script(6, 32, spreading, 2 * HEAP_BYTES);
+    var script = new Script(6, 32, spreading(), 2 * HEAP_BYTES);
     script.await(script.clients.create("other", new Books(Way.LEASE, false), 1, false));
     var other = script.await(script.clients.operator().space("other"));
     for (long id = 0; id < 350; id++) {
@@ -274,6 +266,36 @@ class OtherPartitionsRoomTest {
     script.runFor(5 * SECONDS);
     assertThat(script.await(script.space.count(Match.of(Order.class)))).isPositive();
     assertThat(script.await(script.space.count(Match.of(Done.class)))).isGreaterThan(500);
+  }
+
+  /** Expected to fail: what a sender has on its way is a share of its own room. */
+  @Test
+  void knownIssueSuchOutputsOverrunAMuchSmallerNode() {
+    assertThatThrownBy(() -> spreadOutputs(8 * HEAP_BYTES, HEAP_BYTES))
+        .hasMessageContaining("its budget is");
+    spreadOutputs(HEAP_BYTES, HEAP_BYTES);
+  }
+
+  private static void spreadOutputs(long heapBytes, long lastNodesHeapBytes) {
+    var script = new Script(6, 32, spreading(), heapBytes);
+    SimNode last = script.cluster.node(6);
+    last.kill();
+    last.setHeapBytes(lastNodesHeapBytes);
+    last.start();
+    script.rest();
+    script.await(
+        script.space.write(LongStream.range(0, 6000).mapToObj(id -> new Order(0, id)).toList()));
+    script.runFor(5 * SECONDS);
+  }
+
+  private static Program spreading() {
+    return rules -> {
+      var ids = rules.hashed(Long.class);
+      var done = rules.bag(Done.class, ids, Done::account);
+      rules
+          .rule("render", rules.bag(Order.class, ids, Order::id))
+          .fire((it, out) -> out.emit(done, new Done(~it.id, it.id, new byte[5000])));
+    };
   }
 
   private static Script start(Program program, long heapBytes) {

@@ -1,8 +1,5 @@
 package blackboard.node.verbs;
 
-import java.util.concurrent.Executors;
-import java.time.Duration;
-import blackboard.client.Space;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +8,7 @@ import blackboard.client.Blackboard;
 import blackboard.client.Deployment;
 import blackboard.client.Match;
 import blackboard.client.Restore;
+import blackboard.client.Space;
 import blackboard.client.SpaceInfo;
 import blackboard.node.Embedded;
 import blackboard.program.ProgramJar;
@@ -19,9 +17,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -126,7 +126,8 @@ class UpgradesTest {
     Space users = cluster.space("users");
     users.write(new User("a", 1));
     // No partition enters a revision while a take is undecided.
-    var take = users.async().takeFor(Match.of(User.class), 1, Optional.empty(), Duration.ZERO).join();
+    var take =
+        users.async().takeFor(Match.of(User.class), 1, Optional.empty(), Duration.ZERO).join();
     take.prolong();
     try (var caller = Executors.newSingleThreadExecutor()) {
       var first =
