@@ -222,6 +222,23 @@ class CutsTest {
     assertThat(script.await(acknowledged)).isEqualTo(script.await(write.recall()));
   }
 
+  /** Its leader cannot tell that no leader of 0.5.0 saved it amid the cut. */
+  @Test
+  void aSavedWriteIsRecalledOnlyOnceTheCutHasPassed() {
+    start(Kind.IN_RUNS);
+    var write = new OldWrites(script.space, "k", new Place(PROMPT, 0, 0));
+    var acknowledged = script.await(write.write());
+    script.finish();
+    deafenFor(3 * SECONDS);
+    var _ = script.space.freshVersion();
+    script.runFor(650 * MILLIS);
+    var recalled = write.recall();
+    script.runFor(1500 * MILLIS);
+
+    assertThat(recalled).isNotDone();
+    assertThat(script.await(recalled)).isEqualTo(acknowledged);
+  }
+
   @Test
   void aRepeatThatIsRefusedWhileARunCannotBeginGetsItsFirstResultAfterwards() {
     start(new Errands(true));

@@ -13,6 +13,7 @@ import blackboard.client.Page;
 import blackboard.wire.FormatLevel;
 import blackboard.wire.memory.Use;
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -23,8 +24,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A scan goes on in its own snapshot while the replicas that it began at restart. */
 class LastingScansTest {
-  /** So few that no checkpoint passes the scan's version, which would end it. */
-  private static final int ROWS = 20;
+  private static final int ROWS = 300;
+
+  /** With rows this large, checkpoints pass the scan's version. */
+  private static final String LARGE_FILLER = "x".repeat(1500);
 
   record Item(long id, int round, String filler) {}
 
@@ -42,20 +45,14 @@ class LastingScansTest {
   private Script script;
   private Optional<String> cursor = Optional.empty();
   private int round;
+  private int rows = ROWS;
   private String filler = "";
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aScanOutlastsARollingRestart(boolean inRuns) {
     List<Item> first = begin(inRuns);
-    for (SimNode node : script.cluster.nodes()) {
-      node.kill();
-      overwrite();
-      node.start();
-      script.rest();
-      overwrite();
-      turnPage(1);
-    }
+    restartEachBetweenPages();
     assertScanGives(first);
   }
 
@@ -70,6 +67,50 @@ class LastingScansTest {
       script.rest();
     }
     overwrite();
+    assertScanGives(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void knownIssueARollingRestartEndsAScanThatCheckpointsHavePassed(boolean inRuns) {
+    filler = LARGE_FILLER;
+    var _ = begin(inRuns);
+    while (!script.cluster.nodes().stream().allMatch(LastingScansTest::hasCheckpoint)) {
+      overwrite();
+    }
+    overwrite();
+    assertThatThrownBy(this::restartEachBetweenPages).hasMessageContaining("no longer kept");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void knownIssueSoDoesARestartOfAllNodes(boolean inRuns) {
+    filler = LARGE_FILLER;
+    assertThatThrownBy(() -> aReaderThatPausesMissesTwoRestartsOfAllNodes(inRuns))
+        .hasMessageContaining("no longer kept");
+  }
+
+  /** The page should be "not available" while the replicas that keep its snapshot are down. */
+  @Test
+  void knownIssueAScanIsCalledExpiredThoughItCanGoOnLater() {
+    script = new Script(3, 2, new Items(false));
+    List<SimNode> nodes = script.cluster.nodes();
+    nodes.get(0).kill();
+    List<Item> first = write();
+    turnPage(1);
+    overwrite();
+    // The client goes on telling it of the pin for a while.
+    script.runFor(10 * SECONDS);
+    nodes.get(0).start();
+    script.rest();
+    overwrite();
+    nodes.get(1).kill();
+    nodes.get(2).kill();
+    var impatient = script.space.within(Duration.ofSeconds(3));
+    assertThatThrownBy(() -> script.await(impatient.page(Match.of(Item.class), ROWS, cursor)))
+        .hasMessageContaining("no longer kept");
+    nodes.get(1).start();
+    script.runFor(5 * SECONDS);
     assertScanGives(first);
   }
 
@@ -92,6 +133,7 @@ class LastingScansTest {
   @Test
   void aBackupThatLosesItsSnapshotBeginsAgain() {
     script = new Script(3, 20, new Items(false), FormatLevel.V5);
+    rows = 20;
     filler = "x".repeat(200_000);
     var _ = write();
     filler = "";
@@ -127,6 +169,21 @@ class LastingScansTest {
     return first;
   }
 
+  private static boolean hasCheckpoint(SimNode node) {
+    return node.disk.copy().keySet().stream().anyMatch(name -> name.startsWith("checkpoint-1-0-"));
+  }
+
+  private void restartEachBetweenPages() {
+    for (SimNode node : script.cluster.nodes()) {
+      node.kill();
+      overwrite();
+      node.start();
+      script.rest();
+      overwrite();
+      turnPage(1);
+    }
+  }
+
   /** Other readers make newer versions, which push out all that are not pinned. */
   private void overwrite() {
     for (int i = 0; i < 6; i++) {
@@ -140,7 +197,7 @@ class LastingScansTest {
   /** Each round replaces most rows and adds some. */
   private List<Item> write() {
     List<Item> items =
-        LongStream.range(3L * round, 3L * round + ROWS)
+        LongStream.range(3L * round, 3L * round + rows)
             .mapToObj(id -> new Item(id, round, filler))
             .toList();
     round++;

@@ -30,6 +30,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One process gives up on a call that the network still holds, and another goes on. */
 class LateCallsTest {
+  /** The least that a simulated client ever draws, and half of a real one's. */
+  private static final long LEAST_SILENCE_MILLIS = 500;
+
   private static final Match<Job> JOBS = Match.of(Job.class).where(Job::queue, 1L);
 
   record Row(long id, long value) {}
@@ -364,17 +367,22 @@ class LateCallsTest {
     assertThat(script.await(quitters.take(JOBS, 10, Duration.ZERO))).hasSize(2);
   }
 
-  /** All pieces share one connection, so the last may take as long as all of them together. */
-  @Test
-  void thePiecesOfALargeWriteAreSentOnceThoughTheyQueueForSeconds() {
-    List<Long> calls = startNotingCalls(20);
+  /**
+   * All pieces share one connection, so the last may take as long as all of them together. A client
+   * that took its node for dead while that is held would rightly send everything again.
+   */
+  @ParameterizedTest
+  @CsvSource({"2000, 1000", "1000, 500"})
+  void thePiecesOfALargeWriteAreSentOnceThoughTheyQueueForSeconds(
+      long silenceMillis, long heldMillis) {
+    List<Long> calls = startNotingCalls(20, silenceMillis);
     List<Job> jobs = LongStream.range(0, 30_000).mapToObj(id -> new Job(id % 100, id)).toList();
     script.await(quitters.write(jobs.subList(0, 100)));
     calls.clear();
     Runnable mend =
         script.world.network().hold(quitter.process.address(), script.cluster.node(1).address());
     var write = quitters.write(jobs);
-    script.runFor(SECONDS);
+    script.runFor(heldMillis * MILLIS);
     mend.run();
     script.await(write);
 
@@ -383,7 +391,7 @@ class LateCallsTest {
 
   @Test
   void anOrdinaryWriteIsOneRequestAlsoAfterMinutesOfRest() {
-    List<Long> calls = startNotingCalls(1);
+    List<Long> calls = startNotingCalls(1, LEAST_SILENCE_MILLIS);
     for (long seconds : new long[] {0, 1, 20, 200}) {
       script.runFor(seconds * SECONDS);
       calls.clear();
@@ -397,7 +405,9 @@ class LateCallsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCallThatWaitsForALongBatchIsServedStraightAfterIt(boolean takes) {
-    List<Long> calls = startNotingCalls(1);
+    List<Long> calls = startNotingCalls(1, LEAST_SILENCE_MILLIS);
+    // A leader whose clock leaps ahead of its client's would rightly send copies back.
+    var _ = script.world.weather().makeClocksAgree();
     SimNode leader = script.leader(script.partition(0));
     double workNanos =
         LongStream.generate(script.world.weather()::workNanos).limit(100).average().orElseThrow();
@@ -419,7 +429,7 @@ class LateCallsTest {
   }
 
   /** Gives a list that gains the time at which each write or take is handed to the leader. */
-  private List<Long> startNotingCalls(int partitions) {
+  private List<Long> startNotingCalls(int partitions, long silenceMillis) {
     List<Long> calls = new ArrayList<>();
     Script noting =
         new Script(
@@ -439,12 +449,10 @@ class LateCallsTest {
                       }
                       machine.call((Caller) call[0], (byte[]) call[1]);
                     }));
-    // A client that took its node for dead within the second would rightly send everything again.
     start(
         noting,
-        new SimClients("patient", noting.world, noting.cluster, noting.cluster::load, () -> 2000));
-    // A leader whose clock leaps ahead of its client's would rightly send copies back.
-    var _ = noting.world.weather().makeClocksAgree();
+        new SimClients(
+            "noted", noting.world, noting.cluster, noting.cluster::load, () -> silenceMillis));
     return calls;
   }
 }

@@ -22,26 +22,34 @@ class ManyWaitersTest {
 
   record Note(long id, String text) {}
 
-  private static final Program STORE = rules -> rules.bag(Note.class, rules.ranged(16), Note::id);
-
   @Test
   void theNodeKeepsOnlySomeAndEachStillGetsItsMatchSoon() {
-    var script = new Script(1, 16, STORE, 8 << 20);
+    assertThat(freeSearchBytesAfterMatches(16)).isBetween(-50_000L, 0L);
+  }
+
+  @Test
+  void fewPartitionsMeetTheirOwnBoundFirst() {
+    assertThat(freeSearchBytesAfterMatches(4)).isPositive();
+  }
+
+  private static long freeSearchBytesAfterMatches(int partitions) {
+    var script = new Script(1, partitions, store(partitions), 8 << 20);
     var reads = new ArrayList<CompletableFuture<Optional<Note>>>();
     for (int i = 0; i < WAITERS; i++) {
-      var match = Match.of(Note.class).where(Note::id, note(i).id).where(Note::text, note(i).text);
+      Note note = note(i, partitions);
+      var match = Match.of(Note.class).where(Note::id, note.id).where(Note::text, note.text);
       reads.add(script.space.read(match, Duration.ofMinutes(1)));
     }
     script.runFor(SECONDS);
     for (int i = WAITERS - 1; i >= WAITERS - 20; i--) {
-      script.await(script.space.write(note(i)));
+      script.await(script.space.write(note(i, partitions)));
     }
     script.runFor(2 * SECONDS);
     assertThat(reads)
         .filteredOn(CompletableFuture::isDone)
         .map(CompletableFuture::join)
         .hasSize(20);
-    assertThat(script.cluster.node(1).memory().freeSearchBytes()).isBetween(-50_000L, 0L);
+    return script.cluster.node(1).memory().freeSearchBytes();
   }
 
   /** Expected to fail: past its client's room, a read waits for a whole round of looks. */
@@ -55,7 +63,7 @@ class ManyWaitersTest {
     Program inRuns =
         rules -> {
           rules.inRuns();
-          STORE.define(rules);
+          store(16).define(rules);
         };
     var script = new Script(3, 16, inRuns);
     var client =
@@ -79,7 +87,11 @@ class ManyWaitersTest {
         && reads.getLast().join().isPresent();
   }
 
-  private static Note note(int i) {
-    return new Note(i % 16, i + "x".repeat(5000));
+  private static Program store(int partitions) {
+    return rules -> rules.bag(Note.class, rules.ranged(partitions), Note::id);
+  }
+
+  private static Note note(int i, int partitions) {
+    return new Note(i % partitions, i + "x".repeat(5000));
   }
 }

@@ -1,0 +1,24 @@
+# Fault tests that changed after 0.5.0
+
+A fault test may be replaced only by one as strict. Nine had been made easier, or were said to be. A model that had written none of the changes read each, and ran the earlier form where one still applied.
+
+| Test | What had changed | Verdict | Now |
+|---|---|---|---|
+| `LateCallsTest` | Three tests' clients wait 2 s before they doubt a node, where they drew 0.5 to 2 s. Clocks agree in all three. | Too wide. Only the test that holds a link for a second needs that patience, and only the long batch needs the clocks. | The other two use 0.5 s. The held link also meets a real client's 1 s, held for half that. The ordinary write has its old clocks. |
+| `LateCallsTest`, the long batch | It cuts the link after the first copy, where it counted copies. | Sound. A renewal may cross the answer, and the call must still end without another copy. | Unchanged. |
+| `LostMachineTest` | Its client has a real one's patience of 1 s. | Sound. The bounds are the same, and describe a real client. The earlier form also passes on its three seeds. | Unchanged. |
+| `LastingScansTest` | It came back after [an undone fix](bugs/page-expires-in-restart.md) with 20 rows for 300, no large rows, and one test fewer. | Weaker: it left out what the product fails. | 300 rows, which pass. The rest is back as `knownIssue…`; see below. |
+| `RegionsTest` | A lookup that always misses its run must end, where it had to be refused. | Sound. The refusal was [the bug](bugs/long-route-always-429.md). It checks only that the last attempt ends, and not a route. | Unchanged. |
+| `CutsTest` | A recall during a cut says "nothing is remembered", where it waited. | True, since the write now [waits unsaved](the-order-of-writes.md), as it might in the network. But the class no longer recalled a saved write. | A second test does. It fails if a recall does not wait for the cut. |
+| `NewLifeTest` | A lone node that lost a checkpoint starts with `--accept-data-loss`. | Sound. Without the flag the simulated space never finishes, but a real node refuses to start, as in 0.5.0. | Unchanged. |
+| Timers in storms | Clocks agree while timers are judged. | Sound, as [the failing clocks](six-failed-seeds.md) were far outside the guarantees. But it also ended their judging on any skewed clock. | `SkewedClocksTest` demands that timers of 10 s fire within 0.5 s, at rates of 0.99 and 1.01. |
+| `LaggingWatchesTest` | Its 50 watches have templates of their own. | Sound. Equal ones now share events, so the old load made an entry of under 1 MiB and never met the bound. The new one fails without the bound. | Unchanged. |
+| `ManyWaitersTest` | 16 partitions for 4. | Sound for the node's bound, which 4 no longer reach. They meet each partition's own, which the class then left out. | Both loads. The old one fails without the partition's bound. |
+
+## What the strict scans show
+
+- With rows of 1.5 kB, checkpoints pass a scan's version, and a restart ends the scan. That was known.
+- With two replicas of three down, a page is "no longer kept" on the word of the third, which was away when the scan began. Once another is back, the same cursor gives the right rows. It should be "not available". The mend was undone along with the fix, and was not tried again.
+- An abandoned scan's pins need only hold some memory after a restart. The old bound of 300 kB needs large rows, whose pins a restart loses.
+
+The tests that this check changed ran in 28 histories, and one case failed once: a scan of large rows outlasted the rolling restart, probably since the first node stopped before any checkpoint. Six more writes before the restart made that happen every time. The test now writes until every node has a checkpoint, and shows the fault in 16 histories of 16.
