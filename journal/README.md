@@ -219,6 +219,7 @@ wrong. The figures are those of the time; [performance.md](../docs/performance.m
 - [Simulating the places where two features meet](where-features-meet.md)
 - [Tests that pass on a fast machine and on a slow one](tests-that-pass-every-time.md)
 - [Tests that excused too much](narrower-excuses.md)
+- [Fault tests that changed after 0.5.0](tests-that-changed.md)
 - [The simulator's blind spots](blind-spots.md)
 - [The last check of 0.4.0](last-check-of-0.4.md)
 - [The last check of 0.5.0](last-check-of-0.5.md)
