@@ -11,3 +11,5 @@
 **Cost.** One batch makes all the owed merges of a place, as in 0.5.0. Until `cluster finalize`, a space with runs still cuts such a write into many entries.
 
 **Test.** `LargeMergesTest.linesThatGoRoundTheKeysRewriteEachTupleAboutOnce`. Without the fix the leader wrote 169 MB, and 265 MB in runs, against a bound of 18 MB.
+
+**Expected to fail.** The script `unfinalized-small-merges-stall-partition` shows what is left: 8,000 lines wrote 1.1 GB, and 3 MB once finalized.
