@@ -163,7 +163,7 @@ class ClusterCommandTest {
     start(1);
     succeed("scale", "--nodes", "3");
     assertThat(status().get("warnings")).isEmpty();
-    assertThat(status().get("nodes")).allMatch(node -> node.get("leaders").asInt() == 2);
+    assertLeadersAreShared(status().get("nodes"), 6);
     scaleUnderLoad(5, 1);
     cluster.awaitHealthy(PATIENCE);
     assertThat(status().get("nodes")).hasSize(5).allMatch(n -> n.get("replicas").asInt() >= 3);
@@ -172,6 +172,16 @@ class ClusterCommandTest {
     assertThat(status().get("nodes")).hasSize(3).allMatch(n -> n.get("replicas").asInt() == 6);
     assertThat(cluster.data(5)).doesNotExist();
     assertEachArrivedOnce();
+  }
+
+  /**
+   * A crowded machine can starve a node, which is then called slow and rightly given no leaders.
+   */
+  private static void assertLeadersAreShared(JsonNode nodes, int leaders) {
+    List<JsonNode> sound = nodes.valueStream().filter(it -> it.get("slow").isNull()).toList();
+    assertThat(nodes.valueStream().mapToInt(it -> it.get("leaders").asInt()).sum())
+        .isEqualTo(leaders);
+    assertThat(sound).allMatch(it -> it.get("leaders").asInt() >= leaders / nodes.size());
   }
 
   /** Runs the autoscaler until it has written this many lines to a file. */
