@@ -129,6 +129,76 @@ class KeyOrderTest {
         .allMatch(seen -> seen.position() == seen.number() && seen.era() == 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, PARTITIONS})
+  void aTaskThatWaitsOutABurstIsNotOvertakenByAnotherRule(int partitions) {
+    Script script = new Script(3, partitions, new Visiting(false));
+    List<Record> tuples = visitsAndStamps(40, 20_000);
+    script.await(script.space.write(tuples));
+    script.finish();
+
+    assertThat(script.readAll(Seen.class))
+        .hasSize(tuples.size())
+        .allMatch(seen -> seen.position() == seen.number());
+  }
+
+  record Page(long key, String text) {}
+
+  /** Visits at key 0 send pages to a key, where they are dropped. Stamps only count. */
+  record Printing(long to) implements Program {
+    @Override
+    public void define(Rules rules) {
+      var keys = rules.ranged(2 * Tills.FAR);
+      var counts = rules.table(Count.class, keys, Count::key);
+      var seen = rules.bag(Seen.class, keys, Seen::key);
+      var pages = rules.bag(Page.class, keys, Page::key);
+      rules
+          .rule("visit", rules.bag(Visit.class, keys, Visit::key))
+          .with(counts.slot())
+          .fire((it, count, out) -> {
+            out.emit(seen, new Seen(0, it.number, Tills.next(count), 0));
+            for (int i = 0; i < it.copies; i++) {
+              out.emit(pages, new Page(to, "x".repeat(1000)));
+            }
+          });
+      rules
+          .rule("stamp", rules.bag(Stamp.class, keys, Stamp::key))
+          .with(counts.slot())
+          .fire((it, count, out) -> out.emit(seen, new Seen(0, it.number, Tills.next(count), 0)));
+      rules.rule("drop", pages).fire((_, _) -> {});
+    }
+  }
+
+  private static List<Record> visitsAndStamps(int count, int copies) {
+    return LongStream.range(0, count)
+        .<Record>mapToObj(n -> n % 2 == 0 ? new Visit(0, n, 0, copies) : new Stamp(0, n))
+        .toList();
+  }
+
+  @Test
+  void aTaskThatWaitsForAFullChannelIsNotOvertakenByAnotherRule() {
+    Script script = new Script(3, 2, new Printing(Tills.FAR), 64L << 20);
+    List<Record> tuples = visitsAndStamps(400, 100);
+    script.await(script.space.write(tuples));
+    script.finish();
+
+    assertThat(script.readAll(Seen.class))
+        .hasSize(tuples.size())
+        .allMatch(seen -> seen.position() == seen.number());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1000})
+  void tasksThatMakeRoomStillPassOnceTheSpaceIsFull(int copies) {
+    Script script = new Script(3, 2, new Printing(0), 32L << 20);
+    List<Record> tuples = visitsAndStamps(120_000 / copies, copies);
+    script.await(script.space.write(tuples));
+    script.finish();
+
+    assertThat(script.readAll(Seen.class)).hasSize(tuples.size());
+    assertThat(script.readAll(Page.class)).isEmpty();
+  }
+
   record Sale(long key, long number) {}
 
   record Refund(long key, long number) {}

@@ -351,7 +351,7 @@ public final class Senders implements Post {
     followWritten();
   }
 
-  /** Whether a receiver has said that it is short of room. */
+  @Override
   public boolean isPressed(int partition) {
     return sender(partition).pressure != Pressure.NONE;
   }

@@ -57,6 +57,9 @@ final class Attempt implements Out {
   /** Set as well, since the body may catch what is thrown. */
   boolean heldBack;
 
+  /** Of a task that is held back: whether its wait may last until another task makes room. */
+  boolean lacksRoom;
+
   final Needs needs;
   final Outputs outputs;
   final Binding binding;
@@ -109,6 +112,7 @@ final class Attempt implements Out {
     tableCount = 0;
     triggerLength = input.remaining();
     heldBack = false;
+    lacksRoom = false;
     if (!taken.isEmpty()) {
       taken.clear();
     }

@@ -74,7 +74,9 @@ public final class Runner {
   enum Outcome {
     /** It is settled: committed, blocked, parked, or no longer wanted. */
     SETTLED,
-    /** It could fire, and the {@link Throttle} has it. */
+    /** It could fire, and the {@link Throttle} has it until a burst has passed. */
+    PAUSED,
+    /** The same, but until there is room, which other tasks may have to make. */
     HELD,
     /** The same, but it gives up its place: a recursion in strict order would be breadth first. */
     SET_ASIDE,
@@ -224,7 +226,7 @@ public final class Runner {
       tally.emissions.note(task.rule, attempt.outputs.emitted(i).type);
     }
     if (!tally.emissions.feedsItself(task.rule)) {
-      return Outcome.HELD;
+      return attempt.lacksRoom ? Outcome.HELD : Outcome.PAUSED;
     }
     if (task.rule.keepsOrder() && !throttle.wasRetriedInVain(task)) {
       context.trace(

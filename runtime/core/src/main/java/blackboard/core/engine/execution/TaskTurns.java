@@ -104,7 +104,7 @@ public final class TaskTurns {
     boolean admitted = lanes.admits(task);
     if (!admitted) {
       runner.nameKeys(task);
-      memory.keepsPlace(task, !lanes.isInSiding(task));
+      memory.keepsPlace(task, !lanes.isHeldUp(task));
     }
     return admitted;
   }
@@ -125,6 +125,9 @@ public final class TaskTurns {
     wakeCrowds();
     if (outcome.givesUpPlace()) {
       lanes.leave(task);
+    } else if (outcome == Runner.Outcome.PAUSED) {
+      lanes.pause(task);
+      memory.keepsPlace(task, false);
     } else if (outcome == Runner.Outcome.HELD) {
       lanes.hold(task);
       memory.keepsPlace(task, false);

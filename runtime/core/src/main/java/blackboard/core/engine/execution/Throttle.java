@@ -53,6 +53,8 @@ public final class Throttle {
 
   /** What ends a wait for a channel, even though that stays full. */
   private enum WayOut {
+    /** Its partition becomes short of room, so the task must let others pass. */
+    PRESSURE,
     /** Its partition runs out of room, so the task may be due a trial. */
     SHORTAGE,
     TRIAL,
@@ -272,7 +274,7 @@ public final class Throttle {
 
   private @Nullable Hold holdAt(int to, Attempt attempt, boolean inRound) {
     if (!post.isOutOfRoom(to)) {
-      return new Hold(to, WayOut.SHORTAGE, "");
+      return new Hold(to, post.isPressed(to) ? WayOut.SHORTAGE : WayOut.PRESSURE, "");
     }
     long bytes = TaskGrowth.at(it -> it == to, attempt, weights, context.partitions).bytes();
     if (inRound && bytes <= 0) {
@@ -297,6 +299,7 @@ public final class Throttle {
   private boolean isOver(Hold hold) {
     return !post.isFull(hold.channel)
         || switch (hold.wayOut) {
+          case PRESSURE -> post.isPressed(hold.channel);
           case SHORTAGE -> post.isOutOfRoom(hold.channel);
           case TRIAL -> post.allowsTrial(hold.channel, hold.rule);
           case NONE -> false;
@@ -313,6 +316,7 @@ public final class Throttle {
     }
     Task task = attempt.task;
     task.resumed = false;
+    attempt.lacksRoom = hold.wayOut != WayOut.PRESSURE;
     byChannel.computeIfAbsent(hold, _ -> new ArrayDeque<>()).add(task);
     if (task.wide && pausedFor == NO_CHANNEL) {
       pausedFor = hold.channel;
@@ -365,6 +369,7 @@ public final class Throttle {
       if (!hasTurn || growth.bytes() > spareBytes(growth)) {
         retriedInVain = task.resumed ? task : null;
         task.resumed = false;
+        attempt.lacksRoom = true;
         cramped.add(task, growth);
         byproducts.cancel();
         return false;

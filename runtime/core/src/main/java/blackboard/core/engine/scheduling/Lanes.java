@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * is enough until one leaves it unsettled, for a round or for back-pressure. That one opens a lane
  * at its key, and younger tasks wait in it. A partition whose tasks all run at once has no lanes.
  *
- * <p>A rule that is held back moves to a siding, a lane of its own, since the tasks of other rules
+ * <p>A rule that lacks room moves to a siding, a lane of its own, since the tasks of other rules
  * may be the ones that make room for it. journal/order-at-a-key.md has the reasons.
  */
 public final class Lanes {
@@ -67,6 +67,9 @@ public final class Lanes {
     /** The last of its timers. Once that has left, so have those before it. */
     private @Nullable Task lastTimer;
 
+    /** One that waits for a burst to pass. */
+    private @Nullable Task paused;
+
     private Lane(Name name) {
       this.name = name;
     }
@@ -111,9 +114,11 @@ public final class Lanes {
     }
     boolean first = ahead(task) == null;
     task.waiting().place = first ? Place.AWAY : Place.BEHIND;
+    Lane lane = Objects.requireNonNull(task.lane());
+    unpause(task, lane);
     if (!first) {
       behindCount++;
-      noteBehind(task, Objects.requireNonNull(task.lane()));
+      noteBehind(task, lane);
     }
     return first;
   }
@@ -159,7 +164,22 @@ public final class Lanes {
     }
   }
 
-  /** Keeps the place of a task that is held back, among those of its rule. */
+  /** Keeps the place of a task that waits for a burst to pass, among those of all rules. */
+  public void pause(Task task) {
+    keep(task);
+    Lane lane = task.lane();
+    if (lane != null) {
+      lane.paused = task;
+    }
+  }
+
+  private static void unpause(Task task, Lane lane) {
+    if (lane.paused == task) {
+      lane.paused = null;
+    }
+  }
+
+  /** Keeps the place of a task that lacks room, among those of its rule. */
   public void hold(Task task) {
     keep(task);
     Lane lane = task.lane();
@@ -178,9 +198,10 @@ public final class Lanes {
     advance(lane);
   }
 
-  public boolean isInSiding(Task task) {
+  /** Whether a task's lane waits for back-pressure, and not for a round. */
+  public boolean isHeldUp(Task task) {
     Lane lane = task.lane();
-    return lane != null && lane.name.rule != ANY_RULE;
+    return lane != null && (lane.name.rule != ANY_RULE || lane.paused != null);
   }
 
   /** For a task that has fired, or cannot. */
@@ -284,6 +305,7 @@ public final class Lanes {
 
   private static void remove(Task task, Lane lane) {
     lane.tasks.remove(task);
+    unpause(task, lane);
     if (lane.lastTimer == task) {
       lane.lastTimer = null;
     }

@@ -12,6 +12,11 @@ public interface Post {
 
   boolean isFull(int partition);
 
+  /** Whether a partition has said that it is short of room. If not, its channel empties unaided. */
+  default boolean isPressed(int partition) {
+    return false;
+  }
+
   /**
    * Whether a partition has run out of room on other nodes than this one's. Growth on the same
    * nodes is charged here.
