@@ -144,18 +144,28 @@ class KeyOrderTest {
 
   record Page(long key, String text) {}
 
-  /** Visits at key 0 send pages to a key, where they are dropped. Stamps only count. */
-  record Printing(long to) implements Program {
+  /**
+   * Visits at key 0 send pages to a key, where they are dropped. Stamps only count. With {@code
+   * echoes}, each visit also emits one to key 1, which does nothing.
+   */
+  record Printing(long to, boolean echoes) implements Program {
     @Override
     public void define(Rules rules) {
       var keys = rules.ranged(2 * Tills.FAR);
       var counts = rules.table(Count.class, keys, Count::key);
       var seen = rules.bag(Seen.class, keys, Seen::key);
       var pages = rules.bag(Page.class, keys, Page::key);
+      var visits = rules.bag(Visit.class, keys, Visit::key);
       rules
-          .rule("visit", rules.bag(Visit.class, keys, Visit::key))
+          .rule("visit", visits)
           .with(counts.slot())
           .fire((it, count, out) -> {
+            if (it.key != 0) {
+              return;
+            }
+            if (echoes) {
+              out.emit(visits, new Visit(1, 0, 0, 0));
+            }
             out.emit(seen, new Seen(0, it.number, Tills.next(count), 0));
             for (int i = 0; i < it.copies; i++) {
               out.emit(pages, new Page(to, "x".repeat(1000)));
@@ -175,9 +185,10 @@ class KeyOrderTest {
         .toList();
   }
 
-  @Test
-  void aTaskThatWaitsForAFullChannelIsNotOvertakenByAnotherRule() {
-    Script script = new Script(3, 2, new Printing(Tills.FAR), 64L << 20);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTaskThatWaitsForAFullChannelIsNotOvertakenByAnotherRule(boolean isRecursive) {
+    Script script = new Script(3, 2, new Printing(Tills.FAR, isRecursive), 64L << 20);
     List<Record> tuples = visitsAndStamps(400, 100);
     script.await(script.space.write(tuples));
     script.finish();
@@ -190,7 +201,7 @@ class KeyOrderTest {
   @ParameterizedTest
   @ValueSource(ints = {100, 1000})
   void tasksThatMakeRoomStillPassOnceTheSpaceIsFull(int copies) {
-    Script script = new Script(3, 2, new Printing(0), 32L << 20);
+    Script script = new Script(3, 2, new Printing(0, false), 32L << 20);
     List<Record> tuples = visitsAndStamps(120_000 / copies, copies);
     script.await(script.space.write(tuples));
     script.finish();

@@ -225,8 +225,11 @@ public final class Runner {
     for (int i = 0; i < attempt.outputs.emittedCount(); i++) {
       tally.emissions.note(task.rule, attempt.outputs.emitted(i).type);
     }
+    if (!attempt.lacksRoom) {
+      return Outcome.PAUSED;
+    }
     if (!tally.emissions.feedsItself(task.rule)) {
-      return attempt.lacksRoom ? Outcome.HELD : Outcome.PAUSED;
+      return Outcome.HELD;
     }
     if (task.rule.keepsOrder() && !throttle.wasRetriedInVain(task)) {
       context.trace(
