@@ -21,4 +21,4 @@ That mended the test. Two models then checked it on real processes, and within t
 
 Each exception that ends a deadlock gives some of the order back, and nothing says when the list is whole: a task that frees nothing may enable one that does. A space that stops in plain use is worse than an order that changes when room runs out.
 
-**Not tried.** Keeping the order only while the hold is for a disk or a full channel, and not for memory.
+**The narrower fix.** The order now holds [while a task only waits out a burst](burst-reorders-a-key.md). A full disk cannot be treated so: removing tuples frees a disk too, so the same four programs would wait on one.
