@@ -45,6 +45,9 @@ final class HostCluster {
   /** The node that an operator has declared gone for good, or 0. */
   int gone;
 
+  /** The nodes through which detours are sought. */
+  List<Integer> bridges = List.of();
+
   private final Map<Group, List<Long>> histories = new TreeMap<>();
 
   HostCluster(long seed, int nodeCount, Consumer<String> log) {
@@ -245,6 +248,11 @@ final class HostCluster {
     @Override
     public Optional<String> address(int node) {
       return Optional.of(node(node).address());
+    }
+
+    @Override
+    public List<Integer> nodes() {
+      return bridges;
     }
 
     @Override

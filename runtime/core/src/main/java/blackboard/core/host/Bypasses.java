@@ -49,6 +49,11 @@ final class Bypasses {
     }
   }
 
+  /** The nodes to which a detour is in use or sought. */
+  List<Integer> nodes() {
+    return List.copyOf(ways.keySet());
+  }
+
   /** Whether to heed a node that has come by a detour. A leader has sought those that it needs. */
   boolean admit(int node, Raft raft) {
     if (raft.leader() != self) {

@@ -416,14 +416,14 @@ public final class Host implements Network.Receiver {
         } else if (replica != null) {
           replica.receive(from, said);
         } else if (said instanceof Message.ImagePiece piece) {
-          links.send(from, new ForReplica(group, new Message.ImageEnded(piece.stream(), false)));
+          detours.send(from, new ForReplica(group, new Message.ImageEnded(piece.stream(), false)));
         } else if (said instanceof Message.Seek) {
-          links.send(from, new ForReplica(group, new Message.NotLeading(Long.MAX_VALUE)));
+          detours.send(from, new ForReplica(group, new Message.NotLeading(Long.MAX_VALUE)));
         } else if (said instanceof Message.AskVote ask
             && !storage.holds(group)
             && !owner.hasMovedSince(group, ask.reachedEpoch())) {
           // The map that makes this node a learner may exist only in the log that awaits a leader.
-          links.send(from, new ForReplica(group, Message.Vote.withoutReplica(ask)));
+          detours.send(from, new ForReplica(group, Message.Vote.withoutReplica(ask)));
         }
       }
       case Post post -> router.receive(post);
@@ -466,9 +466,9 @@ public final class Host implements Network.Receiver {
       return true;
     }
     Replica replica = replica(message.group());
-    return replica != null
-        && !links.hasRefused(detoured.from())
-        && replica.bypasses.admit(detoured.from(), replica.raft);
+    // A node without the replica must say so, or it would be taken for the leader that it once was.
+    return !links.hasRefused(detoured.from())
+        && (replica == null || replica.bypasses.admit(detoured.from(), replica.raft));
   }
 
   private void flushAtEndOfTurn(Replica replica) {

@@ -526,6 +526,8 @@ final class Replica implements Environment {
 
   @Override
   public void deposed() {
+    // The next leader may take no detour, so these would not hear of it.
+    bypasses.nodes().forEach(node -> send(node, new Message.NotLeading(raft.term())));
     if (tenure != null) {
       release(tenure);
       tenure = null;
