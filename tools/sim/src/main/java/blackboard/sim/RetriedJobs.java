@@ -97,8 +97,10 @@ final class RetriedJobs {
         .lease(Match.of(Job.class), 8, Duration.ofMillis(world.dice().nextInt(10, 300)))
         .thenCompose(batch -> {
           checkAttempts(batch, askedNanos);
+          Set<Long> completed = new HashSet<>();
           return CompletableFuture.allOf(
-              batch.stream().map(this::completeOrForget).toArray(CompletableFuture<?>[]::new));
+              batch.stream().map(it -> completeOrForget(it, completed)).toArray(CompletableFuture<?>[]::new))
+              .thenRun(() -> noteFirstFailures(batch, completed));
         });
   }
 
@@ -120,12 +122,23 @@ final class RetriedJobs {
     }
   }
 
-  private CompletableFuture<?> completeOrForget(Leased<Job> leased) {
+  /** A job whose elders in its batch were all completed has used up its attempt too. */
+  private void noteFirstFailures(List<Leased<Job>> batch, Set<Long> completed) {
+    Set<Long> failedKeys = new HashSet<>();
+    for (Leased<Job> leased : batch) {
+      Job job = leased.tuple();
+      if (!completed.contains(job.id) && failedKeys.add(job.key)) {
+        seenNanos.putIfAbsent(new Attempt(job.id, leased.deliveries()), world.timeline().nanos());
+      }
+    }
+  }
+
+  private CompletableFuture<?> completeOrForget(Leased<Job> leased, Set<Long> completed) {
     long id = leased.tuple().id();
     if (world.dice().chance(0.6)) return completedFuture(false);
     return session
         .complete(leased, List.of(new Ended(id, true)))
-        .thenApply(it -> it && done.add(id));
+        .thenApply(it -> it && completed.add(id) && done.add(id));
   }
 
   private CompletableFuture<Boolean> drain() {

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -185,20 +186,43 @@ class LeasesInOrderTest {
     }
   }
 
-  /** Expected to fail: an older lease that still stands is taken for one that will fail. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void knownIssueALeaseThatEndsBeforeAnOlderOneIsCompletedIsNoAttempt(boolean endsFirst) {
-    Script script = new Script(3, 1, new Retried(false, 1));
-    script.await(script.space.write(WAITING, PAID));
-    var batch = script.await(script.space.lease(ANY, 2, Duration.ofSeconds(3), TERM));
+  /** Leases three jobs at a key. The first's lease is renewed, and the others' run out. */
+  private static Leased<Status> outlastTwoYoungerLeases(Script script) {
+    script.await(script.space.write(PAID, WAITING, PAID));
+    var batch = script.await(script.space.lease(ANY, 3, Duration.ofSeconds(3), TERM));
     script.await(script.space.renew(batch.getFirst().lease(), TERM));
-    if (endsFirst) script.runFor(4 * SECONDS);
-    assertThat(complete(script, batch.subList(0, 1))).isEmpty();
-    script.runFor(5 * SECONDS);
+    script.runFor(4 * SECONDS);
+    assertThat(complete(script, batch.subList(1, 2))).hasSize(1);
+    return batch.getFirst();
+  }
 
-    assertThat(script.readAll(Abandoned.class)).hasSize(endsFirst ? 0 : 1);
-    assertThat(lease(script, 2)).hasSize(endsFirst ? 1 : 0);
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void aLeaseThatEndsBeforeAnOlderOneIsCompletedIsAnAttempt(boolean inRuns, boolean failsOver) {
+    Script script = new Script(3, 1, new Retried(inRuns, 1));
+    Leased<Status> oldest = outlastTwoYoungerLeases(script);
+    for (int i = 0; i < 2; i++) {
+      script.runFor(40 * SECONDS);
+      script.await(script.space.renew(oldest.lease(), TERM));
+    }
+    if (failsOver) script.leader(script.partition(0)).kill();
+    assertThat(complete(script, List.of(oldest))).isEmpty();
+    script.runFor(SECONDS);
+
+    assertThat(script.readAll(Abandoned.class)).containsExactly(new Abandoned(1, "WAITING"));
+    assertThat(lease(script, 3)).extracting(Leased::tuple).containsExactly(PAID);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void aLeaseThatEndsBeforeAnOlderOneFailsIsNoAttempt(boolean inRuns, boolean isReleased) {
+    Script script = new Script(3, 1, new Retried(inRuns, 1));
+    Leased<Status> oldest = outlastTwoYoungerLeases(script);
+    if (isReleased) script.await(script.space.renew(oldest.lease(), ZERO));
+    script.runFor((isReleased ? 1 : 60) * SECONDS);
+
+    assertThat(script.readAll(Abandoned.class)).containsExactly(new Abandoned(1, "PAID"));
+    assertThat(lease(script, 3)).extracting(Leased::tuple).containsExactly(WAITING, PAID);
   }
 
   @Test

@@ -39,6 +39,10 @@ public final class Leases {
     boolean isOf(Lease lease) {
       return token == lease.token() || token == LeaseMark.BEHIND_FAILURE.on(lease.token());
     }
+
+    boolean awaitsElder() {
+      return token == UNDECIDED && endMillis > RELEASED;
+    }
   }
 
   /** A leased tuple. */
@@ -56,11 +60,17 @@ public final class Leases {
 
   private static final long RELEASED = 0;
 
-  /** The end of a lease that reached nobody, and so counts as no delivery. */
+  /** The end of a lease that counts as no delivery, such as one that reached nobody. */
   private static final long UNDELIVERED = -1;
 
   /** The token of a term that nobody holds, and that keeps a tuple aside between two attempts. */
   private static final long PAUSE = Long.MIN_VALUE;
+
+  /**
+   * The token of a term that nobody holds, and that keeps a tuple aside after its lease has ended
+   * behind an older one. Only the end of that one shows whether this was an attempt.
+   */
+  private static final long UNDECIDED = PAUSE + 1;
 
   /** A lease may lose one part in so many to its reply's wait, which spares most a second write. */
   private static final int SLACK_PARTS = 20;
@@ -185,7 +195,7 @@ public final class Leases {
   }
 
   Lease grant(TupleType type, Spot spot, long row, long millis, long salt) {
-    long drawn = Math.max(PAUSE + 1, salt + context.newNumber());
+    long drawn = Math.max(UNDECIDED + 1, salt + context.newNumber());
     long token = type.isLeasedInOrder() ? drawn : LeaseMark.UNORDERED.on(drawn);
     begun.add(new Begun(store(spot, row, token, endAfter(millis)), context.clockMillis));
     var position = new Position(new Key(spot.high(), spot.low()), row);
@@ -218,6 +228,7 @@ public final class Leases {
     Term term = stored == null ? null : TERMS.decode(stored);
     return term == null
             || term.token == PAUSE
+            || term.token == UNDECIDED
             || term.endMillis <= asOfMillis
             || term.endMillis >= IN_BATCH
         ? null
@@ -258,11 +269,13 @@ public final class Leases {
   /** Keeps the tuple aside until it is removed. */
   void complete(Held held) {
     moveEnd(held, COMPLETED);
+    decideNext(held);
   }
 
   /** For a tuple that is about to be removed, and its lease with it. */
   void forget(Held held) {
     byEnd.remove(held);
+    decideNext(held);
   }
 
   void judgeAsOf(long millis) {
@@ -369,9 +382,21 @@ public final class Leases {
             && retries != null
             && type.isLeasedInOrder()
             && !LeaseMark.UNORDERED.isOn(held.term.token);
-    if (held.term.endMillis != UNDELIVERED
-        && held.term.token != PAUSE
-        && !(sharesAttempt && wasBehindAnother(held))) {
+    boolean isAttempt =
+        held.term.endMillis != UNDELIVERED
+            && held.term.token != PAUSE
+            && !(sharesAttempt && LeaseMark.BEHIND_FAILURE.isOn(held.term.token));
+    if (isAttempt && sharesAttempt) {
+      // Tuples that are leased in order are worked on in order, so only the oldest has failed.
+      long oldest = oldestOpenRow(held);
+      Term elder = oldest < held.row ? standingTerm(spot, oldest, judgedMillis) : null;
+      if (elder != null) {
+        store(spot, held.row, UNDECIDED, elder.endMillis);
+        return;
+      }
+      isAttempt = oldest >= held.row;
+    }
+    if (isAttempt) {
       if (sharesAttempt) {
         markThoseBehind(held);
       }
@@ -382,14 +407,23 @@ public final class Leases {
         return;
       }
     }
+    decideNext(held);
     returned.accept(held);
   }
 
-  /** Tuples that are leased in order are worked on in order, so only the oldest has failed. */
-  private boolean wasBehindAnother(Held held) {
-    if (LeaseMark.BEHIND_FAILURE.isOn(held.term.token)) {
-      return true;
+  /** Ends the wait of the next lease at a key, if that has ended before this one. */
+  private void decideNext(Held ended) {
+    Spot spot = ended.spot;
+    Row next =
+        context.store.firstAt(Trees.leased(spot.type()), spot.high(), spot.low(), ended.row + 1);
+    if (next != null) {
+      var held = new Held(spot, next.row(), TERMS.decode(next.bytes()));
+      if (held.term.awaitsElder()) moveEnd(held, RELEASED);
     }
+  }
+
+  /** The oldest tuple at a lease's key that is not completed. */
+  private long oldestOpenRow(Held held) {
     Spot spot = held.spot;
     long[] oldest = {held.row};
     context.store.scanAt(
@@ -401,7 +435,7 @@ public final class Leases {
           oldest[0] = row.row();
           return stateOf(context.store, spot.type(), row) == Content.Leasing.COMPLETED;
         });
-    return oldest[0] < held.row;
+    return oldest[0];
   }
 
   /** The failed tuple may be given up, and gone, before their leases end. */
@@ -409,7 +443,9 @@ public final class Leases {
     var behind = new ArrayList<Held>();
     scan(failed.spot, failed.row + 1, it -> it.spot.equals(failed.spot) && behind.add(it));
     for (Held it : behind) {
-      if (stands(it.spot, it.row) && !LeaseMark.UNORDERED.isOn(it.term.token)) {
+      if (it.term.awaitsElder()) {
+        moveEnd(it, UNDELIVERED);
+      } else if (stands(it.spot, it.row) && !LeaseMark.UNORDERED.isOn(it.term.token)) {
         byEnd.remove(it);
         store(it.spot, it.row, LeaseMark.BEHIND_FAILURE.on(it.term.token), it.term.endMillis);
       }
