@@ -51,4 +51,4 @@ With overdue beats ignored, all three fail. The wide mesh has three seeds too.
 ## A stricter count of attempts, not kept
 
 In a bag that is leased in order, `RetriedJobs` demands that a key's oldest job in a batch uses up its attempt. A draft demanded the same of each job whose elders in the batch had been completed.
-One of 2,500 fresh seeds then failed: a job came twice as its first attempt. [The draft was right](bugs/lease-behind-completed-is-no-attempt.md).
+One of 2,500 fresh seeds then failed: a job came twice as its first attempt. [The draft was right](bugs/lease-behind-completed-is-no-attempt.md), and the check came back with the fix.
