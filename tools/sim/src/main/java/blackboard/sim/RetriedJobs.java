@@ -99,7 +99,9 @@ final class RetriedJobs {
           checkAttempts(batch, askedNanos);
           Set<Long> completed = new HashSet<>();
           return CompletableFuture.allOf(
-              batch.stream().map(it -> completeOrForget(it, completed)).toArray(CompletableFuture<?>[]::new))
+                  batch.stream()
+                      .map(it -> completeOrForget(it, completed))
+                      .toArray(CompletableFuture<?>[]::new))
               .thenRun(() -> noteFirstFailures(batch, completed));
         });
   }
