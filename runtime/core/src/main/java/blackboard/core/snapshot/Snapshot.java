@@ -10,6 +10,7 @@ import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
 import blackboard.core.ledger.Meta;
+import blackboard.core.room.OldStateBudget;
 import blackboard.core.room.Surroundings;
 import blackboard.core.store.HeldState;
 import blackboard.core.store.Row;
@@ -32,11 +33,12 @@ import org.jspecify.annotations.Nullable;
  * One closed version of a partition: its state on leaving that version, plus the chunks of the
  * version that arrived afterwards, and the tuples taken in it that came back. These are added when
  * it is first read, since they may need the program's merges, and in the logged order, so that
- * every replica comes to the same rows. One whose node cannot repeat a merge refuses.
+ * every replica comes to the same rows. One whose node cannot repeat a merge, or has no room for
+ * the results, refuses.
  */
 final class Snapshot {
 
-  private record Late(Store chunks, OvertaxedMerges overtaxed) {}
+  private record Late(Store chunks, OvertaxedMerges overtaxed, OldStateBudget budget) {}
 
   final long version;
   private final int revision;
@@ -53,15 +55,8 @@ final class Snapshot {
   private long returnedCount;
 
   /** {@code late} is the state just before the version closed, if anything can have come late. */
-  Snapshot(long version, HeldState left, @Nullable Store late) {
-    this(version, left.store(), left, late);
-  }
-
-  Snapshot(long version, Store foreseen) {
-    this(version, foreseen, null, null);
-  }
-
-  private Snapshot(long version, Store left, @Nullable HeldState held, @Nullable Store late) {
+  Snapshot(long version, HeldState held, @Nullable Store late, OldStateBudget budget) {
+    Store left = held.store();
     this.version = version;
     this.state = left;
     this.held = held;
@@ -69,12 +64,20 @@ final class Snapshot {
     this.late =
         late == null || (late.isEmpty(Trees.LATE) && !Handovers.anyArrivals(left))
             ? null
-            : new Late(late.forkOf(Trees.LATE), new OvertaxedMerges(left, late));
+            : new Late(late.forkOf(Trees.LATE), new OvertaxedMerges(left, late), budget);
     lateRevision = late == null ? 0 : Regrouping.newestRevision(late);
     revision = Meta.of(left, 0).phase().revision();
-    if (held != null && late != null) {
+    if (late != null) {
       held.addOwnBytes(late.sizeBytes(Trees.LATE));
     }
+  }
+
+  Snapshot(long version, Store foreseen) {
+    this.version = version;
+    state = foreseen;
+    held = null;
+    lateRevision = 0;
+    revision = Meta.of(foreseen, 0).phase().revision();
   }
 
   HeldState held() {
@@ -108,19 +111,32 @@ final class Snapshot {
   }
 
   private Store withLateChunks(Late came, Schema schema) {
+    Store whole = state.fork();
+    try (var growth = new LateGrowth(version, held(), whole, came.budget)) {
+      addLate(came, schema, whole, growth);
+      growth.keep(came.chunks.sizeBytes());
+    }
+    return whole.fork();
+  }
+
+  private void addLate(Late came, Schema schema, Store whole, LateGrowth growth) {
     nextRow = Tuples.FIRST_LATE_ROW;
     returnedCount = 0;
     Store chunks = came.chunks;
-    Store whole = state.fork();
     var _ = Indexes.keptIn(whole);
     OvertaxedMerges.Repetition merges = came.overtaxed.repeat(state, whole);
-    Consumer<Parcel> add = parcel -> merges.add(schema, parcel, () -> nextRow++);
+    Consumer<Parcel> add = parcel -> {
+      merges.add(schema, parcel, () -> nextRow++);
+      growth.makeRoom();
+    };
     Consumer<Parcel> remove = p -> Tuples.remove(whole, p.type(), p.high(), p.low(), p.row());
     var lent = new LentChanges(whole, add, remove, _ -> {});
     // What arrived at a tuple's key while it was away waited for it, before the cut and after.
     var rows = new ArrayList<Row>();
     chunks.scanAt(Trees.LATE, Trees.LATE_RETURNS, 0, 0, rows::add);
-    rows.forEach(row -> putBack((Edit.PutBack) Edit.CODEC.decode(row.bytes()), whole, schema));
+    for (Row row : rows) {
+      putBack((Edit.PutBack) Edit.CODEC.decode(row.bytes()), whole, schema, growth);
+    }
     Handovers.arrivals(state).forEach(add);
     rows.clear();
     chunks.scanAt(Trees.LATE, 0, 0, 0, rows::add);
@@ -141,16 +157,13 @@ final class Snapshot {
           "a merge in version %d needs more memory or time than this node gives it; read a newer one"
               .formatted(version));
     }
-    // The copied pages and the added rows take the place of the chunks.
-    long addedBytes = whole.droppedBytes() + whole.heapBytes() - state.heapBytes();
-    held().addOwnBytes(Math.max(0, addedBytes) - chunks.sizeBytes());
-    return whole.fork();
   }
 
   /** A trace has the take, and so must end with its undoing. */
-  private void putBack(Edit.PutBack back, Store whole, Schema schema) {
+  private void putBack(Edit.PutBack back, Store whole, Schema schema, LateGrowth growth) {
     for (Away tuple : back.tuples()) {
       Tuples.putBack(whole, schema, back.type(), tuple, () -> nextRow++);
+      growth.makeRoom();
       if (!whole.isEmpty(Trees.TRACE)) {
         returnedCount++;
         long time = Meta.of(whole, 0).logicalTime() + returnedCount;

@@ -253,7 +253,7 @@ public final class Snapshots {
       state.close();
       return;
     }
-    var snapshot = new Snapshot(version, state, late);
+    var snapshot = new Snapshot(version, state, late, budget);
     recent.put(version, new Recent(snapshot, nanos.getAsLong()));
     if (expected.remove(version)) {
       pins.inherit(snapshot, nanos.getAsLong());

@@ -56,6 +56,10 @@ public final class HeldState implements AutoCloseable {
     all.addOwnBytes(this, more);
   }
 
+  public boolean isClosed() {
+    return !all.has(this);
+  }
+
   /** It may be closed again. */
   @Override
   public void close() {

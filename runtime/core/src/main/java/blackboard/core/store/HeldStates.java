@@ -95,9 +95,13 @@ public final class HeldStates {
   }
 
   synchronized void addOwnBytes(HeldState state, long bytes) {
-    if (states.lastIndexOf(state) >= 0) {
+    if (has(state)) {
       add(state, bytes);
     }
+  }
+
+  synchronized boolean has(HeldState state) {
+    return states.lastIndexOf(state) >= 0;
   }
 
   synchronized void close(HeldState state) {

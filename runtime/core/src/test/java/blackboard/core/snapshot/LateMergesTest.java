@@ -10,7 +10,10 @@ import blackboard.core.engine.tuples.Parcel;
 import blackboard.core.engine.tuples.ParcelView;
 import blackboard.core.engine.tuples.Trees;
 import blackboard.core.engine.tuples.Tuples;
+import blackboard.core.room.OldStateBudget;
+import blackboard.core.room.Quota;
 import blackboard.core.room.Surroundings;
+import blackboard.core.store.HeldState;
 import blackboard.core.store.HeldStates;
 import blackboard.core.store.Purpose;
 import blackboard.core.store.Store;
@@ -19,7 +22,9 @@ import blackboard.program.Schema;
 import blackboard.program.TupleType;
 import blackboard.program.budget.Budget;
 import blackboard.wire.codec.Output;
+import blackboard.wire.memory.Account;
 import blackboard.wire.space.SpaceSpec;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -43,12 +48,33 @@ class LateMergesTest {
     }
   }
 
+  record Lines(long key, String text) {}
+
+  /** Its merge adds up what it makes. */
+  record Appending(AtomicLong madeBytes) implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules
+          .bag(Lines.class, rules.hashed(Long.class), Lines::key)
+          .merge((a, b) -> {
+            madeBytes.addAndGet(a.text.length());
+            return new Lines(a.key, a.text + b.text);
+          });
+    }
+  }
+
+  private static final int TEXT_BYTES = 100_000;
   private static final Schema LARGE = Schema.of(new Summing(1000), null);
   private static final Schema SMALL = Schema.of(new Summing(10), null);
   private static final TupleType SUMS = LARGE.types().getFirst();
 
   private final AtomicLong numbers = new AtomicLong();
   private final Store live = new Store();
+  private final Account account = new Account(8 << 20);
+  private final OldStateBudget budget = new OldStateBudget(account, Long.MAX_VALUE, () -> false);
+  private final ArrayDeque<HeldState> versions = new ArrayDeque<>();
+  private final HeldStates states =
+      new HeldStates(budget.open(new Quota(account), _ -> giveUpOldest())::add);
 
   @Test
   void aReplicaThatCannotRepeatItsLeadersMergeRefuses() {
@@ -66,6 +92,56 @@ class LateMergesTest {
     assertThat(amounts(left, LARGE)).isEqualTo(amounts(left, SMALL));
   }
 
+  @Test
+  void mergesWhoseResultsHaveNoRoomStopInTime() {
+    var madeBytes = new AtomicLong();
+    Schema schema = Schema.of(new Appending(madeBytes), null);
+    Snapshot snapshot = withLateLines(schema, 200);
+
+    assertThatExceptionOfType(Refusal.class)
+        .isThrownBy(() -> snapshot.state(loaded(schema)))
+        .withMessageContaining("no room");
+    assertThat(madeBytes.get()).isLessThan(account.limitBytes());
+    assertThat(account.heldBytes()).isZero();
+  }
+
+  @Test
+  void anOlderVersionGivesWayToThem() {
+    HeldState older = holdVersion();
+    older.addOwnBytes(account.limitBytes() / 2);
+    Schema schema = Schema.of(new Appending(new AtomicLong()), null);
+
+    Store state = withLateLines(schema, 50).state(loaded(schema));
+
+    assertThat(state.rowCount(Trees.tuples(schema.types().getFirst().id()))).isEqualTo(50);
+    assertThat(versions).hasSize(1).doesNotContain(older);
+    assertThat(account.heldBytes()).isBetween(50L * TEXT_BYTES, 51L * TEXT_BYTES);
+  }
+
+  /** A letter is on its way to each of so many large tuples. */
+  private Snapshot withLateLines(Schema schema, int keys) {
+    TupleType type = schema.types().getFirst();
+    var parcels = new Output();
+    for (long key = 0; key < keys; key++) {
+      Parcel large = parcel(type, new Lines(key, "a".repeat(TEXT_BYTES)));
+      var _ = Tuples.add(live, schema, large, numbers::incrementAndGet);
+      new ParcelView(parcel(type, new Lines(key, "b"))).write(parcels);
+    }
+    HeldState left = holdVersion();
+    arriveLate(parcels);
+    return new Snapshot(0, left, live.fork(), budget);
+  }
+
+  private HeldState holdVersion() {
+    versions.add(states.hold(live, Purpose.SPARE_VERSION));
+    return versions.getLast();
+  }
+
+  private boolean giveUpOldest() {
+    versions.remove().close();
+    return true;
+  }
+
   /** Returns the state on leaving the version. */
   private Store lead(Schema leader, List<Long> early, List<Long> late) {
     early.forEach(amount -> Tuples.add(live, leader, parcel(amount), numbers::incrementAndGet));
@@ -75,19 +151,30 @@ class LateMergesTest {
       new ParcelView(parcel(amount)).write(parcels);
       var _ = Tuples.add(live, leader, parcel(amount), numbers::incrementAndGet);
     }
-    live.put(Trees.LATE, 0, 0, 0, Chunk.encode(new Chunk.Header(0, 0, List.of()), parcels));
+    arriveLate(parcels);
     return left;
   }
 
+  private void arriveLate(Output parcels) {
+    live.put(Trees.LATE, 0, 0, 0, Chunk.encode(new Chunk.Header(0, 0, List.of()), parcels));
+  }
+
   private static Parcel parcel(long amount) {
-    var sum = new Sum(1, amount);
-    return Parcel.of(SUMS, sum, SUMS.codec().encode(sum));
+    return parcel(SUMS, new Sum(1, amount));
+  }
+
+  private static Parcel parcel(TupleType type, Record tuple) {
+    return Parcel.of(type, tuple, type.codec().encode(tuple));
+  }
+
+  private static Surroundings.Loaded loaded(Schema schema) {
+    var spec = new SpaceSpec(1, "s", 1, false, 0, 1, "", schema.layout().encode(), List.of());
+    return new Surroundings.Loaded(spec, schema);
   }
 
   private List<Long> amounts(Store left, Schema replica) {
-    var spec = new SpaceSpec(1, "s", 1, false, 0, 1, "", replica.layout().encode(), List.of());
     var held = new HeldStates((_, _) -> {}).hold(left, Purpose.SPARE_VERSION);
-    Store state = new Snapshot(0, held, live.fork()).state(new Surroundings.Loaded(spec, replica));
+    Store state = new Snapshot(0, held, live.fork(), budget).state(loaded(replica));
     var amounts = new ArrayList<Long>();
     state.scan(
         Trees.tuples(SUMS.id()),
