@@ -9,6 +9,7 @@ import blackboard.api.Rules;
 import blackboard.client.Match;
 import blackboard.wire.memory.Use;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
@@ -266,6 +267,41 @@ class OtherPartitionsRoomTest {
     script.runFor(5 * SECONDS);
     assertThat(script.await(script.space.count(Match.of(Order.class)))).isPositive();
     assertThat(script.await(script.space.count(Match.of(Done.class)))).isGreaterThan(500);
+  }
+
+  /** The first order sends a megabyte far away. Each other one stores a little where it is. */
+  record Burst() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.inRuns();
+      var ids = rules.ranged(2 * FAR);
+      var done = rules.bag(Done.class, ids, Done::account);
+      rules
+          .rule("render", rules.bag(Order.class, ids, Order::queue))
+          .fire((it, out) -> {
+            for (int i = it.id == 0 ? 50 : 1; i > 0; i--) {
+              out.emit(done, new Done(it.id == 0 ? FAR : 0, i, new byte[TEXT_BYTES]));
+            }
+          });
+    }
+  }
+
+  @Test
+  void aBurstThatFitsIsNotCalledFull() {
+    Script script = start(new Burst(), HEAP_BYTES);
+    String sender = script.leader(script.partition(0)).address();
+    receivers(script).forEach(it -> script.world.network().throttle(sender, it.address(), 100_000));
+    script.await(
+        script.space.write(LongStream.range(0, 51).mapToObj(id -> new Order(0, id)).toList()));
+    var reasons = new LinkedHashSet<String>();
+    for (int i = 0; i < 100; i++) {
+      reasons.add(script.await(script.space.await(Duration.ofMillis(200))).reason());
+      script.cluster.nodes().forEach(it -> reasons.addAll(it.status().orElseThrow().problems()));
+    }
+    assertThat(script.await(script.space.count(Match.of(Done.class)))).isEqualTo(100);
+    assertThat(reasons)
+        .noneMatch(it -> it.contains("memory"))
+        .anyMatch(it -> it.contains("earlier outputs"));
   }
 
   /** Expected to fail: what a sender has on its way is a share of its own room. */

@@ -87,7 +87,14 @@ public final class Engine {
     TASKS,
     RESERVATIONS,
     CHANNEL_FULL,
-    NODE_FULL
+    NODE_FULL,
+    /** The room that tasks wait for is only set aside for outputs that are on their way. */
+    PACING;
+
+    /** Nothing wakes a partition when room comes free. */
+    public boolean waitsForRoom() {
+      return this == NODE_FULL || this == PACING;
+    }
   }
 
   public Engine(
@@ -492,8 +499,11 @@ public final class Engine {
     if (hasWork() || rounds.taskCount() > 0) {
       return Activity.TASKS;
     }
-    if (throttle.waitsForRoom() || hasNoRoomForTasks()) {
+    if (throttle.lacksRoom() || hasNoRoomForTasks()) {
       return Activity.NODE_FULL;
+    }
+    if (throttle.waitsForRoom()) {
+      return Activity.PACING;
     }
     return throttle.waitsForChannel() ? Activity.CHANNEL_FULL : Activity.NONE;
   }
@@ -526,7 +536,7 @@ public final class Engine {
 
   /** Whether tasks have waited for room for a while, and none has run. */
   public boolean isStalled() {
-    return mayStartTasks && (throttle.isStalled() || hasNoRoomForTasks());
+    return mayStartTasks && ((throttle.isStalled() && throttle.lacksRoom()) || hasNoRoomForTasks());
   }
 
   /** The lowest stage that is not open and has tasks, or {@link #NO_STAGE}. */

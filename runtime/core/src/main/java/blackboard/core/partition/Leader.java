@@ -491,7 +491,7 @@ final class Leader {
 
   private long nextTimeToAct() {
     Engine last = parts.lastEngine();
-    if (last != null && last.activity() == Engine.Activity.NODE_FULL) {
+    if (last != null && last.activity().waitsForRoom()) {
       return context.clockMillis + FULL_MILLIS;
     }
     // A timer that is already due waits for a run or a program, and either will wake the partition.
@@ -545,8 +545,12 @@ final class Leader {
    * What the tuples that it has under way may take on any one node, where each has three copies.
    */
   long comingBytes() {
-    return senders.unacknowledgedParcels() * TupleOverheads.USUAL_BYTES * 3
-        + TIMES_SENT_APART * senders.bytesSentApart();
+    return senders.unacknowledgedParcels() * TupleOverheads.USUAL_BYTES * 3;
+  }
+
+  /** The room that its tasks leave unused until other nodes have taken in its bulky outputs. */
+  long burstBytes() {
+    return TIMES_SENT_APART * senders.bytesSentApart();
   }
 
   Optional<Partition.RunWait> runWait(long nowNanos) {

@@ -146,6 +146,7 @@ final class OwnReport {
               + (engine.awaitedPartition().filter(parts.senders::isPressed).isPresent()
                   ? ", which has no room; " + Remedy.forSpace(parts.surroundings)
                   : "");
+      case PACING -> "holds tasks back until earlier outputs have reached other nodes";
       case NODE_FULL -> "has stopped for lack of room: " + shortage(engine);
     };
   }

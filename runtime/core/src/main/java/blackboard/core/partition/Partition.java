@@ -469,7 +469,8 @@ public final class Partition implements Machine {
     if (term == null || leader == null) {
       footprint.setSize(committed.unappliedBytes() + heapBytes(applied));
       footprint.setTasks(taskBytes(applied), 0);
-      footprint.setRest(0, 0, 0);
+      footprint.setRest(0, 0);
+      footprint.setComing(0, 0);
     } else {
       Store newest = term.log.newest();
       long sizeBytes = heapBytes(newest);
@@ -477,10 +478,8 @@ public final class Partition implements Machine {
       footprint.setTasks(taskBytes(newest), leader.settleTaskBytes());
       // Leaders on two other nodes are growing this one's replicas too, presumably as fast.
       long aheadBytes = Math.max(0, sizeBytes - heapBytes(applied));
-      footprint.setRest(
-          term.log.droppedBytes(),
-          term.log.bytesInFlight() + leader.arrivalBytes(),
-          leader.comingBytes() + 2 * aheadBytes);
+      footprint.setRest(term.log.droppedBytes(), term.log.bytesInFlight() + leader.arrivalBytes());
+      footprint.setComing(leader.comingBytes(), leader.burstBytes() + 2 * aheadBytes);
     }
     makeRoom(applied);
   }
@@ -588,7 +587,8 @@ public final class Partition implements Machine {
     Store restored = committed.applied();
     footprint.setSize(0);
     footprint.setTasks(0, 0);
-    footprint.setRest(0, 0, 0);
+    footprint.setRest(0, 0);
+    footprint.setComing(0, 0);
     return new Restore() {
       @Override
       public void add(byte[] piece) {

@@ -25,6 +25,7 @@ public final class Footprint {
   private volatile long sizeBytes;
   private volatile long unbuiltBytes;
   private long comingBytes;
+  private long passingBytes;
   private long ownBytes;
   private long searchBytes;
   private boolean closed;
@@ -129,18 +130,29 @@ public final class Footprint {
   }
 
   /**
-   * Sets what it holds beside its size, and what its channels will bring.
+   * Sets what it holds beside its size.
    *
    * @param replacedBytes what entries in flight have dropped, and the states before them still hold
    */
-  public synchronized void setRest(long replacedBytes, long entryBytes, long coming) {
+  public synchronized void setRest(long replacedBytes, long entryBytes) {
     if (!closed) {
       versions.set(replacedBytes);
       entries.set(entryBytes);
-      if (coming != comingBytes) {
-        quota.comingBytes.addAndGet(coming - comingBytes);
-        comingBytes = coming;
-      }
+    }
+  }
+
+  /**
+   * Sets what its channels and entries will bring.
+   *
+   * @param lasting what may stay on its way until other tasks have run
+   * @param passing what needs only time to arrive
+   */
+  public synchronized void setComing(long lasting, long passing) {
+    if (!closed && (lasting != comingBytes || passing != passingBytes)) {
+      quota.comingBytes.addAndGet(lasting - comingBytes);
+      quota.passingBytes.addAndGet(passing - passingBytes);
+      comingBytes = lasting;
+      passingBytes = passing;
     }
   }
 
@@ -176,7 +188,8 @@ public final class Footprint {
     setEvents(0);
     setSize(0);
     setTasks(0, 0);
-    setRest(0, 0, 0);
+    setRest(0, 0);
+    setComing(0, 0);
     if (!closed) {
       quota.replicaCount.decrementAndGet();
     }

@@ -61,6 +61,11 @@ public final class LeadersRoom implements GrowthAllowance {
   }
 
   @Override
+  public long freeBytesAtRest() {
+    return leftForTasks(allowance().quotaBytes(), 0);
+  }
+
+  @Override
   public void charge(long bytes) {
     footprint.setSize(footprint.sizeBytes() + bytes);
   }
@@ -226,8 +231,12 @@ public final class LeadersRoom implements GrowthAllowance {
   }
 
   private long leftForTasks(long allowedBytes) {
+    return leftForTasks(allowedBytes, footprint.quota.passingBytes.get());
+  }
+
+  private long leftForTasks(long allowedBytes, long passingBytes) {
     return nodeFull().isPresent()
         ? 0
-        : allowedBytes - footprint.sizeBytes() - footprint.quota.comingBytes.get();
+        : allowedBytes - footprint.sizeBytes() - footprint.quota.comingBytes.get() - passingBytes;
   }
 }

@@ -24,6 +24,9 @@ public final class Quota {
   /** What their channels have under way will take this much once it has arrived. */
   final AtomicLong comingBytes = new AtomicLong();
 
+  /** More is set aside for a moment, until commits and acknowledgements have come in. */
+  final AtomicLong passingBytes = new AtomicLong();
+
   final SpareLoans spareLoans;
 
   public final Answers answers = new Answers();

@@ -224,6 +224,12 @@ public final class Throttle {
     return cramped.count() > 0;
   }
 
+  /** Whether a task waits for more room than there will be when earlier outputs have arrived. */
+  public boolean lacksRoom() {
+    return waitsForRoom()
+        && cramped.first().orElseThrow().growth().bytes() > room.freeBytesAtRest();
+  }
+
   /** Whether tasks have waited for room for a while, and none has run. */
   public boolean isStalled() {
     return waitsForRoom() && !progressed && context.clockMillis - progressMillis >= STALL_MILLIS;

@@ -8,6 +8,11 @@ public interface GrowthAllowance {
   /** The same with the spare room past the quota, which is kept for finishing work under way. */
   long freeBytesWithSpare();
 
+  /** What any task may take when nothing is under way any more that needs only time to arrive. */
+  default long freeBytesAtRest() {
+    return freeBytes();
+  }
+
   /** What this node has left for making the tasks of stored triggers: no end, if reserved. */
   long freeBytesForTasks();
 
