@@ -22,4 +22,4 @@ The rows are new, so this starts at level 6. From then on no call is refused or 
 
 **Cost.** The partition serves nobody while it owes merges, as before while it made the one large entry.
 
-**Left.** A replica that completes a snapshot with late chunks still makes all their merges at once. That can end its node: `tools/known-issues/late-merges-end-node.py`.
+**Later.** A replica that completes a snapshot still makes all its late merges at once, but [is charged as it goes](bugs/late-merges-end-node.md).
