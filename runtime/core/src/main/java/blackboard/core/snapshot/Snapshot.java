@@ -125,10 +125,11 @@ final class Snapshot {
     Store chunks = came.chunks;
     var _ = Indexes.keptIn(whole);
     OvertaxedMerges.Repetition merges = came.overtaxed.repeat(state, whole);
-    Consumer<Parcel> add = parcel -> {
-      merges.add(schema, parcel, () -> nextRow++);
-      growth.makeRoom();
-    };
+    Consumer<Parcel> add =
+        parcel -> {
+          merges.add(schema, parcel, () -> nextRow++);
+          growth.makeRoom();
+        };
     Consumer<Parcel> remove = p -> Tuples.remove(whole, p.type(), p.high(), p.low(), p.row());
     var lent = new LentChanges(whole, add, remove, _ -> {});
     // What arrived at a tuple's key while it was away waited for it, before the cut and after.
