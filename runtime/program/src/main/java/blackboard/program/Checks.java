@@ -15,6 +15,8 @@ import blackboard.program.bytecode.Callbacks;
 import blackboard.program.bytecode.MemberRef;
 import blackboard.program.bytecode.ProgramCode;
 import blackboard.program.bytecode.ValueFlow;
+import blackboard.program.purity.DoubtedSteps;
+import blackboard.program.purity.Doubts;
 import blackboard.program.standins.StandIns;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
@@ -86,8 +88,10 @@ public final class Checks {
   private final boolean smallHeap;
   private final StandIns standIns;
   private final Callbacks callbacks;
+  private final Doubts doubts;
 
-  private Checks(ProgramCode code, boolean smallHeap) {
+  private Checks(ProgramCode code, Doubts doubts, boolean smallHeap) {
+    this.doubts = doubts;
     this.code = code;
     this.smallHeap = smallHeap;
     standIns = new StandIns(code);
@@ -154,7 +158,7 @@ public final class Checks {
   }
 
   /** The classes to load, by internal name, without the methods that the program cannot reach. */
-  static Map<String, byte[]> insert(ProgramCode code, boolean smallHeap) {
+  static Map<String, byte[]> insert(ProgramCode code, Doubts doubts, boolean smallHeap) {
     var hierarchy = new HashMap<ClassDesc, ClassHierarchyInfo>();
     for (ClassModel type : code.classes().values()) {
       hierarchy.put(
@@ -168,7 +172,7 @@ public final class Checks {
         own.orElse(ClassHierarchyResolver.ofClassLoading(Program.class.getClassLoader()));
     var files = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(resolver));
     var classes = new TreeMap<>(code.shells());
-    var checks = new Checks(code, smallHeap);
+    var checks = new Checks(code, doubts, smallHeap);
     code.classes().forEach((name, type) -> classes.put(name, checks.rewriteToFit(files, type)));
     classes.putAll(checks.standIns.classes());
     return classes;
@@ -223,6 +227,7 @@ public final class Checks {
     boolean watched = roomy && (smallHeap || body.codeLength() < COMPILED_METHOD_BYTES);
     Predicate<CodeElement> mayHoard = new Hoarding(code, smallHeap).in(body);
     var passed = new HashSet<Label>();
+    var doubted = new DoubtedSteps(doubts, method, body.maxLocals(), to);
     Instruction previous = null;
     for (CodeElement element : body) {
       // A debugger stops at this check, so it must lie within the scopes of the parameters.
@@ -246,7 +251,11 @@ public final class Checks {
       if (watched && mayHoard.test(element)) {
         to.invokestatic(SELF, "allocating", MTD_void);
       }
-      standIns.write(element, to);
+      if (roomy && element instanceof Instruction step) {
+        doubted.write(step, () -> standIns.write(step, to));
+      } else {
+        standIns.write(element, to);
+      }
       if (element instanceof Instruction next) {
         if (roomy && !isOwnLambda(previous)) StandIns.checkElementsOf(next, to);
         previous = next;

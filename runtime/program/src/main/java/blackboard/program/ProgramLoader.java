@@ -6,7 +6,9 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.MutableCallSite;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -23,6 +25,10 @@ public final class ProgramLoader extends ClassLoader {
   final MutableCallSite checks = new MutableCallSite(NOTHING);
   final boolean earlyEdition;
   private final Map<String, byte[]> classes;
+
+  /** Whether its code asks {@link blackboard.program.purity.SharedObjects} before some changes. */
+  volatile boolean hasDoubts;
+
   private boolean checking;
 
   /**
@@ -48,6 +54,14 @@ public final class ProgramLoader extends ClassLoader {
       Class<?> loaded = findLoadedClass(name);
       return loaded != null ? loaded : defineClass(name, bytes, 0, bytes.length);
     }
+  }
+
+  /** The program's classes, all of which were initialized as it loaded. */
+  List<Class<?>> loadedClasses() {
+    return classes.keySet().stream()
+        .<Class<?>>map(name -> findLoadedClass(name.replace('/', '.')))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   public Optional<byte[]> classFile(String internalName) {

@@ -6,9 +6,11 @@ import blackboard.program.budget.HeapGauge;
 import blackboard.program.budget.Watchdog;
 import blackboard.program.bytecode.JdkClasses;
 import blackboard.program.bytecode.ProgramCode;
+import blackboard.program.purity.Doubts;
 import blackboard.program.purity.IdentityHashes;
 import blackboard.program.purity.Initializers;
 import blackboard.program.purity.Purity;
+import blackboard.program.purity.SharedObjects;
 import blackboard.program.standins.Hashes;
 import blackboard.program.standins.Portable;
 import java.lang.invoke.MethodHandles;
@@ -84,7 +86,12 @@ public final class Programs {
       try {
         var constructor = main.getDeclaredConstructor();
         constructor.setAccessible(true);
-        return Schema.of((Program) constructor.newInstance(), previous);
+        var program = (Program) constructor.newInstance();
+        Schema schema = Schema.of(program, previous);
+        if (main.getClassLoader() instanceof ProgramLoader loader && loader.hasDoubts) {
+          SharedObjects.addAll(loader.loadedClasses(), List.of(program, schema));
+        }
+        return schema;
       } catch (NoSuchMethodException | InstantiationException e) {
         String name = ProgramCode.shortName(main.getName().replace('.', '/'));
         throw new ProgramException(name + " needs a constructor without arguments", e);
@@ -110,10 +117,11 @@ public final class Programs {
   }
 
   private static Class<?> loadClasses(ProgramCode code) {
+    Doubts doubts = readingClasses(() -> Doubts.in(code));
     Map<String, byte[]> classes =
         readingClasses(() -> {
           Purity.check(code);
-          return Checks.insert(code, HeapGauge.IS_SMALL);
+          return Checks.insert(code, doubts, HeapGauge.IS_SMALL);
         });
     var order = new LinkedHashSet<String>();
     if (!code.isEarlyEdition()) {
@@ -123,6 +131,7 @@ public final class Programs {
     JdkClasses.initializeFor(code);
     return start(() -> {
       var loader = new ProgramLoader(classes, code.isEarlyEdition());
+      loader.hasDoubts = !doubts.isEmpty();
       Watchdog.watch(loader);
       // An initializer that failed inside a task would break its class until the next restart.
       MethodHandles.lookup().ensureInitialized(Hashes.class);

@@ -3,6 +3,7 @@ package blackboard.program;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import blackboard.program.purity.Doubts;
 import blackboard.wire.codec.Codec;
 import blackboard.wire.space.Position;
 import java.io.ByteArrayOutputStream;
@@ -319,6 +320,6 @@ class AlikeEverywhereTest {
                 + cities
                 + ");",
             "ALL.size()");
-    assertThat(Checks.insert(ProgramJar.open(jar), true)).containsKey("P");
+    assertThat(Checks.insert(ProgramJar.open(jar), Doubts.NONE, true)).containsKey("P");
   }
 }

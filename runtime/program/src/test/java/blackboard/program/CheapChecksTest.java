@@ -2,6 +2,7 @@ package blackboard.program;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import blackboard.program.purity.Doubts;
 import blackboard.program.bytecode.MemberRef;
 import blackboard.program.bytecode.ProgramCode;
 import blackboard.program.standins.Ranges;
@@ -32,7 +33,7 @@ class CheapChecksTest {
             .formatted(body);
     byte[] jar = Sources.rule(folder, members, "", "f(null, null, null, null, null, 0);");
     return ClassFile.of()
-        .parse(Checks.insert(ProgramJar.open(jar), false).get("P"))
+        .parse(Checks.insert(ProgramJar.open(jar), Doubts.NONE, false).get("P"))
         .methods()
         .stream()
         .filter(method -> method.methodName().equalsString("f"))

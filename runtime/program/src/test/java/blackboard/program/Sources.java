@@ -39,12 +39,12 @@ public final class Sources {
   }
 
   /** Runs the first rule once, as the engine does. */
-  public static void run(Schema schema) {
+  public static void run(Schema schema, Object... inputs) {
     RuleDef rule = schema.rules().getFirst();
     Object trigger = rule.trigger().codec().decode(new byte[] {2});
     Budget.current().begin();
     try {
-      rule.body().run(trigger, new Object[0], null);
+      rule.body().run(trigger, inputs, null);
     } finally {
       Budget.current().end();
     }

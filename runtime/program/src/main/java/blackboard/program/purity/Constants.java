@@ -15,14 +15,9 @@ import java.lang.reflect.AccessFlag;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 
 /** What is known of a program's fields. */
 final class Constants {
-  private static final Pattern COPIES =
-      Pattern.compile("java/util/\\w+\\.<init>|.*\\.(clone|copy)");
-
   private final ProgramCode code;
   private final Set<MemberRef> inert = new HashSet<>();
 
@@ -44,35 +39,6 @@ final class Constants {
         && owner.fields().stream()
             .anyMatch(it ->
                 it.fieldName().equalsString(field.name()) && it.flags().has(AccessFlag.FINAL));
-  }
-
-  /** Whether a method asks if a value is some constant, and so may keep from changing that. */
-  boolean areComparedIn(MethodModel method) {
-    List<Instruction> body = ProgramCode.instructions(method);
-    return IntStream.range(1, body.size())
-        .anyMatch(i ->
-            body.get(i).opcode().name().startsWith("IF_ACMP")
-                && body.get(i - 1) instanceof FieldInstruction field
-                && field.opcode() == Opcode.GETSTATIC
-                && !isBuiltOn(field.owner().asInternalName(), "java/lang/Enum"));
-  }
-
-  /** Whether a method copies a constant or a part of one, and so may do that before a change. */
-  boolean areCopiedIn(MethodModel method) {
-    boolean hasConstant = false;
-    for (Instruction next : ProgramCode.instructions(method)) {
-      if (next instanceof InvokeInstruction call) {
-        String name = call.owner().asInternalName() + "." + call.name();
-        if (hasConstant && COPIES.matcher(name).matches()) return true;
-        hasConstant &= call.typeSymbol().parameterCount() == 0;
-      } else if (next.opcode() != Opcode.GETFIELD) {
-        hasConstant =
-            next instanceof FieldInstruction field
-                && field.opcode() == Opcode.GETSTATIC
-                && code.classes().containsKey(field.owner().asInternalName());
-      }
-    }
-    return false;
   }
 
   private void findInert(List<Instruction> body) {

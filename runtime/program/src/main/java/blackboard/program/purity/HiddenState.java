@@ -3,6 +3,7 @@ package blackboard.program.purity;
 import blackboard.program.bytecode.MemberRef;
 import blackboard.program.bytecode.ProgramCode;
 import blackboard.program.bytecode.ValueFlow;
+import blackboard.program.purity.Doubts.Site;
 import blackboard.program.purity.Wrappers.Path;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
@@ -36,9 +37,9 @@ import java.util.regex.Pattern;
  * Finds tasks that change something which outlives them. <em>Setup</em> code (initializers, {@code
  * define} and what they call) makes the <em>shared</em> objects: static fields, what its lambdas
  * capture, and instances of classes that only it creates. Task code may read those, and may change
- * only what it made itself. A value counts as shared only where that is certain, or where a shared
- * object is its default and no {@link Guards guard} protects it. So some state escapes notice, but
- * honest code is not refused.
+ * only what it made itself. A program is refused only where a value is certainly shared. Where a
+ * shared object is only its default, the task has to be checked as it runs: see {@link Doubts}. So
+ * some state escapes notice, but honest code is not refused.
  */
 final class HiddenState {
   static final String ADVICE =
@@ -66,34 +67,35 @@ final class HiddenState {
           "accept|apply\\w*|test|run|get|getAs\\w+|compare(To)?|iterator|next|hasNext|equals|hashCode|toString");
 
   private static final int MOST_DEPTH = 32;
+  private static final BitSet FIRST = BitSet.valueOf(new long[] {1});
 
   /** A method entered with these argument slots. */
   private record Entry(MethodModel method, Arguments arguments) {}
 
-  /**
-   * The slots that are shared, and those that lead to a shared object. If a guard protects the
-   * call, it also protects all that the callee does.
-   */
-  private record Arguments(BitSet shared, Map<Path, BitSet> paths, boolean areProtected) {
+  /** The slots that are shared, and those that lead to a shared object. */
+  private record Arguments(BitSet shared, Map<Path, BitSet> paths) {
     static final Arguments NONE = firstShared(0);
 
     static Arguments firstShared(int slots) {
       var shared = new BitSet();
       shared.set(0, slots);
-      return new Arguments(shared, slots == 0 ? Map.of() : Map.of(Path.ITSELF, shared), false);
+      return new Arguments(shared, slots == 0 ? Map.of() : Map.of(Path.ITSELF, shared));
     }
 
     /** An object that is being constructed is never shared. */
     Arguments passedTo(MemberRef callee) {
       var slots = (BitSet) shared.clone();
       if (callee.name().equals("<init>")) slots.clear(0);
-      return new Arguments(slots, paths, areProtected);
+      return new Arguments(slots, paths);
     }
   }
 
   private record Result(boolean isShared, Set<Path> paths) {
     static final Result OWN = new Result(false, Set.of());
   }
+
+  /** An instruction, and its file and line. */
+  private record Place(Site site, String where) {}
 
   private final ProgramCode code;
   private final Constants constants;
@@ -103,6 +105,8 @@ final class HiddenState {
   private final Set<Entry> entered = new HashSet<>();
   private final ArrayDeque<Entry> unread = new ArrayDeque<>();
   private final Set<String> problems = new LinkedHashSet<>();
+  private final Map<Site, BitSet> changes = new HashMap<>();
+  private final Set<Site> views = new HashSet<>();
   private int depth;
   private boolean followsDefaults;
 
@@ -113,15 +117,27 @@ final class HiddenState {
 
   /** The problems, each with its line. */
   static Set<String> find(ProgramCode code) {
+    return afterCertainChanges(code).problems;
+  }
+
+  static Doubts findDoubts(ProgramCode code) {
+    HiddenState search = afterCertainChanges(code);
+    // Only a program that an earlier release accepted has any of these, and it runs on as it did.
+    Set<Site> certain = Set.copyOf(search.changes.keySet());
+    search.followsDefaults = true;
+    search.followTasks();
+    search.changes.keySet().removeAll(certain);
+    return new Doubts(search.changes, search.changes.isEmpty() ? Set.of() : search.views);
+  }
+
+  private static HiddenState afterCertainChanges(ProgramCode code) {
     var search = new HiddenState(code);
     search.findSetup();
     // The first pass learns which classes tasks create; the second knows that the rest are shared.
     search.followTasks();
     search.findSetupOnlyClasses();
     search.followTasks();
-    search.followsDefaults = true;
-    search.followTasks();
-    return search.problems;
+    return search;
   }
 
   private void findSetup() {
@@ -198,7 +214,8 @@ final class HiddenState {
       for (int i = 0; i < body.size(); i++) {
         if (body.get(i) instanceof InvokeDynamicInstruction lambda && !runsAtOnce(body, i)) {
           var captured = Arguments.firstShared(ValueFlow.argumentSlots(lambda));
-          follow(lambda, captured, ProgramCode.where(method.parent().orElseThrow(), 0));
+          String where = ProgramCode.where(method.parent().orElseThrow(), 0);
+          follow(lambda, captured, new Place(new Site(method, i), where));
         }
       }
     }
@@ -252,12 +269,8 @@ final class HiddenState {
     // An iterator or a lambda is the task's own, but what it gives may be shared.
     var givers = new ValueFlow(new BitSet());
     int line = 0;
-    boolean isGuarded =
-        !followsDefaults
-            || constants.areComparedIn(entry.method())
-            || constants.areCopiedIn(entry.method());
-    var wrappers = new Wrappers(entry.arguments().paths(), constants, isGuarded);
-    var guards = new Guards(entry.method());
+    int index = 0;
+    var wrappers = new Wrappers(entry.arguments().paths(), constants);
     boolean isInert = false;
     boolean isConstant = false;
     Set<Label> reachedWithConstant = new HashSet<>();
@@ -269,21 +282,14 @@ final class HiddenState {
         line = number.line();
       }
       boolean sharedResult = false;
-      boolean usesShared = false;
       boolean overShared = false;
       var operands = Arguments.NONE;
       if (element instanceof Instruction instruction) {
-        boolean isProtected =
-            entry.arguments().areProtected() || (followsDefaults && guards.mayProtect());
-        operands =
-            new Arguments(flow.operands(instruction), wrappers.operands(instruction), isProtected);
-        if (!isProtected) {
-          reportChanges(instruction, operands, ProgramCode.where(type, line));
-        }
+        operands = new Arguments(flow.operands(instruction), wrappers.operands(instruction));
+        var site = new Site(entry.method(), index++);
+        reportChanges(instruction, operands, new Place(site, ProgramCode.where(type, line)));
         sharedResult = givesShared(instruction, operands, wrappers);
-        usesShared = !operands.shared().isEmpty() || !operands.paths().isEmpty();
       }
-      guards.step(element, usesShared);
       if (element instanceof InvokeDynamicInstruction lambda) {
         overShared = givesSharedWhenRun(lambda, operands);
       }
@@ -292,19 +298,19 @@ final class HiddenState {
         sharedResult |= call.name().equalsString("next") && givers.operands(call).get(0);
         boolean isSupplied = call.type().stringValue().contains("/function/");
         sharedResult |=
-            !isGuarded
+            followsDefaults
                 && !isInert
                 && hasDefault(MemberRef.of(call.method()))
                 && (isSupplied ? givers : flow).top().get(0);
       }
       if (element instanceof ReturnInstruction) {
         results.add(!isInert && flow.top().get(0));
-        returnsConstant |= isConstant && !isGuarded;
+        returnsConstant |= isConstant && followsDefaults;
       }
       wrappers.step(
           element,
           followsDefaults && element instanceof Instruction instruction
-              ? pathsOf(instruction, operands, wrappers, sharedResult, isGuarded)
+              ? pathsOf(instruction, operands, wrappers, sharedResult)
               : Set.of());
       flow.step(element, sharedResult);
       givers.step(element, overShared);
@@ -321,7 +327,7 @@ final class HiddenState {
         }
         case LabelTarget target -> {
           isConstant |= reachedWithConstant.contains(target.label());
-          if (isConstant && !isGuarded) flow.markTop(true);
+          if (isConstant && followsDefaults) flow.markTop(true);
         }
         default -> {}
       }
@@ -334,8 +340,7 @@ final class HiddenState {
       Instruction instruction,
       Arguments operands,
       Wrappers wrappers,
-      boolean isShared,
-      boolean isGuarded) {
+      boolean isShared) {
     Set<Path> plain = isShared ? Set.of(Path.ITSELF) : Set.of();
     if (instruction instanceof FieldInstruction field) {
       MemberRef member = MemberRef.of(field.field());
@@ -347,7 +352,7 @@ final class HiddenState {
         var paths = new HashSet<>(resultOf(callee, operands).paths());
         if (!isShared) paths.remove(Path.ITSELF);
         return paths;
-      } else if (!isShared && !isGuarded && hasDefault(callee)) {
+      } else if (!isShared && hasDefault(callee)) {
         Set<Path> paths = wrappers.top();
         paths.remove(Path.ITSELF);
         return paths;
@@ -356,17 +361,17 @@ final class HiddenState {
     return plain;
   }
 
-  private void reportChanges(Instruction instruction, Arguments operands, String where) {
+  private void reportChanges(Instruction instruction, Arguments operands, Place place) {
     switch (instruction) {
       case FieldInstruction field
           when field.opcode() == Opcode.PUTFIELD && isOfShared(field, operands) ->
-          problems.add(where + ": sets the field " + MemberRef.of(field.field()) + ADVICE);
+          report(place, FIRST, "sets the field " + MemberRef.of(field.field()));
       case ArrayStoreInstruction _ when operands.shared().get(0) ->
-          problems.add(where + ": changes an array from outside the rule" + ADVICE);
+          report(place, FIRST, "changes an array from outside the rule");
       case InvokeInstruction call ->
           follow(
-              MemberRef.of(call.method()), call.opcode() == Opcode.INVOKESTATIC, operands, where);
-      case InvokeDynamicInstruction lambda -> follow(lambda, operands, where);
+              MemberRef.of(call.method()), call.opcode() == Opcode.INVOKESTATIC, operands, place);
+      case InvokeDynamicInstruction lambda -> follow(lambda, operands, place);
       default -> {}
     }
   }
@@ -420,17 +425,26 @@ final class HiddenState {
     return code.classes().containsKey(method.owner()) ? code.inherited(method) : List.of(method);
   }
 
-  private void follow(InvokeDynamicInstruction lambda, Arguments captured, String where) {
-    MemberRef.usedBy(lambda).forEach(callee -> follow(callee, false, captured, where));
+  private void follow(InvokeDynamicInstruction lambda, Arguments captured, Place place) {
+    MemberRef.usedBy(lambda).forEach(callee -> follow(callee, false, captured, place));
   }
 
-  private void follow(MemberRef callee, boolean isStatic, Arguments arguments, String where) {
+  private void follow(MemberRef callee, boolean isStatic, Arguments arguments, Place place) {
     if (code.classes().containsKey(callee.owner())) {
       code.targets(callee).forEach(method -> enter(method, arguments.passedTo(callee)));
     }
-    if (inJdk(callee).stream()
-        .anyMatch(method -> Mutators.changes(method, isStatic, arguments.shared()))) {
-      problems.add(where + ": " + callee + " changes an object from outside the rule" + ADVICE);
+    for (MemberRef method : inJdk(callee)) {
+      BitSet changed = Mutators.changed(method, isStatic, arguments.shared());
+      if (!changed.isEmpty()) {
+        report(place, changed, callee + " changes an object from outside the rule");
+      } else if (!isStatic && arguments.shared().get(0) && VIEWS.matcher(method.name()).matches()) {
+        views.add(place.site());
+      }
     }
+  }
+
+  private void report(Place place, BitSet slots, String change) {
+    changes.computeIfAbsent(place.site(), _ -> new BitSet()).or(slots);
+    problems.add(place.where() + ": " + change + ADVICE);
   }
 }

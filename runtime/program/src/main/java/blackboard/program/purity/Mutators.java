@@ -51,12 +51,22 @@ final class Mutators {
   private Mutators() {}
 
   /** Whether a call changes one of the marked operands. */
-  static boolean changes(MemberRef method, boolean isStatic, BitSet marked) {
-    if (marked.isEmpty()) return false;
+  private static boolean changes(MemberRef method, boolean isStatic, BitSet marked) {
     String whole = method.owner() + "." + method.name() + method.descriptor();
     return (!isStatic && marked.get(0) && changesReceiver(method))
         || CHANGED_SLOTS.entrySet().stream()
             .anyMatch(entry -> marked.get(entry.getValue()) && whole.matches(entry.getKey()));
+  }
+
+  /** Those of the marked operands that a call changes. */
+  static BitSet changed(MemberRef method, boolean isStatic, BitSet marked) {
+    var changed = new BitSet();
+    marked.stream().forEach(slot -> {
+      var one = new BitSet();
+      one.set(slot);
+      changed.set(slot, changes(method, isStatic, one));
+    });
+    return changed;
   }
 
   private static boolean changesReceiver(MemberRef method) {

@@ -39,7 +39,6 @@ final class Wrappers {
   private static final int MOST_FIELDS = 3;
 
   private final Constants constants;
-  private final boolean isGuarded;
   private final ValueFlow unmarked = new ValueFlow(new BitSet());
   private final Map<Path, ValueFlow> flows = new HashMap<>();
   private final Map<Label, Set<Path>> madeInArm = new HashMap<>();
@@ -49,10 +48,8 @@ final class Wrappers {
   private Set<Path> justMade = Set.of();
   private int unconstructed;
 
-  /** A guarded method tests for a constant or copies it, so what one arm makes does not count. */
-  Wrappers(Map<Path, BitSet> arguments, Constants constants, boolean isGuarded) {
+  Wrappers(Map<Path, BitSet> arguments, Constants constants) {
     this.constants = constants;
-    this.isGuarded = isGuarded;
     arguments.forEach((path, slots) -> flows.put(path, new ValueFlow(slots)));
   }
 
@@ -104,7 +101,7 @@ final class Wrappers {
         justMade = Set.of();
       }
       case Instruction _ -> justMade = Set.of();
-      case LabelTarget target when !isGuarded -> {
+      case LabelTarget target -> {
         madeBefore(target.label()).addAll(justMade);
         markMade(madeBefore(target.label()));
       }
@@ -115,7 +112,7 @@ final class Wrappers {
   private void noteWhatLeaves(CodeElement element) {
     if (element instanceof ReturnInstruction) {
       returned.add(top());
-      if (!isGuarded) given.addAll(justMade);
+      given.addAll(justMade);
     } else if (element instanceof FieldInstruction field
         && field.opcode() == Opcode.PUTFIELD
         && constants.isFinal(MemberRef.of(field.field()))) {

@@ -1,11 +1,14 @@
 package blackboard.program.purity;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import blackboard.api.Slot;
 import blackboard.program.Programs;
 import blackboard.program.Schema;
 import blackboard.program.Sources;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +25,9 @@ class SharedDefaultsTest {
       static final int[] NO_INTS = {};
       static final Supplier<Cart> MAKER = P::fresh;
       static final List<Long> ITEMS = new ArrayList<>();
+      static class Tally { long n; long[] sums = new long[2]; Map<Long, Long> byId = new HashMap<>(Map.of(1L, 1L)); }
+      static final Tally ZERO = new Tally();
+      static Tally tally(boolean own) { return Optional.ofNullable(own ? new Tally() : null).orElse(ZERO); }
       static final List<Long> NO_ITEMS = List.of();
       record Pair(Cart one, Cart other) { Pair(Cart one) { this(one, fresh()); } }
       record Tidy(List<Long> items) { Tidy { items = new ArrayList<>(items); } }
@@ -56,18 +62,50 @@ class SharedDefaultsTest {
     String define =
         """
         var ids = p.hashed(Long.class); var carts = p.table(Cart.class, ids, Cart::id);
+        Cart captured = fresh();
         p.rule("r", p.bag(Job.class, ids, Job::id)).with(carts.slot()).fire((j, slot, out) -> {
-          Optional<Cart> maybe = Optional.empty(); View<Cart> view = null; %s });
+          if (EMPTY.items().size() + ITEMS.size() + captured.items().size() + ZERO.n + ZERO.sums[0]
+              + ZERO.byId.get(1L) + ZERO.byId.size() != 2) throw new IllegalStateException("leaked");
+          Optional<Cart> maybe = Optional.empty(); %s });
         """
             .formatted(body);
     return Programs.loadToDeploy(Sources.jar(folder, MEMBERS, define), null);
+  }
+
+  /** Runs the rule for job 1, whose row is missing. */
+  private static void run(Schema schema) {
+    InvocationHandler missing =
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "exists" -> false;
+              case "orElse" -> arguments[0];
+              default -> null;
+            };
+    Sources.run(
+        schema,
+        Proxy.newProxyInstance(Slot.class.getClassLoader(), new Class<?>[] {Slot.class}, missing));
+  }
+
+  /** The second task would see what the first has left. */
+  private void assertSound(String body) {
+    Schema schema = deploy(body);
+    assertThatCode(() -> run(schema)).doesNotThrowAnyException();
+    assertThatCode(() -> run(schema)).doesNotThrowAnyException();
+  }
+
+  private void assertFailsAndLeavesNothing(String body) {
+    Schema schema = deploy(body);
+    for (int i = 0; i < 2; i++) {
+      assertThatThrownBy(() -> run(schema))
+          .hasMessageContaining("changes an object from outside the rule");
+    }
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
         "slot.orElse(EMPTY)",
-        "view.get(1, EMPTY)",
+        "slot.orElse(captured)",
         "maybe.orElse(EMPTY)",
         "maybe.orElseGet(() -> EMPTY)",
         "new HashMap<Long, Cart>().getOrDefault(1L, EMPTY)",
@@ -78,6 +116,7 @@ class SharedDefaultsTest {
         "same(1, slot.orElse(EMPTY))",
         "orEmpty(slot)",
         "new Cart(j.id(), ITEMS)",
+        "new Cart(j.id(), slot.orElse(EMPTY).items().reversed())",
         "slot.orElse(new Cart(j.id(), ITEMS))",
         "slot.orElse(new Cart(j.id(), EMPTY.items()))",
         "slot.orElse(around(ITEMS))",
@@ -87,11 +126,9 @@ class SharedDefaultsTest {
         "same(1, new Pair(around(ITEMS)).one())",
         "new Cart(j.id(), slot.orElse(EMPTY).items())"
       })
-  void aChangeIsRefusedAndACopyIsNot(String cart) {
-    assertThatThrownBy(() -> deploy("Cart c = " + cart + "; c.items().add(1L);"))
-        .hasMessageContaining("List.add changes an object from outside the rule");
-    assertThat(deploy("Cart c = " + cart + "; new ArrayList<>(c.items()).add(1L);").rules())
-        .hasSize(1);
+  void aChangeFailsItsTaskAndACopyDoesNot(String cart) {
+    assertFailsAndLeavesNothing("Cart c = " + cart + "; c.items().add(1L);");
+    assertSound("Cart c = " + cart + "; new ArrayList<>(c.items()).add(1L);");
   }
 
   @ParameterizedTest
@@ -102,12 +139,12 @@ class SharedDefaultsTest {
         "c = own(c);",
         "if (c == EMPTY) return;",
         "c = maybe.orElseGet(MAKER);",
-        "c = slot.orElse(FROZEN);",
+        "c = slot.orElse(FROZEN); if (c.id() == 0) return;",
         "c = Map.of(1, List.of(fresh())).getOrDefault(1, NONE).getFirst();",
         "c = fresh(); Arrays.fill(j.id() == 0 ? NO_INTS : new int[1], 1);",
         "c = filled(c);",
         "c = filled(slot.orElse(around(ITEMS)));",
-        "c = slot.orElse(around(NO_ITEMS));",
+        "c = slot.orElse(around(NO_ITEMS)); if (j.id() == 1) return;",
         "c = slot.orElse(around(new ArrayList<>(ITEMS)));",
         "c = slot.orElse(around(ITEMS)); if (c.items() == ITEMS) return;",
         "c = around(ITEMS); if (c.items().isEmpty()) c = fresh();",
@@ -120,8 +157,7 @@ class SharedDefaultsTest {
         "c = deep(3);"
       })
   void aDefaultThatIsReplacedFirstIsAccepted(String replace) {
-    assertThat(deploy("Cart c = slot.orElse(EMPTY); " + replace + " c.items().add(1L);").rules())
-        .hasSize(1);
+    assertSound("Cart c = slot.orElse(EMPTY); " + replace + " c.items().add(1L);");
   }
 
   @ParameterizedTest
@@ -143,10 +179,20 @@ class SharedDefaultsTest {
         "if (c.id() > 0) c.items().add(1L);",
         "for (int i = 0; i < 2; i++) { if (c.id() != j.id()) continue; c.items().add(1L); }",
         "if (c.items() instanceof LinkedList<Long> own) own.add(1L);",
-        "try { c.items().add(1L); } catch (UnsupportedOperationException e) { c = fresh(); }"
+        "try { c.items().add(1L); } catch (UnsupportedOperationException e) { c = fresh(); }",
+        "if (j.id() > 1) c.items().add(1L);",
+        "c = slot.orElse(j.id() == 1 ? fresh() : EMPTY); if (j.id() == 1) c.items().add(1L);",
+        "if (c.items().contains(1L)) c.items().remove(1L);",
+        "if (c.items().size() > 10) c.items().removeFirst();",
+        "c.items().remove(1L); c.items().clear(); Collections.sort(c.items());",
+        "c.items().addAll(List.of()); c.items().reversed().removeIf(it -> it > 0);",
+        "List.of(1L).forEach(c.items()::remove);",
+        "var t = tally(false); t.byId.putIfAbsent(1L, 2L); t.byId.values().remove(2L);",
+        "var t = tally(false); Arrays.sort(t.sums); System.arraycopy(new long[1], 0, t.sums, 0, 0);",
+        "var t = tally(true); t.n += 2; t.sums[0]++; t.byId.put(2L, 2L); Arrays.fill(t.sums, 3);"
       })
-  void aChangeBehindATestThatMayTellTheDefaultIsAccepted(String change) {
-    assertThat(deploy("Cart c = slot.orElse(EMPTY); " + change).rules()).hasSize(1);
+  void aRuleThatSparesTheDefaultRuns(String change) {
+    assertSound("Cart c = slot.orElse(EMPTY); " + change);
   }
 
   @ParameterizedTest
@@ -162,12 +208,32 @@ class SharedDefaultsTest {
         "if (slot.exists()) fresh(); c.items().add(1L);",
         "c = slot.exists() ? slot.get() : EMPTY; if (j.id() != 0) c.items().add(1L);",
         "if (slot.exists()) grown(c); slot.set(grown(c));",
-        "if (!slot.exists()) slot.set(grown(EMPTY));",
         "Lazy.over(ITEMS).push(1);",
+        "if (!slot.exists()) c.items().add(1L);",
+        "if (c.items().isEmpty()) push(c);",
+        "new ArrayList<>(ITEMS); c.items().add(1L);",
+        "List.of(1L).forEach(c.items()::add);",
+        "Collections.addAll(c.items(), 1L);",
+        "tally(false).n++;",
+        "tally(false).sums[0] += 2;",
+        "Arrays.fill(tally(false).sums, 1);",
+        "System.arraycopy(new long[] {1}, 0, tally(false).sums, 0, 1);",
+        "tally(false).byId.merge(1L, 1L, Long::sum);",
+        "tally(false).byId.keySet().clear();",
+        "for (var entry : tally(false).byId.entrySet()) entry.setValue(2L);"
+      })
+  void aRuleThatDoesNotSpareItFails(String change) {
+    assertFailsAndLeavesNothing("Cart c = slot.orElse(EMPTY); " + change);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "if (!slot.exists()) slot.set(grown(EMPTY));",
         "if (ITEMS.isEmpty()) ITEMS.add(1L);",
         "if (!slot.exists()) EMPTY.items().add(1L);"
       })
-  void anotherTestOrACertainChangeIsStillRefused(String change) {
+  void aCertainChangeIsRefused(String change) {
     assertThatThrownBy(() -> deploy("Cart c = slot.orElse(EMPTY); " + change))
         .hasMessageContaining("List.add changes an object from outside the rule");
   }
