@@ -69,7 +69,7 @@ public final class Programs {
   }
 
   private static List<Layout.Type> typesOfCopy(ProgramCode code) {
-    return define(loadClasses(code), null).layout().types();
+    return define(loadClasses(code, Doubts.NONE), null).layout().types();
   }
 
   /** A program's initializers may depend on what its constructors do. */
@@ -111,13 +111,13 @@ public final class Programs {
 
   private static Class<?> loadShared(byte[] jar) {
     ProgramCode code = readingClasses(() -> ProgramJar.open(jar));
-    Class<?> main = loadClasses(code);
+    Doubts doubts = ProgramJar.hasDoubts(jar) ? readingClasses(() -> Doubts.in(code)) : Doubts.NONE;
+    Class<?> main = loadClasses(code, doubts);
     LoadedClasses.offer(jar, code, main);
     return main;
   }
 
-  private static Class<?> loadClasses(ProgramCode code) {
-    Doubts doubts = readingClasses(() -> Doubts.in(code));
+  private static Class<?> loadClasses(ProgramCode code, Doubts doubts) {
     Map<String, byte[]> classes =
         readingClasses(() -> {
           Purity.check(code);

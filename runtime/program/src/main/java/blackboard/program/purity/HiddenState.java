@@ -100,6 +100,7 @@ final class HiddenState {
   private final ProgramCode code;
   private final Constants constants;
   private final Map<Entry, Result> known = new HashMap<>();
+  private final Map<MemberRef, List<MethodModel>> targets = new HashMap<>();
   private final Set<MethodModel> setup = new LinkedHashSet<>();
   private final Set<String> setupOnlyClasses = new HashSet<>();
   private final Set<Entry> entered = new HashSet<>();
@@ -117,25 +118,21 @@ final class HiddenState {
 
   /** The problems, each with its line. */
   static Set<String> find(ProgramCode code) {
-    return afterCertainChanges(code).problems;
+    return search(code, false).problems;
   }
 
   static Doubts findDoubts(ProgramCode code) {
-    HiddenState search = afterCertainChanges(code);
-    // Only a program that an earlier release accepted has any of these, and it runs on as it did.
-    Set<Site> certain = Set.copyOf(search.changes.keySet());
-    search.followsDefaults = true;
-    search.followTasks();
-    search.changes.keySet().removeAll(certain);
+    HiddenState search = search(code, true);
     return new Doubts(search.changes, search.changes.isEmpty() ? Set.of() : search.views);
   }
 
-  private static HiddenState afterCertainChanges(ProgramCode code) {
+  private static HiddenState search(ProgramCode code, boolean followsDefaults) {
     var search = new HiddenState(code);
     search.findSetup();
     // The first pass learns which classes tasks create; the second knows that the rest are shared.
     search.followTasks();
     search.findSetupOnlyClasses();
+    search.followsDefaults = followsDefaults;
     search.followTasks();
     return search;
   }
@@ -431,7 +428,7 @@ final class HiddenState {
 
   private void follow(MemberRef callee, boolean isStatic, Arguments arguments, Place place) {
     if (code.classes().containsKey(callee.owner())) {
-      code.targets(callee).forEach(method -> enter(method, arguments.passedTo(callee)));
+      targets.computeIfAbsent(callee, code::targets).forEach(method -> enter(method, arguments.passedTo(callee)));
     }
     for (MemberRef method : inJdk(callee)) {
       BitSet changed = Mutators.changed(method, isStatic, arguments.shared());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import blackboard.api.Slot;
+import blackboard.program.ProgramJar;
 import blackboard.program.Programs;
 import blackboard.program.Schema;
 import blackboard.program.Sources;
@@ -69,7 +70,7 @@ class SharedDefaultsTest {
           Optional<Cart> maybe = Optional.empty(); %s });
         """
             .formatted(body);
-    return Programs.loadToDeploy(Sources.jar(folder, MEMBERS, define), null);
+    return Programs.loadToDeploy(ProgramJar.renew(Sources.jar(folder, MEMBERS, define)), null);
   }
 
   /** Runs the rule for job 1, whose row is missing. */
