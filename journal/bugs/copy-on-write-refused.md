@@ -19,4 +19,5 @@ A search, a bound other than zero, or a test of the trigger alone is no guard.
 **Cost.** A faulty rule whose change stands behind such a test passes, as in 0.5.0. A sound one that relies on a test of something else is still refused. One more reading in each deploy; not measured.
 
 **Test.** `SharedDefaultsTest`: 17 guarded forms that were all refused before, three that copy, and 14 that must stay refused.
-The script `sound-change-beside-default-refused` has a sound rule that is still refused, and that 0.5.0 accepts.
+
+**Since then,** [a check in the running task](sound-change-beside-default-refused.md) has replaced `Guards`.

@@ -8,7 +8,7 @@
 
 **Fix.** The mark now passes through the default of `orElse`, `View.get`, `getOrDefault` and their kin, through a lambda that supplies one, through a conditional with a constant in one arm, and through the program's own methods. The last replaces two special cases for getters.
 
-**Cost.** `deploy` refused sound rules that test first, [until it learnt of guards](copy-on-write-refused.md). Stored programs are not checked again.
+**Cost.** `deploy` refused sound rules that test first, [until it learnt of guards](copy-on-write-refused.md). Stored programs are not checked again. The refusal has since become [a check in the running task](sound-change-beside-default-refused.md).
 
 **Test.** `SharedDefaultsTest`. Its 11 forms were all accepted before the fix.
 
