@@ -2,9 +2,9 @@ package blackboard.program;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import blackboard.program.purity.Doubts;
 import blackboard.program.bytecode.MemberRef;
 import blackboard.program.bytecode.ProgramCode;
+import blackboard.program.purity.Doubts;
 import blackboard.program.standins.Ranges;
 import java.lang.classfile.ClassFile;
 import java.nio.file.Path;

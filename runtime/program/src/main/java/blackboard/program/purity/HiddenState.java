@@ -334,10 +334,7 @@ final class HiddenState {
 
   /** What leads from an instruction's result to shared objects. A lambda stands for its result. */
   private Set<Path> pathsOf(
-      Instruction instruction,
-      Arguments operands,
-      Wrappers wrappers,
-      boolean isShared) {
+      Instruction instruction, Arguments operands, Wrappers wrappers, boolean isShared) {
     Set<Path> plain = isShared ? Set.of(Path.ITSELF) : Set.of();
     if (instruction instanceof FieldInstruction field) {
       MemberRef member = MemberRef.of(field.field());
@@ -428,7 +425,9 @@ final class HiddenState {
 
   private void follow(MemberRef callee, boolean isStatic, Arguments arguments, Place place) {
     if (code.classes().containsKey(callee.owner())) {
-      targets.computeIfAbsent(callee, code::targets).forEach(method -> enter(method, arguments.passedTo(callee)));
+      targets
+          .computeIfAbsent(callee, code::targets)
+          .forEach(method -> enter(method, arguments.passedTo(callee)));
     }
     for (MemberRef method : inJdk(callee)) {
       BitSet changed = Mutators.changed(method, isStatic, arguments.shared());

@@ -61,11 +61,12 @@ final class Mutators {
   /** Those of the marked operands that a call changes. */
   static BitSet changed(MemberRef method, boolean isStatic, BitSet marked) {
     var changed = new BitSet();
-    marked.stream().forEach(slot -> {
-      var one = new BitSet();
-      one.set(slot);
-      changed.set(slot, changes(method, isStatic, one));
-    });
+    marked.stream()
+        .forEach(slot -> {
+          var one = new BitSet();
+          one.set(slot);
+          changed.set(slot, changes(method, isStatic, one));
+        });
     return changed;
   }
 
