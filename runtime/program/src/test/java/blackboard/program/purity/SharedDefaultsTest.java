@@ -27,6 +27,10 @@ class SharedDefaultsTest {
       static final Supplier<Cart> MAKER = P::fresh;
       static final List<Long> ITEMS = new ArrayList<>();
       static class Tally { long n; long[] sums = new long[2]; Map<Long, Long> byId = new HashMap<>(Map.of(1L, 1L)); }
+      static void requireUntouched(Cart captured) {
+        if (EMPTY.items().size() + ITEMS.size() + captured.items().size() + ZERO.n + ZERO.sums[0]
+            + ZERO.byId.get(1L) + ZERO.byId.size() != 2) throw new IllegalStateException("leaked");
+      }
       static final Tally ZERO = new Tally();
       static Tally tally(boolean own) { return Optional.ofNullable(own ? new Tally() : null).orElse(ZERO); }
       static final List<Long> NO_ITEMS = List.of();
@@ -65,8 +69,7 @@ class SharedDefaultsTest {
         var ids = p.hashed(Long.class); var carts = p.table(Cart.class, ids, Cart::id);
         Cart captured = fresh();
         p.rule("r", p.bag(Job.class, ids, Job::id)).with(carts.slot()).fire((j, slot, out) -> {
-          if (EMPTY.items().size() + ITEMS.size() + captured.items().size() + ZERO.n + ZERO.sums[0]
-              + ZERO.byId.get(1L) + ZERO.byId.size() != 2) throw new IllegalStateException("leaked");
+          requireUntouched(captured);
           Optional<Cart> maybe = Optional.empty(); %s });
         """
             .formatted(body);
