@@ -26,14 +26,40 @@ final class Arrivals {
   /** The rows that the present task has stored, each with what it held before the task. */
   private final Map<Row, List<Value>> touched = new LinkedHashMap<>();
 
+  /** In a space with runs, the rows whose last change was a task's, with that task's run. */
+  private final Map<Row, Long> changedInRun = new LinkedHashMap<>();
+
+  private long run;
+
   Arrivals(Schema schema, ReferenceSpace space) {
     this.schema = schema;
     this.space = space;
   }
 
   void add(Value value) {
+    editing(value);
     possible.add(value);
     certain.add(value);
+  }
+
+  /** A client is about to write or take a tuple, which it does before a run's first task. */
+  void editing(Value value) {
+    if (!changedInRun.isEmpty()) settle(rowOf(value));
+  }
+
+  void beginTask(long ofRun) {
+    run = ofRun;
+  }
+
+  /** A task is about to store or remove a row. */
+  void changing(ReferenceSpace.Place place, long number) {
+    var row = new Row(place, number);
+    if (changedInRun.getOrDefault(row, run) != run) settle(row);
+  }
+
+  /** The value with which a run has left a row must be seen. */
+  private void settle(Row row) {
+    if (changedInRun.remove(row) != null) certain.addAll(now(row));
   }
 
   /** A task is about to store a row. */
@@ -45,11 +71,16 @@ final class Arrivals {
   /** A row that a task replaced or removed again, or left as it was, need not be seen. */
   void endTask() {
     touched.forEach((row, before) ->
-        now(row).stream().filter(it -> !before.contains(it)).forEach(certain::add));
+{
+      if (before.containsAll(now(row))) return;
+      if (schema.inRuns()) changedInRun.put(row, run);
+      else certain.addAll(now(row));
+    });
     touched.clear();
   }
 
   void check(History.Watch watch, Verdict verdict) {
+    List.copyOf(changedInRun.keySet()).forEach(this::settle);
     TupleType type = Objects.requireNonNull(schema.type(watch.type()));
     List<Value> seen = watch.seen().stream().map(tuple -> Value.of(type, tuple)).toList();
     List<Value> missed = Multiset.of(of(type, certain)).without(seen);

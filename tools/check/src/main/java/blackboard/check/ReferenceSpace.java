@@ -108,6 +108,7 @@ final class ReferenceSpace {
   /** Removes a tuple for a client, who may give it back. Returns whether it was there. */
   boolean take(Value value) {
     if (!value.typeIn(schema).isBag()) {
+      arrivals.editing(value);
       takenRows.taken(placeOf(value), rowOf(value), value);
     }
     return remove(value);
@@ -142,7 +143,10 @@ final class ReferenceSpace {
         Objects.requireNonNull(of.type(place.type)),
         rowsAt(place),
         arrivals::storing,
-        row -> takenRows.changed(place, row));
+        row -> {
+ arrivals.changing(place, row);
+ takenRows.changed(place, row);
+ });
   }
 
   /** What a body gets for {@code all}. */

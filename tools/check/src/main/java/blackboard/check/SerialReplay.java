@@ -246,7 +246,9 @@ final class SerialReplay {
       if (fault.isPresent()) {
         return fault;
       }
-      List<Value> emitted = task.run(chosen, fired.stage(), runs.getOrDefault(partition, NO_RUN));
+      TraceEvent.InRun inRun = runs.getOrDefault(partition, NO_RUN);
+      space.arrivals.beginTask(inRun.run());
+      List<Value> emitted = task.run(chosen, fired.stage(), inRun);
       List<Value> traced = fired.emitted().stream().map(Value::of).toList();
       space.arrivals.endTask();
       emitted.forEach(value -> keyOrder.sent(value, partition, false));

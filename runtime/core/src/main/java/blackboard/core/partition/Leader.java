@@ -119,7 +119,7 @@ final class Leader {
         return;
       }
       case Message.Progress(Signal.ThisRun answer) -> {
-        calls.hear(answer);
+        calls.hear(answer, mail.phase());
         return;
       }
       case Message.Progress _, Message.Inquiry _, Message.Stand _ -> {}
@@ -275,6 +275,7 @@ final class Leader {
     Standing before = ledger.standing();
     boolean admitsRun =
         !entryIsOpen && !next.equals(before) && ledger.enter(next, senders::isAcknowledged);
+    calls.enteredPhase();
     var entered = new Entered(admitsRun, before.mustLog(ledger.standing()));
     if (ledger.phase().revision() > before.first().revision() && before.first().paused()) {
       loaded.ifPresent(this::followTiers);

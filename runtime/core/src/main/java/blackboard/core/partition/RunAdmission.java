@@ -69,7 +69,7 @@ final class RunAdmission implements Receivers.Doorstep {
         break;
       }
       context.store.remove(Trees.INBOX, waiting.high(), waiting.low(), waiting.row());
-      firstPart(waiting, engine, batch).make(context, engine);
+      calls.admit(firstPart(waiting, engine, batch), engine);
       batch.step();
       if (!batch.hasRoom()) {
         break;

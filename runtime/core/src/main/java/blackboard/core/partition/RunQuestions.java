@@ -2,12 +2,13 @@ package blackboard.core.partition;
 
 import blackboard.core.ledger.Ledger;
 import blackboard.core.progress.OtherLeaders;
+import blackboard.core.progress.Phase;
 import blackboard.core.progress.Signal;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** At the coordinator, tells later tiers which run their writes must join. */
+/** At the coordinator, tells others which run their writes must join, and which has finished. */
 final class RunQuestions {
   private final Ledger ledger;
   private final OtherLeaders others;
@@ -31,11 +32,12 @@ final class RunQuestions {
   void answer(boolean cutHasPassed) {
     long newest = ledger.phase().nextRun() - (cutHasPassed ? 0 : 1);
     while (!open.isEmpty() && open.firstKey() <= newest) {
+      Phase ofLastTier = ledger.standing().phases().getLast();
       var ofRun = open.pollFirstEntry();
       ofRun
           .getValue()
           .forEach((to, question) ->
-              others.signal(to, ledger.phase(), new Signal.ThisRun(question, ofRun.getKey())));
+              others.signal(to, ofLastTier, new Signal.ThisRun(question, ofRun.getKey())));
     }
   }
 }

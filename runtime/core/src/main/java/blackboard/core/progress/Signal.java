@@ -49,13 +49,16 @@ public sealed interface Signal {
   @Since(5)
   record Hurry(long run) implements Signal {}
 
-  /** Goes straight to the coordinator, from a later tier at which writes wait to be saved. */
+  /**
+   * Goes straight to the coordinator, from a later tier at which writes wait to be saved, or from a
+   * partition that keeps a run's events from a poll.
+   */
   @Since(6)
   record WhichRun(long question) implements Signal {}
 
   /**
    * Answers {@link WhichRun}. No write had a later run when it was asked, and none that begins from
-   * now on gets an earlier one.
+   * now on gets an earlier one. It comes with the phase of the last tier.
    */
   @Since(6)
   record ThisRun(long question, long run) implements Signal {}

@@ -13,6 +13,7 @@ import blackboard.core.engine.tuples.Spot;
 import blackboard.core.ledger.Ledger;
 import blackboard.core.limits.PartitionLimits;
 import blackboard.core.machine.Caller;
+import blackboard.core.progress.Phase;
 import blackboard.core.progress.Signal;
 import blackboard.core.room.LeadersRoom;
 import blackboard.core.room.LeadersSurroundings;
@@ -50,6 +51,7 @@ public final class Calls implements Audience {
   private final Gathering gathering = new Gathering();
   private final HoldingBack holdingBack = new HoldingBack();
   private final Inbox inbox;
+  private final RunInquiry inquiry;
   private final WriteOrder order;
   private final Deliveries deliveries;
   private final Changes changes;
@@ -102,11 +104,12 @@ public final class Calls implements Audience {
     stretchBytes = limits.stretchBytes();
     sessions = new Sessions(context);
     leases = new Leases(context);
-    watches = new Watches(context, ledger, outgoing, limits, surroundings.memory());
+    inquiry = new RunInquiry(context, term, ledger, outgoing);
+    watches = new Watches(context, ledger, inquiry, outgoing, limits, surroundings.memory());
     LeadersRoom room = surroundings.room();
     var roomCheck = new RoomCheck(context, room, leases, limits.batchBytes());
     inbox = new Inbox(context, limits, room);
-    order = new WriteOrder(context, term, ledger, outgoing);
+    order = new WriteOrder(context, inquiry, ledger, outgoing);
     deliveries = new Deliveries(context, senders, outgoing);
     var earmarks = new Earmarks(context, this::freed);
     changes =
@@ -374,8 +377,18 @@ public final class Calls implements Audience {
     return order.holdsAny();
   }
 
-  public void hear(Signal.ThisRun answer) {
-    order.hear(answer);
+  public void hear(Signal.ThisRun answer, Phase ofLastTier) {
+    inquiry.hear(answer, ofLastTier);
+  }
+
+  /** Must follow each step to another phase, before any tuple changes in it. */
+  public void enteredPhase() {
+    watches.releaseEndedRun();
+  }
+
+  /** Lets a client's edit into its run. */
+  public void admit(Edit edit, Engine engine) {
+    watches.whileWriting(() -> edit.make(context, engine));
   }
 
   /** For how long the work of a run may be gathered into one entry. */

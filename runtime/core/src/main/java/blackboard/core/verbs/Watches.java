@@ -8,6 +8,7 @@ import blackboard.core.ledger.Ledger;
 import blackboard.core.ledger.Life;
 import blackboard.core.limits.PartitionLimits;
 import blackboard.core.machine.Caller;
+import blackboard.core.progress.Signal;
 import blackboard.core.store.Store;
 import blackboard.program.Schema;
 import blackboard.program.TupleType;
@@ -37,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * Clients' watches. Each matching arrival is numbered and stored in the entry that brings it, and
  * is kept until the client asks for a later one, so no failover makes a gap or a repeat.
  *
+ * <p>From level 6 on, the rows that a run's tasks store are {@link HeldEvents held} until it ends.
+ *
  * <p>The numbers leap in each new {@link Life}. A cursor that has passed events which the partition
  * has since lost therefore follows no stored event, and is refused.
  */
@@ -48,7 +51,25 @@ final class Watches {
   @Since(6)
   record Shared(long feed, long start) {}
 
-  private record Poll(Caller caller, Watch watch, long from, long deadlineMillis, int mostBytes) {}
+  /**
+   * A call that waits for events.
+   *
+   * @param question whether the open run has ended, once the poll would else be answered with none
+   */
+  private record Poll(
+      Caller caller, Watch watch, long from, long deadlineMillis, int mostBytes, long question) {
+    Poll asking(long asked) {
+      return new Poll(caller, watch, from, deadlineMillis, mostBytes, asked);
+    }
+
+    boolean hasAsked() {
+      return question != Signal.NO_QUESTION;
+    }
+
+    long endMillis() {
+      return deadlineMillis + (hasAsked() ? Timings.HOLD_MILLIS : 0);
+    }
+  }
 
   private static final Codec<Stored> STORED = Codec.of(Stored.class);
   private static final Codec<Shared> SHARED = Codec.of(Shared.class);
@@ -77,6 +98,7 @@ final class Watches {
   private final Account memory;
   private final Context context;
   private final Ledger ledger;
+  private final RunInquiry inquiry;
   private final Store store;
   private final Outgoing outgoing;
   private final long mostAddedBytes;
@@ -86,6 +108,8 @@ final class Watches {
   private final long mostAnsweredBytes;
 
   private long answeredBytes;
+  private boolean inRuns;
+  private boolean isWriting;
 
   /** No event that arrives in this life has a lower number. */
   private final long leastNumber;
@@ -106,6 +130,7 @@ final class Watches {
     final Filter filter;
     final byte[] encodedFilter;
     final List<Watch> watches = new ArrayList<>(1);
+    final HeldEvents held;
     @Nullable Search search;
     long first;
     long next;
@@ -119,11 +144,26 @@ final class Watches {
     /** Its part of {@link Watches#addedBytes}. */
     long addedBytes;
 
-    Feed(long id, Filter filter, long next) {
+    Feed(long id, Filter filter, long next, Store store) {
+      held = new HeldEvents(store, id);
       this.id = id;
       this.filter = filter;
       this.next = next;
       encodedFilter = FILTERS.encode(filter);
+    }
+
+    /** The events before this one may be given out. */
+    long end() {
+      return next - held.count();
+    }
+
+    /** Frees the numbers of so many events that were held, and have been dropped. */
+    void shorten(int count) {
+      if (count > 0) {
+        next -= count;
+        bytes = -1;
+        watches.forEach(watch -> watch.changed = true);
+      }
     }
 
     long firstUnread() {
@@ -163,7 +203,8 @@ final class Watches {
   }
 
   Watches(
-      Context context, Ledger ledger, Outgoing outgoing, PartitionLimits limits, Account memory) {
+      Context context, Ledger ledger, RunInquiry inquiry, Outgoing outgoing, PartitionLimits limits, Account memory) {
+    this.inquiry = inquiry;
     this.memory = memory;
     this.context = context;
     this.ledger = ledger;
@@ -192,7 +233,7 @@ final class Watches {
   }
 
   private Watch add(long id, Stored stored, Shared place) {
-    Feed feed = feeds.computeIfAbsent(place.feed, it -> new Feed(it, stored.filter, stored.next));
+    Feed feed = feeds.computeIfAbsent(place.feed, it -> new Feed(it, stored.filter, stored.next, store));
     var watch = new Watch(id, feed, place.start, stored);
     watch.attendedMillis = context.clockMillis;
     feed.watches.add(watch);
@@ -202,6 +243,7 @@ final class Watches {
 
   /** Ends the watches that the new revision cannot serve. */
   void use(Schema schema) {
+    inRuns = schema.inRuns();
     for (Feed feed : List.copyOf(feeds.values())) {
       try {
         var search = new Search(schema, feed.filter, false);
@@ -254,7 +296,7 @@ final class Watches {
       byte[] encoded = FILTERS.encode(filter);
       for (Feed feed : feeds.values()) {
         if (Arrays.equals(feed.encodedFilter, encoded)) {
-          return new Shared(feed.id, feed.next);
+          return new Shared(feed.id, feed.end());
         }
       }
     }
@@ -282,6 +324,7 @@ final class Watches {
     }
     dropRead(feed);
     if (feed.watches.isEmpty()) {
+      feed.held.release();
       feeds.remove(feed.id);
       addedBytes -= feed.addedBytes;
     }
@@ -297,10 +340,25 @@ final class Watches {
     }
     long bytes = (long) parcel.bytes().length + Store.ROW_OVERHEAD_BYTES;
     for (Feed feed : feeds.values()) {
-      if (feed.search != null && feed.search.matches(parcel)) {
+      Search search = feed.search;
+      if (search == null || search.type.id() != parcel.type()) {
+        continue;
+      }
+      boolean holds = !search.type.isBag() && holdsRows();
+      if (!holds) {
+        release(feed);
+      }
+      if (!search.matches(parcel)) {
+        feed.shorten(feed.held.drop(parcel) ? 1 : 0);
+      } else {
         feed.next = Math.max(feed.next, leastNumber);
-        store.put(Trees.EVENTS, feed.id, 0, feed.next++, parcel.bytes());
-        feed.bytes += feed.bytes < 0 ? 0 : bytes;
+        if (holds) {
+          feed.next += feed.held.put(ledger.version(), parcel, feed.next) ? 1 : 0;
+          feed.bytes = -1;
+        } else {
+          store.put(Trees.EVENTS, feed.id, 0, feed.next++, parcel.bytes());
+          feed.bytes += feed.bytes < 0 ? 0 : bytes;
+        }
         feed.addedBytes += bytes;
         addedBytes += bytes;
       }
@@ -313,6 +371,44 @@ final class Watches {
     }
     long roomBytes = Math.max(memory.freeBytes(), batchBytes + parcel.bytes().length);
     keepWithin(Math.min(MOST_BYTES, chargedBytes + roomBytes));
+  }
+
+  private boolean holdsRows() {
+    return inRuns
+        && !isWriting
+        && ledger.phase().isAdmitted()
+        && context.level().isAtLeast(FormatLevel.V6);
+  }
+
+  /** What a client writes is no half-done work, and each such value is an event. */
+  void whileWriting(Runnable edit) {
+    isWriting = true;
+    try {
+      edit.run();
+    } finally {
+      isWriting = false;
+    }
+  }
+
+  void releaseEndedRun() {
+    boolean hasReleased = false;
+    for (Feed feed : feeds.values()) {
+      // An earlier life's events may have been given out already, and must not be replaced.
+      if (feed.held.count() > 0
+          && (feed.held.run() != ledger.version() || feed.end() < leastNumber)) {
+        release(feed);
+        hasReleased = true;
+      }
+    }
+    // A batch without an engine saves nothing else.
+    if (hasReleased) save();
+  }
+
+  private void release(Feed feed) {
+    if (feed.held.count() > 0) {
+      feed.shorten(feed.held.dropRemoved(feed.filter.type()));
+      feed.held.release();
+    }
   }
 
   private void keepWithin(long bytes) {
@@ -331,13 +427,14 @@ final class Watches {
     }
     if (leastNumber > 0
         && poll.from() > watch.firstUnread()
-        && !store.contains(Trees.EVENTS, watch.feed.id, 0, poll.from() - 1)) {
+        && (poll.from() > watch.feed.end()
+            || !store.contains(Trees.EVENTS, watch.feed.id, 0, poll.from() - 1))) {
       throw new Refusal(
           Reply.Why.EXPIRED, "the watch's partition has lost data since; start a new one");
     }
-    if (poll.from() > watch.feed.next) {
+    if (poll.from() > watch.feed.end()) {
       throw Refusal.invalid(
-          "the watch has seen %d events, not %d".formatted(watch.feed.next, poll.from()));
+          "the watch has seen %d events, not %d".formatted(watch.feed.end(), poll.from()));
     }
     if (poll.from() > watch.first || context.clockMillis - watch.polledMillis > NOTE_POLL_MILLIS) {
       watch.first = poll.from();
@@ -352,7 +449,8 @@ final class Watches {
             watch,
             poll.from(),
             deadlineMillis,
-            Math.min(poll.mostBytes(), Search.MAX_BYTES)));
+            Math.min(poll.mostBytes(), Search.MAX_BYTES),
+            Signal.NO_QUESTION));
   }
 
   /** Must come before each entry, or the next leader would number other events alike. */
@@ -385,15 +483,41 @@ final class Watches {
       }
     }
     answeredBytes = 0;
+    polls.replaceAll(poll -> mustAsk(poll) ? poll.asking(inquiry.ask()) : poll);
     polls.removeIf(poll -> answeredBytes < mostAnsweredBytes && answer(poll));
     if (answeredBytes >= mostAnsweredBytes) {
       return context.clockMillis + 1;
     }
+    long askMillis = polls.stream().anyMatch(Poll::hasAsked) ? inquiry.send() : Long.MAX_VALUE;
     return LongStream.concat(
-            polls.stream().mapToLong(Poll::deadlineMillis),
+            polls.stream().mapToLong(Poll::endMillis),
             watches.values().stream().mapToLong(Watch::idleEndMillis))
-        .min()
-        .orElse(Long.MAX_VALUE);
+        .reduce(askMillis, Math::min);
+  }
+
+  /**
+   * A client may hear that a run has finished before this partition does, and then expects its
+   * events. So only the coordinator can say that there are none yet.
+   */
+  private boolean mustAsk(Poll poll) {
+    return !poll.hasAsked()
+        && context.partition != 0
+        && poll.watch.feed.held.count() > 0
+        && context.clockMillis >= poll.deadlineMillis
+        && firstFor(poll) >= poll.watch.feed.end();
+  }
+
+  private boolean mayLackFinishedRun(Poll poll) {
+    HeldEvents held = poll.watch.feed.held;
+    return poll.hasAsked()
+        && held.count() > 0
+        && (!inquiry.isAnswered(poll.question) || inquiry.finishedRun() >= held.run());
+  }
+
+  private long firstFor(Poll poll) {
+    Feed feed = poll.watch.feed;
+    long from = Math.max(poll.from, poll.watch.start);
+    return from == feed.end() ? from : numberFrom(feed, from);
   }
 
   /**
@@ -451,20 +575,29 @@ final class Watches {
       outgoing.answer(poll.caller, gone().reply);
       return true;
     }
-    long from = Math.max(poll.from, watch.start);
-    if (from == watch.feed.next && context.clockMillis < poll.deadlineMillis) {
+    long first = firstFor(poll);
+    long end = watch.feed.end();
+    if (first >= end && context.clockMillis < poll.deadlineMillis) {
       return false;
+    }
+    if (first >= end && mayLackFinishedRun(poll)) {
+      if (context.clockMillis < poll.endMillis()) {
+        return false;
+      }
+      String why = "partition %d has not heard whether its run has ended; see cluster status";
+      outgoing.answer(
+          poll.caller, new Refusal(Reply.Why.NOT_YET, why.formatted(context.partition)).reply);
+      return true;
     }
     var events = new ArrayList<byte[]>();
     long[] bytes = {0};
-    long first = numberFrom(watch.feed, from);
     store.scanAt(
         Trees.EVENTS,
         watch.feed.id,
         0,
         first,
         row -> {
-          if (row.row() != first + events.size()) {
+          if (row.row() != first + events.size() || row.row() >= end) {
             return false;
           }
           if (row.row() < watch.feed.firstOfRevision
@@ -475,7 +608,7 @@ final class Watches {
           bytes[0] += row.bytes().length;
           return events.size() < Search.MAX_TUPLES && bytes[0] < poll.mostBytes;
         });
-    if (events.isEmpty() && from < watch.feed.next) {
+    if (events.isEmpty() && first < end) {
       // To pass over the event would be a gap.
       stop(watch.id);
       String why = "the program no longer accepts this watch's next tuple; start a new one";

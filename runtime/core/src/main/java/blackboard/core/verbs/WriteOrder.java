@@ -20,23 +20,17 @@ import java.util.function.Consumer;
  * runs behind the first, so there a write also waits until the coordinator has named its run.
  */
 final class WriteOrder {
-  private static final long ASK_AGAIN_MILLIS = 200;
-
   private final Context context;
   private final Ledger ledger;
   private final Outgoing outgoing;
   private final ArrayDeque<Call> held = new ArrayDeque<>();
-  private long neededQuestion;
-  private long askedQuestion;
-  private long askedMillis;
-  private long answeredQuestion;
-  private long namedRun = Long.MIN_VALUE;
+  private final RunInquiry inquiry;
 
-  WriteOrder(Context context, long term, Ledger ledger, Outgoing outgoing) {
+  WriteOrder(Context context, RunInquiry inquiry, Ledger ledger, Outgoing outgoing) {
     this.context = context;
     this.ledger = ledger;
     this.outgoing = outgoing;
-    askedQuestion = Signal.beforeQuestionsOf(term);
+    this.inquiry = inquiry;
   }
 
   /** Whether a change must wait. Refuses one that has done so for too long. */
@@ -47,8 +41,7 @@ final class WriteOrder {
     if (call.question == Signal.NO_QUESTION
         && context.tier > 0
         && context.level().isAtLeast(FormatLevel.V6)) {
-      neededQuestion = askedQuestion + 1;
-      call.question = neededQuestion;
+      call.question = inquiry.ask();
     }
     if (call.heldTooLong && !mayGo(call)) {
       throw new Refusal(
@@ -60,12 +53,12 @@ final class WriteOrder {
   }
 
   private boolean mayGo(Call call) {
-    return !outgoing.keepsAcknowledgements() && call.question <= answeredQuestion;
+    return !outgoing.keepsAcknowledgements() && inquiry.isAnswered(call.question);
   }
 
   /** The run of a write that is saved now. */
   long run() {
-    return Math.max(namedRun, ledger.phase().nextRun());
+    return Math.max(inquiry.namedRun(), ledger.phase().nextRun());
   }
 
   void hold(Call call) {
@@ -89,29 +82,13 @@ final class WriteOrder {
     return held.remove();
   }
 
-  void hear(Signal.ThisRun answer) {
-    // A deposed leader may get the answer to its successor's question.
-    if (answer.question() <= askedQuestion) {
-      answeredQuestion = Math.max(answeredQuestion, answer.question());
-      namedRun = Math.max(namedRun, answer.run());
-    }
-  }
-
   /** Hands over the calls that have waited for too long, and returns when a batch is next due. */
   long endBatch(Consumer<Call> answer) {
     while (holdEndMillis() <= context.clockMillis) {
       oldest().heldTooLong = true;
       answer.accept(takeOldest());
     }
-    if (!holdsAny() || neededQuestion <= answeredQuestion) {
-      return holdEndMillis();
-    }
-    if (neededQuestion > askedQuestion || context.clockMillis >= askedMillis + ASK_AGAIN_MILLIS) {
-      askedQuestion = neededQuestion;
-      askedMillis = context.clockMillis;
-      outgoing.signal(0, ledger.phase(), new Signal.WhichRun(askedQuestion));
-    }
-    return Math.min(holdEndMillis(), askedMillis + ASK_AGAIN_MILLIS);
+    return holdsAny() ? Math.min(holdEndMillis(), inquiry.send()) : Long.MAX_VALUE;
   }
 
   private long holdEndMillis() {

@@ -1,0 +1,126 @@
+package blackboard.sim;
+
+import static blackboard.sim.Timeline.MILLIS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import blackboard.api.Program;
+import blackboard.api.Rules;
+import blackboard.client.Events;
+import blackboard.client.Match;
+import blackboard.wire.FormatLevel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A watch gets the rows that a run's tasks have changed as that run has left them. */
+class WatchesInRunsTest {
+  private static final int ROWS = 6;
+
+  record Gauge(long partition, long row, long left, boolean isOdd) {}
+
+  /** Goes to and fro between the partitions, and sets the gauges of each that it comes to. */
+  record Hop(long partition, long left, long last) {}
+
+  record Hops() implements Program {
+    @Override
+    public void define(Rules rules) {
+      rules.inRuns();
+      var keys = rules.ranged(2);
+      var gauges = rules.table(Gauge.class, keys, Gauge::partition, Gauge::row);
+      var hops = rules.bag(Hop.class, keys, Hop::partition);
+      rules
+          .rule("hop", hops)
+          .with(gauges.rows())
+          .fire((hop, rows, out) -> {
+            for (long row = 0; row < ROWS; row++) {
+              rows.put(new Gauge(hop.partition, row, hop.left, (row + hop.left / 2) % 2 == 1));
+            }
+            if (hop.left == hop.last) rows.remove(0);
+            else out.emit(hops, new Hop(1 - hop.partition, hop.left - 1, hop.last));
+          });
+    }
+  }
+
+  private static final class Follower {
+    private final Script script;
+    private String cursor;
+
+    Follower(Script script, Match<Gauge> match) {
+      this.script = script;
+      cursor = script.await(script.space.watch(match));
+    }
+
+    List<Gauge> news() {
+      List<Gauge> seen = new ArrayList<>();
+      Events<Gauge> events;
+      do {
+        events = script.await(script.space.poll(cursor, Gauge.class, Duration.ZERO));
+        cursor = events.cursor();
+      } while (seen.addAll(events.tuples()));
+      return seen;
+    }
+  }
+
+  @Test
+  void theEventsOfARunAreThereAsSoonAsItHasFinished() {
+    Script script = new Script(3, 2, new Hops());
+    var follower = new Follower(script, Match.of(Gauge.class));
+    for (long last = 0; last < 200; last += 5) {
+      script.await(script.space.write(new Hop(1, last + 4, last)));
+      script.finish();
+      assertThat(follower.news()).containsExactlyInAnyOrderElementsOf(script.readAll(Gauge.class));
+    }
+  }
+
+  @Test
+  void noFailoverLetsOutAHalfDoneRowOrLosesAFinishedOne() {
+    Script script = new Script(3, 2, new Hops());
+    var all = new Follower(script, Match.of(Gauge.class));
+    var odd = new Follower(script, Match.of(Gauge.class).where(Gauge::isOdd, true));
+    script.await(script.space.write(new Hop(1, 2000, 0)));
+    for (int partition = 0; partition < 2; partition++) {
+      script.runFor(100 * MILLIS);
+      assertThat(all.news()).isEmpty();
+      SimNode leader = script.leader(script.partition(partition));
+      leader.kill();
+      leader.start();
+      assertThat(odd.news()).isEmpty();
+    }
+    var late = new Follower(script, Match.of(Gauge.class));
+    script.finish();
+
+    List<Gauge> rows = script.readAll(Gauge.class);
+    assertThat(rows).hasSize(2 * ROWS - 1);
+    assertThat(all.news()).containsExactlyInAnyOrderElementsOf(rows);
+    assertThat(late.news()).containsExactlyInAnyOrderElementsOf(rows);
+    assertThat(odd.news())
+        .containsExactlyInAnyOrderElementsOf(rows.stream().filter(Gauge::isOdd).toList());
+  }
+
+  @Test
+  void eachValueThatAClientWritesIsAnEvent() {
+    Script script = new Script(3, 2, new Hops());
+    var follower = new Follower(script, Match.of(Gauge.class));
+    List<Gauge> values = LongStream.range(0, 5).mapToObj(it -> new Gauge(1, 0, it, false)).toList();
+    script.await(script.space.write(values));
+    script.finish();
+    assertThat(follower.news()).isEqualTo(values);
+  }
+
+  /** Expected to fail: 0.5.0 has no way to store which events belong to the open run. */
+  @Test
+  void knownIssueUntilTheUpgradeIsFinalizedAWatchGetsHalfDoneRows() {
+    Script script = new Script(3, 2, new Hops(), FormatLevel.V5);
+    var follower = new Follower(script, Match.of(Gauge.class));
+    script.await(script.space.write(new Hop(1, 4, 0)));
+    script.finish();
+    assertThat(follower.news()).anyMatch(it -> it.left == 4);
+
+    script.finalizeUpgrade();
+    script.await(script.space.write(new Hop(1, 14, 10)));
+    script.finish();
+    assertThat(follower.news()).containsExactlyInAnyOrderElementsOf(script.readAll(Gauge.class));
+  }
+}
